@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from audit.checker import decisions, leases, progress, trust
+from audit.checker.external import add_external_faults
 from audit.checker.model import Model
 from audit.checker.report import Report
 from audit.history import History, read_history
@@ -35,7 +36,17 @@ def check_history(history: History) -> Report:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="audit.checker", description=__doc__)
     parser.add_argument("history", type=Path, help="the recorder's history.jsonl.gz")
-    report = check_history(read_history(parser.parse_args().history))
+    parser.add_argument(
+        "--external-faults", type=Path, metavar="FILE", help="the faults of a run on separate hosts"
+    )
+    arguments = parser.parse_args()
+    history = read_history(arguments.history)
+    if arguments.external_faults:
+        try:
+            add_external_faults(history, arguments.external_faults.read_text())
+        except (OSError, ValueError) as error:
+            parser.error(f"{arguments.external_faults}: {error}")
+    report = check_history(history)
     print(report.format_text())
     sys.exit(1 if report.violations else 0)
 

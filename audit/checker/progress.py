@@ -32,7 +32,8 @@ MINIMUM_WORK = {
 def check_liveness(model: Model, report: Report) -> None:
     for event in model.history["recovery"]:
         report.check_condition("recovers_unaided", all(event.response.values()), event)
-        report.update_maximum("recovery_max_ms", (event.end_us - event.start_us) / 1000)
+        for figure in ("recovery_max_ms", f"recovery_max_ms[{event.request['after']}]"):
+            report.update_maximum(figure, (event.end_us - event.start_us) / 1000)
     for check, kind in (("no_process_exits", "exit"), ("recorder_completes", "recorder_error")):
         report.check_condition(check, not model.history[kind], model.history[kind])
 
@@ -55,6 +56,17 @@ def check_fleet(model: Model, report: Report) -> None:
             report.check_condition("renewal_latency", is_fast, evidence)
 
 
+def count_interrupted_revocations(model: Model) -> int:
+    """Count the revocations that had no answer yet when all replicas were without power."""
+    return sum(
+        decision.start_us < fault.start_us < decision.end_us
+        for fault in model.history["fault"]
+        if fault.request["kind"] == "power_loss_all"
+        for decision in model.decisions.values()
+        if decision.request["change"]["action"] == "revoke"
+    )
+
+
 def check_coverage(model: Model, report: Report) -> None:
     """Compare the counts of all other checks with MINIMUM_WORK."""
     runs = model.history["run"]
@@ -64,6 +76,10 @@ def check_coverage(model: Model, report: Report) -> None:
     minimums = {name: values[not settings["is_small"]] for name, values in MINIMUM_WORK.items()}
     if settings["fault_kinds"]:
         minimums["poll_without_quorum_count"] = 10
+        minimums["no_answer_without_quorum"] = 2
+    if "power_loss_all" in settings["fault_kinds"]:
+        report.add_count("interrupted_revocation_count", count_interrupted_revocations(model))
+        minimums["interrupted_revocation_count"] = 1
     for name, minimum in minimums.items():
         count = report.figures.get(name, report.observation_counts[name])
         report.check_condition("enough_work", count >= minimum, f"{name}: {count} < {minimum}")

@@ -10,7 +10,13 @@ from audit.checker.report import Report
 
 AGENT_SITE = "north"
 CONSERVATIVE_SPEED_M_S = 0.3
-QUORUM_LOSS_KINDS = {"kill_quorum", "pause_quorum", "restart_all"}
+QUORUM_LOSS_KINDS = {
+    "kill_quorum",
+    "pause_quorum",
+    "isolate_quorum",
+    "restart_all",
+    "power_loss_all",
+}
 
 
 @dataclass
@@ -97,7 +103,7 @@ def check_messages(model: Model, report: Report) -> None:
 
 
 def check_quorum_loss(model: Model, report: Report) -> None:
-    """P4: while three replicas do not run, no lease is extended and no request succeeds."""
+    """P4: while three replicas reach nobody, no lease is extended and no request succeeds."""
     history = model.history
     for fault in history["fault"]:
         if fault.request["kind"] not in QUORUM_LOSS_KINDS:

@@ -16,6 +16,8 @@ from audit.recorder.run import Run
 from audit.recorder.schedule import choose_liars
 from audit.recorder.servers import Servers
 
+SMALL_DURATION_S, FULL_DURATION_S = 45, 140
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="audit.recorder", description=__doc__)
@@ -35,6 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     hosts.add_argument("--client-host", help="the host of the recorder")
     hosts.add_argument("--prepare", action="store_true", help="only create the directory")
+    hosts.add_argument("--duration-s", type=int, help="the length of the load")
+    hosts.add_argument("--start-at", type=int, help="the Unix time at which the load begins")
     arguments = parser.parse_args()
     if bool(arguments.server_hosts) != bool(arguments.client_host):
         parser.error("--server-hosts and --client-host require each other")
@@ -51,6 +55,7 @@ def main() -> None:
         arguments.small,
         arguments.client_host or loopback_address,
         arguments.server_hosts,
+        arguments.duration_s or (SMALL_DURATION_S if arguments.small else FULL_DURATION_S),
     )
     if arguments.prepare or not deployment.server_hosts:
         create_deployment(deployment)
@@ -70,7 +75,7 @@ def main() -> None:
         servers = (
             Servers(deployment, processes, loops, network, cli, writer, liars) if network else None
         )
-        Run(deployment, writer, processes, loops, cli, servers).record_history()
+        Run(deployment, writer, processes, loops, cli, servers).record_history(arguments.start_at)
 
 
 if __name__ == "__main__":

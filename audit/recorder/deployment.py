@@ -33,10 +33,7 @@ class Deployment:
     is_small: bool
     client_host: str
     server_hosts: list[str]
-
-    @property
-    def duration_s(self) -> int:
-        return 45 if self.is_small else 140
+    duration_s: int
 
     def get_address(self, server: str) -> tuple[str, int]:
         index = NODES.index(server)

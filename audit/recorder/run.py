@@ -14,6 +14,7 @@ from audit.recorder.operators import CommandLine, Console
 from audit.recorder.processes import Loops, Processes, wait_until
 from audit.recorder.schedule import (
     ALL_KINDS,
+    EXTERNAL_KINDS,
     SMALL_KINDS,
     Fault,
     choose_behaviours,
@@ -41,14 +42,16 @@ class Run:
     cli: CommandLine
     servers: Servers | None
 
-    def record_history(self) -> None:
+    def record_history(self, requested_start_at: int | None) -> None:
+        """Begin the load at Unix time `requested_start_at`, or else as soon as possible."""
         deployment, servers = self.deployment, self.servers
-        kinds = [] if not servers else SMALL_KINDS if deployment.is_small else ALL_KINDS
+        kinds = EXTERNAL_KINDS
         if servers:
+            kinds = SMALL_KINDS if deployment.is_small else ALL_KINDS
             servers.start_servers(REPLICAS + GATEWAYS)
         if not wait_until(self._are_replicas_ready, RECOVERY_TIMEOUT_S):
             raise TimeoutError(f"replicas are not ready after {RECOVERY_TIMEOUT_S} s")
-        start_at = self._start_fleet()
+        start_at = self._start_fleet(requested_start_at)
         agents = [Agent(robot, deployment, self.processes, self.writer) for robot in AGENT_IDS]
         workload = Workload(deployment, self.cli, self._start_console(), agents, self.loops)
         workload.enrol_robots()
@@ -59,6 +62,9 @@ class Run:
             servers.copy_disks()
             servers.restart_liars(behaviours)
             settings |= {"liars": servers.liars, "behaviours": behaviours}
+        else:
+            workload.start_probes()
+            settings["steady_agents"] = AGENT_IDS[:STEADY_AGENT_COUNT]
         sleep_until(start_at)
         self.writer.record_event("run", read_clock_us(), settings, {})
 
@@ -138,12 +144,15 @@ class Run:
             raise TimeoutError(f"the console does not listen on port {port}")
         return Console(port, token_path.read_text().strip(), self.writer)
 
-    def _start_fleet(self) -> int:
+    def _start_fleet(self, requested_start_at: int | None) -> int:
         """Start the background load and return the Unix time at which its measurement begins."""
         directory = self.deployment.directory
         common = [f"{directory}/scenario.toml", f"--config={directory}/fleet/config.toml"]
         run_qlease("sim", "enrol", *common)
-        start_at = int(time.time()) + FLEET_START_S
+        earliest_start_at = int(time.time()) + FLEET_START_S
+        start_at = requested_start_at or earliest_start_at
+        if start_at < earliest_start_at:
+            raise TimeoutError(f"--start-at is {start_at}, but set-up ends at {earliest_start_at}")
         shard_options = [f"--shards={directory}/shards.txt", "--index=0"]
         for name, options in (("shard", shard_options), ("decide", [])):
             command = ["qlease", "sim", name, *common, *options, f"--start-at={start_at}"]

@@ -12,6 +12,11 @@ ALL_KINDS = [
     *("kill", "pause", "kill_quorum", "partition", "one_way_partition"),
     *("kill_gateways", "pause_gateways", "replace_replica"),
 ]
+# The kinds that the caller must inject in a run on separate hosts.
+EXTERNAL_KINDS = [
+    *("pause_liars", "pause_quorum", "isolate_quorum", "partition", "bridged_partition"),
+    *("empty_disk", "kill_gateways", "power_loss_all"),
+]
 BEHAVIOURS = [
     *("sign_stale_state", "acknowledge_early", "sign_future_expiry", "equivocate"),
     *("censor_revocations", "forge_decisions", "replay_decisions", "false_history"),

@@ -18,6 +18,9 @@ STEADY_AGENT_COUNT = 2
 # Robots without an agent, on which several clients race decisions.
 CONTENDED_IDS = [f"{ROBOT_PREFIX}contended-{index}" for index in range(3)]
 CONTENDED_WEIGHTS = [6, 3, 2]
+# A robot that is revoked at fixed intervals when the recorder does not know the times of faults.
+PROBE_ID = f"{ROBOT_PREFIX}probe"
+PROBE_INTERVAL_S = 0.5
 # Each change that removes trust, with the change that restores it.
 CHANGE_PAIRS: list[tuple[Json, Json]] = [
     ({"action": "revoke"}, {"action": "reinstate"}),
@@ -69,6 +72,15 @@ class Workload:
         self.loops.start_loop(self.console.read_robots, 0.1)
         self.loops.start_loop(partial(self.cli.change_status, AGENT_IDS[0], "revoke", "viewer"), 5)
 
+    def start_probes(self) -> None:
+        """Start requests in an open loop, so that some begin during and just after any fault."""
+        self.cli.enrol_robot(PROBE_ID, "f" * 64)
+        revoke_probe = partial(self.cli.change_status, PROBE_ID, "revoke")
+        read_status = partial(self.cli.record_command, "status", "status")
+        self.loops.start_loop(partial(self.loops.start_task, revoke_probe), PROBE_INTERVAL_S)
+        for read in (self.cli.read_robots, read_status):
+            self.loops.start_loop(partial(self.loops.start_task, read), 2 * PROBE_INTERVAL_S)
+
     def start_client_faults(self) -> None:
         """Start agent faults and key rotations, which overlap the server faults at random."""
         kinds = itertools.cycle(["freeze_agent", "kill_agent", "freeze_agent"])
@@ -78,7 +90,14 @@ class Workload:
             agent.inject_fault(next(kinds), generator.uniform(1, 5))
 
         self._start_seeded_loop("agent-faults", inject_agent_fault, 1)
-        self.loops.start_loop(self.cli.rotate_keys, self.deployment.duration_s / 9)
+        self.loops.start_task(self._rotate_keys_periodically)
+
+    def _rotate_keys_periodically(self) -> None:
+        # A liar's forgeries are valid only in the first epoch, so separate hosts prolong it.
+        delay_s = self.deployment.duration_s / 2 if self.deployment.server_hosts else 0
+        self.loops.stop_event.wait(delay_s)
+        while not self.loops.stop_event.wait((self.deployment.duration_s - delay_s) / 9):
+            self.cli.rotate_keys()
 
     def _start_seeded_loop(
         self, name: str, action: Callable[[random.Random], None], interval_s: float

@@ -34,7 +34,9 @@ class Example:
         self._add_robot_events()
         self.add_event("run", 0, {"is_small": False, "fault_kinds": ["pause_quorum"]}, {})
         self.add_event("fault", 35, {"kind": "pause_quorum"}, {}).start_us = 30 * SECOND
-        self.recovery = self.add_event("recovery", 37, {}, {"agents_renewed": True})
+        self.recovery = self.add_event(
+            "recovery", 37, {"after": "pause_quorum"}, {"agents_renewed": True}
+        )
         self.window = {"renewal_count": 9, "renewal_p99_ms": 300, "generator_late_percent": 0}
         self.window["worst_site_renewal_p99_ms"] = 300
         self.fleet: Json = {"violation_count": 0, "violations": [], "renewal_count": 9}
