@@ -32,7 +32,7 @@ class ExternalExample(Example):
         self.history["archive"][0].response["output"]["decision_count"] += 1
         self.replicas = [{"state": state} for state in ["ready"] * 6 + ["unreachable"]]
         self.status = self.add_event("status", 37, {}, {"output": {"replicas": self.replicas}})
-        self.renewed_motion = {"mode": "normal", "valid_until_us": 38 * SECOND}
+        self.renewed_motion = {"mode": "normal", "valid_until_us": 38_500_000}
         self.add_event("poll", 36, {}, {"motion": self.renewed_motion, "trusted": []})
         self.add_event("poll", 40, {}, {"motion": {**self.slow_motion}, "trusted": []})
         for poll in self.history["poll"]:
