@@ -118,7 +118,9 @@ def create_deployment(deployment: Deployment) -> None:
         }
         write_config(deployment, operator, {"key_file": "operator.key", **gateways})
     for gateway in GATEWAYS:
-        write_config(deployment, gateway, {"site": gateway.split("-")[0]})
+        # All robots share the address of the recorder's host.
+        settings = {"site": gateway.split("-")[0], "udp.rate_limit_per_ip": False}
+        write_config(deployment, gateway, settings)
     for index, replica in enumerate(REPLICAS):
         run_qlease("keygen", "replica", "--out-dir", directory / replica)
         keys = {f"{kind}_key_file": f"{kind}.key" for kind in ("identity", "attestation")}
