@@ -31,6 +31,7 @@ pub mod lease;
 pub mod merkle;
 pub mod quorum_time;
 pub mod radio;
+pub mod rate_limit;
 pub mod signature;
 #[cfg(feature = "std")]
 pub mod signing_key;

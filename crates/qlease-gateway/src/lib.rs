@@ -13,7 +13,6 @@
 mod catalog;
 mod gateway;
 mod outbox;
-mod rate_limit;
 mod responder;
 pub mod runtime;
 mod status_table;

@@ -7,12 +7,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use qlease_core::radio::{GatewayMessage, HINT_INDEX_COUNT_MAX, Hint};
+use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, SiteVersion, codec};
 
 use super::sources::SourceTable;
 use crate::Outbox;
 use crate::catalog::Site;
-use crate::rate_limit::TokenBucket;
 
 /// The shortest interval between rounds: longer than a 50 ms roaming gap.
 const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(60);

@@ -7,8 +7,7 @@ use hashbrown::DefaultHashBuilder;
 use indexmap::IndexMap;
 use qlease_core::MonotonicTime;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
-
-use crate::rate_limit::TokenBucket;
+use qlease_core::rate_limit::TokenBucket;
 
 /// The cost of one reply datagram. 50 a second is four times what a robot needs to download a full
 /// certificate every second.

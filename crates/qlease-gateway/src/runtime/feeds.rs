@@ -8,6 +8,7 @@ use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage};
+use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, ReplicaId, TimeNonce};
 use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError, Protocol, ServerKey};
 use tokio::sync::{mpsc, watch};
@@ -15,7 +16,6 @@ use tokio::sync::{mpsc, watch};
 use super::Shared;
 use super::worker::WorkerHandle;
 use crate::catalog::Publication;
-use crate::rate_limit::TokenBucket;
 use crate::subscriber::Subscriber;
 
 /// The capacity of the event channels. Waiting senders take turns, so a correct replica's message

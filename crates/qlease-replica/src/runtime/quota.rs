@@ -2,16 +2,18 @@
 //!
 //! A sender that exceeds its quota is not read from, so TCP slows it down and nothing is dropped.
 
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
+use qlease_clock::read_monotonic_time;
+use qlease_core::rate_limit::TokenBucket;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The most frames of one sender that wait for a worker.
-const SLOT_COUNT: u32 = 64;
+const QUEUE_SLOT_COUNT_MAX: u32 = 64;
 
 /// A frame takes one more slot for each multiple of this size, which bounds the waiting bytes.
-const SLOT_BYTES: usize = 64 << 10;
+const QUEUE_SLOT_SIZE_BYTES: usize = 64 << 10;
 
 /// The inverse of the share of a worker's time that one sender gets in the long run.
 const TIME_SHARE_DIVISOR: u32 = 3;
@@ -22,8 +24,7 @@ const BURST_WINDOW: Duration = Duration::from_millis(900);
 #[derive(Debug)]
 pub(super) struct Quota {
     slots: Arc<Semaphore>,
-    /// The sender is read from again at this time.
-    resume_at: Mutex<Instant>,
+    cpu_budget: Mutex<TokenBucket>,
 }
 
 /// A waiting frame's share of its sender's [`Quota`].
@@ -36,8 +37,8 @@ pub(super) struct Permit {
 impl Quota {
     pub(super) fn new() -> Arc<Self> {
         Arc::new(Self {
-            slots: Arc::new(Semaphore::new(SLOT_COUNT as usize)),
-            resume_at: Mutex::new(compute_window_start()),
+            slots: Arc::new(Semaphore::new(QUEUE_SLOT_COUNT_MAX as usize)),
+            cpu_budget: Mutex::default(),
         })
     }
 
@@ -47,25 +48,34 @@ impl Quota {
         frame_size: usize,
         is_expensive: bool,
     ) -> Permit {
-        let minimum = if is_expensive { SLOT_COUNT / 2 + 1 } else { 1 };
-        let slot_count = ((frame_size / SLOT_BYTES) as u32 + 1).clamp(minimum, SLOT_COUNT);
+        let minimum = if is_expensive {
+            QUEUE_SLOT_COUNT_MAX / 2 + 1
+        } else {
+            1
+        };
+        let slot_count =
+            ((frame_size / QUEUE_SLOT_SIZE_BYTES) as u32 + 1).clamp(minimum, QUEUE_SLOT_COUNT_MAX);
         let slots = self
             .slots
             .clone()
             .acquire_many_owned(slot_count)
             .await
             .expect("the semaphore is never closed");
-        let resume_at = *self
-            .resume_at
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
-        if resume_at > Instant::now() {
-            tokio::time::sleep_until(resume_at.into()).await;
+        let ready_time = self.lock_cpu_budget().get_ready_time(BURST_WINDOW);
+        let delay = ready_time.saturating_duration_since(read_monotonic_time());
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
         }
         Permit {
             quota: self.clone(),
             _slots: slots,
         }
+    }
+
+    fn lock_cpu_budget(&self) -> MutexGuard<'_, TokenBucket> {
+        self.cpu_budget
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -75,20 +85,12 @@ impl Permit {
         let start = read_thread_cpu_time();
         let result = work();
         let cost = read_thread_cpu_time().saturating_sub(start) * TIME_SHARE_DIVISOR;
-        let mut resume_at = self
-            .quota
-            .resume_at
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
         // One long step, such as loading a snapshot, must not silence a correct peer afterwards.
-        *resume_at = compute_window_start().max(*resume_at) + cost.min(BURST_WINDOW);
+        self.quota
+            .lock_cpu_budget()
+            .charge_cost(read_monotonic_time(), cost.min(BURST_WINDOW));
         result
     }
-}
-
-fn compute_window_start() -> Instant {
-    let now = Instant::now();
-    now.checked_sub(BURST_WINDOW).unwrap_or(now)
 }
 
 fn read_thread_cpu_time() -> Duration {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 
 /// The budget of one kind of connection: site snapshots of about 2,000,000 grants.
-const BUDGET_BYTES: usize = 128 << 20;
+const QUEUED_BYTES_MAX: usize = 128 << 20;
 
 /// One host's share of a budget. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -39,7 +39,7 @@ impl SendBudget {
 
     /// Returns `frame`, charged until it is dropped, or `None` if the host has used its share.
     pub(super) fn charge_frame(&self, frame: Bytes) -> Option<Bytes> {
-        if self.host_bytes.load(Relaxed) + self.total_bytes.load(Relaxed) >= BUDGET_BYTES {
+        if self.host_bytes.load(Relaxed) + self.total_bytes.load(Relaxed) >= QUEUED_BYTES_MAX {
             return None;
         }
         for counter in [&self.total_bytes, &self.host_bytes] {
@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn host_gets_half_of_the_free_budget_and_a_refund_for_dropped_frames() {
-        let frame = Bytes::from(vec![0; BUDGET_BYTES / 128 - FRAME_OVERHEAD_BYTES]);
+        let frame = Bytes::from(vec![0; QUEUED_BYTES_MAX / 128 - FRAME_OVERHEAD_BYTES]);
         let fill_share = |budget: &SendBudget| -> Vec<_> {
             std::iter::from_fn(|| budget.charge_frame(frame.clone()))
                 .take(128)

@@ -3,6 +3,7 @@
 use core::time::Duration;
 
 use qlease_core::MonotonicTime;
+use qlease_core::rate_limit::TokenBucket;
 
 /// Above the 99th percentile of a round trip across one access point, which is four hops.
 const TIMEOUT_MIN: Duration = Duration::from_millis(45);
@@ -57,19 +58,11 @@ impl RetransmissionTimer {
 
 /// Permits `RATE` operations a second, in bursts of up to one second's worth.
 #[derive(Default)]
-pub(super) struct RateLimit<const RATE: u32> {
-    /// The time by which all permitted operations are paid for.
-    settled_at: MonotonicTime,
-}
+pub(super) struct RateLimit<const RATE: u32>(TokenBucket);
 
 impl<const RATE: u32> RateLimit<RATE> {
     pub(super) fn try_acquire(&mut self, now: MonotonicTime) -> bool {
-        let second = Duration::from_secs(1);
-        let settled_at = self.settled_at.max(now) + second / RATE;
-        let is_permitted = settled_at <= now + second;
-        if is_permitted {
-            self.settled_at = settled_at;
-        }
-        is_permitted
+        let capacity = Duration::from_secs(1);
+        self.0.try_charge_cost(now, capacity / RATE, capacity)
     }
 }
