@@ -9,6 +9,7 @@ import argparse
 import json
 import math
 import subprocess
+from fractions import Fraction
 from pathlib import Path
 
 import tomllib
@@ -19,7 +20,6 @@ FIRST_GATEWAY_PORT = 7100
 FIRST_ROBOT_PORT = 8000
 # Shards end at access points, so one can have up to 60 robots more than the mean.
 SHARD_SIZE_MARGIN = 100
-GATEWAY_COUNT_MIN = 2
 
 
 def write_toml(path: Path, values: dict[str, object]) -> None:
@@ -41,22 +41,22 @@ def create_keys(program: str, directory: Path, replica_hosts: list[str]) -> None
 
 
 def place_gateways(
-    site_sizes: dict[str, int], fleet_hosts: list[str], robots_per_gateway: int
+    site_sizes: dict[str, int], fleet_hosts: list[str], gateway_count_min: int
 ) -> dict[str, list[str]]:
-    """Return each site's gateway hosts, spread evenly over the hosts that run the site's robots."""
-    hosts_per_robot = len(fleet_hosts) / sum(site_sizes.values())
-    first_robot = 0
+    """Return each site's gateway hosts: every host that runs some of the site's robots."""
+    hosts_per_robot = Fraction(len(fleet_hosts), sum(site_sizes.values()))
+    start = Fraction()
     placement = {}
     for name, size in site_sizes.items():
-        count = max(math.ceil(size / robots_per_gateway), GATEWAY_COUNT_MIN)
-        robots = (first_robot + size * (index + 0.5) / count for index in range(count))
-        placement[name] = [fleet_hosts[int(robot * hosts_per_robot)] for robot in robots]
-        first_robot += size
+        end = start + size * hosts_per_robot
+        hosts = list(dict.fromkeys(fleet_hosts[math.floor(start) : math.ceil(end)]))
+        placement[name] = hosts + hosts[:1] * (gateway_count_min - len(hosts))
+        start = end
     return placement
 
 
 def write_configs(
-    directory: Path, replica_hosts: list[str], gateway_hosts: dict[str, list[str]]
+    directory: Path, replica_hosts: list[str], gateway_hosts: dict[str, list[str]], interval_ms: int
 ) -> None:
     common: dict[str, object] = {
         "replica_addresses": [f"{host}:{REPLICA_PORT}" for host in replica_hosts],
@@ -70,6 +70,7 @@ def write_configs(
             "data_directory": "data",
             "identity_key_file": "identity.key",
             "attestation_key_file": "attestation.key",
+            "attestation.interval_ms": interval_ms,
         }
         write_toml(directory / host / f"replica-{index}.toml", common | replica)
     operator = common | {"trust_bundle_file": "trust-bundle.toml", "key_file": "operator.key"}
@@ -106,15 +107,18 @@ def main() -> None:
         required=True,
         help="the host of each shard; gateways run there too",
     )
-    parser.add_argument("--robots-per-gateway", type=int, default=5000)
+    parser.add_argument("--gateways-per-site", type=int, default=2, help="the least number")
+    parser.add_argument("--attestation-interval-ms", type=int, default=25)
     parser.add_argument("--qlease", default="qlease", help="path of the qlease executable")
     arguments = parser.parse_args()
     sites = tomllib.loads(arguments.scenario.read_text())["sites"]
     site_sizes = {site["name"]: site["robot_count"] for site in sites}
     arguments.out_dir.mkdir(parents=True)
     create_keys(arguments.qlease, arguments.out_dir, arguments.replica_hosts)
-    gateway_hosts = place_gateways(site_sizes, arguments.fleet_hosts, arguments.robots_per_gateway)
-    write_configs(arguments.out_dir, arguments.replica_hosts, gateway_hosts)
+    gateway_hosts = place_gateways(site_sizes, arguments.fleet_hosts, arguments.gateways_per_site)
+    write_configs(
+        arguments.out_dir, arguments.replica_hosts, gateway_hosts, arguments.attestation_interval_ms
+    )
     write_shards(arguments.out_dir, arguments.fleet_hosts, sum(site_sizes.values()))
 
 

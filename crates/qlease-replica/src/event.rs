@@ -23,11 +23,11 @@ pub(crate) enum LedgerEvent {
     },
     /// The replica must sign nothing until the next [`Self::Activated`].
     Suspended,
-    /// The log is durable up to `height`, and these are the new site versions in order.
-    Committed {
-        height: Height,
-        versions: Vec<SiteVersion>,
-    },
+    /// The next durable version of a site. Each is an event of its own, so that its frames leave
+    /// while the attester signs those of the block's other sites.
+    SiteChanged(SiteVersion),
+    /// The log is durable up to `height`. R2: every site version up to it has preceded this event.
+    Committed { height: Height },
     /// R8: the times from which the attester must leave out a site, or all sites.
     Deadlines(Deadlines),
     /// The encoded feed message of the change that ends `closed_epoch` (R11).

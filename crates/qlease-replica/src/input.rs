@@ -29,6 +29,7 @@ impl LedgerInput {
                 PeerMessage::GetBlocks { .. }
                     | PeerMessage::GetChunk { .. }
                     | PeerMessage::GetDecisions(_)
+                    | PeerMessage::GetProposal { .. }
             ) | Self::Client(
                 _,
                 ClientRequest {

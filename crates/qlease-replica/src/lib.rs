@@ -8,6 +8,7 @@
 //! `docs/protocol/replica.md` describes the protocol, and `docs/protocol/rules.md` states R1 to R11.
 
 mod attester;
+pub mod compact_proposal;
 mod error;
 mod event;
 mod input;

@@ -7,6 +7,7 @@ use qlease_core::{Closing, Digest, Epoch, EpochChange, Height, MonotonicTime, Wa
 use qlease_registry::{DecisionDigest, KeyRegistration, SignedDecision};
 use rand::Rng;
 
+use crate::compact_proposal::CompactProposal;
 use crate::storage::Table;
 
 /// The largest encoded [`PeerMessage`] in bytes: a full sync response or snapshot chunk, followed by
@@ -64,6 +65,15 @@ pub enum PeerMessage {
         sent_at: MonotonicTime,
         /// The sender's wall clock.
         time: WallTime,
+    },
+    /// A proposal without the decisions that the receiver probably holds.
+    CompactProposal(CompactProposal),
+    /// Requests a proposal again that the sender could not expand.
+    GetProposal {
+        /// The digest of the proposed block.
+        block_digest: Digest,
+        /// The decisions that the answer can omit.
+        known: Vec<DecisionDigest>,
     },
 }
 

@@ -71,7 +71,7 @@ impl ClientTraffic {
     ) -> Option<ClientResponse> {
         if let Response::Committed(record) = &message.response {
             self.committed.extend(
-                self.find_submission(record)
+                self.find_submission(&record.digest)
                     .map(|decision| (decision.clone(), record.outcomes.clone())),
             );
             self.last_record = Some(record.clone());
@@ -83,7 +83,7 @@ impl ClientTraffic {
         match &mut message.response {
             Response::Receipt(receipt) => {
                 let removes_trust = self
-                    .find_submission(&receipt.record)
+                    .find_submission(&receipt.record.digest)
                     .is_some_and(|signed| signed.decision.command.removes_trust());
                 if behaviours.should_withhold_signature()
                     || removes_trust && behaviours.begin_action(Behaviour::CensorRevocations)
@@ -133,11 +133,11 @@ impl ClientTraffic {
         decisions
     }
 
-    fn find_submission(&self, record: &DecisionRecord) -> Option<&SignedDecision> {
+    pub(super) fn find_submission(&self, target: &Digest) -> Option<&SignedDecision> {
         self.submissions
             .iter()
             .rev()
-            .find_map(|(digest, decision)| (*digest == record.digest).then_some(decision))
+            .find_map(|(digest, decision)| (digest == target).then_some(decision))
     }
 }
 

@@ -26,6 +26,7 @@ use qlease_consensus::{Message, Statement};
 use qlease_core::feed::FeedRequest;
 use qlease_core::{ClockReading, MonotonicTime, ReplicaId, WallTime, codec};
 use qlease_registry::{ClientRequest, ClientResponse, Request};
+use qlease_replica::compact_proposal::CompactProposal;
 use qlease_replica::message::PeerMessage;
 use qlease_replica::storage::StorageFile;
 use qlease_replica::{Environment, LinkId, Router, SystemEnvironment};
@@ -139,7 +140,7 @@ impl Environment for FaultyEnvironment {
             _ if behaviours.is_empty() => {}
             LinkId::Replica(_) => {
                 if let Some(PeerMessage::Consensus(Message::Proposal { block, .. })) =
-                    decode_frame(&frame)
+                    self.decode_peer_frame(&frame)
                 {
                     self.consensus.lock().observe_block(block);
                 }
@@ -214,8 +215,11 @@ impl FaultyEnvironment {
         frame: &[u8],
         behaviours: &Behaviours<'_>,
     ) -> Option<Vec<Bytes>> {
-        let message = decode_frame(frame)?;
-        if let PeerMessage::Consensus(
+        let message = self.decode_peer_frame(frame)?;
+        if let PeerMessage::CompactProposal(CompactProposal {
+            proposal: signed, ..
+        })
+        | PeerMessage::Consensus(
             Message::Proposal {
                 proposal: signed, ..
             }
@@ -252,6 +256,18 @@ impl FaultyEnvironment {
                 behaviours,
             )),
         })
+    }
+
+    /// Expands a compact proposal from the observed submissions, so that behaviours see its block.
+    fn decode_peer_frame(&self, frame: &[u8]) -> Option<PeerMessage> {
+        let message = decode_frame(frame)?;
+        if let PeerMessage::CompactProposal(compact) = &message
+            && let clients = self.clients.lock()
+            && let Ok(expanded) = compact.expand(|digest| clients.find_submission(digest))
+        {
+            return Some(PeerMessage::Consensus(expanded));
+        }
+        Some(message)
     }
 }
 

@@ -116,10 +116,8 @@ impl Attester {
                 self.receipts.cancel_delays();
                 self.attest_all_sites(now);
             }
-            LedgerEvent::Committed { height, versions } => {
-                versions
-                    .into_iter()
-                    .for_each(|version| self.publish_version(now, version));
+            LedgerEvent::SiteChanged(version) => self.publish_version(now, version),
+            LedgerEvent::Committed { height } => {
                 if self.is_active {
                     self.receipts.start_delay(height, release_at);
                 }
@@ -263,7 +261,6 @@ impl Attester {
             .signer
             .as_ref()
             .filter(|_| self.can_attest(now.monotonic));
-        let tick = self.schedule.compute_tick(now.wall);
         for (id, site) in self.sites.range_mut(range) {
             let is_overdue = self
                 .deadlines
@@ -274,7 +271,7 @@ impl Attester {
                 site.discard_chain();
                 continue;
             };
-            if site.attest_header(tick, signer, &mut self.rng, &mut self.outbox) {
+            if site.attest_header(now.wall, signer, &mut self.rng, &mut self.outbox) {
                 self.metrics.attestation_signatures.inc();
             }
         }

@@ -12,9 +12,13 @@ use rand::Rng;
 use super::EpochSigner;
 use crate::link::{LinkId, Outbox, encode_frame};
 
+/// The least time between the ticks of two groups of sites. With a long interval and many gateways,
+/// the groups spread a replica's packets over the interval (`journal/scale.md`).
+const GROUP_SPACING_MIN_MS: u16 = 16;
+
 /// When a replica attests, and for how long one signature can be extended.
 ///
-/// All replicas attest at the same multiples of the interval, called ticks, and start a site's
+/// All replicas attest a site at the same instants, called ticks, one interval apart, and start its
 /// next chain at the same tick. A lease is therefore equally fresh whichever five replicas answer,
 /// and a robot downloads new signatures once per chain instead of once per replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,18 +40,29 @@ impl AttestationSchedule {
         }
     }
 
-    /// Returns the last tick that is not after `time`.
-    pub(super) fn compute_tick(&self, time: WallTime) -> u64 {
-        time.as_micros() / (u64::from(self.interval_ms) * 1000)
-    }
-
+    /// Returns the time from `time` to the next tick of any site.
     pub(super) fn compute_next_tick_delay(&self, time: WallTime) -> Duration {
-        self.compute_tick_time(self.compute_tick(time) + 1)
+        (0..self.count_groups())
+            .map(SiteId)
+            .map(|site| self.compute_tick_time(site, self.compute_tick(site, time) + 1))
+            .fold(WallTime::MAX, Ord::min)
             .saturating_duration_since(time)
     }
 
-    fn compute_tick_time(&self, tick: u64) -> WallTime {
-        WallTime::from_millis(tick * u64::from(self.interval_ms))
+    fn count_groups(&self) -> u32 {
+        (self.interval_ms / GROUP_SPACING_MIN_MS).max(1).into()
+    }
+
+    /// Returns the last tick of `site` that is not after `time`.
+    fn compute_tick(&self, site: SiteId, time: WallTime) -> u64 {
+        let elapsed = time.saturating_duration_since(self.compute_tick_time(site, 0));
+        elapsed.as_millis() as u64 / u64::from(self.interval_ms)
+    }
+
+    fn compute_tick_time(&self, site: SiteId, tick: u64) -> WallTime {
+        let (interval_ms, group_count) = (u64::from(self.interval_ms), self.count_groups());
+        let offset_ms = interval_ms * u64::from(site.0 % group_count) / u64::from(group_count);
+        WallTime::from_millis(tick * interval_ms + offset_ms)
     }
 
     /// Returns how many ticks follow `tick` before the next chain of `site` starts. The site ID
@@ -103,11 +118,11 @@ impl SiteAttester {
         self.attestation = None;
     }
 
-    /// Attests the header at `tick`, unless that is done or nobody listens. Returns whether it took
-    /// a new signature. R1: `tick` is not after the clock reading, which bounds the expiry.
+    /// Attests the header at the last tick, unless that is done or nobody listens. Returns whether
+    /// it took a new signature. R1: the tick is not after the reading `now`, which bounds the expiry.
     pub(super) fn attest_header(
         &mut self,
-        tick: u64,
+        now: WallTime,
         signer: &EpochSigner,
         rng: &mut impl Rng,
         outbox: &mut Outbox,
@@ -115,10 +130,12 @@ impl SiteAttester {
         let Some(header_hash) = self.header_hash else {
             return false;
         };
+        let tick = self.schedule.compute_tick(self.site, now);
         if self.subscribers.is_empty() || self.extend_attestation(tick, outbox) {
             return false;
         }
-        let expiry = self.schedule.compute_tick_time(tick) + signer.bundle.timing.lease_duration();
+        let expiry = self.schedule.compute_tick_time(self.site, tick)
+            + signer.bundle.timing.lease_duration();
         let mut statement =
             AttestationStatement::new(&signer.bundle, signer.replica, header_hash, expiry);
         let length = self.schedule.compute_chain_length(self.site, tick);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_consensus::CommittedBlock;
-use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_core::{Height, MonotonicTime, ReplicaId};
 use qlease_registry::{DecisionRecord, Response};
 
 use super::Ledger;
@@ -14,13 +14,19 @@ use super::proposal::PayloadSource;
 use super::records::DISK_STATUS;
 use super::state::Batch;
 use crate::ReplicaError;
-use crate::event::LedgerEvent;
-use crate::message::PeerMessage;
+use crate::event::{LedgerEvent, SiteVersion};
 
 /// The shortest time from one commit to the next proposal. On a fast network a burst would
 /// otherwise get a block, and a site header for every robot to download, for each decision or two.
 /// A single decision is not delayed. See `journal/replica-threads.md`.
-const BLOCK_INTERVAL: Duration = Duration::from_millis(25);
+const BLOCK_INTERVAL_MIN: Duration = Duration::from_millis(25);
+
+/// The interval for each site that a block changed. Each costs a signature and 2.7 kB per gateway,
+/// so a burst across hundreds of sites gets fewer and larger blocks. See `journal/scale.md`.
+const BLOCK_INTERVAL_PER_SITE: Duration = Duration::from_millis(2);
+
+/// The longest interval: a third of the age at which a pending decision is overdue (R8).
+const BLOCK_INTERVAL_MAX: Duration = Duration::from_millis(200);
 
 impl Ledger {
     /// Runs consensus once. A decided block is committed by the next step, so that this replica's
@@ -48,7 +54,7 @@ impl Ledger {
             self.broadcast_heartbeat(now);
         }
         for message in output.messages {
-            self.broadcast_message(&PeerMessage::Consensus(message));
+            self.broadcast_consensus_message(now, message);
         }
         for evidence in output.evidence {
             let statement = evidence.first.statement;
@@ -133,13 +139,18 @@ impl Ledger {
             self.list_peer_ids()
                 .for_each(|peer| self.send_epoch_proofs(peer, first_epoch));
         }
-        self.events.push_back(LedgerEvent::Committed {
-            height,
-            versions: batch.versions,
-        });
+        self.next_block_at = Some(now + compute_block_interval(batch.versions.len()));
+        self.publish_commit(height, batch.versions);
 
         self.start_next_height(now, batch.decisions)?;
         Ok(true)
+    }
+
+    /// Passes the site `versions` up to the durable `height` to the attester.
+    pub(super) fn publish_commit(&mut self, height: Height, versions: Vec<SiteVersion>) {
+        self.events
+            .extend(versions.into_iter().map(LedgerEvent::SiteChanged));
+        self.events.push_back(LedgerEvent::Committed { height });
     }
 
     fn start_next_height(
@@ -165,8 +176,12 @@ impl Ledger {
         }
         self.publish_deadlines(now);
         self.broadcast_heartbeat(now);
-        self.next_block_at = Some(now + BLOCK_INTERVAL);
         self.has_immediate_work = true;
         Ok(())
     }
+}
+
+fn compute_block_interval(changed_site_count: usize) -> Duration {
+    (BLOCK_INTERVAL_PER_SITE * changed_site_count as u32)
+        .clamp(BLOCK_INTERVAL_MIN, BLOCK_INTERVAL_MAX)
 }

@@ -16,6 +16,7 @@ mod mempool;
 mod peer_messages;
 mod peers;
 mod proposal;
+mod proposal_transfer;
 mod reconfiguration;
 mod records;
 mod recovery;
@@ -28,7 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_consensus::CommittedBlock;
+use qlease_consensus::{CommittedBlock, Message};
 use qlease_core::feed::FeedMessage;
 use qlease_core::{Closing, Epoch, Height, MonotonicTime, SiteId, TrustBundle};
 use rand_chacha::ChaCha20Rng;
@@ -70,6 +71,8 @@ pub(crate) struct Ledger {
     own_closing: Option<(Epoch, Closing)>,
     peers: Peers,
     mempool: Mempool,
+    /// The last proposal that this replica sent, for peers that cannot expand it.
+    last_proposal: Option<Message>,
     block_sync: BlockSync,
     snapshot_server: SnapshotServer,
     download: Option<Download>,
@@ -122,6 +125,7 @@ impl Ledger {
             own_closing: None,
             peers: Peers::default(),
             mempool: Mempool::default(),
+            last_proposal: None,
             block_sync: BlockSync::default(),
             snapshot_server: SnapshotServer::default(),
             download: None,
@@ -257,10 +261,7 @@ impl Ledger {
         }
         let votes = self.read_own_votes(state.tip.next_height())?;
         let voter = Voter::new(&self.options, &state, &votes)?;
-        self.events.push_back(LedgerEvent::Committed {
-            height: state.tip.height,
-            versions: state.list_current_versions(),
-        });
+        self.publish_commit(state.tip.height, state.list_current_versions());
         self.log = Some(Log {
             state,
             voter,

@@ -36,6 +36,11 @@ impl Ledger {
                     log.voter.consensus.handle_message(peer, message);
                 }
             }
+            PeerMessage::CompactProposal(compact) => self.handle_compact_proposal(peer, &compact),
+            PeerMessage::GetProposal {
+                block_digest,
+                known,
+            } => self.send_proposal(peer, block_digest, known),
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(now, peer, heartbeat)?,
             PeerMessage::GetDecisions(digests) => {
                 let pending = digests

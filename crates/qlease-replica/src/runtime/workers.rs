@@ -109,8 +109,8 @@ pub(super) fn run_attester(
                 Err(TryRecvError::Empty) => break,
                 Err(TryRecvError::Disconnected) => return,
             }
+            context.send_frames(|| attester.poll_transmit());
         }
-        context.send_frames(|| attester.poll_transmit());
         for (input, permit) in take_batch(inputs) {
             charge_work(permit, || {
                 attester.handle_input(environment.read_clocks(), input)

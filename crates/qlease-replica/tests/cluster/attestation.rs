@@ -1,9 +1,10 @@
 //! R1, R7 and R8: when a replica attests, and with which expiry.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::{Digest, SiteId};
+use qlease_core::{Digest, Epoch, SiteId};
 use qlease_replica::AttestationSchedule;
 use qlease_replica::message::PeerMessage;
 
@@ -43,6 +44,26 @@ fn r1_expiry_is_at_most_one_interval_short_of_the_lease_duration() {
             }
         }
     }
+}
+
+#[test]
+fn sites_tick_at_different_instants_on_which_all_replicas_agree() {
+    let mut cluster =
+        Cluster::with_options(|options| options.schedule = AttestationSchedule::new(200, 2000));
+    let offsets = ["north", "south"].map(|name| {
+        let (site, epoch) = (SiteId::from_name(name), Epoch(0));
+        for index in ALL {
+            cluster.send_feed_request(index, FeedRequest::Subscribe { site, epoch });
+        }
+        let start = cluster.now.wall;
+        cluster.run_millis(1000);
+        ALL.into_iter()
+            .flat_map(|index| cluster.list_attestations(index, start))
+            .map(|attestation| attestation.get_expiry().as_micros() % 200_000)
+            .collect::<BTreeSet<_>>()
+    });
+    assert_eq!(offsets.each_ref().map(BTreeSet::len), [1, 1]);
+    assert_ne!(offsets[0], offsets[1]);
 }
 
 #[test]

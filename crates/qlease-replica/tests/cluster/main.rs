@@ -1,6 +1,7 @@
 //! Seven real replica cores on a virtual network and clock, with one gateway and one client.
 
 mod attestation;
+mod compact_proposals;
 mod decisions;
 mod harness;
 mod reconfiguration;
