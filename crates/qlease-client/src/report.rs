@@ -18,7 +18,7 @@ pub struct ChangeReport {
     /// The number of entries whose outcome is unknown.
     pub unknown_count: usize,
     /// The time after which no honest robot grants the trust that the acknowledged entries removed
-    /// (P3), if they removed any.
+    /// (P3), if their actions can remove any.
     pub effective_at: Option<String>,
     /// The IDs that were unknown until this change removed trust from them. They may be misspelt.
     pub unknown_ids: Vec<RobotId>,
@@ -124,7 +124,8 @@ impl Client {
                 .enumerate()
             {
                 let result = get_entry_result(result, index);
-                if matches!(result, EntryResult::Applied { .. }) && change.action.removes_trust() {
+                if matches!(result, EntryResult::Applied { .. }) && change.action.can_remove_trust()
+                {
                     report
                         .effective_at
                         .get_or_insert_with(|| format_time(effective_at));

@@ -148,6 +148,22 @@ impl RobotAction {
         self.get_expected_version().is_none()
     }
 
+    /// Returns whether the action can invalidate a grant, which peers then trust for up to the
+    /// revocation bound (P3). A move and a key rotation both add and remove trust.
+    pub fn can_remove_trust(&self) -> bool {
+        match self {
+            Self::RemoveZones { .. }
+            | Self::Revoke
+            | Self::Retire
+            | Self::Move { .. }
+            | Self::RotateKey { .. } => true,
+            Self::Enrol { .. }
+            | Self::Admit { .. }
+            | Self::Reinstate { .. }
+            | Self::SetLabels { .. } => false,
+        }
+    }
+
     /// Returns the name that output and the audit log use.
     pub fn get_name(&self) -> &'static str {
         match self {

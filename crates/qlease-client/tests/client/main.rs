@@ -5,3 +5,4 @@ mod csv;
 mod import;
 mod mock_cluster;
 mod quorum;
+mod report;
