@@ -51,6 +51,8 @@ enum Conflict {
         "robot is enrolled with another site, zones, labels or status; pass --update to change it"
     )]
     StateDiffers,
+    #[error("robot is active and cannot become unenrolled; use `qlease robot revoke` or `retire`")]
+    UnenrolledRow,
 }
 
 /// Plans the import of `inventory`. `records` holds the current record of each row's robot.
@@ -97,6 +99,9 @@ impl ImportPlan {
         existing_robots: ExistingRobots,
     ) -> Result<(), Conflict> {
         let (changes, counter) = if let Some(enrolment) = record.get_active_enrolment() {
+            if row.status == RobotStatus::Unenrolled {
+                return Err(Conflict::UnenrolledRow);
+            }
             let mut actions = match &row.enrolment {
                 Some(target) => plan_update(enrolment, record.version, target, sites)?,
                 None => Vec::new(),

@@ -12,7 +12,7 @@ async fn import_rows(
     rows: &str,
     existing_robots: ExistingRobots,
 ) -> ImportPlan {
-    let inventory = parse_text(&format!("id,site,zones,key_hash,labels\n{rows}")).unwrap();
+    let inventory = parse_text(&format!("id,site,zones,key_hash,labels,status\n{rows}")).unwrap();
     let robot_ids: Vec<_> = inventory.rows.iter().map(|row| row.id.clone()).collect();
     let records = cluster.client.get_robots(&robot_ids).await.unwrap();
     let plan = plan_import(
@@ -86,4 +86,15 @@ async fn an_enrolled_robot_changes_only_on_request_and_keeps_its_key() {
             .message
             .contains("zone \"bay\" does not exist")
     );
+}
+
+#[tokio::test]
+async fn an_active_robot_does_not_match_an_unenrolled_row() {
+    let cluster = MockCluster::start().await;
+    cluster.enrol_robot("a").await;
+    for existing_robots in [ExistingRobots::Reject, ExistingRobots::Update] {
+        let plan = import_rows(&cluster, "a,,,,,unenrolled", existing_robots).await;
+        assert_eq!((plan.unchanged_count, plan.changes.len()), (0, 0));
+        assert!(plan.errors[0].message.contains("cannot become unenrolled"));
+    }
 }
