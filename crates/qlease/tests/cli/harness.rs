@@ -9,7 +9,7 @@ use qlease_cluster::{ClusterSpec, LocalCluster};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_qlease");
+pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_qlease");
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct CommandOutput {
@@ -43,6 +43,15 @@ impl CommandOutput {
 
 /// Runs `qlease` in `directory` with `arguments`, which are separated by spaces.
 pub(crate) fn run_qlease(directory: &Path, arguments: &str) -> CommandOutput {
+    run_with_timeout(directory, arguments, LIVENESS_TIMEOUT)
+}
+
+/// Does [`run_qlease`] with `timeout` for each decision or read.
+pub(crate) fn run_with_timeout(
+    directory: &Path,
+    arguments: &str,
+    timeout: Duration,
+) -> CommandOutput {
     let mut command = Command::new(PROGRAM);
     command
         .args(arguments.split(' '))
@@ -50,13 +59,19 @@ pub(crate) fn run_qlease(directory: &Path, arguments: &str) -> CommandOutput {
         .stdin(Stdio::null());
     command
         .env("QLEASE_CONFIG", "operator.toml")
-        .env("QLEASE_TIMEOUT", LIVENESS_TIMEOUT.as_secs().to_string());
+        .env("QLEASE_TIMEOUT", timeout.as_secs().to_string());
     let output = command.output().unwrap();
     CommandOutput {
         exit_code: output.status.code().unwrap(),
         stdout: String::from_utf8(output.stdout).unwrap(),
         stderr: String::from_utf8(output.stderr).unwrap(),
     }
+}
+
+/// Serializes the tests that start servers, which would otherwise compete for cores.
+pub(crate) fn acquire_cluster_lock() -> MutexGuard<'static, ()> {
+    static LOCK: Mutex<()> = Mutex::new(());
+    LOCK.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Seven replicas, and the site `north` with the zones `dock` and `lift`. One runs at a time.
@@ -68,8 +83,7 @@ pub(crate) struct TestCluster {
 
 impl TestCluster {
     pub(crate) fn start() -> Self {
-        static LOCK: Mutex<()> = Mutex::new(());
-        let lock = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        let lock = acquire_cluster_lock();
         let directory = tempfile::tempdir().unwrap();
         let nodes = LocalCluster::open(
             directory.path(),

@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::{Child, Command, Output};
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use serde_json::Value;
+use qlease_client::DEFAULT_TIMEOUT;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_qlease");
+use crate::harness::{PROGRAM, acquire_cluster_lock, run_with_timeout};
+
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Kills `qlease dev` when a test fails, which also ends its children.
@@ -52,25 +53,6 @@ fn start_dev(directory: &Path, expected_figures: &str) -> DevProcess {
     dev
 }
 
-fn run_qlease(directory: &Path, arguments: &str) -> Output {
-    let mut command = Command::new(PROGRAM);
-    command
-        .args(arguments.split(' '))
-        .current_dir(directory)
-        .env("QLEASE_CONFIG", directory.join("operator.toml"));
-    command.output().unwrap()
-}
-
-fn assert_success(directory: &Path, arguments: &str) -> Vec<u8> {
-    let output = run_qlease(directory, arguments);
-    assert!(
-        output.status.success(),
-        "{arguments}: {}",
-        String::from_utf8_lossy(&output.stderr)
-    );
-    output.stdout
-}
-
 /// Counts the processes whose command line names `directory`.
 fn count_processes(directory: &Path) -> usize {
     let command_lines = fs::read_dir("/proc")
@@ -83,17 +65,16 @@ fn count_processes(directory: &Path) -> usize {
 
 #[test]
 fn p1_revocation_survives_sigkill_of_all_replicas() {
+    let _lock = acquire_cluster_lock();
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
+    let run_command = |arguments| run_with_timeout(directory, arguments, DEFAULT_TIMEOUT);
     let dev = start_dev(directory, "normal 12  conservative 0");
     // `dev` itself, seven replicas, four gateways and the fleet.
     assert_eq!(count_processes(directory), 13);
-    let second_run = run_qlease(directory, "dev --data-dir .");
-    assert!(
-        String::from_utf8_lossy(&second_run.stderr).contains("in use by another running cluster")
-    );
-    assert_success(directory, "lease fetch north-0000 --out robot.lease");
-    assert_success(directory, "robot revoke north-0000 --reason test --yes");
+    run_command("dev --data-dir .").assert_failure(1, "in use by another running cluster");
+    run_command("lease fetch north-0000 --out robot.lease").assert_success();
+    run_command("robot revoke north-0000 --reason test --yes").assert_success();
 
     // The kernel sends SIGKILL to every child of a killed `dev`.
     drop(dev);
@@ -102,23 +83,16 @@ fn p1_revocation_survives_sigkill_of_all_replicas() {
     });
 
     let mut dev = start_dev(directory, "normal 11  conservative 1");
-    let robots: Value =
-        serde_json::from_slice(&assert_success(directory, "robot list --output json")).unwrap();
+    let robots = run_command("robot list --output json")
+        .assert_success()
+        .parse_json();
     assert_eq!(
         [&robots[0]["id"], &robots[0]["status"], &robots[1]["status"]],
         ["north-0000", "revoked", "active"]
     );
-    assert!(
-        !run_qlease(directory, "lease fetch north-0000 --out revoked.lease")
-            .status
-            .success()
-    );
-    assert!(
-        !run_qlease(directory, "lease verify robot.lease")
-            .status
-            .success()
-    );
-    assert_success(directory, "lease fetch north-0001 --out robot.lease");
+    run_command("lease fetch north-0000 --out revoked.lease").assert_failure(1, "it is revoked");
+    run_command("lease verify robot.lease").assert_failure(1, "expired");
+    run_command("lease fetch north-0001 --out robot.lease").assert_success();
 
     assert!(
         Command::new("sh")

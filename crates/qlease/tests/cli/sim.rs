@@ -1,13 +1,11 @@
 //! `qlease sim run` against real replica and gateway processes.
 
 use std::process::{Command, Output};
-use std::sync::{Mutex, PoisonError};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// Each run starts eleven servers, so runs take turns.
-static RUN_LOCK: Mutex<()> = Mutex::new(());
+use crate::harness::{PROGRAM, acquire_cluster_lock};
 
 const FLEET: &str = r#"
 sites = [{ name = "north", robot_count = 70, zone_count = 5 }, { name = "south", robot_count = 30, zone_count = 3 }]
@@ -15,14 +13,14 @@ clocks = { robot_offset_ms = [-250, 250] }
 "#;
 
 fn run_simulator(scenario: &str, arguments: &[&str]) -> (Output, TempDir) {
-    let _guard = RUN_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    let _lock = acquire_cluster_lock();
     let directory = TempDir::new().unwrap();
     std::fs::write(
         directory.path().join("scenario.toml"),
         format!("{FLEET}{scenario}"),
     )
     .unwrap();
-    let output = Command::new(env!("CARGO_BIN_EXE_qlease"))
+    let output = Command::new(PROGRAM)
         .args(["sim", "run", "scenario.toml", "--report", "report.json"])
         .args(arguments)
         .current_dir(&directory)

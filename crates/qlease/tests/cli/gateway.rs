@@ -1,7 +1,7 @@
 //! A gateway process with several UDP threads, between real replicas and real robots.
 
 use std::net::UdpSocket;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use qlease_client::{Client, ClientOptions, SiteStatus, fetch_site_status};
@@ -12,13 +12,15 @@ use qlease_registry::{Command, RobotAction, RobotChange, SiteDefinition};
 use qlease_robot::udp::wait_for_event;
 use qlease_robot::{ConservativeReason, Robot, RobotConfig, RobotKey};
 
+use crate::harness::{PROGRAM, acquire_cluster_lock};
+
 const SITE_NAME: &str = "north";
 const GATEWAY: Node = Node::Gateway { site: 0, index: 0 };
 const ROBOT_COUNT: usize = 6;
 const TIMEOUT: Duration = Duration::from_secs(90);
 
-/// Starts a robot on its own thread, and returns its enrolment.
-fn spawn_robot(cluster: &LocalCluster, index: usize) -> RobotChange {
+/// Starts a robot on a thread that ends with `owner`, and returns its enrolment.
+fn spawn_robot(cluster: &LocalCluster, index: usize, owner: Weak<()>) -> RobotChange {
     let (robot_id, key) = (
         RobotId::new(&format!("robot-{index}")).unwrap(),
         RobotKey::from_seed(&[index as u8; 32]),
@@ -41,7 +43,10 @@ fn spawn_robot(cluster: &LocalCluster, index: usize) -> RobotChange {
     let mut robot = Robot::new(config, key, [!(index as u8); 32], read_clocks()).unwrap();
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     std::thread::spawn(move || {
-        while wait_for_event(&mut robot, &socket, read_monotonic_time() + TIMEOUT).is_ok() {}
+        while owner.strong_count() > 0 {
+            let deadline = read_monotonic_time() + Duration::from_millis(100);
+            wait_for_event(&mut robot, &socket, deadline).unwrap();
+        }
     });
     RobotChange { robot_id, action }
 }
@@ -62,10 +67,16 @@ async fn wait_for_status(
     }
 }
 
-#[tokio::test]
-async fn status_reports_follow_a_revocation_and_a_gateway_restart() {
+#[test]
+fn status_reports_follow_a_revocation_and_a_gateway_restart() {
+    let _lock = acquire_cluster_lock();
+    check_status_reports();
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn check_status_reports() {
     let directory = tempfile::tempdir().unwrap();
-    let mut spec = ClusterSpec::new(env!("CARGO_BIN_EXE_qlease"), vec![SITE_NAME.into()]);
+    let mut spec = ClusterSpec::new(PROGRAM, vec![SITE_NAME.into()]);
     spec.gateways_per_site = 1;
     spec.gateway_overrides = "udp = { thread_count = 3 }".parse().unwrap();
     let cluster = LocalCluster::open(directory.path(), spec).unwrap();
@@ -84,8 +95,9 @@ async fn status_reports_follow_a_revocation_and_a_gateway_restart() {
         )
         .await
         .unwrap();
+    let robot_owner = Arc::new(());
     let enrolments: Vec<_> = (0..ROBOT_COUNT)
-        .map(|index| spawn_robot(&cluster, index))
+        .map(|index| spawn_robot(&cluster, index, Arc::downgrade(&robot_owner)))
         .collect();
     let revoked = enrolments[0].robot_id.clone();
     client.change_robots(enrolments, "test").await.unwrap();

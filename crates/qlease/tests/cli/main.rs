@@ -1,0 +1,10 @@
+//! Tests of the `qlease` program, with server processes on loopback.
+
+mod administration;
+mod dev;
+mod gateway;
+mod harness;
+mod lease;
+mod offline;
+mod robots;
+mod sim;
