@@ -197,7 +197,7 @@ async fn populate_site(client: &Client, site: usize, grant_count: u32) -> Result
         zone_names: vec!["floor".to_owned()],
     };
     client
-        .decide(Command::CreateSite(definition), "benchmark")
+        .submit_command(Command::CreateSite(definition), "benchmark")
         .await?;
     enrol_robots(
         client,

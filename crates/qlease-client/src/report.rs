@@ -144,7 +144,7 @@ impl ChangeReport {
             EntryResult::Rejected { .. } => self.rejected_count += 1,
             EntryResult::Unknown => self.unknown_count += 1,
         }
-        if result == (EntryResult::Applied { version: 1 }) && change.action.removes_trust() {
+        if result == (EntryResult::Applied { version: 1 }) && change.action.only_removes_trust() {
             self.unknown_ids.push(change.robot_id.clone());
         }
         self.entries.push(EntryReport {

@@ -40,7 +40,7 @@ pub enum Progress {
 
 impl Client {
     /// Signs and submits `command`. See [`Self::submit_decision`].
-    pub async fn decide(
+    pub async fn submit_command(
         &self,
         command: Command,
         reason: &str,

@@ -21,16 +21,16 @@ const HOUR_MS: i64 = 3_600_000;
 type FaultKind = fn(&mut Generator) -> Vec<Fault>;
 
 const FAULT_KINDS: [FaultKind; 10] = [
-    Generator::draw_crash,
-    Generator::draw_total_restart,
-    Generator::draw_pause,
-    Generator::draw_partition,
-    Generator::draw_hidden_commits,
-    Generator::draw_conditions,
-    Generator::draw_behaviour,
-    Generator::draw_clock_step,
-    Generator::draw_power_loss,
-    Generator::draw_disk_loss,
+    Generator::sample_crash,
+    Generator::sample_total_restart,
+    Generator::sample_pause,
+    Generator::sample_partition,
+    Generator::sample_hidden_commits,
+    Generator::sample_conditions,
+    Generator::sample_behaviour,
+    Generator::sample_clock_step,
+    Generator::sample_power_loss,
+    Generator::sample_disk_loss,
 ];
 
 /// Runs a safety phase with random faults and then the liveness phase.
@@ -42,18 +42,18 @@ pub fn run_seed(seed: u64) -> Result<RunReport> {
     fault_kinds.shuffle(&mut generator.rng);
     fault_kinds.truncate(generator.rng.random_range(1..=FAULT_KINDS.len()));
 
-    let mut faults = generator.draw_behaviour();
+    let mut faults = generator.sample_behaviour();
     for _ in 0..SAFETY_STEP_COUNT {
         faults
             .drain(..)
             .try_for_each(|fault| simulation.inject_fault(fault))?;
-        simulation.run_for(generator.draw_duration(400))?;
+        simulation.run_for(generator.sample_duration(400))?;
         if generator.rng.random_bool(0.6) {
-            simulation.submit_operation(generator.draw_operation())?;
+            simulation.submit_operation(generator.sample_operation())?;
         }
         // A short wait puts the next fault in the middle of a consensus round.
         let wait_max_ms = generator.choose_item(&[40, 400]);
-        simulation.run_for(generator.draw_duration(wait_max_ms))?;
+        simulation.run_for(generator.sample_duration(wait_max_ms))?;
         match generator.rng.random_range(0..10) {
             0..5 => faults = generator.choose_item(&fault_kinds)(&mut generator),
             5..7 => faults = generator.create_repairs(),
@@ -67,7 +67,7 @@ struct Generator {
     rng: ChaCha8Rng,
     setup: Setup,
     /// The only replicas that may lose their disks or be replaced, so that five keep their votes.
-    expendable_replicas: [u8; 2],
+    disk_loss_replicas: [u8; 2],
     killed_nodes: Vec<Node>,
 }
 
@@ -78,7 +78,7 @@ impl Generator {
         replicas.shuffle(&mut rng);
         let (byzantine_replicas, rolled_back_replicas) =
             replicas[..2].split_at(rng.random_range(0..5).min(2));
-        let first_expendable = if rolled_back_replicas.is_empty() {
+        let disk_loss_offset = if rolled_back_replicas.is_empty() {
             rng.random_range(0..4)
         } else {
             0
@@ -93,7 +93,7 @@ impl Generator {
         Self {
             rng,
             setup,
-            expendable_replicas: [replicas[first_expendable], replicas[first_expendable + 1]],
+            disk_loss_replicas: [replicas[disk_loss_offset], replicas[disk_loss_offset + 1]],
             killed_nodes: Vec::new(),
         }
     }
@@ -102,23 +102,23 @@ impl Generator {
         items[self.rng.random_range(0..items.len())].clone()
     }
 
-    fn draw_duration(&mut self, duration_max_ms: u64) -> Duration {
+    fn sample_duration(&mut self, duration_max_ms: u64) -> Duration {
         Duration::from_micros(self.rng.random_range(0..duration_max_ms * 1000))
     }
 
-    fn draw_replica(&mut self) -> Node {
+    fn sample_replica(&mut self) -> Node {
         Node::Replica(self.rng.random_range(0..=REPLICA_COUNT))
     }
 
-    fn draw_node(&mut self) -> Node {
+    fn sample_node(&mut self) -> Node {
         match self.rng.random_range(0..4) {
             0 => Node::Gateway(self.rng.random_range(0..GATEWAY_COUNT)),
             1 => Node::Robot(self.rng.random_range(0..ROBOT_COUNT)),
-            _ => self.draw_replica(),
+            _ => self.sample_replica(),
         }
     }
 
-    fn draw_operation(&mut self) -> Operation {
+    fn sample_operation(&mut self) -> Operation {
         let zones = vec![self.rng.random_range(0..ZONE_COUNT)];
         let action = match self.rng.random_range(0..100) {
             0..25 => Action::Revoke,
@@ -131,7 +131,7 @@ impl Generator {
             },
             94 => Action::Retire,
             95..98 => return Operation::RotateKeys,
-            _ => return Operation::ReplaceReplica(self.expendable_replicas[0]),
+            _ => return Operation::ReplaceReplica(self.disk_loss_replicas[0]),
         };
         Operation::ChangeRobot(self.rng.random_range(0..ROBOT_COUNT), action)
     }
@@ -144,8 +144,8 @@ impl Generator {
             .collect()
     }
 
-    fn draw_crash(&mut self) -> Vec<Fault> {
-        let node = self.draw_node();
+    fn sample_crash(&mut self) -> Vec<Fault> {
+        let node = self.sample_node();
         if self.rng.random() {
             return vec![Fault::Restart(node)];
         }
@@ -153,41 +153,41 @@ impl Generator {
         vec![Fault::Kill(node)]
     }
 
-    fn draw_total_restart(&mut self) -> Vec<Fault> {
+    fn sample_total_restart(&mut self) -> Vec<Fault> {
         Node::list_replicas().map(Fault::Restart).collect()
     }
 
-    fn draw_pause(&mut self) -> Vec<Fault> {
-        vec![Fault::Pause(self.draw_node(), self.draw_duration(4000))]
+    fn sample_pause(&mut self) -> Vec<Fault> {
+        vec![Fault::Pause(self.sample_node(), self.sample_duration(4000))]
     }
 
-    fn draw_partition(&mut self) -> Vec<Fault> {
+    fn sample_partition(&mut self) -> Vec<Fault> {
         let count = self.rng.random_range(1..8);
         match self.rng.random_range(0..3) {
             0 => vec![Fault::Partition(
                 (0..ROBOT_COUNT).map(Node::Robot).collect(),
             )],
             1 => vec![Fault::Partition(
-                (0..count).map(|_| self.draw_node()).collect(),
+                (0..count).map(|_| self.sample_node()).collect(),
             )],
             _ => (0..count)
                 .flat_map(|_| {
                     [
-                        Fault::CutLink(self.draw_node(), self.draw_node()),
-                        Fault::CutLink(Node::Operator, self.draw_replica()),
+                        Fault::CutLink(self.sample_node(), self.sample_node()),
+                        Fault::CutLink(Node::Operator, self.sample_replica()),
                     ]
                 })
                 .collect(),
         }
     }
 
-    fn draw_hidden_commits(&mut self) -> Vec<Fault> {
+    fn sample_hidden_commits(&mut self) -> Vec<Fault> {
         (0..self.rng.random_range(1..=3))
-            .map(|_| Fault::HideCommits(self.draw_replica()))
+            .map(|_| Fault::HideCommits(self.sample_replica()))
             .collect()
     }
 
-    fn draw_conditions(&mut self) -> Vec<Fault> {
+    fn sample_conditions(&mut self) -> Vec<Fault> {
         vec![Fault::SetConditions(Conditions {
             delay_max_ms: self.choose_item(&[2, 35, 100, 400]),
             loss_probability: self.choose_item(&[0.0, 0.05, 0.3]),
@@ -195,7 +195,7 @@ impl Generator {
         })]
     }
 
-    fn draw_behaviour(&mut self) -> Vec<Fault> {
+    fn sample_behaviour(&mut self) -> Vec<Fault> {
         vec![Fault::SetBehaviour(Behaviour {
             drop_probability: self.choose_item(&[0.0, 0.0, 0.3, 1.0]),
             tampering_probability: self.choose_item(&[0.0, 0.05, 0.5]),
@@ -209,7 +209,7 @@ impl Generator {
 
     /// A robot's clock may have any offset. A replica's is stepped further than R7 tolerates, since
     /// a small error is a third fault, and to a value of its own, since a common error is undetectable.
-    fn draw_clock_step(&mut self) -> Vec<Fault> {
+    fn sample_clock_step(&mut self) -> Vec<Fault> {
         let (node, offset_ms) = if self.rng.random() {
             let offset_max_ms = self.choose_item(&[250, 5000, HOUR_MS]);
             (
@@ -226,17 +226,17 @@ impl Generator {
         )]
     }
 
-    fn draw_power_loss(&mut self) -> Vec<Fault> {
+    fn sample_power_loss(&mut self) -> Vec<Fault> {
         (0..self.rng.random_range(1..8))
             .map(|_| Fault::InterruptWrite {
-                node: self.draw_replica(),
+                node: self.sample_replica(),
                 is_durable: self.rng.random(),
             })
             .collect()
     }
 
-    fn draw_disk_loss(&mut self) -> Vec<Fault> {
-        let index = self.expendable_replicas[self.rng.random_range(0..2)];
+    fn sample_disk_loss(&mut self) -> Vec<Fault> {
+        let index = self.disk_loss_replicas[self.rng.random_range(0..2)];
         let node = Node::Replica(index);
         if self.setup.rolled_back_replicas.contains(&index) {
             return vec![self.choose_item(&[

@@ -140,7 +140,7 @@ impl Registry {
         };
         let changes = signed.decision.command.get_robot_changes().iter();
         let site_ids = changes
-            .filter(|change| change.action.removes_trust())
+            .filter(|change| change.action.only_removes_trust())
             .filter_map(|change| {
                 let enrolment = self.get_robot(&change.robot_id)?.get_active_enrolment()?;
                 let has_effect = match &change.action {

@@ -252,7 +252,7 @@ impl BlockExecutor<'_> {
         let mut outcomes = Vec::with_capacity(changes.len());
         for change in changes {
             let result =
-                if !change.action.removes_trust() && rejected_ids.contains(&change.robot_id) {
+                if !change.action.only_removes_trust() && rejected_ids.contains(&change.robot_id) {
                     Err(EntryError::EarlierEntryRejected)
                 } else {
                     self.registry

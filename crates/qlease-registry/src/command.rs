@@ -41,7 +41,7 @@ impl Command {
     pub fn removes_trust(&self) -> bool {
         self.get_robot_changes()
             .iter()
-            .any(|change| change.action.removes_trust())
+            .any(|change| change.action.only_removes_trust())
     }
 
     /// Returns the robot changes, which are empty for any other command.
@@ -144,7 +144,7 @@ impl RobotAction {
     }
 
     /// Returns whether the action only removes trust.
-    pub fn removes_trust(&self) -> bool {
+    pub fn only_removes_trust(&self) -> bool {
         self.get_expected_version().is_none()
     }
 

@@ -26,7 +26,7 @@ pub const REQUEST_SIZE_MAX: usize = DECISION_SIZE_MAX + 1024;
 /// full page followed by the largest item.
 pub const RESPONSE_SIZE_MAX: usize = 4 << 20;
 /// A page of sites or log entries ends with the item that takes it past this size, in bytes.
-pub const PAGE_SIZE: usize = 1 << 20;
+pub const PAGE_SIZE_BYTES: usize = 1 << 20;
 /// Most robots in one page or look-up. The largest record takes about 530 bytes.
 pub const PAGE_ROBOT_COUNT_MAX: usize = 5000;
 /// Most robots that one listing examines. It bounds a query at a few milliseconds.

@@ -25,7 +25,7 @@ pub(crate) enum LedgerEvent {
     Suspended,
     /// The next durable version of a site. Each is an event of its own, so that its frames leave
     /// while the attester signs those of the block's other sites.
-    SiteChanged(SiteVersion),
+    SiteChanged(CommittedHeader),
     /// The log is durable up to `height`. R2: every site version up to it has preceded this event.
     Committed { height: Height },
     /// R8: the times from which the attester must leave out a site, or all sites.
@@ -41,7 +41,7 @@ pub(crate) enum LedgerEvent {
 }
 
 #[derive(Debug)]
-pub(crate) struct SiteVersion {
+pub(crate) struct CommittedHeader {
     pub(crate) site: SiteId,
     pub(crate) header_hash: Digest,
     /// The encoded update for gateways, or `None` for a version that was loaded from storage.

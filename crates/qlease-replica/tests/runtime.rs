@@ -222,7 +222,7 @@ async fn create_site(client: &Client, name: &str) {
         name: name.into(),
         zone_names: vec!["dock".into()],
     });
-    client.decide(command, "test").await.unwrap();
+    client.submit_command(command, "test").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -241,7 +241,7 @@ async fn replica_with_a_wiped_disk_rejoins_after_a_key_rotation() {
         expected_version: 0,
         change: ConfigurationChange::RotateAttestationKeys,
     };
-    client.decide(command, "test").await.unwrap();
+    client.submit_command(command, "test").await.unwrap();
 
     let Node {
         config, stop, task, ..
@@ -391,7 +391,7 @@ async fn viewer_with_many_connections_does_not_queue_ahead_of_another_operator()
             role: Role::Viewer,
         });
         client
-            .decide(
+            .submit_command(
                 Command::Configure {
                     expected_version,
                     change,

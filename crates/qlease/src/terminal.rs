@@ -128,7 +128,10 @@ pub struct Confirmation {
 
 impl Confirmation {
     /// Shows the result of `format_question`, and fails unless the user agrees.
-    pub fn ask_user(&self, format_question: impl FnOnce() -> String) -> anyhow::Result<()> {
+    pub fn require_confirmation(
+        &self,
+        format_question: impl FnOnce() -> String,
+    ) -> anyhow::Result<()> {
         if self.is_confirmed {
             return Ok(());
         }

@@ -55,7 +55,11 @@ impl FaultRun<'_> {
             }]);
             self.evidence.add_count(
                 "acknowledged_decisions",
-                client.decide(command, "history").await.is_ok().into(),
+                client
+                    .submit_command(command, "history")
+                    .await
+                    .is_ok()
+                    .into(),
             );
         };
         let indexes = stream::iter(0..decision_count).take_until(self.wait_for_end());

@@ -49,7 +49,7 @@ impl FaultRun<'_> {
             .with_timeout(DECISION_TIMEOUT);
         let expected_version = client.get_configuration().await?.version;
         let acknowledgement = client
-            .decide(
+            .submit_command(
                 Command::Configure {
                     expected_version,
                     change,

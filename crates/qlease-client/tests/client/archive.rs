@@ -124,14 +124,14 @@ async fn r5_a_key_that_was_replaced_before_the_backup_stays_unusable() {
     source.enrol_robot("a").await;
     source
         .client
-        .decide(create_rotation("a", "new"), "")
+        .submit_command(create_rotation("a", "new"), "")
         .await
         .unwrap();
 
     let sites = target.client.get_site_directory().await.unwrap();
     let commands = plan_restore_commands(&source.lock_state().registry, &sites);
     for command in commands {
-        target.client.decide(command, "").await.unwrap();
+        target.client.submit_command(command, "").await.unwrap();
     }
     assert_eq!(
         target.lock_state().registry.list_retired_robot_keys(),
@@ -140,7 +140,7 @@ async fn r5_a_key_that_was_replaced_before_the_backup_stays_unusable() {
     target.enrol_robot("b").await;
     let acknowledgement = target
         .client
-        .decide(create_rotation("b", "a"), "")
+        .submit_command(create_rotation("b", "a"), "")
         .await
         .unwrap();
     assert_eq!(

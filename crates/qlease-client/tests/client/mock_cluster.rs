@@ -113,14 +113,14 @@ impl MockCluster {
             labels: Labels::default(),
         };
         self.client
-            .decide(create_command(id, action), "")
+            .submit_command(create_command(id, action), "")
             .await
             .unwrap();
     }
 
     pub(crate) async fn revoke_robot(&self, id: &str) {
         self.client
-            .decide(create_command(id, RobotAction::Revoke), "suspect")
+            .submit_command(create_command(id, RobotAction::Revoke), "suspect")
             .await
             .unwrap();
     }
@@ -129,7 +129,7 @@ impl MockCluster {
         let expected_version = self.lock_state().register_next_keys();
         let change = ConfigurationChange::RotateAttestationKeys;
         self.client
-            .decide(
+            .submit_command(
                 Command::Configure {
                     expected_version,
                     change,

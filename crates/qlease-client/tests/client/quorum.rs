@@ -204,7 +204,7 @@ async fn r3_a_decision_of_an_unknown_key_reaches_no_replica() {
     })
     .unwrap();
     let result = client
-        .decide(create_command("a", RobotAction::Retire), "")
+        .submit_command(create_command("a", RobotAction::Retire), "")
         .await;
     assert!(matches!(
         result,

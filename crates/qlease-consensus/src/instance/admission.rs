@@ -24,10 +24,10 @@ impl Instance {
             return Ok(false);
         }
         // One faulty replica can sign for any round, but a certificate includes a correct signer.
-        let is_round_plausible =
+        let is_round_in_range =
             first.round <= self.round().saturating_add(MAX_FUTURE_ROUND_LOOKAHEAD);
         match message {
-            Message::Proposal { .. } | Message::Vote(_) if !is_round_plausible => Ok(false),
+            Message::Proposal { .. } | Message::Vote(_) if !is_round_in_range => Ok(false),
             Message::Proposal { proposal, block } => self.admit_proposal(proposal, block),
             Message::Vote(vote) => self.admit_vote(vote),
             Message::Polka(votes) => self.admit_polka(first, votes),
@@ -38,8 +38,8 @@ impl Instance {
     /// Returns whether this replica may vote against a valid proposal that omits overdue work.
     ///
     /// One of the first f + 1 proposers is correct, and a block with a polka may be locked, so
-    /// opposing anything else could keep the height from ever being decided.
-    pub(super) fn can_oppose(&self, proposal: &Statement) -> bool {
+    /// prevoting nil on others could keep the height from ever being decided.
+    pub(super) fn can_prevote_nil(&self, proposal: &Statement) -> bool {
         (proposal.round as usize) < self.host.parameters.validators.fault_count_max()
             && matches!(proposal.claim, Claim::Proposal { block_digest, polka_round: None } if !self.has_any_polka(block_digest))
     }

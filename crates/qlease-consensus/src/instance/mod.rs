@@ -50,7 +50,7 @@ pub(crate) struct Instance {
     host: Host,
     /// Verified proposals that omit overdue work, by round. The core gets each one only after this
     /// replica has prevoted nil in its round, so the block can still commit if a quorum prefers it.
-    opposed_proposals: BTreeMap<u32, Message>,
+    deferred_proposals: BTreeMap<u32, Message>,
     /// The round being entered and the round of the polka when a polka was last announced.
     last_announcement: Option<(u32, Round)>,
 }
@@ -85,7 +85,7 @@ impl Instance {
                 0,
             ),
             host: Host::new(parameters, context),
-            opposed_proposals: BTreeMap::new(),
+            deferred_proposals: BTreeMap::new(),
             last_announcement: None,
         };
         // No target time: with one, the core's behaviour would depend on the system clock.
@@ -128,9 +128,11 @@ impl Instance {
         let mut is_payload_valid = true;
         if let Message::Proposal { proposal, block } = &message {
             let verdict = application.check_payload(&block.payload);
-            if verdict == PayloadVerdict::OmitsOverdueWork && self.can_oppose(&proposal.statement) {
+            if verdict == PayloadVerdict::OmitsOverdueWork
+                && self.can_prevote_nil(&proposal.statement)
+            {
                 self.host.signatures.insert(proposal);
-                self.opposed_proposals
+                self.deferred_proposals
                     .insert(proposal.statement.round, message);
                 return Ok(());
             }
@@ -194,7 +196,7 @@ impl Instance {
         application: &mut dyn Application,
     ) -> Result<Option<VerifiedInput>, ConsensusError> {
         let round = self.round();
-        if let Some(input) = self.poll_opposed_proposal() {
+        if let Some(input) = self.poll_deferred_proposal() {
             return Ok(Some(input));
         }
         if !application.has_pending_work() && !self.is_height_active() {
@@ -243,10 +245,10 @@ impl Instance {
         }
     }
 
-    fn poll_opposed_proposal(&mut self) -> Option<VerifiedInput> {
+    fn poll_deferred_proposal(&mut self) -> Option<VerifiedInput> {
         let round = self.round();
         let entry = self
-            .opposed_proposals
+            .deferred_proposals
             .first_entry()
             .filter(|entry| *entry.key() <= round)?;
         if *entry.key() == round && self.core.driver.step_is_propose() {

@@ -19,7 +19,7 @@ use crate::node::{INVALID_REQUEST, Node, sign_statement};
 const NODE_COUNT: usize = 9;
 const FAULT_STEP_COUNT: u8 = 40;
 
-struct HostileNetwork {
+struct AdversarialNetwork {
     rng: ChaCha8Rng,
     byzantine_indexes: [usize; 4],
     partition_sides: [bool; NODE_COUNT],
@@ -31,7 +31,7 @@ struct HostileNetwork {
     observed_votes: Option<Vec<SignedStatement>>,
 }
 
-impl Network for HostileNetwork {
+impl Network for AdversarialNetwork {
     fn sample_delay(&mut self, sender: usize, receiver: usize) -> Option<Duration> {
         let is_lost = self.partition_sides[sender] != self.partition_sides[receiver]
             || (self.are_byzantine_nodes_silent && self.byzantine_indexes.contains(&sender))
@@ -112,7 +112,7 @@ fn assemble_certificate(votes: &[SignedStatement], rng: &mut ChaCha8Rng) -> Opti
     })
 }
 
-impl HostileNetwork {
+impl AdversarialNetwork {
     fn mutate_message(&mut self, message: Message) -> Message {
         let rng = &mut self.rng;
         let mut statement = message.statements()[0].statement;
@@ -176,7 +176,7 @@ fn run_seed(seed: u64, assembles_certificates: bool) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let first = rng.random_range(0..7u8);
     let faulty_replicas = [first, (first + rng.random_range(1..7)) % 7];
-    let network = HostileNetwork {
+    let network = AdversarialNetwork {
         rng: ChaCha8Rng::from_rng(&mut rng),
         byzantine_indexes: [faulty_replicas[0].into(), faulty_replicas[1].into(), 7, 8],
         partition_sides: [false; NODE_COUNT],
@@ -204,7 +204,7 @@ fn run_seed(seed: u64, assembles_certificates: bool) {
     cluster.wait_until_committed(FAULT_STEP_COUNT, Duration::from_secs(20));
 }
 
-fn inject_fault(cluster: &mut Cluster<HostileNetwork>, rng: &mut ChaCha8Rng) {
+fn inject_fault(cluster: &mut Cluster<AdversarialNetwork>, rng: &mut ChaCha8Rng) {
     match rng.random_range(0..10) {
         0 => cluster.network.partition_sides = rng.random(),
         1..=3 => cluster.network.partition_sides = [false; NODE_COUNT],

@@ -21,7 +21,7 @@ const VALID_PERIOD_COUNT: u8 = 12;
 pub(super) enum CookieStatus {
     Current,
     /// Valid, but from an earlier period.
-    Ageing,
+    Outdated,
     Invalid,
 }
 
@@ -54,7 +54,7 @@ impl CookieKey {
             age,
         ) {
             (true, 0) => CookieStatus::Current,
-            (true, 1..VALID_PERIOD_COUNT) => CookieStatus::Ageing,
+            (true, 1..VALID_PERIOD_COUNT) => CookieStatus::Outdated,
             _ => CookieStatus::Invalid,
         }
     }

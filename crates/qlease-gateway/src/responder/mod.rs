@@ -203,7 +203,7 @@ impl Responder {
             .sources
             .admit_source(now, reply.destination)
             .ok_or(Outcome::RateLimited)?;
-        if cookie_status == CookieStatus::Ageing {
+        if cookie_status == CookieStatus::Outdated {
             self.send_cookie(now, reply, true, outbox);
         }
         Ok(source_index)

@@ -13,13 +13,13 @@ use crate::Outbox;
 use crate::catalog::Catalog;
 
 /// How long a request waits for signatures. A retry after that submits its nonce again.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+const SIGNING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The most waiting requests (about 8 MB): several times the largest site.
 const WAITING_COUNT_MAX: usize = 1 << 16;
 
 /// The most replies for each call, so that a large batch alternates with renewals.
-const CHUNK_SIZE: usize = 32;
+const REPLY_BATCH_SIZE: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 struct WaitingRequest {
@@ -54,7 +54,7 @@ impl TimeService {
             return send_certificate(catalog, nonce, reply, outbox);
         }
         if now >= self.next_sweep_time {
-            self.next_sweep_time = now + WAIT_TIMEOUT;
+            self.next_sweep_time = now + SIGNING_TIMEOUT;
             self.waiting.retain(|_, request| now < request.deadline);
         }
         let is_full = self.waiting.len() + self.ready.len() >= WAITING_COUNT_MAX;
@@ -69,7 +69,7 @@ impl TimeService {
                     WaitingRequest {
                         nonce,
                         reply,
-                        deadline: now + WAIT_TIMEOUT,
+                        deadline: now + SIGNING_TIMEOUT,
                     },
                 );
                 self.new_nonces.push(nonce);
@@ -102,7 +102,7 @@ impl TimeService {
         }
         for WaitingRequest { nonce, reply, .. } in self
             .ready
-            .drain(self.ready.len().saturating_sub(CHUNK_SIZE)..)
+            .drain(self.ready.len().saturating_sub(REPLY_BATCH_SIZE)..)
         {
             let initial_byte_count = outbox.get_byte_count();
             if let Some(index) = sources.admit_source(now, reply.destination)

@@ -15,7 +15,7 @@ use crate::catalog::SignedBatch;
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The most nonces in a batch: more than the largest site. A robot whose nonce is dropped retries.
-const BATCH_SIZE_MAX: usize = 16_384;
+const BATCH_NONCE_COUNT_MAX: usize = 16_384;
 
 /// The most batches that wait for signatures, which allows a round trip of 1 s.
 const OPEN_BATCH_COUNT_MAX: usize = 10;
@@ -29,7 +29,7 @@ pub(super) struct TimeBatcher {
 
 impl TimeBatcher {
     pub(super) fn queue_nonce(&mut self, nonce: TimeNonce) {
-        if self.queued_nonces.len() < BATCH_SIZE_MAX {
+        if self.queued_nonces.len() < BATCH_NONCE_COUNT_MAX {
             self.queued_nonces.insert(nonce);
         }
     }

@@ -26,7 +26,7 @@ fn unvalidated_source_gets_fewer_bytes_than_it_sent() {
 }
 
 #[test]
-fn ageing_cookie_is_replaced_and_finally_expires() {
+fn outdated_cookie_is_replaced_and_finally_expires() {
     let mut harness = Harness::with_grants();
     harness.renew_lease(&mut TestRobot::new(3)).unwrap();
     for (duration_ms, expected) in [(600_000, Outcome::Lease), (3_000_000, Outcome::Cookie)] {

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use qlease_core::{Digest, RobotId, SiteId};
 
 use crate::limits::{
-    HISTORY_EVENT_COUNT_MAX, HISTORY_READ_SIZE_MAX, PAGE_ROBOT_COUNT_MAX, PAGE_SIZE,
+    HISTORY_EVENT_COUNT_MAX, HISTORY_READ_SIZE_MAX, PAGE_ROBOT_COUNT_MAX, PAGE_SIZE_BYTES,
     SCANNED_ROBOT_COUNT_MAX,
 };
 use crate::records::compute_encoded_size;
@@ -75,7 +75,7 @@ impl Registry {
         let mut remaining = self.sites.range(create_range_after(after.as_ref()));
         let mut sites = Vec::new();
         let mut page_bytes = 0;
-        while page_bytes < PAGE_SIZE
+        while page_bytes < PAGE_SIZE_BYTES
             && let Some((_, site)) = remaining.next()
         {
             let summary = site.create_summary();
@@ -170,7 +170,7 @@ impl Registry {
         let mut sequences = first_sequence.max(1)..=last_sequence.min(self.log_head.sequence);
         let mut entries = Vec::new();
         let mut page_bytes = 0;
-        while page_bytes < PAGE_SIZE
+        while page_bytes < PAGE_SIZE_BYTES
             && let Some(sequence) = sequences.next()
         {
             let Some(entry) = find_log_entry(source, sequence)? else {

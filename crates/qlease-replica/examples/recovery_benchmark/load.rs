@@ -69,7 +69,7 @@ impl Load {
             let (load, client) = (self.clone(), client.clone());
             tokio::spawn(async move {
                 let result = client
-                    .decide(
+                    .submit_command(
                         fleet.create_removal(u64::from_le_bytes(generate_random_bytes())),
                         "load",
                     )

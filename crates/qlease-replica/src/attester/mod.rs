@@ -25,7 +25,7 @@ use self::gateways::Subscription;
 use self::receipts::ReceiptQueue;
 pub use self::site::AttestationSchedule;
 use self::site::SiteAttester;
-use crate::event::{Deadlines, LedgerEvent, SiteVersion};
+use crate::event::{CommittedHeader, Deadlines, LedgerEvent};
 use crate::input::AttesterInput;
 use crate::link::{LinkId, Outbox, Transmit, encode_frame};
 use crate::message::PeerMessage;
@@ -277,7 +277,7 @@ impl Attester {
         }
     }
 
-    fn publish_version(&mut self, now: ClockReading, version: SiteVersion) {
+    fn publish_version(&mut self, now: ClockReading, version: CommittedHeader) {
         let id = version.site;
         let site = self
             .sites

@@ -69,13 +69,13 @@ impl Ledger {
             Request::Query(query) => Some(self.answer_query(requester, &query)?),
         };
         if let Some(response) = response {
-            self.send_verdict(requester, response);
+            self.send_response_if_active(requester, response);
         }
         Ok(())
     }
 
     /// Sends a response that depends on the current state, unless that state may be stale (R6).
-    pub(super) fn send_verdict(&mut self, requester: Requester, response: Response) {
+    pub(super) fn send_response_if_active(&mut self, requester: Requester, response: Response) {
         let response = self
             .find_inactivity()
             .map_or(response, |reason| Response::Unavailable(reason.to_string()));

@@ -14,7 +14,7 @@ use super::proposal::PayloadSource;
 use super::records::DISK_STATUS;
 use super::state::Batch;
 use crate::ReplicaError;
-use crate::event::{LedgerEvent, SiteVersion};
+use crate::event::{CommittedHeader, LedgerEvent};
 
 /// The shortest time from one commit to the next proposal. On a fast network a burst would
 /// otherwise get a block, and a site header for every robot to download, for each decision or two.
@@ -147,7 +147,7 @@ impl Ledger {
     }
 
     /// Passes the site `versions` up to the durable `height` to the attester.
-    pub(super) fn publish_commit(&mut self, height: Height, versions: Vec<SiteVersion>) {
+    pub(super) fn publish_commit(&mut self, height: Height, versions: Vec<CommittedHeader>) {
         self.events
             .extend(versions.into_iter().map(LedgerEvent::SiteChanged));
         self.events.push_back(LedgerEvent::Committed { height });
@@ -172,7 +172,7 @@ impl Ledger {
         log.voter.start_height(&log.state);
         log.decided = None;
         for (requester, rejection) in self.mempool.revalidate_entries(&log.state.registry) {
-            self.send_verdict(requester, Response::Rejected(rejection));
+            self.send_response_if_active(requester, Response::Rejected(rejection));
         }
         self.publish_deadlines(now);
         self.broadcast_heartbeat(now);

@@ -10,7 +10,7 @@ use qlease_registry::{DecisionRecord, Genesis, Registry, RegistryLoader};
 
 use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP, decode_record};
 use crate::ReplicaError;
-use crate::event::SiteVersion;
+use crate::event::CommittedHeader;
 use crate::link::encode_frame;
 use crate::message::{Nonce, Payload};
 use crate::storage::{Storage, StorageError, Table, View, Write};
@@ -64,7 +64,7 @@ pub(super) struct State {
 pub(super) struct Batch {
     pub(super) registry_records: RegistryRecords,
     pub(super) writes: Vec<Write>,
-    pub(super) versions: Vec<SiteVersion>,
+    pub(super) versions: Vec<CommittedHeader>,
     pub(super) decisions: Vec<DecisionRecord>,
 }
 
@@ -165,10 +165,10 @@ impl State {
         }
     }
 
-    pub(super) fn list_current_versions(&self) -> Vec<SiteVersion> {
+    pub(super) fn list_current_versions(&self) -> Vec<CommittedHeader> {
         let sites = self.registry.sites();
         sites
-            .map(|site| SiteVersion {
+            .map(|site| CommittedHeader {
                 site: site.id(),
                 header_hash: site.header().compute_hash(),
                 update_frame: None,
@@ -192,14 +192,14 @@ impl State {
         })
     }
 
-    fn record_update(&mut self, update: SiteUpdate) -> SiteVersion {
+    fn record_update(&mut self, update: SiteUpdate) -> CommittedHeader {
         let header = &update.header;
         let headers = self.recent_headers.entry(header.site).or_default();
         if headers.len() == RECENT_HEADER_COUNT {
             headers.pop_front();
         }
         headers.push_back(header.clone());
-        SiteVersion {
+        CommittedHeader {
             site: header.site,
             header_hash: header.compute_hash(),
             update_frame: Some(encode_frame(&FeedMessage::Update(update))),

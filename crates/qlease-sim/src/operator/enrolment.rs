@@ -48,7 +48,7 @@ async fn create_site(client: &Client, site: &Site) -> Result<(), SimError> {
         name: site.name.clone(),
         zone_names,
     });
-    let acknowledgement = client.decide(command, "simulated site").await?;
+    let acknowledgement = client.submit_command(command, "simulated site").await?;
     check_outcomes(
         &format!("site {}", site.name),
         &acknowledgement.record.outcomes,

@@ -86,7 +86,7 @@ async fn check_status_reports() {
             .unwrap()
             .with_timeout(TIMEOUT);
     client
-        .decide(
+        .submit_command(
             Command::CreateSite(SiteDefinition {
                 name: SITE_NAME.into(),
                 zone_names: Vec::new(),

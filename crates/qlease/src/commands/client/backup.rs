@@ -69,7 +69,7 @@ async fn restore_backup(
         .transpose()?;
     let backup_time = format_time(archive.last_entry.signed.decision.created_at);
     eprintln!("warning: the backup ends at {backup_time} and lacks any later revocation");
-    arguments.confirmation.ask_user(|| {
+    arguments.confirmation.require_confirmation(|| {
         format!(
             "Restore {} and {}?",
             format_count(backup.sites().len(), "site"),

@@ -65,7 +65,7 @@ pub async fn run_command(command: DecisionCommand, session: &Session) -> anyhow:
             let mut signed = read_proposal(&file, session)?;
             let configuration = session.client.get_configuration().await?;
             let description = describe_proposal(&signed, &configuration, session).await?;
-            confirmation.ask_user(|| format!("{description}\nApprove this change?"))?;
+            confirmation.require_confirmation(|| format!("{description}\nApprove this change?"))?;
             session.client.approve_decision(&mut signed);
             write_proposal(&file, &signed, &configuration, session)
         }
@@ -106,7 +106,7 @@ pub async fn propose_change(
     arguments
         .decision
         .confirmation
-        .ask_user(|| format!("{description}\nSubmit this change?"))?;
+        .require_confirmation(|| format!("{description}\nSubmit this change?"))?;
     session.submit_decision(&signed).await
 }
 

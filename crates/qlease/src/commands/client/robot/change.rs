@@ -196,7 +196,7 @@ pub async fn change_robots(command: ChangeCommand, session: &Session) -> anyhow:
     }
     decision
         .confirmation
-        .ask_user(|| format!("{preview}\n{verb} {robot_count}?"))?;
+        .require_confirmation(|| format!("{preview}\n{verb} {robot_count}?"))?;
     session.submit_changes(changes, decision.get_reason()).await
 }
 

@@ -53,7 +53,7 @@ pub async fn import_robots(arguments: &ImportArguments, session: &Session) -> an
         arguments
             .decision
             .confirmation
-            .ask_user(|| format!("{summary}\nImport them?"))?;
+            .require_confirmation(|| format!("{summary}\nImport them?"))?;
         report = Some(
             session
                 .apply_changes(
