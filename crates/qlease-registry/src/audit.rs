@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::Digest;
 
 use crate::{
-    Command, DecisionRecord, Genesis, GenesisError, LogHead, Outcome, Registry, Rejection,
-    SignedDecision,
+    Command, DecisionRecord, EntryError, Genesis, GenesisError, LogHead, Outcome, Registry,
+    Rejection, SignedDecision,
 };
 
 /// One applied decision.
@@ -108,6 +108,15 @@ impl LogVerifier {
     pub fn add_entry(&mut self, entry: &LogEntry) -> Result<(), AuditError> {
         let record = &entry.record;
         entry.verify_successor(&self.registry.log_head)?;
+        // A log that predates the growth limits may exceed them, and its backup must still restore.
+        self.registry.is_growth_limited = record.outcomes.iter().any(|outcome| {
+            matches!(
+                outcome,
+                Outcome::Rejected(
+                    EntryError::TooManyUnenrolledIds | EntryError::TooManyRetiredKeys
+                )
+            )
+        });
         let mut block = self.registry.begin_block(record.height);
         let replayed = block.execute_decision(&entry.signed, record.digest);
         block.finish();

@@ -87,6 +87,8 @@ impl Registry {
             sites: BTreeMap::new(),
             robots: BTreeMap::new(),
             used_robot_keys: HashSet::new(),
+            record_counts: Default::default(),
+            is_growth_limited: true,
         };
         let mut block = registry.begin_block(Height(0));
         for definition in &genesis.sites {

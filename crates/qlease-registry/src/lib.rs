@@ -15,6 +15,7 @@ mod command;
 mod configuration;
 mod decision;
 mod genesis;
+mod growth;
 mod key_registration;
 mod labels;
 pub mod limits;

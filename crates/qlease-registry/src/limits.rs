@@ -19,6 +19,12 @@ pub const OPERATOR_COUNT_MAX: usize = 1024;
 pub const ROLE_SITE_COUNT_MAX: usize = 256;
 /// Most sites: several times the 300 of the largest known fleet.
 pub const SITE_COUNT_MAX: usize = 2048;
+/// The number of IDs that are neither enrolled nor retired at which only an administrator can add
+/// another: ten times the largest site.
+pub const UNENROLLED_ID_COUNT_MAX: usize = 100_000;
+/// The number of retired robot keys at which only an administrator can bind a new key: two for each
+/// robot of the largest known fleet.
+pub const RETIRED_KEY_COUNT_MAX: usize = 2_000_000;
 
 /// Largest client request, in bytes: one decision and its envelope.
 pub const REQUEST_SIZE_MAX: usize = DECISION_SIZE_MAX + 1024;

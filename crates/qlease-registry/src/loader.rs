@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
+use crate::growth::RecordCounts;
 use crate::records::{StateRecord, decode_record};
 use crate::{
     Configuration, Genesis, LogHead, Registry, RobotRecord, Site, SiteDefinition, StorageError,
@@ -67,9 +68,13 @@ impl RegistryLoader {
 
     /// Builds the grant trees and checks each against its stored header.
     pub fn finish(mut self) -> Result<Registry, StorageError> {
+        let mut record_counts = RecordCounts::default();
         // Indexing 1,000,000 keys takes about as long as building the trees, so both run at once.
         let sites = std::thread::scope(|scope| {
             scope.spawn(|| {
+                for (_, record) in &self.robots {
+                    *record_counts.get_count_mut(record) += 1;
+                }
                 let enrolments = self
                     .robots
                     .iter()
@@ -93,6 +98,8 @@ impl RegistryLoader {
             sites,
             robots: self.robots.into_iter().collect(),
             used_robot_keys: self.used_robot_keys,
+            record_counts,
+            is_growth_limited: true,
         })
     }
 }

@@ -7,7 +7,9 @@ use qlease_core::{Digest, Epoch, Height, SiteId, ZoneId};
 use serde::Serialize;
 
 use crate::DecisionDigest;
-use crate::limits::{OPERATOR_COUNT_MAX, SITE_COUNT_MAX};
+use crate::limits::{
+    OPERATOR_COUNT_MAX, RETIRED_KEY_COUNT_MAX, SITE_COUNT_MAX, UNENROLLED_ID_COUNT_MAX,
+};
 
 /// The permanent result of a decision, equal on all correct replicas. A receipt signs it (R2).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -119,4 +121,14 @@ pub enum EntryError {
     EpochAlreadyChanged,
     #[error("key belonged to a removed operator and cannot be added again; generate a new key")]
     OperatorKeyRemoved,
+    #[error(
+        "ID is unknown and the cluster already has {UNENROLLED_ID_COUNT_MAX} unenrolled IDs; only \
+         an administrator can add one"
+    )]
+    TooManyUnenrolledIds,
+    #[error(
+        "cluster already has {RETIRED_KEY_COUNT_MAX} retired robot keys; only an administrator can \
+         bind a new key"
+    )]
+    TooManyRetiredKeys,
 }

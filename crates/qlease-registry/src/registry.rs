@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle};
 
+use crate::growth::RecordCounts;
 use crate::{Configuration, Genesis, LogHead, Operator, RobotRecord, Site};
 
 /// The state that the log determines. Its size depends on the fleet, not on the history.
@@ -20,6 +21,9 @@ pub struct Registry {
     pub(crate) robots: BTreeMap<RobotId, RobotRecord>,
     /// Every key that was ever bound to a robot (R5). No result depends on its order.
     pub(crate) used_robot_keys: HashSet<Digest>,
+    pub(crate) record_counts: RecordCounts,
+    /// False only while an audit log is replayed.
+    pub(crate) is_growth_limited: bool,
 }
 
 impl Registry {

@@ -24,6 +24,7 @@ impl Registry {
             .unwrap_or_default();
         check_permission(role, &record, &change.action)?;
         check_precondition(&record, &change.action)?;
+        self.check_growth(role, &record, &change.action)?;
         self.apply_action(&mut record, &change.action, role)?;
 
         let previous_sequence = record.last_sequence;
@@ -133,7 +134,11 @@ impl Registry {
                 .set_grant(enrolment.grant_index, record.create_grant(robot_id));
         }
         pending.robot_ids.insert(robot_id.clone());
+        *self.record_counts.get_count_mut(&record) += 1;
         let previous_record = self.robots.insert(robot_id.clone(), record);
+        if let Some(previous) = &previous_record {
+            *self.record_counts.get_count_mut(previous) -= 1;
+        }
         let Some(previous) = previous_record.and_then(|record| record.enrolment) else {
             return;
         };

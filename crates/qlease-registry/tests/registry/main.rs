@@ -5,6 +5,7 @@ mod authorization;
 mod configuration;
 mod decoding;
 mod fixture;
+mod growth;
 mod ordering;
 mod properties;
 mod queries;
