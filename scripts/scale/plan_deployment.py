@@ -80,7 +80,12 @@ def write_configs(
         for index, host in enumerate(hosts):
             port = next_ports.get(host, FIRST_GATEWAY_PORT)
             next_ports[host] = port + 1
-            gateway = {"site": site, "listen_address": f"0.0.0.0:{port}"}
+            gateway = {
+                "site": site,
+                "listen_address": f"0.0.0.0:{port}",
+                # All robots of a shard share their host's address.
+                "udp.rate_limit_per_ip": False,
+            }
             write_toml(directory / host / f"gateway-{site}-{index}.toml", common | gateway)
             addresses.append(f"{host}:{port}")
         operator[f'gateways."{site}"'] = addresses

@@ -40,9 +40,8 @@ pub struct UdpConfig {
     /// Whether the kernel or the network device divides a reply into datagrams.
     pub segmentation_offload: bool,
     /// Whether all ports of an IP address share one rate limit in each thread, so that a robot gains
-    /// nothing by sending from many ports. Off by default because it would throttle robots behind
-    /// one NAT or in one simulator. Turn it on when every robot has its own address. See
-    /// `journal/gateway-io.md`.
+    /// nothing by sending from many ports. Turn it off only if many robots share an address, as on a
+    /// simulator's host. Loopback sources are always limited by port. See `journal/gateway-io.md`.
     pub rate_limit_per_ip: bool,
 }
 
@@ -55,7 +54,7 @@ impl Default for UdpConfig {
             thread_count: 1,
             batch_size: 32,
             segmentation_offload: true,
-            rate_limit_per_ip: false,
+            rate_limit_per_ip: true,
         }
     }
 }

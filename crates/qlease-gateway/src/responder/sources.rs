@@ -68,7 +68,8 @@ impl SourceTable {
         now: MonotonicTime,
         mut address: SocketAddr,
     ) -> Option<usize> {
-        if self.is_limited_per_ip {
+        // A local process can send from all of 127.0.0.0/8, so a limit by address would not bind it.
+        if self.is_limited_per_ip && !address.ip().to_canonical().is_loopback() {
             address.set_port(0);
         }
         let index = self.find_or_insert_source(now, address);
@@ -117,24 +118,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ports_share_a_budget_only_with_the_limit_per_ip() {
-        for is_limited_per_ip in [false, true] {
+    fn ports_share_a_budget_by_default_except_on_loopback() {
+        let default = qlease_config::UdpConfig::default().rate_limit_per_ip;
+        for (is_limited_per_ip, host, is_shared) in [
+            (default, "192.0.2.1", true),
+            (default, "2001:db8::1", true),
+            (default, "127.0.0.1", false),
+            (default, "::ffff:127.0.0.1", false),
+            (false, "192.0.2.1", false),
+        ] {
             let (mut table, now) = (SourceTable::new(is_limited_per_ip), MonotonicTime::ZERO);
-            let index = table.admit_source(now, ([127, 0, 0, 1], 1).into()).unwrap();
+            let create_address = |port| SocketAddr::new(host.parse().unwrap(), port);
+            let index = table.admit_source(now, create_address(1)).unwrap();
             table
                 .get_source_mut(index)
                 .charge_reply(now, 201 * DATAGRAM_SIZE_MAX);
-            assert_eq!(
-                table
-                    .admit_source(now, ([127, 0, 0, 1], 2).into())
-                    .is_none(),
-                is_limited_per_ip
-            );
-            assert!(
-                table
-                    .admit_source(now, ([127, 0, 0, 2], 1).into())
-                    .is_some()
-            );
+            let is_refused = table.admit_source(now, create_address(2)).is_none();
+            assert_eq!(is_refused, is_shared, "{host}");
+            let other_host = ([192, 0, 2, 2], 1).into();
+            assert!(table.admit_source(now, other_host).is_some());
         }
     }
 
