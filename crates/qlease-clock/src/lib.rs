@@ -3,6 +3,9 @@
 use qlease_core::{ClockReading, MonotonicTime, WallTime};
 use rustix::time::{ClockId, clock_gettime};
 
+/// The longest time for the reads of [`read_slew_offset_us`], which bounds its error.
+const SLEW_READ_DURATION_US_MAX: u64 = 100;
+
 /// Reads both clocks. R4: the monotonic clock is read first, so that a pause between the two reads
 /// can only shorten a deadline.
 #[inline]
@@ -29,6 +32,23 @@ pub fn read_wall_time() -> WallTime {
     WallTime(read_micros(ClockId::Realtime))
 }
 
+/// Returns how far time daemons have slewed `CLOCK_BOOTTIME` since boot; negative if it lost time.
+///
+/// `CLOCK_MONOTONIC` is slewed equally and `CLOCK_MONOTONIC_RAW` is not, and both stop in suspend.
+pub fn read_slew_offset_us() -> i64 {
+    read_slew_offset_us_with(read_micros)
+}
+
+fn read_slew_offset_us_with(mut read_clock: impl FnMut(ClockId) -> u64) -> i64 {
+    loop {
+        let slewed_us = read_clock(ClockId::Monotonic);
+        let raw_us = read_clock(ClockId::MonotonicRaw);
+        if read_clock(ClockId::Monotonic) - slewed_us <= SLEW_READ_DURATION_US_MAX {
+            return slewed_us as i64 - raw_us as i64;
+        }
+    }
+}
+
 #[inline]
 fn read_micros(clock: ClockId) -> u64 {
     // Linux refuses to set a clock to a negative time.
@@ -41,6 +61,17 @@ mod tests {
     use qlease_core::lease::compute_deadline;
 
     use super::*;
+
+    #[test]
+    fn pause_between_the_reads_does_not_count_as_slew() {
+        // The slewed clock is 7 µs behind, and the first attempt is paused for 1 s.
+        let mut readings_us =
+            [0, 1_000_007, 1_000_000, 1_000_000, 1_000_007, 1_000_000].into_iter();
+        assert_eq!(
+            read_slew_offset_us_with(|_| readings_us.next().unwrap()),
+            -7
+        );
+    }
 
     #[test]
     fn r4_pause_between_the_two_reads_does_not_extend_a_lease() {

@@ -129,6 +129,7 @@ impl RenewalClient {
             .retain(|transfer| now < compute_transfer_deadline(transfer));
         if self.get_time_due_time() <= now {
             let nonce = TimeNonce(self.channel.random.random());
+            self.clock.begin_measurement();
             self.start_transfer(now, Query::Time { nonce });
         }
         if self.get_lease_due_time() <= now {
@@ -341,6 +342,10 @@ impl RenewalClient {
         self.transfers
             .iter()
             .any(|transfer| is_match(transfer.get_query()))
+    }
+
+    pub(crate) fn record_slew_offset(&mut self, offset_us: i64) {
+        self.clock.record_slew_offset(offset_us);
     }
 
     fn get_time_due_time(&self) -> MonotonicTime {

@@ -87,6 +87,13 @@ impl Robot {
         }
     }
 
+    /// Reports how far a time daemon has slewed the monotonic clock, from any fixed origin. Where
+    /// one runs, call this before each [`Self::handle_datagram`] and [`Self::handle_timeout`], so
+    /// that a false time source cannot invalidate the bound on true time (R7).
+    pub fn handle_clock_slew(&mut self, offset_us: i64) {
+        self.renewal.record_slew_offset(offset_us);
+    }
+
     /// Handles a datagram from a gateway or a peer. An error leaves every verdict unchanged.
     pub fn handle_datagram(
         &mut self,

@@ -1,13 +1,16 @@
 //! Blocking drivers that connect the sans-IO core to a UDP socket and the Linux clocks.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_clock::{read_clocks, read_monotonic_time};
+use qlease_clock::{read_clocks, read_monotonic_time, read_slew_offset_us};
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, GatewayMessage};
 use qlease_core::{Lease, MonotonicTime, TrustBundle};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recvfrom, sendto};
 
 use crate::event::Outbox;
 use crate::renewal::RenewalClient;
@@ -29,6 +32,7 @@ pub fn wait_for_event(
     let mut buffer = [0; _];
     loop {
         let now = read_clocks();
+        robot.handle_clock_slew(read_slew_offset_us());
         robot.handle_timeout(now);
         send_datagrams(socket, || robot.poll_transmit());
         let event = robot.poll_event();
@@ -38,7 +42,9 @@ pub fn wait_for_event(
         if let Some((datagram, source)) =
             receive_datagram(socket, &mut buffer, robot.poll_timeout().min(deadline))?
         {
-            robot.handle_datagram(read_clocks(), source, datagram).ok();
+            let now = read_clocks();
+            robot.handle_clock_slew(read_slew_offset_us());
+            robot.handle_datagram(now, source, datagram).ok();
         }
     }
 }
@@ -91,8 +97,15 @@ pub fn fetch_lease(
 
 fn send_datagrams(socket: &UdpSocket, poll_transmit: impl FnMut() -> Option<Transmit>) {
     for transmit in std::iter::from_fn(poll_transmit) {
-        // Sends fail while the interface is down during roaming, and the core retries.
-        socket.send_to(&transmit.payload, transmit.destination).ok();
+        // Sends fail while the interface is down during roaming, and the core retries. A blocking
+        // send would stop the control loop while datagrams for absent peers fill the send buffer.
+        sendto(
+            socket,
+            &transmit.payload,
+            SendFlags::DONTWAIT,
+            &transmit.destination,
+        )
+        .ok();
     }
 }
 
@@ -102,12 +115,54 @@ fn receive_datagram<'a>(
     deadline: MonotonicTime,
 ) -> io::Result<Option<(&'a [u8], SocketAddr)>> {
     let timeout = deadline.saturating_duration_since(read_monotonic_time());
-    socket.set_read_timeout(Some(timeout.max(Duration::from_micros(1))))?;
-    match socket.recv_from(buffer) {
-        Ok((size, source)) => Ok(Some((&buffer[..size], source))),
-        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
-            Ok(None)
+    // `SO_RCVTIMEO` would use the kernel's timer wheel, which is late by up to an eighth of `timeout`.
+    let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+    let result = poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&timeout))
+        .and_then(|_| recvfrom(socket, &mut *buffer, RecvFlags::DONTWAIT));
+    match result {
+        Ok((size, _, source)) => {
+            let source = source.and_then(|source| SocketAddr::try_from(source).ok());
+            Ok(source.map(|source| (&buffer[..size], source)))
         }
-        Err(error) => Err(error),
+        // A connected socket reports the ICMP errors of earlier sends here (udp(7)).
+        Err(
+            Errno::AGAIN
+            | Errno::INTR
+            | Errno::CONNREFUSED
+            | Errno::HOSTUNREACH
+            | Errno::NETUNREACH
+            | Errno::MSGSIZE,
+        ) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn icmp_error_counts_as_a_lost_datagram() {
+        let [socket, closed] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        socket.connect(closed.local_addr().unwrap()).unwrap();
+        drop(closed);
+        socket.send(&[0]).unwrap();
+        let deadline = read_monotonic_time() + Duration::from_secs(1);
+        assert_eq!(
+            receive_datagram(&socket, &mut [0; _], deadline).unwrap(),
+            None
+        );
+    }
+
+    #[test]
+    fn nonblocking_socket_waits_until_the_deadline() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let deadline = read_monotonic_time() + Duration::from_millis(20);
+        assert_eq!(
+            receive_datagram(&socket, &mut [0; _], deadline).unwrap(),
+            None
+        );
+        assert!(read_monotonic_time() >= deadline);
     }
 }

@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_clock::{read_clocks, read_monotonic_time};
+use qlease_clock::{read_clocks, read_monotonic_time, read_slew_offset_us};
 use qlease_config::read_trust_bundle;
 use qlease_core::SiteId;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
@@ -60,6 +60,8 @@ pub async fn run_agent(
     let address = config.listen_address;
     let convert_error = |cause| AgentError::UdpSocket { address, cause };
     let socket = UdpSocket::bind(address).await.map_err(convert_error)?;
+    // Tokio refuses `try_send_to` until it has once seen the socket writable.
+    socket.writable().await.map_err(convert_error)?;
     let agent = Arc::new(SharedAgent::new(create_robot(&config, &state)?, &config));
     let server = Server::bind(&config.socket_path).map_err(|cause| AgentError::UnixSocket {
         path: config.socket_path.clone(),
@@ -130,17 +132,16 @@ async fn drive_robot(
     // The extra byte lets the decoder see that a truncated datagram was too large.
     let mut buffer = [0; DATAGRAM_SIZE_MAX + 1];
     loop {
+        agent.lock().robot.handle_clock_slew(read_slew_offset_us());
         let outputs = agent.lock().advance_time(read_clocks());
         if let Some(bundle) = outputs.new_bundle {
             state.write_trust_bundle(&bundle)?;
             tracing::info!(epoch = %bundle.epoch, "stored a new epoch");
         }
         for transmit in outputs.transmits {
-            // Sends fail while the interface is down during roaming, and the core retries.
-            if let Err(error) = socket
-                .send_to(&transmit.payload, transmit.destination)
-                .await
-            {
+            // Sends fail while the interface is down during roaming, and the core retries. Waiting
+            // would stop reception while datagrams for absent peers fill the send buffer.
+            if let Err(error) = socket.try_send_to(&transmit.payload, transmit.destination) {
                 tracing::debug!(destination = %transmit.destination, %error, "cannot send datagram");
             }
         }
@@ -153,7 +154,9 @@ async fn drive_robot(
             Ok((size, mut source)) = socket.recv_from(&mut buffer) => {
                 // A dual-stack socket reports IPv4 sources as mapped IPv6 addresses.
                 source.set_ip(source.ip().to_canonical());
-                if let Err(error) = agent.lock().robot.handle_datagram(read_clocks(), source, &buffer[..size]) {
+                let (robot, now) = (&mut agent.lock().robot, read_clocks());
+                robot.handle_clock_slew(read_slew_offset_us());
+                if let Err(error) = robot.handle_datagram(now, source, &buffer[..size]) {
                     tracing::debug!(%source, %error, "dropped a datagram");
                 }
             }

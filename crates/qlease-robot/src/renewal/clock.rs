@@ -7,9 +7,11 @@ use qlease_core::{ClockReading, MonotonicTime, Timing, WallTime};
 
 use crate::transfer::{Channel, compute_backoff};
 
-/// The monotonic clock is assumed to lose at most one part in this many: 500 ppm, which is ntpd's
-/// slew limit and chrony's with `maxslewrate 500`.
+/// Apart from reported slew, the monotonic clock is assumed to lose at most one part in this many:
+/// 500 ppm.
 const RATE_ERROR_DIVISOR: u32 = 2000;
+/// Slew is counted in steps of at least this, so that reading errors do not accumulate.
+const SLEW_STEP_US_MIN: i64 = 1000;
 /// The longest delay before an imprecise measurement is first repeated. It doubles each time.
 const REPEAT_DELAY_INITIAL: Duration = Duration::from_secs(8);
 /// Robots refresh on multiples of this in quorum time, so that their nonces share batches and the
@@ -37,6 +39,10 @@ pub(super) struct QuorumClock {
     refresh_interval: Duration,
     refresh_at: MonotonicTime,
     imprecise_measurement_count: u32,
+    /// The highest slew offset since a loss was last counted.
+    slew_offset_us: i64,
+    /// The time lost to slew since the latest measurement began.
+    measurement_slew_loss: Duration,
 }
 
 impl QuorumClock {
@@ -47,6 +53,8 @@ impl QuorumClock {
             refresh_interval,
             refresh_at: now,
             imprecise_measurement_count: 0,
+            slew_offset_us: i64::MIN,
+            measurement_slew_loss: Duration::ZERO,
         }
     }
 
@@ -67,6 +75,25 @@ impl QuorumClock {
         quorum_time.max(now.wall + self.drift_allowance)
     }
 
+    /// Adds each fall of `offset_us` to the bound. A rise is not subtracted.
+    pub(super) fn record_slew_offset(&mut self, offset_us: i64) {
+        let loss_us = self.slew_offset_us.saturating_sub(offset_us);
+        if (0..SLEW_STEP_US_MIN).contains(&loss_us) {
+            return;
+        }
+        self.slew_offset_us = offset_us;
+        let loss = Duration::from_micros(loss_us.try_into().unwrap_or(0));
+        self.measurement_slew_loss = self.measurement_slew_loss.saturating_add(loss);
+        if let Some(bound) = &mut self.bound {
+            bound.latest_time += loss;
+        }
+    }
+
+    /// Notes that the nonce of a new measurement is created now.
+    pub(super) fn begin_measurement(&mut self) {
+        self.measurement_slew_loss = Duration::ZERO;
+    }
+
     /// Discards the bound if a correct replica's clock has already read `signed_time` or later and
     /// that contradicts it. The monotonic clock has then lost time, as in a paused virtual machine.
     pub(super) fn discard_disproved_bound(&mut self, now: MonotonicTime, signed_time: WallTime) {
@@ -85,10 +112,11 @@ impl QuorumClock {
         &mut self,
         now: ClockReading,
         channel: &mut Channel,
-        measured: TimeBound,
+        mut measured: TimeBound,
     ) {
         let median_time = measured.latest_time - REPLICA_CLOCK_ERROR;
         self.discard_disproved_bound(now.monotonic, median_time);
+        measured.latest_time += self.measurement_slew_loss;
         let is_first = self.bound.is_none();
         let bounds = self.bound.into_iter().chain([measured]);
         self.bound = bounds.min_by_key(|bound| bound.extrapolate_to(now.monotonic));
@@ -120,5 +148,39 @@ impl QuorumClock {
             delay -= Duration::from_micros(refresh_time.0 % REFRESH_ALIGNMENT.as_micros() as u64);
         }
         self.refresh_at = now.monotonic + delay;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the bound minus true time after 300 s with `get_offset_us(true_time_us)` of slew.
+    fn compute_bound_error_us(get_offset_us: impl Fn(i64) -> i64) -> i64 {
+        const END_US: i64 = 300_000_000;
+        let mut clock = QuorumClock::new(MonotonicTime::ZERO, &Timing::default(), Duration::MAX);
+        clock.bound = Some(TimeBound {
+            nonce_created_at: MonotonicTime::ZERO,
+            latest_time: WallTime::ZERO,
+        });
+        for time_us in (0..=END_US).step_by(5000) {
+            clock.record_slew_offset(get_offset_us(time_us));
+        }
+        let now = MonotonicTime((END_US + get_offset_us(END_US)) as u64);
+        clock.bound.unwrap().extrapolate_to(now).0 as i64 - END_US
+    }
+
+    #[test]
+    fn r7_bound_holds_at_the_default_slew_limit_of_chrony() {
+        let error_us = compute_bound_error_us(|time_us| -time_us / 12);
+        assert!((0..=150_000).contains(&error_us), "{error_us} µs");
+    }
+
+    #[test]
+    fn reading_errors_of_the_slew_offset_do_not_accumulate() {
+        assert_eq!(
+            compute_bound_error_us(|time_us| -(time_us % 10_000) / 50),
+            compute_bound_error_us(|_| 0)
+        );
     }
 }
