@@ -1,6 +1,7 @@
 //! Fuzz targets. `tests/properties.rs` runs each on seeded mutations of its samples, and `fuzz/run`
 //! runs each under libFuzzer.
 
+mod archive;
 mod cores;
 mod registry;
 mod text;
@@ -20,7 +21,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -40,6 +41,11 @@ pub const TARGETS: [Target; 8] = [
         name: "vote-log",
         check_input: vote_log::check_file,
         create_samples: vote_log::create_samples,
+    },
+    Target {
+        name: "archive",
+        check_input: archive::check_archive,
+        create_samples: archive::create_samples,
     },
     Target {
         name: "registry",

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use qlease_core::{Digest, Height, RobotId, SiteId, WallTime, ZoneId, ZoneSet, codec};
+use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle, WallTime, ZoneId, ZoneSet, codec};
 use qlease_dst::Setup;
 use qlease_registry::{
     Command, ConfigurationChange, Decision, Labels, MemoryRecords, Query, RecordChange, Registry,
@@ -14,23 +14,12 @@ pub(crate) fn check_commands(input: &[u8]) -> bool {
     let Ok((query, commands)) = codec::decode::<(Query, Vec<Command>)>(input, input.len()) else {
         return false;
     };
-    let author = Setup::get_operator_key()
-        .get_public_key()
-        .compute_fingerprint();
     let (mut registry, effects) =
         Registry::create(&Setup::create_genesis()).expect("the genesis is valid");
     let mut store = Store::default();
     store.apply_changes(effects.changes);
     for (height, command) in (1..).zip(commands) {
-        let decision = Decision {
-            cluster_id: registry.trust_bundle().cluster,
-            request_id: u128::from(height).to_le_bytes(),
-            created_at: WallTime::ZERO,
-            author,
-            reason: "fuzzing".to_owned(),
-            command,
-        };
-        let signed = decision.sign(Setup::get_operator_key());
+        let signed = sign_command(registry.trust_bundle(), height, command);
         let mut restored = Registry::restore(&store.state).expect("written records are readable");
         let changes = apply_block(&mut registry, height, &signed, &store.records);
         assert_eq!(
@@ -39,6 +28,9 @@ pub(crate) fn check_commands(input: &[u8]) -> bool {
         );
         store.apply_changes(changes);
     }
+    let author = Setup::get_operator_key()
+        .get_public_key()
+        .compute_fingerprint();
     registry
         .answer_query(&author, &query, &store.records)
         .expect("written records are readable");
@@ -46,6 +38,46 @@ pub(crate) fn check_commands(input: &[u8]) -> bool {
 }
 
 pub(crate) fn create_samples() -> Vec<Vec<u8>> {
+    let site_id = SiteId::from_name("north");
+    let changes = create_robot_changes();
+    let robot_id = changes[0].robot_id.clone();
+    let single_changes = changes
+        .clone()
+        .map(|change| Command::ChangeRobots(vec![change]))
+        .to_vec();
+    let other_commands = vec![
+        Command::ChangeRobots(changes.to_vec()),
+        Command::AddZones {
+            site_id,
+            zone_names: vec!["lift".to_owned()],
+        },
+        Command::Configure {
+            expected_version: 0,
+            change: ConfigurationChange::SetApprovalThreshold(1),
+        },
+    ];
+    let queries = [
+        Query::RobotHistory(robot_id),
+        Query::RobotPage {
+            filter: RobotFilter::default(),
+            cursor: None,
+            limit: 10,
+        },
+        Query::LogEntries {
+            first_sequence: 1,
+            last_sequence: 3,
+        },
+    ];
+    queries
+        .iter()
+        .flat_map(|query| {
+            [&single_changes, &other_commands].map(|commands| codec::encode(&(query, commands)))
+        })
+        .collect()
+}
+
+/// Creates the whole life cycle of one robot.
+pub(crate) fn create_robot_changes() -> [RobotChange; 8] {
     let robot_id = RobotId::new("a").expect("a letter is a valid robot ID");
     let site_id = SiteId::from_name("north");
     let create_zones = |zone| ZoneSet::from_iter([ZoneId(zone)]);
@@ -81,43 +113,27 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
         },
         RobotAction::Retire,
     ];
-    let changes = actions.map(|action| RobotChange {
+    actions.map(|action| RobotChange {
         robot_id: robot_id.clone(),
         action,
-    });
-    let single_changes = changes
-        .clone()
-        .map(|change| Command::ChangeRobots(vec![change]))
-        .to_vec();
-    let other_commands = vec![
-        Command::ChangeRobots(changes.to_vec()),
-        Command::AddZones {
-            site_id,
-            zone_names: vec!["lift".to_owned()],
-        },
-        Command::Configure {
-            expected_version: 0,
-            change: ConfigurationChange::SetApprovalThreshold(1),
-        },
-    ];
-    let queries = [
-        Query::RobotHistory(robot_id),
-        Query::RobotPage {
-            filter: RobotFilter::default(),
-            cursor: None,
-            limit: 10,
-        },
-        Query::LogEntries {
-            first_sequence: 1,
-            last_sequence: 3,
-        },
-    ];
-    queries
-        .iter()
-        .flat_map(|query| {
-            [&single_changes, &other_commands].map(|commands| codec::encode(&(query, commands)))
-        })
-        .collect()
+    })
+}
+
+pub(crate) fn sign_command(
+    bundle: &TrustBundle,
+    request_index: u64,
+    command: Command,
+) -> SignedDecision {
+    let key = Setup::get_operator_key();
+    let decision = Decision {
+        cluster_id: bundle.cluster,
+        request_id: u128::from(request_index).to_le_bytes(),
+        created_at: WallTime::ZERO,
+        author: key.get_public_key().compute_fingerprint(),
+        reason: "fuzzing".to_owned(),
+        command,
+    };
+    decision.sign(key)
 }
 
 #[derive(Default)]

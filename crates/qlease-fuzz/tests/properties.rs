@@ -57,6 +57,11 @@ fn damaged_vote_log_is_refused_or_usable() {
 }
 
 #[test]
+fn altered_archive_is_refused_or_equivalent() {
+    check_mutations("archive", 2000);
+}
+
+#[test]
 fn restored_registry_writes_the_same_records() {
     check_mutations("registry", 500);
 }
