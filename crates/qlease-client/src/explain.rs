@@ -7,8 +7,7 @@ use serde::Serialize;
 
 use crate::health::STATUS_TIMEOUT;
 use crate::{
-    Client, ClientError, ClusterHealth, RobotView, SiteDirectory, SiteStatus, fetch_site_status,
-    format_time,
+    Client, ClientError, ClusterHealth, RobotView, SiteDirectory, SiteStatus, format_time,
 };
 
 /// A robot's state, the causes that keep it from normal motion, and its history.
@@ -73,12 +72,13 @@ impl Client {
             .map(|event| describe_event(&sites, event))
             .collect();
         let gateways = robot.site.as_ref().and_then(|site| self.gateways.get(site));
-        let site_status = fetch_site_status(
-            gateways.map_or(&[], Vec::as_slice),
-            Some(robot_id),
-            STATUS_TIMEOUT,
-        )
-        .await;
+        let site_status = self
+            .fetch_site_status(
+                gateways.map_or(&[], Vec::as_slice),
+                Some(robot_id),
+                STATUS_TIMEOUT,
+            )
+            .await;
         let findings = [
             explain_registry_state(&robot, &history),
             explain_attestation(&robot, &health),

@@ -12,8 +12,12 @@ use qlease_core::status::{
     ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
 };
 use qlease_core::{RobotId, SiteVersion, codec};
-use qlease_net::{Endpoint, Protocol, ServerKey, connect};
+use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
 use serde::Serialize;
+
+use crate::Client;
+
+const UNCONFIRMED_KEY_MESSAGE: &str = "reports are withheld because the replicas have not confirmed the operator's key to the gateway";
 
 /// What the gateways of one site report.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -31,7 +35,7 @@ pub struct GatewayStatus {
     pub address: HostAddress,
     /// The version that it serves, or `None` if it has no fresh certificate or did not answer.
     pub site_version: Option<SiteVersion>,
-    /// Why it did not answer.
+    /// Why it gave no reports.
     pub error: Option<String>,
 }
 
@@ -68,54 +72,63 @@ impl SiteStatus {
     }
 }
 
-/// Asks all `gateways` at once for the report of `robot`, or of every robot. A gateway that fails or
-/// exceeds `timeout` appears in the result with its error.
-pub async fn fetch_site_status(
-    gateways: &[HostAddress],
-    robot: Option<&RobotId>,
-    timeout: Duration,
-) -> SiteStatus {
-    let request = codec::encode(&SiteStatusRequest {
-        robot: robot.cloned(),
-    });
-    let queries = gateways
-        .iter()
-        .map(|address| tokio::time::timeout(timeout, query_gateway(address, &request)));
-    let results = futures::future::join_all(queries).await;
-    let mut status = SiteStatus::default();
-    for (address, result) in gateways.iter().zip(results) {
-        let mut gateway = GatewayStatus {
-            address: address.clone(),
-            site_version: None,
-            error: None,
-        };
-        match result {
-            Err(_) => gateway.error = Some(format!("no response within {timeout:?}")),
-            Ok(Err(error)) => gateway.error = Some(error.to_string()),
-            Ok(Ok(response)) => {
-                gateway.site_version = response.site_version;
-                for (robot, report) in response.robots {
-                    let newest = status.robots.entry(robot).or_insert(report);
-                    if report.age_ms < newest.age_ms {
-                        *newest = report;
+impl Client {
+    /// Asks all `gateways` at once for the report of `robot`, or of every robot. A gateway that fails or
+    /// exceeds `timeout` appears in the result with its error.
+    pub async fn fetch_site_status(
+        &self,
+        gateways: &[HostAddress],
+        robot: Option<&RobotId>,
+        timeout: Duration,
+    ) -> SiteStatus {
+        let request = codec::encode(&SiteStatusRequest {
+            robot: robot.cloned(),
+        });
+        let identity = &self.transport.identity;
+        let queries = gateways.iter().map(|address| {
+            tokio::time::timeout(timeout, query_gateway(address, identity, &request))
+        });
+        let results = futures::future::join_all(queries).await;
+        let mut status = SiteStatus::default();
+        for (address, result) in gateways.iter().zip(results) {
+            let mut gateway = GatewayStatus {
+                address: address.clone(),
+                site_version: None,
+                error: None,
+            };
+            match result {
+                Err(_) => gateway.error = Some(format!("no response within {timeout:?}")),
+                Ok(Err(error)) => gateway.error = Some(error.to_string()),
+                Ok(Ok(response)) => {
+                    gateway.site_version = response.site_version;
+                    gateway.error = response
+                        .robots
+                        .is_none()
+                        .then(|| UNCONFIRMED_KEY_MESSAGE.into());
+                    for (robot, report) in response.robots.unwrap_or_default() {
+                        let newest = status.robots.entry(robot).or_insert(report);
+                        if report.age_ms < newest.age_ms {
+                            *newest = report;
+                        }
                     }
                 }
             }
+            status.gateways.push(gateway);
         }
-        status.gateways.push(gateway);
+        status
     }
-    status
 }
 
 async fn query_gateway(
     address: &HostAddress,
+    identity: &Identity,
     request: &[u8],
 ) -> Result<SiteStatusResponse, Box<dyn Error + Send + Sync>> {
     let endpoint = Endpoint {
         address: address.to_string(),
         protocol: Protocol::Status,
         server_key: ServerKey::Unverified,
-        identity: None,
+        identity: Some(identity.clone()),
     };
     let (mut reader, mut writer) = connect(&endpoint)
         .await?

@@ -21,6 +21,7 @@ use crate::ClientOptions;
 #[derive(Debug)]
 pub(crate) struct Transport {
     pub(crate) connections: Vec<Arc<ReplicaConnection>>,
+    pub(crate) identity: Identity,
     pub(crate) trust_bundle: watch::Sender<Arc<TrustBundle>>,
     /// Notified when a key or a response suggests that there is a newer epoch.
     epoch_hint: Arc<Notify>,
@@ -41,6 +42,7 @@ impl Transport {
                     ReplicaConnection::spawn(address.to_string(), identity.clone(), tasks)
                 })
                 .collect(),
+            identity,
             trust_bundle: watch::Sender::new(Arc::new(options.trust_bundle.clone())),
             epoch_hint: Arc::default(),
             next_request_id: AtomicU64::new(0),

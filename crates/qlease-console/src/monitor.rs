@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use qlease_client::{Client, ClusterHealth, ModeCounts, SiteStatus, fetch_site_status};
+use qlease_client::{Client, ClusterHealth, ModeCounts, SiteStatus};
 use qlease_config::HostAddress;
 use qlease_core::RobotId;
 use qlease_registry::SiteSummary;
@@ -124,7 +124,7 @@ async fn take_snapshot(
     let reports = join_all(
         gateways
             .values()
-            .map(|addresses| fetch_site_status(addresses, None, POLL_INTERVAL)),
+            .map(|addresses| client.fetch_site_status(addresses, None, POLL_INTERVAL)),
     );
     let (health, sites, reports) =
         tokio::join!(client.get_cluster_health(), client.list_sites(), reports);

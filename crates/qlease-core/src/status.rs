@@ -68,8 +68,9 @@ pub struct SiteStatusRequest {
 pub struct SiteStatusResponse {
     /// The version that the gateway serves, or `None` if it has no fresh certificate.
     pub site_version: Option<SiteVersion>,
-    /// The latest report of each requested robot.
-    pub robots: Vec<(RobotId, ReportedStatus)>,
+    /// The latest report of each requested robot, or `None` unless the replicas have confirmed that
+    /// the client's key is an operator's.
+    pub robots: Option<Vec<(RobotId, ReportedStatus)>>,
 }
 
 /// Why a robot could not renew. It is for diagnosis only: most reasons repeat a gateway's

@@ -51,7 +51,7 @@ impl Protocol {
             Self::Replica => b"qlease-replica/1",
             Self::Feed => b"qlease-feed/1",
             Self::Client => b"qlease-client/1",
-            Self::Status => b"qlease-status/1",
+            Self::Status => b"qlease-status/2",
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Messages between an operator client and a replica. Each is one frame.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Epoch, EpochChange, Height, ReplicaId, SiteId, WallTime};
+use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, SiteId, WallTime};
 use serde::Serialize;
 
 use crate::{
@@ -33,6 +35,8 @@ pub enum Request {
         /// The newest epoch that the client knows.
         after: Epoch,
     },
+    /// The response is `OperatorKeys`. It needs no key: gateways ask who may read robots' reports.
+    GetOperatorKeys,
 }
 
 /// A message from a replica.
@@ -63,6 +67,8 @@ pub enum Response {
     EpochChanges(Vec<EpochChange>),
     /// The replica cannot serve the request now, for the given cause. The client retries.
     Unavailable(String),
+    /// The fingerprints of the operators' keys.
+    OperatorKeys(BTreeSet<Digest>),
 }
 
 /// One replica's unverified view of itself and its peers.

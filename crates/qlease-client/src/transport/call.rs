@@ -261,7 +261,9 @@ fn describe_response(response: &Response) -> String {
             "answered at height {} of epoch {}",
             answer.height, answer.epoch
         ),
-        Response::Status(_) | Response::EpochChanges(_) => "answered".into(),
+        Response::Status(_) | Response::EpochChanges(_) | Response::OperatorKeys(_) => {
+            "answered".into()
+        }
         Response::Unavailable(cause) => format!("unavailable ({cause})"),
     };
     sanitize_text(&text)

@@ -192,6 +192,7 @@ impl ClusterState {
             (_, Request::GetReceipt(digest)) => self.create_receipt(index, digest),
             (_, Request::Query(query)) => self.answer_query(behaviour, caller, &query),
             (_, Request::GetStatus) => Response::Status(ReplicaStatus::default()),
+            (_, Request::GetOperatorKeys) => unreachable!("only gateways send this request"),
             (_, Request::GetEpochChanges { after }) => {
                 let mut changes = self.epoch_changes[after.0 as usize..].to_vec();
                 for change in changes.iter_mut().filter(|_| behaviour == Behaviour::Lying) {

@@ -2,6 +2,7 @@
 
 mod feeds;
 mod metrics;
+mod operator_keys;
 mod socket;
 mod status_server;
 mod worker;
@@ -22,7 +23,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::metrics::Metrics;
-pub use self::socket::{BatchSocket, bind_sockets};
+pub use self::socket::{BatchSocket, bind_sockets, check_buffer_sizes};
 use self::worker::WorkerHandle;
 use crate::NotReady;
 use crate::catalog::Catalog;
@@ -103,6 +104,9 @@ impl Server {
     async fn start(config: &GatewayConfig, bundle: TrustBundle) -> Result<Self, RuntimeError> {
         let sockets = bind_sockets(config.listen_address, config.udp.thread_count.max(1))
             .map_err(|error| RuntimeError::Bind(config.listen_address, error))?;
+        if let Err(error) = check_buffer_sizes(&sockets[0]) {
+            tracing::warn!(%error, "bursts of requests or hints may be dropped");
+        }
         let local_address = sockets[0].local_addr()?;
         // A gateway is untrusted, so it has no lasting key for clients to pin.
         let identity = Identity::new(&SigningKey::generate(SignatureSuite::MlDsa44))?;
@@ -141,7 +145,12 @@ impl Server {
                     .map_err(|_| io::Error::other("a UDP thread panicked"))?
             });
         }
-        tasks.spawn(status_server::serve_status(listener, shared.clone()));
+        tasks.spawn(status_server::serve_status(
+            listener,
+            shared.clone(),
+            bundle.clone(),
+            config.replica_addresses.clone(),
+        ));
         let addresses = config.replica_addresses.clone();
         tasks.spawn(feeds::run_feeds(
             Subscriber::new(site, bundle),

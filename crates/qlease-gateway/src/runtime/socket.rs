@@ -11,13 +11,17 @@ use nix::sys::socket::{
 };
 use qlease_config::UdpConfig;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::Outbox;
 
 /// The requested size of each kernel buffer in bytes: one request from each robot of the largest
 /// site. The kernel limits it to `net.core.rmem_max` and `net.core.wmem_max`.
 const SOCKET_BUFFER_SIZE: usize = 8 << 20;
+
+/// The smallest limit in bytes that is not reported. Linux's usual 212,992 hold about 500 datagrams,
+/// fewer than the requests or hints of one large site.
+const SOCKET_BUFFER_SIZE_MIN: usize = 4 << 20;
 
 /// The most datagrams in one segmented message, whose size must stay below 64 KiB.
 const SEGMENT_COUNT_MAX: usize = 54;
@@ -39,6 +43,23 @@ pub fn bind_sockets(mut address: SocketAddr, socket_count: usize) -> io::Result<
         sockets.push(socket);
     }
     Ok(sockets)
+}
+
+/// Fails if the kernel gave a socket from [`bind_sockets`] small buffers, which it does silently.
+pub fn check_buffer_sizes(socket: &UdpSocket) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    // Linux reports twice the size that it granted (socket(7)).
+    for (limit_name, size) in [
+        ("rmem_max", socket.recv_buffer_size()? / 2),
+        ("wmem_max", socket.send_buffer_size()? / 2),
+    ] {
+        if size < SOCKET_BUFFER_SIZE_MIN {
+            return Err(io::Error::other(format!(
+                "net.core.{limit_name} is {size}, expected at least {SOCKET_BUFFER_SIZE_MIN}"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// A socket that moves many datagrams with each system call, and never blocks.
@@ -186,6 +207,16 @@ mod tests {
             .remove(0);
         let address = socket.local_addr().unwrap();
         (BatchSocket::new(socket, config), address)
+    }
+
+    #[test]
+    fn small_receive_buffer_is_reported() {
+        let (BatchSocket { socket, .. }, _) = create_socket(&UdpConfig::default());
+        SockRef::from(&socket).set_recv_buffer_size(65_536).unwrap();
+        assert_eq!(
+            check_buffer_sizes(&socket).unwrap_err().to_string(),
+            "net.core.rmem_max is 65536, expected at least 4194304"
+        );
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Serves robots' status reports to operator clients, one request for each TLS connection.
+//! Serves robots' status reports to operators, one request for each TLS connection.
 
 use std::error::Error;
 use std::io;
@@ -6,12 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
-use qlease_core::codec;
+use qlease_config::HostAddress;
+use qlease_core::radio::Selection;
 use qlease_core::status::{SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse};
+use qlease_core::{Epoch, EpochChange, TrustBundle, codec};
 use qlease_net::{Connection, Listener, NetError, Protocol};
 use tokio::task::JoinSet;
 
 use super::Shared;
+use super::operator_keys::OperatorKeys;
 
 /// The most connections that are served at once. Each can hold one response in memory.
 const CONNECTION_COUNT_MAX: usize = 32;
@@ -19,14 +22,30 @@ const CONNECTION_COUNT_MAX: usize = 32;
 /// The time that a client has to send its request and read the response.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
+struct StatusServer {
+    shared: Arc<Shared>,
+    configured_bundle: TrustBundle,
+    operator_keys: OperatorKeys,
+}
+
 /// Serves connections until the future is dropped.
-pub(super) async fn serve_status(mut listener: Listener, shared: Arc<Shared>) -> io::Result<()> {
+pub(super) async fn serve_status(
+    mut listener: Listener,
+    shared: Arc<Shared>,
+    configured_bundle: TrustBundle,
+    replica_addresses: Vec<HostAddress>,
+) -> io::Result<()> {
+    let server = Arc::new(StatusServer {
+        shared,
+        configured_bundle,
+        operator_keys: OperatorKeys::new(replica_addresses),
+    });
     let mut tasks = JoinSet::new();
     loop {
         if tasks.len() == CONNECTION_COUNT_MAX {
             tasks.join_next().await;
         }
-        let response = answer_request(listener.accept().await, shared.clone());
+        let response = server.clone().answer_request(listener.accept().await);
         tasks.spawn(async {
             if let Err(error) = tokio::time::timeout(CONNECTION_TIMEOUT, response)
                 .await
@@ -38,31 +57,65 @@ pub(super) async fn serve_status(mut listener: Listener, shared: Arc<Shared>) ->
     }
 }
 
-async fn answer_request(
-    connection: Connection,
-    shared: Arc<Shared>,
-) -> Result<(), Box<dyn Error + Send + Sync>> {
-    if connection.get_protocol() != Protocol::Status {
-        return Err(NetError::UnknownProtocol.into());
+impl StatusServer {
+    async fn answer_request(
+        self: Arc<Self>,
+        connection: Connection,
+    ) -> Result<(), Box<dyn Error + Send + Sync>> {
+        if connection.get_protocol() != Protocol::Status {
+            return Err(NetError::UnknownProtocol.into());
+        }
+        let is_operator = match connection.get_peer_key() {
+            Some(key) => {
+                let (bundle, fingerprint) = (self.get_newest_bundle(), key.compute_fingerprint());
+                self.operator_keys.contains_key(&bundle, &fingerprint).await
+            }
+            None => false,
+        };
+        let (mut reader, mut writer) = connection.split(SITE_STATUS_REQUEST_SIZE_MAX);
+        let request: SiteStatusRequest =
+            codec::decode(&reader.read_frame().await?, SITE_STATUS_REQUEST_SIZE_MAX)?;
+        let response = self.create_response(&request, is_operator);
+        Ok(writer.write_frame(&codec::encode(&response)).await?)
     }
-    let (mut reader, mut writer) = connection.split(SITE_STATUS_REQUEST_SIZE_MAX);
-    let request: SiteStatusRequest =
-        codec::decode(&reader.read_frame().await?, SITE_STATUS_REQUEST_SIZE_MAX)?;
-    let now = read_monotonic_time();
-    let site_version = shared
-        .catalog
-        .read()
-        .get_current_offer(now)
-        .ok()
-        .map(|offer| offer.version);
-    let robots = shared
-        .status_table
-        .lock()
-        .list_reports(now, request.robot.as_ref());
-    Ok(writer
-        .write_frame(&codec::encode(&SiteStatusResponse {
+
+    fn create_response(
+        &self,
+        request: &SiteStatusRequest,
+        is_operator: bool,
+    ) -> SiteStatusResponse {
+        let Shared {
+            catalog,
+            status_table,
+            ..
+        } = &*self.shared;
+        let now = read_monotonic_time();
+        let site_version = catalog
+            .read()
+            .get_current_offer(now)
+            .ok()
+            .map(|offer| offer.version);
+        SiteStatusResponse {
             site_version,
-            robots,
-        }))
-        .await?)
+            robots: is_operator.then(|| {
+                status_table
+                    .lock()
+                    .list_reports(now, request.robot.as_ref())
+            }),
+        }
+    }
+
+    /// Returns the bundle of the last epoch change that the subscriber verified (R11).
+    fn get_newest_bundle(&self) -> TrustBundle {
+        let epochs = &self.shared.catalog.read().epochs;
+        let current_epoch = epochs.get_current_epoch();
+        if current_epoch == self.configured_bundle.epoch {
+            return self.configured_bundle.clone();
+        }
+        epochs
+            .find_change(Epoch(current_epoch.0 - 1), Selection::All, 0)
+            .and_then(|(_, bytes)| codec::decode::<EpochChange>(bytes, bytes.len()).ok())
+            .expect("the catalog holds the encoded change that started its epoch")
+            .next_bundle
+    }
 }

@@ -38,6 +38,7 @@ impl Ledger {
                     .push_back(LedgerEvent::Forward(requester.create_response(response)));
                 None
             }
+            Request::GetOperatorKeys => Some(Response::OperatorKeys(self.list_operator_keys())),
             Request::Submit(signed)
                 if caller_rejection.is_some() && signed.decision.author == caller =>
             {

@@ -4,11 +4,13 @@ use std::net::UdpSocket;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use qlease_client::{Client, ClientOptions, SiteStatus, fetch_site_status};
+use qlease_client::{Client, ClientOptions, SiteStatus};
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_cluster::{ClusterSpec, LocalCluster, Node};
-use qlease_core::{RobotId, SiteId};
-use qlease_registry::{Command, RobotAction, RobotChange, SiteDefinition};
+use qlease_core::{RobotId, SignatureSuite, SigningKey, SiteId};
+use qlease_registry::{
+    Command, ConfigurationChange, Operator, RobotAction, RobotChange, Role, SiteDefinition,
+};
 use qlease_robot::udp::wait_for_event;
 use qlease_robot::{ConservativeReason, Robot, RobotConfig, RobotKey};
 
@@ -53,18 +55,51 @@ fn spawn_robot(cluster: &LocalCluster, index: usize, owner: Weak<()>) -> RobotCh
 
 async fn wait_for_status(
     cluster: &LocalCluster,
+    client: &Client,
     robot: Option<&RobotId>,
     is_expected: impl Fn(&SiteStatus) -> bool,
 ) {
     let (gateways, start) = ([cluster.get_address(GATEWAY).into()], Instant::now());
     loop {
-        let status = fetch_site_status(&gateways, robot, TIMEOUT).await;
+        let status = client.fetch_site_status(&gateways, robot, TIMEOUT).await;
         if is_expected(&status) {
             return;
         }
         assert!(start.elapsed() < TIMEOUT, "unexpected status: {status:?}");
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
+}
+
+/// Checks that a key reads no report until it is an operator's.
+async fn check_report_access(cluster: &LocalCluster, administrator: &Client) {
+    let mut options = ClientOptions::from_config(&cluster.get_operator_config()).unwrap();
+    options.signing_key = SigningKey::generate(SignatureSuite::MlDsa44);
+    let change = ConfigurationChange::AddOperator(Operator {
+        name: "viewer".into(),
+        public_key: options.signing_key.get_public_key().clone(),
+        role: Role::Viewer,
+    });
+    let client = Client::connect(options).unwrap();
+    let gateways = [cluster.get_address(GATEWAY).into()];
+    let status = client.fetch_site_status(&gateways, None, TIMEOUT).await;
+    assert!(status.robots.is_empty());
+    assert!(
+        status.gateways[0]
+            .error
+            .as_ref()
+            .unwrap()
+            .contains("withheld")
+    );
+
+    let command = Command::Configure {
+        expected_version: 0,
+        change,
+    };
+    administrator.submit_command(command, "test").await.unwrap();
+    wait_for_status(cluster, &client, None, |status| {
+        status.robots.len() == ROBOT_COUNT
+    })
+    .await;
 }
 
 #[test]
@@ -101,10 +136,11 @@ async fn check_status_reports() {
         .collect();
     let revoked = enrolments[0].robot_id.clone();
     client.change_robots(enrolments, "test").await.unwrap();
-    wait_for_status(&cluster, None, |status| {
+    wait_for_status(&cluster, &client, None, |status| {
         status.count_modes().normal == ROBOT_COUNT
     })
     .await;
+    check_report_access(&cluster, &client).await;
 
     client
         .change_robots(
@@ -116,7 +152,7 @@ async fn check_status_reports() {
         )
         .await
         .unwrap();
-    wait_for_status(&cluster, Some(&revoked), |status| {
+    wait_for_status(&cluster, &client, Some(&revoked), |status| {
         status
             .robots
             .values()
@@ -126,9 +162,12 @@ async fn check_status_reports() {
     .await;
 
     cluster.kill_nodes(&[GATEWAY]);
-    wait_for_status(&cluster, None, |status| status.gateways[0].error.is_some()).await;
+    wait_for_status(&cluster, &client, None, |status| {
+        status.gateways[0].error.is_some()
+    })
+    .await;
     cluster.start_nodes(&[GATEWAY]).unwrap();
-    wait_for_status(&cluster, None, |status| {
+    wait_for_status(&cluster, &client, None, |status| {
         status.count_modes().normal == ROBOT_COUNT - 1
     })
     .await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::Context;
-use qlease_client::{Client, ClientOptions, fetch_site_status};
+use qlease_client::{Client, ClientOptions};
 use qlease_cluster::{ChildProcess, ClusterSpec, LocalCluster, Node};
 use qlease_config::OperatorConfig;
 use qlease_console::{AccessToken, Console};
@@ -100,7 +100,9 @@ async fn prepare_cluster(config: &OperatorConfig, world: &World) -> anyhow::Resu
             .get(&site.name)
             .map_or(&[][..], Vec::as_slice);
         loop {
-            let status = fetch_site_status(addresses, None, START_TIMEOUT).await;
+            let status = client
+                .fetch_site_status(addresses, None, START_TIMEOUT)
+                .await;
             if status
                 .gateways
                 .iter()

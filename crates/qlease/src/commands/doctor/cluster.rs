@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use qlease_client::{Client, ClientOptions, ClusterHealth, ReplicaState, fetch_site_status};
+use qlease_client::{Client, ClientOptions, ClusterHealth, ReplicaState};
 use qlease_config::OperatorConfig;
 
 use super::host::ROUND_TRIP_MAX;
@@ -44,7 +44,7 @@ pub(super) async fn check_cluster(
             "Ask an administrator to run `qlease operator add`.",
         );
     }
-    check_gateways(config, diagnosis).await;
+    check_gateways(&client, config, diagnosis).await;
     Ok(())
 }
 
@@ -119,11 +119,11 @@ fn check_clocks(health: &ClusterHealth, drift_allowance_ms: u32, diagnosis: &mut
     );
 }
 
-async fn check_gateways(config: &OperatorConfig, diagnosis: &mut Diagnosis) {
+async fn check_gateways(client: &Client, config: &OperatorConfig, diagnosis: &mut Diagnosis) {
     let statuses = config
         .gateways
         .values()
-        .map(|addresses| fetch_site_status(addresses, None, GATEWAY_TIMEOUT));
+        .map(|addresses| client.fetch_site_status(addresses, None, GATEWAY_TIMEOUT));
     for (site, status) in config.gateways.keys().zip(join_all(statuses).await) {
         let is_served = status
             .gateways
@@ -135,11 +135,10 @@ async fn check_gateways(config: &OperatorConfig, diagnosis: &mut Diagnosis) {
             Severity::Failure
         };
         for gateway in status.gateways {
-            let outcome = match gateway.site_version {
-                Some(version) => Ok(format!("serves version {version} of site {site}")),
-                None => Err(gateway
-                    .error
-                    .unwrap_or_else(|| format!("has no fresh certificate of site {site}"))),
+            let outcome = match (gateway.error, gateway.site_version) {
+                (Some(error), _) => Err(error),
+                (None, Some(version)) => Ok(format!("serves version {version} of site {site}")),
+                (None, None) => Err(format!("has no fresh certificate of site {site}")),
             };
             diagnosis.add_check(
                 format!("gateway {}", gateway.address),

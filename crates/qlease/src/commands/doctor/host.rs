@@ -1,13 +1,14 @@
 //! Checks of a server's host. They work before the server starts and while it runs.
 
 use std::io::{self, Write};
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use qlease_config::{GatewayConfig, HostAddress, ReplicaConfig};
+use qlease_gateway::runtime::{bind_sockets, check_buffer_sizes};
 use tokio::net::TcpStream;
 
 use super::{Diagnosis, Severity, create_outcome};
@@ -44,6 +45,15 @@ pub(super) async fn check_replica_host(config: &ReplicaConfig, diagnosis: &mut D
 
 pub(super) async fn check_gateway_host(config: &GatewayConfig, diagnosis: &mut Diagnosis) {
     check_clock_synchronization(diagnosis);
+    let outcome = bind_sockets((Ipv4Addr::LOCALHOST, 0).into(), 1)
+        .and_then(|sockets| check_buffer_sizes(&sockets[0]))
+        .map(|()| "large enough".into());
+    diagnosis.add_check(
+        "socket buffers",
+        outcome.map_err(|error| error.to_string()),
+        Severity::Warning,
+        "Raise the limit with sysctl.",
+    );
     check_port(
         "UDP",
         config.listen_address,

@@ -1,0 +1,165 @@
+//! Learns from the replicas which keys may read robots' status reports.
+//!
+//! The gateway asks only when a status request arrives. A key counts if f + 1 replicas list it, so
+//! faulty replicas can add no reader, and a quorum of answers always includes that many correct ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use qlease_config::HostAddress;
+use qlease_core::{Digest, MonotonicTime, TrustBundle, codec};
+use qlease_net::{Endpoint, Protocol, ServerKey, connect};
+use qlease_registry::limits::OPERATOR_COUNT_MAX;
+use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+
+/// How long a listed key is accepted without asking again, and so how long a removed one can read.
+const CACHE_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The shortest interval between two fetches, which any client with an unlisted key can cause.
+const FETCH_INTERVAL_MIN: Duration = Duration::from_secs(1);
+
+/// Allows for the four round trips of a fetch, and is below the clients' status timeouts.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The largest response in bytes: the fingerprints and their envelope.
+const RESPONSE_SIZE_MAX: usize = OPERATOR_COUNT_MAX * size_of::<Digest>() + 64;
+
+#[derive(Debug)]
+pub(super) struct OperatorKeys {
+    replica_addresses: Vec<HostAddress>,
+    /// Locked during a fetch, so that concurrent requests share its result.
+    cache: Mutex<KeyCache>,
+}
+
+impl OperatorKeys {
+    pub(super) fn new(replica_addresses: Vec<HostAddress>) -> Self {
+        Self {
+            replica_addresses,
+            cache: Mutex::default(),
+        }
+    }
+
+    /// Returns whether the replicas of `bundle` list `fingerprint` as an operator's.
+    pub(super) async fn contains_key(&self, bundle: &TrustBundle, fingerprint: &Digest) -> bool {
+        let mut cache = self.cache.lock().await;
+        if cache.is_fetch_due(qlease_clock::read_monotonic_time(), fingerprint) {
+            let answers = self.fetch_answers(bundle).await;
+            cache.record_answers(qlease_clock::read_monotonic_time(), bundle, &answers);
+        }
+        cache.keys.contains(fingerprint)
+    }
+
+    /// Returns the first quorum of answers, or those that arrive within [`FETCH_TIMEOUT`].
+    async fn fetch_answers(&self, bundle: &TrustBundle) -> Vec<BTreeSet<Digest>> {
+        let mut tasks = JoinSet::new();
+        for (address, keys) in self.replica_addresses.iter().zip(&bundle.replicas) {
+            let endpoint = Endpoint {
+                address: address.to_string(),
+                protocol: Protocol::Client,
+                server_key: ServerKey::Pinned(keys.identity_key.clone()),
+                identity: None,
+            };
+            tasks.spawn(tokio::time::timeout(FETCH_TIMEOUT, fetch_answer(endpoint)));
+        }
+        let mut answers = Vec::new();
+        while answers.len() < bundle.quorum_size()
+            && let Some(result) = tasks.join_next().await
+        {
+            if let Ok(Ok(Some(keys))) = result {
+                answers.push(keys);
+            }
+        }
+        answers
+    }
+}
+
+async fn fetch_answer(endpoint: Endpoint) -> Option<BTreeSet<Digest>> {
+    let (mut reader, mut writer) = connect(&endpoint).await.ok()?.split(RESPONSE_SIZE_MAX);
+    let request = ClientRequest {
+        id: 0,
+        request: Request::GetOperatorKeys,
+    };
+    writer.write_frame(&codec::encode(&request)).await.ok()?;
+    let frame = reader.read_frame().await.ok()?;
+    let ClientResponse { response, .. } = codec::decode(&frame, RESPONSE_SIZE_MAX).ok()?;
+    match response {
+        Response::OperatorKeys(keys) => Some(keys),
+        _ => None,
+    }
+}
+
+#[derive(Debug, Default)]
+struct KeyCache {
+    keys: BTreeSet<Digest>,
+    fetched_at: Option<MonotonicTime>,
+}
+
+impl KeyCache {
+    fn is_fetch_due(&self, now: MonotonicTime, fingerprint: &Digest) -> bool {
+        let interval = if self.keys.contains(fingerprint) {
+            CACHE_LIFETIME
+        } else {
+            FETCH_INTERVAL_MIN
+        };
+        self.fetched_at.is_none_or(|time| time + interval <= now)
+    }
+
+    /// Only a quorum of answers removes keys, so operators keep seeing the fleet during an outage.
+    fn record_answers(
+        &mut self,
+        now: MonotonicTime,
+        bundle: &TrustBundle,
+        answers: &[BTreeSet<Digest>],
+    ) {
+        self.fetched_at = Some(now);
+        if answers.len() >= bundle.quorum_size() {
+            self.keys.clear();
+        }
+        let mut counts = BTreeMap::<Digest, usize>::new();
+        for fingerprint in answers.iter().flatten() {
+            *counts.entry(*fingerprint).or_default() += 1;
+        }
+        counts.retain(|_, count| *count > bundle.fault_count_max());
+        self.keys.extend(counts.into_keys());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::fixtures::TestCluster;
+
+    use super::*;
+
+    const OPERATOR: Digest = Digest([1; 32]);
+    const OTHER: Digest = Digest([2; 32]);
+
+    #[test]
+    fn two_faulty_replicas_change_no_key_and_only_a_quorum_removes_one() {
+        let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
+        for (listed_keys, expected) in [
+            (&[OTHER, OTHER, OPERATOR, OPERATOR, OPERATOR][..], OPERATOR),
+            (&[OTHER, OTHER, OPERATOR, OPERATOR], OPERATOR),
+            (&[], OPERATOR),
+            (&[OPERATOR, OPERATOR, OTHER, OTHER, OTHER], OTHER),
+        ] {
+            let answers = Vec::from_iter(listed_keys.iter().map(|key| BTreeSet::from([*key])));
+            cache.record_answers(MonotonicTime::ZERO, &bundle, &answers);
+            assert_eq!(cache.keys, [expected].into());
+        }
+    }
+
+    #[test]
+    fn listed_key_expires_and_unlisted_key_causes_one_fetch_in_each_interval() {
+        let start = MonotonicTime::ZERO;
+        let cache = KeyCache {
+            keys: [OPERATOR].into(),
+            fetched_at: Some(start),
+        };
+        assert!(!cache.is_fetch_due(start, &OTHER));
+        assert!(cache.is_fetch_due(start + FETCH_INTERVAL_MIN, &OTHER));
+        assert!(!cache.is_fetch_due(start + FETCH_INTERVAL_MIN, &OPERATOR));
+        assert!(cache.is_fetch_due(start + CACHE_LIFETIME, &OPERATOR));
+    }
+}
