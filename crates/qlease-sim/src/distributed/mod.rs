@@ -57,6 +57,7 @@ impl Participant {
             thread_count,
             ..read_fleet_options(world, config_file)?
         };
+        let local_sites = world.find_sites(&options.placement.local_robots);
         let fleet = PreparedFleet::new(world.clone(), options)?;
         let eligibility = Arc::new(Eligibility::new(world.clone()));
         self.check_punctuality(RunTime::ZERO - world.get_lead_time())?;
@@ -67,6 +68,7 @@ impl Participant {
         let receipt_delay = world.scenario().timing.receipt_delay();
         for decision in world.decisions() {
             let admitted_since = match decision.kind {
+                _ if !local_sites.contains(&world.find_site(decision.robot)) => continue,
                 DecisionKind::Revoke => None,
                 DecisionKind::Reinstate => Some(decision.at + receipt_delay),
                 DecisionKind::Admit | DecisionKind::RemoveFromZones => continue,

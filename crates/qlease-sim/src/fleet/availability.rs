@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn degraded_time_is_the_union_of_lapse_and_distrust_while_eligible() {
-        let mut recorder = Recorder::new(Periods::new(&Scenario::default()), 1);
+        let mut recorder = Recorder::new(Periods::new(&Scenario::default()), 0..1);
         recorder.set_time(RunTime::ZERO);
         let mut availability = Availability::new(0, RunTime::ZERO);
         availability.account_time(&mut recorder, RunTime(100));

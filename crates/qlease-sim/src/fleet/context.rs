@@ -1,5 +1,6 @@
 //! What the robots of one worker thread have in common.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use qlease_checker::HistoryRecorder;
@@ -10,6 +11,7 @@ use super::cpu::CpuMeter;
 use super::link::Frame;
 use crate::metrics::{Counter, Recorder};
 use crate::time::RunTime;
+use crate::world::RobotIndex;
 
 /// The radio and the instruments of one worker thread. It holds no protocol state.
 pub(super) struct WorkerContext {
@@ -21,10 +23,12 @@ pub(super) struct WorkerContext {
 }
 
 impl WorkerContext {
-    pub(super) fn new(fleet: Arc<FleetState>, radio_seed: u64) -> Self {
+    pub(super) fn new(fleet: Arc<FleetState>, robots: &Range<RobotIndex>) -> Self {
         let world = &fleet.world;
+        let sites = world.find_sites(robots);
+        let radio_seed = world.scenario().seed.rotate_left(32) ^ u64::from(robots.start);
         Self {
-            recorder: Recorder::new(fleet.options.periods.clone(), world.scenario().sites.len()),
+            recorder: Recorder::new(fleet.options.periods.clone(), sites),
             history: HistoryRecorder::new(fleet.options.watched_robots.iter().copied())
                 .with_parameters(world.get_check_parameters()),
             radio: Radio::new(radio_seed),
@@ -34,10 +38,13 @@ impl WorkerContext {
     }
 
     /// Runs `work`, which calls a robot core, and charges its CPU time to `site`.
+    #[inline]
     pub(super) fn call_core<T>(&mut self, site: usize, work: impl FnOnce() -> T) -> T {
         let (result, cpu_time) = self.cpu_meter.measure_call(work);
-        self.recorder
-            .add_count(site, Counter::RobotCpuNs, cpu_time.as_nanos() as u64);
+        if let Some(cpu_time) = cpu_time {
+            self.recorder
+                .add_count(site, Counter::RobotCpuNs, cpu_time.as_nanos() as u64);
+        }
         result
     }
 

@@ -6,7 +6,7 @@ use nix::time::{ClockId, clock_gettime};
 
 /// One call in this many is timed, because reading the thread's CPU clock is a system call that
 /// costs more than ten peer checks. It is prime, so it does not align with a pattern of calls.
-const SAMPLING_PERIOD: u32 = 13;
+const SAMPLING_PERIOD: u32 = 61;
 
 /// Empty intervals of which the shortest is taken as the cost of reading the clock.
 const CALIBRATION_SAMPLE_COUNT: usize = 1000;
@@ -28,8 +28,10 @@ impl Default for CpuMeter {
 }
 
 impl CpuMeter {
-    /// Runs `work`, and returns its result and an estimate of its CPU time whose sum is unbiased.
-    pub(super) fn measure_call<T>(&mut self, work: impl FnOnce() -> T) -> (T, Duration) {
+    /// Runs `work` and returns its result. For a sampled call it also returns an estimate of CPU
+    /// time, whose sum is unbiased.
+    #[inline]
+    pub(super) fn measure_call<T>(&mut self, work: impl FnOnce() -> T) -> (T, Option<Duration>) {
         self.calls_until_sample = self
             .calls_until_sample
             .checked_sub(1)
@@ -37,17 +39,14 @@ impl CpuMeter {
         let start =
             (self.calls_until_sample == 0).then(|| (read_thread_cpu_time(), Instant::now()));
         let result = work();
+        (result, start.map(|start| self.finish_sample(start)))
+    }
+
+    #[inline(never)]
+    fn finish_sample(&self, (cpu_time, instant): (Duration, Instant)) -> Duration {
         // The elapsed time includes preemption, and the CPU time includes its own system call.
-        let measure = |(cpu_time, instant): (Duration, Instant)| {
-            instant
-                .elapsed()
-                .saturating_sub(self.clock_overhead)
-                .min(read_thread_cpu_time() - cpu_time)
-        };
-        (
-            result,
-            start.map_or(Duration::ZERO, |start| measure(start) * SAMPLING_PERIOD),
-        )
+        let elapsed = instant.elapsed().saturating_sub(self.clock_overhead);
+        elapsed.min(read_thread_cpu_time() - cpu_time) * SAMPLING_PERIOD
     }
 }
 
@@ -70,7 +69,7 @@ mod tests {
             std::thread::sleep(50 * step);
         };
         let total: Duration = (0..SAMPLING_PERIOD)
-            .map(|_| meter.measure_call(work).1)
+            .filter_map(|_| meter.measure_call(work).1)
             .sum();
         assert!(
             (step..25 * step).contains(&(total / SAMPLING_PERIOD)),

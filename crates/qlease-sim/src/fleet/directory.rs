@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use qlease_core::{Digest, RobotId};
@@ -100,8 +101,8 @@ pub(crate) fn raise_open_file_limit() -> std::io::Result<u64> {
 #[derive(Clone)]
 pub(super) struct DirectoryEntry {
     pub(super) robot_id: RobotId,
-    /// Used only to restore a cached pair key.
-    pub(super) key_hash: Digest,
+    /// Derived at first use for a robot of another shard, because few of those are ever met.
+    key_hash: OnceLock<Digest>,
     pub(super) address: SocketAddr,
 }
 
@@ -128,7 +129,9 @@ impl Directory {
             let socket = sockets.get(robot.wrapping_sub(local.start) as usize);
             Ok(DirectoryEntry {
                 robot_id: world.get_robot_id(robot),
-                key_hash: world.derive_robot_key(robot).get_key_hash(),
+                key_hash: socket.map_or_else(OnceLock::new, |_| {
+                    world.derive_robot_key(robot).get_key_hash().into()
+                }),
                 address: socket.map_or(Ok(placement.find_address(robot)), UdpSocket::local_addr)?,
             })
         };
@@ -139,6 +142,12 @@ impl Directory {
                 .map(create_entry)
                 .collect::<std::io::Result<_>>()?,
         })
+    }
+
+    /// Returns the key hash with which a cached pair key for `robot` is restored.
+    pub(super) fn get_key_hash(&self, world: &World, robot: RobotIndex) -> Digest {
+        let key_hash = &self.get_entry(robot).key_hash;
+        *key_hash.get_or_init(|| world.derive_robot_key(robot).get_key_hash())
     }
 
     pub(super) fn get_entry(&self, robot: RobotIndex) -> &DirectoryEntry {

@@ -3,12 +3,13 @@
 //! A datagram crosses the sender's access point before it is sent, and the receiver's after it is
 //! received. Peer traffic is therefore delayed, dropped and counted twice.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 
 use qlease_netem::{StationId, Transmission, UDP_IP_HEADER_BYTES};
 
 use super::context::WorkerContext;
-use crate::metrics::Counter;
+use super::socket::RobotSocket;
+use crate::metrics::{Counter, Recorder};
 use crate::time::RunTime;
 
 /// A datagram between a robot and its access point.
@@ -21,10 +22,10 @@ pub(super) struct Frame {
     pub(super) payload: Vec<u8>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Direction {
-    Outbound,
     Inbound,
+    Outbound,
 }
 
 /// Whom a robot can reach, from least to most.
@@ -36,7 +37,7 @@ pub(super) enum Reach {
 }
 
 pub(super) struct Link {
-    pub(super) socket: UdpSocket,
+    pub(super) socket: RobotSocket,
     pub(super) slot: usize,
     pub(super) site: usize,
     /// `None` on a network without radio emulation.
@@ -50,23 +51,25 @@ impl Link {
         context: &mut WorkerContext,
         now: RunTime,
         destination: SocketAddr,
-        payload: &[u8],
+        payload: Vec<u8>,
     ) {
-        if self.start_hop(context, now, Direction::Outbound, destination, payload) {
-            self.write_socket(context, destination, payload);
+        if let Some(payload) =
+            self.start_hop(context, now, Direction::Outbound, destination, payload)
+        {
+            self.write_socket(context, destination, &payload);
         }
     }
 
-    /// Puts a datagram on the air, and returns whether it has already arrived. Otherwise it is lost,
+    /// Puts a datagram on the air, and returns it if it has already arrived. Otherwise it is lost,
     /// or the radio returns it later as a [`Frame`].
-    pub(super) fn start_hop(
+    pub(super) fn start_hop<P: AsRef<[u8]> + Into<Vec<u8>>>(
         &self,
         context: &mut WorkerContext,
         now: RunTime,
         direction: Direction,
         remote: SocketAddr,
-        payload: &[u8],
-    ) -> bool {
+        payload: P,
+    ) -> Option<P> {
         let (counter, required_reach) =
             if context.fleet.options.gateways[self.site].contains(&remote) {
                 (Counter::GatewayBytes, Reach::Everybody)
@@ -74,30 +77,30 @@ impl Link {
                 (Counter::PeerBytes, Reach::Peers)
             };
         if self.reach < required_reach {
-            return false;
+            return None;
         }
-        let used_airtime = self.station.is_none_or(|station| {
-            let frame = Frame {
-                slot: self.slot,
-                direction,
-                remote,
-                payload: payload.to_vec(),
-            };
-            let transmission =
-                context
-                    .radio
-                    .transmit(context.to_unix_us(now), station, payload.len(), frame);
-            matches!(transmission, Transmission::Scheduled | Transmission::Lost)
-        });
-        if used_airtime {
-            context.recorder.add_count(
-                self.site,
-                counter,
-                (payload.len() + UDP_IP_HEADER_BYTES) as u64,
-            );
-            context.recorder.add_count(self.site, Counter::Frames, 1);
+        let length = payload.as_ref().len();
+        let count_frame = |recorder: &mut Recorder| {
+            recorder.add_count(self.site, counter, (length + UDP_IP_HEADER_BYTES) as u64);
+            recorder.add_count(self.site, Counter::Frames, 1);
+        };
+        let Some(station) = self.station else {
+            count_frame(&mut context.recorder);
+            return Some(payload);
+        };
+        let frame = Frame {
+            slot: self.slot,
+            direction,
+            remote,
+            payload: payload.into(),
+        };
+        let now_us = context.to_unix_us(now);
+        if let Transmission::Scheduled | Transmission::Lost =
+            context.radio.transmit(now_us, station, length, frame)
+        {
+            count_frame(&mut context.recorder);
         }
-        self.station.is_none()
+        None
     }
 
     pub(super) fn write_socket(
@@ -106,7 +109,7 @@ impl Link {
         destination: SocketAddr,
         payload: &[u8],
     ) {
-        if self.socket.send_to(payload, destination).is_err() {
+        if self.socket.send_datagram(destination, payload).is_err() {
             context.recorder.measurements.generator.send_failure_count += 1;
         }
     }

@@ -12,7 +12,10 @@ mod hook;
 mod link;
 mod neighbours;
 mod partition;
+mod prefetch;
 mod robot;
+mod socket;
+mod timers;
 mod worker;
 
 use std::io;

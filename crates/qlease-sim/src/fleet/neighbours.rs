@@ -8,6 +8,7 @@ use qlease_checker::TrustObservation;
 use qlease_core::{MonotonicTime, ZoneId};
 use qlease_robot::Robot;
 use qlease_robot::peer::{PairKeyRecord, PeerHandle, Verdict};
+use smallvec::SmallVec;
 
 use super::context::WorkerContext;
 use super::robot::RobotProfile;
@@ -18,12 +19,14 @@ use crate::world::{Meeting, MeetingSchedule, RobotIndex};
 
 /// A robot is degraded if it does not trust an eligible neighbour after this much contact.
 const CONTACT_GRACE: Duration = Duration::from_millis(500);
+/// Contacts that are stored, and therefore prefetched, with the robot. It has ten on average.
+const INLINE_CONTACT_COUNT: usize = 20;
 
 pub(super) struct Neighbours {
     meetings: Option<Peekable<MeetingSchedule>>,
     /// The peer whose pair key was imported last.
     imported_peer: Option<RobotIndex>,
-    contacts: Vec<Contact>,
+    contacts: SmallVec<[Contact; INLINE_CONTACT_COUNT]>,
 }
 
 struct Contact {
@@ -44,7 +47,7 @@ impl Neighbours {
         Self {
             meetings: meetings.map(Iterator::peekable),
             imported_peer: None,
-            contacts: Vec::new(),
+            contacts: SmallVec::new(),
         }
     }
 
@@ -157,7 +160,7 @@ impl Neighbours {
             let entry = context.fleet.directory.get_entry(peer);
             let record = PairKeyRecord {
                 robot_id: entry.robot_id.clone(),
-                key_hash: entry.key_hash,
+                key_hash: context.fleet.directory.get_key_hash(world, peer),
                 secret: world.derive_pair_secret(profile.index, peer),
             };
             context.call_core(profile.site, || core.import_pair_key(&record));
@@ -216,10 +219,10 @@ impl Neighbours {
         core: &mut Robot,
         time: RunTime,
     ) {
-        for contact in self
-            .contacts
-            .extract_if(.., |contact| contact.period.end < time)
-        {
+        self.contacts.retain(|contact| {
+            if time <= contact.period.end {
+                return true;
+            }
             if let Some(handle) = contact.handle {
                 context.call_core(profile.site, || core.end_contact(handle));
             }
@@ -228,7 +231,8 @@ impl Neighbours {
             {
                 contact.record_first_trust(context, profile, None);
             }
-        }
+            false
+        });
     }
 }
 

@@ -36,7 +36,6 @@ enum Power {
 }
 
 pub(super) struct SimulatedRobot {
-    pub(super) link: Link,
     profile: RobotProfile,
     power: Power,
     /// When a boot or a fault next changes `power` or the link's reach.
@@ -53,17 +52,15 @@ impl SimulatedRobot {
     pub(super) fn new(
         context: &WorkerContext,
         index: RobotIndex,
-        link: Link,
         hook: Option<Box<dyn RobotHook>>,
     ) -> Self {
         let world = &context.fleet.world;
         Self {
             profile: RobotProfile {
                 index,
-                site: link.site,
+                site: world.find_site(index),
                 clock: RobotClock::new(world, index),
             },
-            link,
             power: Power::Off,
             next_transition_at: world.get_boot_time(index),
             application: None,
@@ -87,9 +84,14 @@ impl SimulatedRobot {
             .min(self.next_transition_at)
     }
 
-    pub(super) fn handle_timeout(&mut self, context: &mut WorkerContext, now: RunTime) {
+    pub(super) fn handle_timeout(
+        &mut self,
+        context: &mut WorkerContext,
+        link: &mut Link,
+        now: RunTime,
+    ) {
         if self.next_transition_at <= now {
-            self.apply_faults(context, now);
+            self.apply_faults(context, link, now);
         }
         let (Power::On, Some(application)) = (self.power, &mut self.application) else {
             return;
@@ -98,13 +100,14 @@ impl SimulatedRobot {
         if let Some(hook) = self.hook.as_mut().filter(|hook| hook.poll_timeout() <= now) {
             hook.handle_timeout(now, &mut application.core, &mut self.hook_actions);
         }
-        self.flush_outputs(context, now);
+        self.flush_outputs(context, link, now);
     }
 
     /// Handles a datagram that has crossed the radio.
     pub(super) fn handle_datagram(
         &mut self,
         context: &mut WorkerContext,
+        link: &Link,
         now: RunTime,
         source: SocketAddr,
         datagram: &[u8],
@@ -117,10 +120,10 @@ impl SimulatedRobot {
         }) {
             application.handle_datagram(context, now, source, datagram);
         }
-        self.flush_outputs(context, now);
+        self.flush_outputs(context, link, now);
     }
 
-    fn flush_outputs(&mut self, context: &mut WorkerContext, now: RunTime) {
+    fn flush_outputs(&mut self, context: &mut WorkerContext, link: &Link, now: RunTime) {
         let Some(application) = &mut self.application else {
             return;
         };
@@ -131,11 +134,11 @@ impl SimulatedRobot {
                 if self.hook.as_mut().is_none_or(|hook| {
                     hook.intercept_outbound(now, destination, payload, &mut self.hook_actions)
                 }) {
-                    self.link.send_datagram(context, now, destination, payload);
+                    link.send_datagram(context, now, destination, transmit.payload);
                 }
             }
             for (destination, payload) in self.hook_actions.sends.drain(..) {
-                self.link.send_datagram(context, now, destination, &payload);
+                link.send_datagram(context, now, destination, payload);
             }
             if self.hook_actions.deliveries.is_empty() {
                 return;
@@ -145,7 +148,7 @@ impl SimulatedRobot {
         }
     }
 
-    fn apply_faults(&mut self, context: &mut WorkerContext, now: RunTime) {
+    fn apply_faults(&mut self, context: &mut WorkerContext, link: &mut Link, now: RunTime) {
         // The scheduled time decides, so that a late worker does not skip a short fault.
         let time = std::mem::replace(&mut self.next_transition_at, RunTime::MAX);
         let (mut power, mut reach) = (Power::On, Reach::Everybody);
@@ -167,7 +170,7 @@ impl SimulatedRobot {
             };
             (power, reach) = (power.min(power_limit), reach.min(reach_limit));
         }
-        self.link.reach = reach;
+        link.reach = reach;
         self.set_power(context, now, power);
     }
 

@@ -1,7 +1,5 @@
 //! The event loop of one thread, which runs the robots of whole access points.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::io;
 use std::net::UdpSocket;
 use std::ops::Range;
@@ -18,9 +16,12 @@ use super::FleetState;
 use super::context::WorkerContext;
 use super::cpu::read_thread_cpu_time;
 use super::hook::RobotHook;
-use super::link::{Direction, Link, Reach};
+use super::link::{Direction, Frame, Link, Reach};
 use super::partition::find_access_point_start;
+use super::prefetch::prefetch_value;
 use super::robot::SimulatedRobot;
+use super::socket::{ReceiveBuffer, RobotSocket};
+use super::timers::TimerQueue;
 use crate::time::RunTime;
 use crate::world::RobotIndex;
 
@@ -31,11 +32,9 @@ const WAIT_MAX_MS: u128 = 50;
 const TIMER_BATCH_MAX: Duration = Duration::from_millis(2);
 /// How often measurements are handed to the fleet.
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
-/// Larger than any datagram of the protocol, so that the core sees an oversized one as such.
-const RECEIVE_BUFFER_BYTES: usize = 2048;
-/// A datagram of this size is probably a fragment with more behind it.
+/// A message of this size probably has fragments, and more datagrams behind it.
 const FRAGMENT_BYTES_MIN: usize = 1000;
-/// Datagrams read from one socket in one iteration, so that a flood starves no other robot.
+/// Messages read from one socket in one iteration, so that a flood starves no other robot.
 const READ_COUNT_MAX: usize = 32;
 
 /// A robot's socket and hook, before it has a worker.
@@ -44,10 +43,18 @@ pub(super) type RobotParts = (UdpSocket, Option<Box<dyn RobotHook>>);
 pub(super) struct Worker {
     context: WorkerContext,
     robots: Vec<SimulatedRobot>,
+    /// By slot, like `robots`. They are separate so that socket calls load no robot's memory.
+    links: Vec<Link>,
+    timers: TimerQueue,
     epoll: Epoll,
-    /// Timeouts by slot. An entry is stale unless it equals the slot's `armed_timeouts` value.
-    timers: BinaryHeap<Reverse<(RunTime, usize)>>,
-    armed_timeouts: Vec<RunTime>,
+    ready_sockets: Vec<EpollEvent>,
+    receive_buffer: ReceiveBuffer,
+    /// Counts the calls of [`Self::read_sockets`].
+    read_round: u64,
+    /// The `read_round` in which each slot's socket was last ready.
+    last_ready_rounds: Vec<u64>,
+    /// Empty between iterations, and kept for its capacity.
+    due_frames: Vec<Frame>,
 }
 
 impl Worker {
@@ -58,10 +65,8 @@ impl Worker {
     ) -> io::Result<Self> {
         let world = fleet.world.clone();
         let scenario = world.scenario();
-        let mut context = WorkerContext::new(
-            fleet,
-            scenario.seed.rotate_left(32) ^ u64::from(indexes.start),
-        );
+        let mut context = WorkerContext::new(fleet, &indexes);
+        let mut links = Vec::with_capacity(indexes.len());
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         let (mut robots, mut access_point) = (Vec::with_capacity(indexes.len()), None);
         for (index, (socket, hook)) in indexes.zip(parts) {
@@ -70,23 +75,28 @@ impl Worker {
                 let config = scenario.network.get_radio(&scenario.sites[site].name);
                 access_point = config.map(|config| context.radio.add_access_point(config));
             }
-            socket.set_nonblocking(true)?;
+            let socket = RobotSocket::new(socket)?;
             epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, slot as u64))?;
             let station = access_point.map(|access_point| context.radio.add_station(access_point));
-            let link = Link {
+            links.push(Link {
                 socket,
                 slot,
                 site,
                 station,
                 reach: Reach::Nobody,
-            };
-            robots.push(SimulatedRobot::new(&context, index, link, hook));
+            });
+            robots.push(SimulatedRobot::new(&context, index, hook));
         }
         Ok(Self {
             context,
             epoll,
-            timers: BinaryHeap::new(),
-            armed_timeouts: vec![RunTime::MAX; robots.len()],
+            links,
+            timers: TimerQueue::new(robots.len()),
+            ready_sockets: vec![EpollEvent::empty(); robots.len().max(1)],
+            receive_buffer: ReceiveBuffer::default(),
+            read_round: 0,
+            last_ready_rounds: vec![0; robots.len()],
+            due_frames: Vec::new(),
             robots,
         })
     }
@@ -94,17 +104,12 @@ impl Worker {
     /// Runs the robots until the fleet stops, and returns their history.
     pub(super) fn run_robots(mut self) -> io::Result<History> {
         let fleet = self.context.fleet.clone();
-        let mut ready_sockets = vec![EpollEvent::empty(); self.robots.len().max(1)];
         let iteration_period =
             Duration::from_secs_f64(fleet.world.scenario().fleet.iteration_ms / 1e3);
         let mut is_behind = false;
         let (mut next_publish_at, mut cpu_time_at_start) = (RunTime::ZERO, None);
         (0..self.robots.len()).for_each(|slot| self.arm_timer(slot, RunTime::MIN));
         while !fleet.is_stopping.load(Ordering::Relaxed) {
-            let ready_count = match self.epoll.wait(&mut ready_sockets, self.compute_wait_ms()) {
-                Err(Errno::EINTR) => 0,
-                result => result?,
-            };
             let start = fleet.clock.now();
             self.context.recorder.set_time(start);
             self.track_cpu_time(&mut cpu_time_at_start);
@@ -112,14 +117,15 @@ impl Worker {
                 fleet.add_measurements(self.context.recorder.take_measurements());
                 next_publish_at = next_publish_at + PUBLISH_INTERVAL;
             }
-            for event in &ready_sockets[..ready_count] {
-                self.read_socket(event.data() as usize, is_behind);
-            }
+            // Frames go first, so that a datagram for a local robot is read while it is cached.
             self.deliver_frames(start);
+            self.read_sockets(is_behind)?;
             self.fire_timers(start);
-            let end = fleet.clock.now();
-            is_behind = end > start + iteration_period;
-            std::thread::sleep((start + iteration_period).duration_since(end));
+            let iteration_end = start + iteration_period;
+            is_behind = fleet.clock.now() > iteration_end || self.timers.poll_timeout() <= start;
+            if !is_behind {
+                self.wait_for_work(iteration_end)?;
+            }
         }
         let WorkerContext {
             mut recorder,
@@ -132,20 +138,29 @@ impl Worker {
         Ok(history.finish())
     }
 
-    fn compute_wait_ms(&self) -> u8 {
-        let clock = &self.context.fleet.clock;
-        let next_timer = self
+    /// Sleeps until `earliest`, and then until a timer, a frame or a socket is ready.
+    fn wait_for_work(&mut self, earliest: RunTime) -> io::Result<()> {
+        let clock = self.context.fleet.clock;
+        std::thread::sleep(earliest.duration_since(clock.now()));
+        let next_frame = self.context.radio.poll_timeout();
+        let next_frame = clock.to_run_time(next_frame.map_or(WallTime::MAX, WallTime));
+        let wait = self
             .timers
-            .peek()
-            .map_or(RunTime::MAX, |&Reverse((time, _))| time);
-        let next_frame = clock.to_run_time(
-            self.context
-                .radio
-                .poll_timeout()
-                .map_or(WallTime::MAX, WallTime),
-        );
-        let wait = next_timer.min(next_frame).duration_since(clock.now());
-        wait.as_micros().div_ceil(1_000).min(WAIT_MAX_MS) as u8
+            .poll_timeout()
+            .min(next_frame)
+            .duration_since(clock.now());
+        if !wait.is_zero() {
+            self.poll_sockets(wait.as_micros().div_ceil(1_000).min(WAIT_MAX_MS) as u8)?;
+        }
+        Ok(())
+    }
+
+    /// Fills `ready_sockets`, and returns their number.
+    fn poll_sockets(&mut self, timeout_ms: u8) -> io::Result<usize> {
+        match self.epoll.wait(&mut self.ready_sockets, timeout_ms) {
+            Err(Errno::EINTR) => Ok(0),
+            result => Ok(result?),
+        }
     }
 
     /// Reads the thread's CPU clock when measurement begins and when it ends.
@@ -159,78 +174,91 @@ impl Worker {
         }
     }
 
-    /// Reads datagrams from a ready socket. After a small one the socket is probably empty, so it is
-    /// read again only if `is_behind`: robots would otherwise retransmit what waits in it.
-    fn read_socket(&mut self, slot: usize, is_behind: bool) {
-        let (robot, context) = (&mut self.robots[slot], &mut self.context);
-        let mut buffer = [0; RECEIVE_BUFFER_BYTES];
+    /// Reads every ready socket. If the thread `is_behind`, it drains those that were also ready in the
+    /// previous round: robots would otherwise retransmit what waits in them.
+    fn read_sockets(&mut self, is_behind: bool) -> io::Result<()> {
+        self.read_round += 1;
+        for index in 0..self.poll_sockets(0)? {
+            let slot = self.ready_sockets[index].data() as usize;
+            let last_round = std::mem::replace(&mut self.last_ready_rounds[slot], self.read_round);
+            self.read_socket(slot, is_behind && last_round + 1 == self.read_round);
+        }
+        Ok(())
+    }
+
+    /// Reads messages from a ready socket. After a small one the socket is probably empty, so it is
+    /// read again only if `should_drain`.
+    fn read_socket(&mut self, slot: usize, should_drain: bool) {
+        let (link, context) = (&self.links[slot], &mut self.context);
         for _ in 0..READ_COUNT_MAX {
-            // An unconnected, non-blocking UDP socket fails only when it is empty.
-            let Ok((length, source)) = robot.link.socket.recv_from(&mut buffer) else {
+            let Some(message) = link.socket.receive_message(&mut self.receive_buffer) else {
                 break;
             };
-            let (now, datagram) = (context.fleet.clock.now(), &buffer[..length]);
-            if robot
-                .link
-                .start_hop(context, now, Direction::Inbound, source, datagram)
-            {
-                robot.handle_datagram(context, now, source, datagram);
+            let (now, source) = (context.fleet.clock.now(), message.source);
+            for datagram in message.iter_datagrams() {
+                if let Some(datagram) =
+                    link.start_hop(context, now, Direction::Inbound, source, datagram)
+                {
+                    let robot = &mut self.robots[slot];
+                    robot.handle_datagram(context, link, now, source, datagram);
+                    self.timers.set_timeout(slot, robot.poll_timeout());
+                }
             }
-            if length < FRAGMENT_BYTES_MIN && !is_behind {
+            if message.bytes.len() < FRAGMENT_BYTES_MIN && !should_drain {
                 break;
             }
         }
-        self.arm_timer(slot, RunTime::MIN);
     }
 
+    /// Delivers the frames that have arrived by `until`, in order for each robot.
     fn deliver_frames(&mut self, until: RunTime) {
         let until_us = self.context.to_unix_us(until);
-        while let Some(frame) = self.context.radio.poll_frame(until_us) {
-            let (robot, context) = (&mut self.robots[frame.slot], &mut self.context);
+        let mut due_frames = std::mem::take(&mut self.due_frames);
+        due_frames.extend(std::iter::from_fn(|| {
+            self.context.radio.poll_frame(until_us)
+        }));
+        // Consecutive system calls, and consecutive frames of one robot, find their memory cached.
+        due_frames.sort_by_key(|frame| (frame.direction, frame.slot));
+        for (index, frame) in due_frames.iter().enumerate() {
+            if let Some(next) = due_frames.get(index + 1)
+                && next.direction == Direction::Inbound
+                && next.slot != frame.slot
+            {
+                prefetch_value(&self.robots[next.slot]);
+            }
+            let (link, context) = (&self.links[frame.slot], &mut self.context);
             match frame.direction {
-                Direction::Outbound => {
-                    robot
-                        .link
-                        .write_socket(context, frame.remote, &frame.payload)
-                }
+                Direction::Outbound => link.write_socket(context, frame.remote, &frame.payload),
                 Direction::Inbound => {
-                    robot.handle_datagram(
-                        context,
-                        context.fleet.clock.now(),
-                        frame.remote,
-                        &frame.payload,
-                    );
+                    let (robot, now) = (&mut self.robots[frame.slot], context.fleet.clock.now());
+                    robot.handle_datagram(context, link, now, frame.remote, &frame.payload);
                     self.arm_timer(frame.slot, RunTime::MIN);
                 }
             }
         }
+        due_frames.clear();
+        self.due_frames = due_frames;
     }
 
     /// Fires the timers that are due by `until`, oldest first, for at most [`TIMER_BATCH_MAX`].
     fn fire_timers(&mut self, until: RunTime) {
         let batch_end = self.context.fleet.clock.now() + TIMER_BATCH_MAX;
-        while let Some(&Reverse((time, slot))) =
-            self.timers.peek().filter(|first| first.0.0 <= until)
-        {
-            self.timers.pop();
-            if self.armed_timeouts[slot] == time {
-                self.armed_timeouts[slot] = RunTime::MAX;
-                let now = self.context.fleet.clock.now();
-                self.robots[slot].handle_timeout(&mut self.context, now);
-                // A timeout that is due again waits for the next iteration, so this loop ends.
-                self.arm_timer(slot, RunTime(until.0 + 1));
-                if now > batch_end {
-                    break;
-                }
+        while let Some(slot) = self.timers.pop_due_slot(until) {
+            if let Some(next_slot) = self.timers.peek_due_slot(until) {
+                prefetch_value(&self.robots[next_slot]);
+            }
+            let now = self.context.fleet.clock.now();
+            self.robots[slot].handle_timeout(&mut self.context, &mut self.links[slot], now);
+            // A timeout that is due again waits for the next iteration, so this loop ends.
+            self.arm_timer(slot, RunTime(until.0 + 1));
+            if now > batch_end {
+                break;
             }
         }
     }
 
     fn arm_timer(&mut self, slot: usize, earliest: RunTime) {
         let timeout = self.robots[slot].poll_timeout().max(earliest);
-        if timeout < self.armed_timeouts[slot] {
-            self.armed_timeouts[slot] = timeout;
-            self.timers.push(Reverse((timeout, slot)));
-        }
+        self.timers.set_timeout(slot, timeout);
     }
 }

@@ -1,8 +1,10 @@
 //! Files one thread's observations under their site, windows and timeline interval.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use super::{CHECK_LAG_MAX, Counter, Counters, Latency, Measurements, ModeCounts, Periods};
 use crate::time::RunTime;
-use std::time::Duration;
 
 /// Counters are buffered for this long, so that counting is one addition.
 const FLUSH_INTERVAL_US: i64 = 10_000;
@@ -10,16 +12,19 @@ const FLUSH_INTERVAL_US: i64 = 10_000;
 pub(crate) struct Recorder {
     periods: Periods,
     buffer_start: RunTime,
+    first_site: usize,
+    /// By site, from `first_site`.
     buffered_counters: Vec<Counters>,
     pub(crate) measurements: Measurements,
 }
 
 impl Recorder {
-    pub(crate) fn new(periods: Periods, site_count: usize) -> Self {
+    pub(crate) fn new(periods: Periods, sites: Range<usize>) -> Self {
         Self {
             periods,
             buffer_start: RunTime::MIN,
-            buffered_counters: vec![Counters::default(); site_count],
+            first_site: sites.start,
+            buffered_counters: vec![Counters::default(); sites.len()],
             measurements: Measurements::default(),
         }
     }
@@ -39,7 +44,7 @@ impl Recorder {
     }
 
     pub(crate) fn add_count(&mut self, site: usize, counter: Counter, amount: u64) {
-        self.buffered_counters[site][counter as usize] += amount;
+        self.buffered_counters[site - self.first_site][counter as usize] += amount;
     }
 
     /// Records the duration of something that began at `start`. `None` is infinite.
@@ -104,12 +109,8 @@ impl Recorder {
 
     fn flush_counters(&mut self) {
         let interval = self.periods.find_interval(self.buffer_start);
-        for (site, counters) in self
-            .buffered_counters
-            .iter_mut()
-            .map(std::mem::take)
-            .enumerate()
-        {
+        let buffered = self.buffered_counters.iter_mut().map(std::mem::take);
+        for (site, counters) in (self.first_site..).zip(buffered) {
             let Some(interval) = interval.filter(|_| counters != Counters::default()) else {
                 continue;
             };

@@ -52,7 +52,7 @@ impl Operator {
                 .map(|decision| (decision.robot, 0))
                 .collect(),
             records: Vec::new(),
-            recorder: Recorder::new(Periods::new(world.scenario()), 0),
+            recorder: Recorder::new(Periods::new(world.scenario()), 0..0),
             last_acknowledged_at: RunTime::MIN,
         };
         let operator = Self {

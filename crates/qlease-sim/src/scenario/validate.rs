@@ -70,7 +70,7 @@ impl Scenario {
             fleet.gateways_per_robot,
             1.0..=GATEWAY_COUNT_MAX as f64,
         )?;
-        check_range("fleet.iteration_ms", fleet.iteration_ms, 0.0..=2.0)?;
+        check_range("fleet.iteration_ms", fleet.iteration_ms, 0.0..=10.0)?;
         check_range("fleet.warm_up_s", fleet.warm_up_s, 0.0..=600.0)?;
         check_range("fleet.zones_per_robot", fleet.zones_per_robot, 1.0..=64.0)?;
         check_range(

@@ -85,6 +85,14 @@ impl World {
             .partition_point(|robots| robots.end <= robot)
     }
 
+    /// Returns the indexes of the sites that have one of `robots`.
+    pub(crate) fn find_sites(&self, robots: &Range<RobotIndex>) -> Range<usize> {
+        if robots.is_empty() {
+            return 0..0;
+        }
+        self.find_site(robots.start)..self.find_site(robots.end - 1) + 1
+    }
+
     /// Returns the robots that `selector` matches.
     pub fn select_robots(&self, selector: &RobotSelector) -> impl Iterator<Item = RobotIndex> {
         (0..self.site_robots.len()).flat_map(move |site| self.select_site_robots(selector, site))
