@@ -5,11 +5,11 @@ use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use qlease_config::bundle::select_newest_bundle;
 use qlease_config::file::FormatVersion;
 use qlease_config::keys::check_private_access;
 use qlease_config::{
-    ConfigError, FileAccess, read_file, read_toml, read_trust_bundle, write_file, write_toml,
-    write_trust_bundle,
+    ConfigError, FileAccess, read_file, read_toml, write_file, write_toml, write_trust_bundle,
 };
 use qlease_core::{Digest, RobotId, TrustBundle, codec};
 use qlease_robot::{PairKeyRecord, RobotKey};
@@ -87,16 +87,12 @@ impl StateDirectory {
         &self.key
     }
 
-    /// Returns the stored bundle if its epoch is newer than that of `installed` (R11). A damaged
-    /// file is an error: falling back to an older epoch would trust replaced replicas again.
+    /// Returns the stored bundle if its epoch is newer than that of `installed` (R11).
     pub(crate) fn select_trust_bundle(
         &self,
         installed: TrustBundle,
     ) -> Result<TrustBundle, ConfigError> {
-        let stored = allow_absent(read_trust_bundle(&self.path.join(EPOCH_FILE_NAME)))?;
-        Ok(stored
-            .filter(|stored| stored.cluster == installed.cluster && stored.epoch > installed.epoch)
-            .unwrap_or(installed))
+        select_newest_bundle(&self.path.join(EPOCH_FILE_NAME), installed)
     }
 
     pub(crate) fn write_trust_bundle(&self, bundle: &TrustBundle) -> Result<(), ConfigError> {

@@ -1,5 +1,6 @@
 //! The trust bundle file.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
 use qlease_core::TrustBundle;
@@ -22,6 +23,22 @@ pub fn read_trust_bundle(path: &Path) -> Result<TrustBundle, ConfigError> {
         .validate()
         .map_err(|error| ConfigError::from_message(path, error))?;
     Ok(bundle)
+}
+
+/// Returns the bundle at `path` if it exists and is of a later epoch of the same cluster, and
+/// otherwise `installed` (R11). An unreadable file is an error: falling back to an older epoch
+/// would trust replaced replicas again.
+pub fn select_newest_bundle(
+    path: &Path,
+    installed: TrustBundle,
+) -> Result<TrustBundle, ConfigError> {
+    match read_trust_bundle(path) {
+        Ok(stored) if stored.cluster == installed.cluster && stored.epoch > installed.epoch => {
+            Ok(stored)
+        }
+        Err(error) if error.cause.kind() != ErrorKind::NotFound => Err(error),
+        _ => Ok(installed),
+    }
 }
 
 /// Creates or replaces a trust bundle file.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use qlease_core::TrustBundle;
 use serde::{Deserialize, Serialize};
 
-use crate::bundle::read_bundle_for_addresses;
+use crate::bundle::{read_bundle_for_addresses, select_newest_bundle};
 use crate::{ConfigError, ConfigFile, HostAddress};
 
 /// The settings of one operator.
@@ -32,15 +32,7 @@ impl OperatorConfig {
 
     /// Reads the bundle of the newest epoch that this operator has seen (R11).
     pub fn read_newest_trust_bundle(&self) -> Result<TrustBundle, ConfigError> {
-        let configured = self.read_trust_bundle()?;
-        let path = self.get_newest_bundle_file();
-        if !path.exists() {
-            return Ok(configured);
-        }
-        let persisted = crate::read_trust_bundle(&path)?;
-        let is_newer =
-            persisted.cluster == configured.cluster && persisted.epoch > configured.epoch;
-        Ok(if is_newer { persisted } else { configured })
+        select_newest_bundle(&self.get_newest_bundle_file(), self.read_trust_bundle()?)
     }
 
     /// Returns the file in which the client persists the newest bundle. It is beside `key_file`,

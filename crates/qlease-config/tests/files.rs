@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use qlease_config::keys::generate_operator_key;
 use qlease_config::*;
+use qlease_core::fixtures::TestCluster;
 use tempfile::tempdir;
 
 const GATEWAY_CONFIG: &str = "site = \"north\"\nlisten_address = \"0.0.0.0:7401\"\n\
@@ -38,6 +39,24 @@ fn private_key_is_owner_only_and_never_overwritten() {
             .to_string()
             .contains("has mode 640")
     );
+}
+
+#[test]
+fn r11_unreadable_newest_bundle_does_not_select_an_older_epoch() {
+    let (directory, bundle) = (tempdir().unwrap(), TestCluster::new(1).bundle);
+    let config = OperatorConfig {
+        replica_addresses: vec!["127.0.0.1:7400".parse().unwrap(); 7],
+        trust_bundle_file: directory.path().join("bundle.toml"),
+        key_file: directory.path().join("operator.key"),
+        gateways: Default::default(),
+    };
+    write_trust_bundle(&config.trust_bundle_file, &bundle).unwrap();
+    assert_eq!(config.read_newest_trust_bundle().unwrap(), bundle);
+
+    // A symbolic link to itself makes `stat` fail, even for root.
+    let path = config.get_newest_bundle_file();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert_eq!(config.read_newest_trust_bundle().unwrap_err().path, path);
 }
 
 #[test]
