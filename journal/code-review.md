@@ -37,7 +37,7 @@ Borsh limits what it allocates for a length prefix, but not the growth from wire
 
 | Sender and victim | Bug | Fix | Test |
 |---|---|---|---|
-| Replica, every gateway | A 64 MiB feed message decoded to 1.4 GB of deletions or 2 GiB of removal sets. | Count limits while decoding; about 110 MB of deletions remain possible. | `qlease-core/tests/feed.rs` |
+| Replica, every gateway | A 64 MiB feed message decoded to 1.4 GB of deletions or 2 GiB of removal sets. | Count limits while decoding; about 110 MB of deletions remain possible. | `qlease-core/tests/api/feed.rs` |
 | Replica, every gateway | Deleting absent index 1,048,575 left an update valid and made its tree 32 MiB. Trees are retained for 1.5 s. | Skip such deletions, and prefer the shortest update. | `deleting_an_absent_leaf_allocates_nothing`, `update_padded_with_redundant_changes_is_not_applied` |
 | Replica, client | A 4 MiB response decoded to 470 MB. | A count limit; a page of log entries can still reach 160 MB. | `result_past_the_robot_limit_does_not_decode` |
 | Anonymous host, replica | A 1 MiB request decoded to 39 MB, on each of 128 connections. | A count limit. Unknown keys get 48 KiB frames and their own connection pool. | `command_past_the_entry_limit_does_not_decode`, `only_an_operator_may_send_a_large_request` |

@@ -1,0 +1,7 @@
+//! Tests of the public API: wire formats and verification.
+
+mod cluster;
+mod feed;
+mod lease;
+mod radio;
+mod site;
