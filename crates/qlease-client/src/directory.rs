@@ -55,7 +55,7 @@ impl SiteDirectory {
     }
 
     /// Finds the zone called `name` in a site.
-    pub fn find_zone(&self, site_id: SiteId, name: &str) -> Result<ZoneId, InputError> {
+    fn find_zone(&self, site_id: SiteId, name: &str) -> Result<ZoneId, InputError> {
         let site = self.0.get(&site_id);
         let index = site.and_then(|site| site.zone_names.iter().position(|zone| zone == name));
         index
@@ -75,14 +75,14 @@ impl SiteDirectory {
     }
 
     /// Returns the name of a site, or `#ID` if it is unknown.
-    pub fn get_site_name(&self, site_id: SiteId) -> String {
+    pub(crate) fn get_site_name(&self, site_id: SiteId) -> String {
         self.0
             .get(&site_id)
             .map_or_else(|| format!("#{site_id}"), |site| site.name.clone())
     }
 
     /// Returns the name of each zone, or `#ID` if it is unknown.
-    pub fn get_zone_names(&self, site_id: Option<SiteId>, zones: &ZoneSet) -> Vec<String> {
+    pub(crate) fn get_zone_names(&self, site_id: Option<SiteId>, zones: &ZoneSet) -> Vec<String> {
         let site = site_id.and_then(|site_id| self.0.get(&site_id));
         let get_name = |ZoneId(index)| {
             let name = site.and_then(|site| site.zone_names.get(usize::from(index)));

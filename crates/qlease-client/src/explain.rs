@@ -58,14 +58,14 @@ pub struct HistoryEvent {
 impl Client {
     /// Explains the state of `robot_id`, which need not be known.
     pub async fn explain_robot(&self, robot_id: &RobotId) -> Result<Explanation, ClientError> {
-        let (sites, records, events, health) = tokio::join!(
+        let (sites, record, events, health) = tokio::join!(
             self.get_site_directory(),
-            self.get_robots(std::slice::from_ref(robot_id)),
+            self.get_robot(robot_id),
             self.get_robot_history(robot_id),
             self.get_cluster_health(),
         );
         let sites = sites?;
-        let robot = sites.describe_robot(robot_id, &records?.pop().flatten().unwrap_or_default());
+        let robot = sites.describe_robot(robot_id, &record?);
         let history: Vec<_> = events
             .into_iter()
             .flatten()

@@ -133,7 +133,7 @@ impl ReplicaReport {
 
 impl ClusterHealth {
     /// Counts the replicas that are ready and have no overdue revocation in a site (R8).
-    pub fn count_attesting_replicas(&self, site_id: SiteId) -> usize {
+    pub(crate) fn count_attesting_replicas(&self, site_id: SiteId) -> usize {
         let ready = self
             .replicas
             .iter()

@@ -53,6 +53,12 @@ impl Client {
         }
     }
 
+    /// Returns the record of `robot_id`, which is the default value for an unknown ID.
+    pub async fn get_robot(&self, robot_id: &RobotId) -> Result<RobotRecord, ClientError> {
+        let mut records = self.get_robots(std::slice::from_ref(robot_id)).await?;
+        Ok(records.pop().flatten().unwrap_or_default())
+    }
+
     /// Returns the record of each of `robot_ids`, or `None` for an unknown ID.
     pub async fn get_robots(
         &self,
@@ -67,7 +73,7 @@ impl Client {
     }
 
     /// Returns at most `limit` robots that match `filter` and follow `cursor`.
-    pub async fn get_robot_page(
+    pub(crate) async fn get_robot_page(
         &self,
         filter: &RobotFilter,
         cursor: Option<RobotId>,
@@ -102,7 +108,7 @@ impl Client {
 
     /// Returns the latest changes of a robot, newest first. The history is complete if its last
     /// event has version 1.
-    pub async fn get_robot_history(
+    pub(crate) async fn get_robot_history(
         &self,
         robot_id: &RobotId,
     ) -> Result<Vec<RobotEvent>, ClientError> {
@@ -111,7 +117,7 @@ impl Client {
     }
 
     /// Returns the result of a committed decision. It is not an acknowledgement (R3).
-    pub async fn find_decision(
+    pub(crate) async fn find_decision(
         &self,
         digest: DecisionDigest,
     ) -> Result<Option<DecisionRecord>, ClientError> {

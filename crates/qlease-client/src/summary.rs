@@ -53,7 +53,7 @@ pub fn format_time(time: WallTime) -> String {
 
 impl SiteDirectory {
     /// Describes an audit log entry.
-    pub fn describe_log_entry(&self, entry: &LogEntry) -> DecisionSummary {
+    pub(crate) fn describe_log_entry(&self, entry: &LogEntry) -> DecisionSummary {
         let LogEntry { signed, record, .. } = entry;
         let mut entries = self.describe_command(&signed.decision.command);
         for (summary, outcome) in entries.iter_mut().zip(&record.outcomes) {

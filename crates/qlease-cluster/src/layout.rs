@@ -31,7 +31,7 @@ impl ClusterLayout {
     }
 
     /// Returns the path of the trust bundle of epoch 0.
-    pub fn get_trust_bundle_file(&self) -> PathBuf {
+    pub(crate) fn get_trust_bundle_file(&self) -> PathBuf {
         self.directory.join("trust-bundle.toml")
     }
 
@@ -41,7 +41,7 @@ impl ClusterLayout {
     }
 
     /// Returns the path of the administrator's private key.
-    pub fn get_operator_key_file(&self) -> PathBuf {
+    pub(crate) fn get_operator_key_file(&self) -> PathBuf {
         self.directory.join(OPERATOR_KEY_FILE_NAME)
     }
 

@@ -141,9 +141,6 @@ async fn take_snapshot(
             .map(|previous| previous.samples.clone())
             .unwrap_or_default(),
     };
-    snapshot
-        .sites
-        .sort_by(|left, right| left.name.cmp(&right.name));
     let sites = snapshot
         .sites
         .iter()

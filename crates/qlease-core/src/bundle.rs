@@ -136,7 +136,7 @@ impl TrustBundle {
     }
 
     /// Verifies `signature` over `statement` with the attestation key of `replica`.
-    pub fn verify_attestation_signature(
+    pub(crate) fn verify_attestation_signature(
         &self,
         replica: ReplicaId,
         statement: &impl Statement,

@@ -147,7 +147,7 @@ impl HashChain {
     }
 
     /// Returns the public description of the chain.
-    pub fn get_commitment(&self) -> ChainCommitment {
+    pub(crate) fn get_commitment(&self) -> ChainCommitment {
         self.commitment
     }
 

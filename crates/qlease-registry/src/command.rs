@@ -202,7 +202,7 @@ pub enum ConfigurationChange {
 
 impl ConfigurationChange {
     /// Returns whether applying the change starts a new epoch.
-    pub fn changes_epoch(&self) -> bool {
+    pub(crate) fn changes_epoch(&self) -> bool {
         matches!(
             self,
             Self::ReplaceReplica { .. } | Self::RotateAttestationKeys

@@ -28,7 +28,7 @@ pub struct Configuration {
 
 impl Configuration {
     /// Returns the number of operators with the administrator role.
-    pub fn count_administrators(&self) -> u32 {
+    fn count_administrators(&self) -> u32 {
         let operators = self.operators.values();
         operators
             .filter(|operator| operator.role == Role::Administrator)

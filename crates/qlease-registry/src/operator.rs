@@ -30,7 +30,7 @@ pub enum Role {
 
 impl Role {
     /// Returns whether the role may change the robots and zones of `site_id`.
-    pub fn can_change_site(&self, site_id: SiteId) -> bool {
+    pub(crate) fn can_change_site(&self, site_id: SiteId) -> bool {
         match self {
             Self::Administrator => true,
             Self::SiteOperator(site_ids) => site_ids.contains(&site_id),

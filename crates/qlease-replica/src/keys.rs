@@ -57,7 +57,7 @@ impl FileKeyStore {
     }
 
     /// Returns whether the store holds a key other than the configured first one.
-    pub fn has_generated_key(&self) -> bool {
+    pub(crate) fn has_generated_key(&self) -> bool {
         self.keys
             .iter()
             .any(|(path, _)| *path != self.first_key_path)

@@ -1,20 +1,11 @@
 //! `qlease audit`.
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
-
-use anyhow::Context;
-use qlease_client::archive::{VerifiedArchive, verify_archive};
 use qlease_client::inventory::write_audit_csv;
-use qlease_client::{DecisionSummary, EntryResult, format_time};
-use qlease_config::read_trust_bundle;
-use qlease_core::TrustBundle;
-use serde_json::json;
+use qlease_client::{DecisionSummary, EntryResult};
 
+use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
 use super::session::{Session, SessionArguments};
-use crate::terminal::{
-    OutputFormat, create_progress_bar, format_count, format_table, write_output,
-};
+use crate::terminal::{format_count, format_table, write_output};
 
 /// Decisions that a listing holds in memory between reads.
 const DECISIONS_PER_READ: u64 = 200;
@@ -50,38 +41,10 @@ pub struct ListArguments {
     is_csv: bool,
 }
 
-#[derive(clap::Args)]
-pub struct ExportArguments {
-    /// The file to write
-    #[arg(long = "out", value_name = "FILE")]
-    output_file: PathBuf,
-}
-
-#[derive(clap::Args)]
-pub struct ArchiveArguments {
-    /// The file from `qlease audit export` or `qlease backup create`
-    file: PathBuf,
-    /// A trust bundle of the cluster that wrote the file [default: that of --config]
-    #[arg(long = "trust-bundle", value_name = "FILE")]
-    trust_bundle_file: Option<PathBuf>,
-}
-
-impl ArchiveArguments {
-    pub fn read_archive(&self, session: &SessionArguments) -> anyhow::Result<VerifiedArchive> {
-        let bundle = match &self.trust_bundle_file {
-            Some(path) => read_trust_bundle(path)?,
-            None => session.load_config()?.read_trust_bundle()?,
-        };
-        read_archive(&self.file, &bundle)
-    }
-}
-
 pub async fn run_command(command: AuditCommand, session: &SessionArguments) -> anyhow::Result<()> {
     match command {
         AuditCommand::List(arguments) => list_decisions(&arguments, &session.connect()?).await,
-        AuditCommand::Export(arguments) => {
-            export_archive(&arguments.output_file, &session.connect()?).await
-        }
+        AuditCommand::Export(arguments) => export_archive(&arguments, &session.connect()?).await,
         AuditCommand::Verify(arguments) => {
             print_archive(&arguments.read_archive(session)?, session.output)
         }
@@ -163,52 +126,4 @@ async fn list_decisions(arguments: &ListArguments, session: &Session) -> anyhow:
     session
         .output
         .print_result(&decisions, || format_decisions(&decisions))
-}
-
-/// Exports the log, then reads the file back and verifies it.
-async fn export_archive(path: &Path, session: &Session) -> anyhow::Result<()> {
-    let progress_bar = create_progress_bar(0, "decisions");
-    let show_progress = |written_count, total_count| {
-        progress_bar.set_length(total_count);
-        progress_bar.set_position(written_count);
-    };
-    session
-        .client
-        .export_archive(path, show_progress)
-        .await
-        .with_context(|| format!("cannot export to {}", path.display()))?;
-    drop(progress_bar);
-    let genesis = session.client.get_genesis().await?;
-    print_archive(&read_archive(path, &genesis.trust_bundle)?, session.output)
-}
-
-fn read_archive(path: &Path, bundle: &TrustBundle) -> anyhow::Result<VerifiedArchive> {
-    let result = File::open(path)
-        .map_err(Into::into)
-        .and_then(|file| verify_archive(file, bundle));
-    result.with_context(|| path.display().to_string())
-}
-
-fn print_archive(archive: &VerifiedArchive, output: OutputFormat) -> anyhow::Result<()> {
-    let registry = &archive.registry;
-    let head = registry.log_head();
-    let last_decision_at = format_time(archive.last_entry.signed.decision.created_at);
-    let summary = json!({
-        "cluster_id": registry.trust_bundle().cluster,
-        "decision_count": head.sequence,
-        "log_hash": head.log_hash,
-        "last_decision_at": last_decision_at,
-        "site_count": registry.sites().len(),
-        "robot_count": registry.robots().len(),
-    });
-    output.print_result(&summary, || {
-        format!(
-            "Verified {} of cluster {}, with {} and {}.\nLast decision: {last_decision_at}\nLog hash:      {}",
-            format_count(head.sequence as usize, "decision"),
-            registry.trust_bundle().cluster,
-            format_count(registry.sites().len(), "site"),
-            format_count(registry.robots().len(), "robot"),
-            head.log_hash
-        )
-    })
 }

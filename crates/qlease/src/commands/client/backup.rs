@@ -9,8 +9,9 @@ use qlease_config::{FileAccess, write_file};
 use qlease_registry::Registry;
 use serde_json::json;
 
-use super::audit::{self, ArchiveArguments, AuditCommand, ExportArguments};
-use super::session::{Session, SessionArguments, check_report, check_results};
+use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
+use super::report::{check_report, check_results};
+use super::session::{Session, SessionArguments};
 use crate::terminal::{Confirmation, format_count};
 
 #[derive(clap::Subcommand)]
@@ -41,11 +42,9 @@ pub struct RestoreArguments {
 
 pub async fn run_command(command: BackupCommand, session: &SessionArguments) -> anyhow::Result<()> {
     match command {
-        BackupCommand::Create(arguments) => {
-            audit::run_command(AuditCommand::Export(arguments), session).await
-        }
+        BackupCommand::Create(arguments) => export_archive(&arguments, &session.connect()?).await,
         BackupCommand::Verify(arguments) => {
-            audit::run_command(AuditCommand::Verify(arguments), session).await
+            print_archive(&arguments.read_archive(session)?, session.output)
         }
         BackupCommand::Restore(arguments) => restore_backup(&arguments, session).await,
     }

@@ -12,7 +12,8 @@ use qlease_registry::{
 use serde_json::json;
 
 use super::audit::format_decisions;
-use super::session::{DecisionArguments, Session, check_results};
+use super::report::check_results;
+use super::session::{DecisionArguments, Session};
 use crate::exit_code::CommandError;
 use crate::terminal::{Confirmation, escape_text, format_preview};
 

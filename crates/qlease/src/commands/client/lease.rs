@@ -182,11 +182,8 @@ fn verify_lease(lease: &Lease, bundle: &TrustBundle) -> anyhow::Result<LeaseRepo
 }
 
 async fn find_site_name(client: &Client, robot_id: &RobotId) -> anyhow::Result<String> {
-    let (sites, mut records) = tokio::try_join!(
-        client.get_site_directory(),
-        client.get_robots(std::slice::from_ref(robot_id))
-    )?;
-    let record = records.pop().flatten().unwrap_or_default();
+    let (sites, record) =
+        tokio::try_join!(client.get_site_directory(), client.get_robot(robot_id))?;
     let site_name = sites
         .describe_robot(robot_id, &record)
         .site

@@ -1,11 +1,13 @@
 //! The commands that act on a running cluster with an operator's key.
 
+mod archive;
 mod audit;
 mod backup;
 mod cluster;
 mod decision;
 mod lease;
 mod operator;
+mod report;
 mod robot;
 mod session;
 mod site;

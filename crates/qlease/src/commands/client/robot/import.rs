@@ -10,7 +10,8 @@ use qlease_client::inventory::{
 use qlease_config::read_file;
 use serde::Serialize;
 
-use crate::commands::client::session::{DecisionArguments, Session, check_report, format_report};
+use crate::commands::client::report::{check_report, format_report};
+use crate::commands::client::session::{DecisionArguments, Session};
 use crate::terminal::{format_count, print_notes};
 
 #[derive(clap::Args)]

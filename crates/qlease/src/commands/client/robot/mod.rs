@@ -1,6 +1,7 @@
 //! `qlease robot`.
 
 mod change;
+mod enrol;
 mod import;
 mod inspect;
 mod selector;
@@ -24,7 +25,7 @@ pub enum RobotCommand {
     },
     /// Enrol one robot
     #[command(alias = "enroll")]
-    Enrol(change::EnrolArguments),
+    Enrol(enrol::EnrolArguments),
     #[command(flatten)]
     Change(change::ChangeCommand),
     /// Enrol the robots of a CSV file; importing a file again changes nothing
@@ -45,7 +46,7 @@ pub async fn run_command(command: RobotCommand, session: &Session) -> anyhow::Re
             inspect::list_robots(&selector.into_selector()?, session).await
         }
         RobotCommand::Explain { id } => inspect::explain_robot(&id, session).await,
-        RobotCommand::Enrol(arguments) => change::enrol_robot(arguments, session).await,
+        RobotCommand::Enrol(arguments) => enrol::enrol_robot(arguments, session).await,
         RobotCommand::Change(command) => change::change_robots(command, session).await,
         RobotCommand::Import(arguments) => import::import_robots(&arguments, session).await,
         RobotCommand::Export {

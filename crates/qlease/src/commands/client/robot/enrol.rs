@@ -1,0 +1,56 @@
+//! `qlease robot enrol`.
+
+use qlease_client::{Selection, Selector};
+use qlease_core::{Digest, RobotId};
+use qlease_registry::{Labels, RobotAction, RobotChange};
+
+use super::selector::{merge_labels, parse_label};
+use crate::commands::client::session::{DecisionArguments, Session};
+
+#[derive(clap::Args)]
+pub struct EnrolArguments {
+    /// The robot's permanent ID: 1 to 64 characters from A-Z a-z 0-9 _ . : -
+    id: RobotId,
+    /// The robot's site
+    #[arg(long, value_name = "NAME")]
+    site: String,
+    /// The robot's zones, separated by commas
+    #[arg(
+        long = "zone",
+        visible_alias = "zones",
+        value_name = "NAME",
+        value_delimiter = ','
+    )]
+    zones: Vec<String>,
+    /// The hash of the robot's public key, as 64 hexadecimal digits
+    #[arg(long, value_name = "HEX")]
+    key_hash: Digest,
+    /// A label; repeat for several
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
+    labels: Vec<Labels>,
+    #[command(flatten)]
+    decision: DecisionArguments,
+}
+
+pub async fn enrol_robot(arguments: EnrolArguments, session: &Session) -> anyhow::Result<()> {
+    let selector = Selector {
+        ids: vec![arguments.id.clone()],
+        ..Selector::default()
+    };
+    let Selection { sites, robots } = session.client.select_robots(&selector).await?;
+    let site_id = sites.find_site(&arguments.site)?.id;
+    let action = RobotAction::Enrol {
+        expected_version: robots.first().map_or(0, |(_, record)| record.version),
+        key_hash: arguments.key_hash,
+        site_id,
+        zones: sites.find_zones(site_id, &arguments.zones)?,
+        labels: merge_labels(&arguments.labels)?,
+    };
+    let change = RobotChange {
+        robot_id: arguments.id,
+        action,
+    };
+    session
+        .submit_changes(vec![change], arguments.decision.get_reason())
+        .await
+}
