@@ -16,13 +16,13 @@ use rand_chacha::ChaCha8Rng;
 use crate::cluster::{Cluster, Network};
 use crate::node::{INVALID_REQUEST, Node, sign_statement};
 
-const NODE_COUNT: usize = 9;
+const PROCESS_COUNT: usize = 9;
 const FAULT_STEP_COUNT: u8 = 40;
 
 struct AdversarialNetwork {
     rng: ChaCha8Rng,
     byzantine_indexes: [usize; 4],
-    partition_sides: [bool; NODE_COUNT],
+    partition_sides: [bool; PROCESS_COUNT],
     loss_probability: f64,
     delay_max_ms: u64,
     are_byzantine_nodes_silent: bool,
@@ -179,7 +179,7 @@ fn run_seed(seed: u64, assembles_certificates: bool) {
     let network = AdversarialNetwork {
         rng: ChaCha8Rng::from_rng(&mut rng),
         byzantine_indexes: [faulty_replicas[0].into(), faulty_replicas[1].into(), 7, 8],
-        partition_sides: [false; NODE_COUNT],
+        partition_sides: [false; PROCESS_COUNT],
         loss_probability: rng.random_range(0.0..0.3),
         delay_max_ms: [5, 35, 100, 400][rng.random_range(0..4)],
         are_byzantine_nodes_silent: false,
@@ -190,26 +190,28 @@ fn run_seed(seed: u64, assembles_certificates: bool) {
     cluster.nodes.extend(faulty_replicas.map(Node::new));
 
     for request in 0..FAULT_STEP_COUNT {
-        let receivers: Vec<_> = (0..NODE_COUNT).filter(|_| rng.random_bool(0.7)).collect();
+        let receivers: Vec<_> = (0..PROCESS_COUNT)
+            .filter(|_| rng.random_bool(0.7))
+            .collect();
         cluster.submit_request(receivers, request);
         cluster.run_for(Duration::from_millis(rng.random_range(1..600)));
         inject_fault(&mut cluster, &mut rng);
     }
 
-    cluster.network.partition_sides = [false; NODE_COUNT];
+    cluster.network.partition_sides = [false; PROCESS_COUNT];
     cluster.network.loss_probability = 0.0;
     cluster.network.delay_max_ms = 35;
     cluster.network.are_byzantine_nodes_silent = rng.random();
-    cluster.submit_request(0..NODE_COUNT, FAULT_STEP_COUNT);
+    cluster.submit_request(0..PROCESS_COUNT, FAULT_STEP_COUNT);
     cluster.wait_until_committed(FAULT_STEP_COUNT, Duration::from_secs(20));
 }
 
 fn inject_fault(cluster: &mut Cluster<AdversarialNetwork>, rng: &mut ChaCha8Rng) {
     match rng.random_range(0..10) {
         0 => cluster.network.partition_sides = rng.random(),
-        1..=3 => cluster.network.partition_sides = [false; NODE_COUNT],
+        1..=3 => cluster.network.partition_sides = [false; PROCESS_COUNT],
         kind @ 4..=6 => {
-            for index in 0..NODE_COUNT {
+            for index in 0..PROCESS_COUNT {
                 if kind == 4 || rng.random_bool(0.2) {
                     cluster.nodes[index].restart(rng.random_range(0..4));
                     cluster.advance_node(index);
