@@ -23,10 +23,10 @@ const BLOCK_INTERVAL_MIN: Duration = Duration::from_millis(25);
 
 /// The interval for each site that a block changed. Each costs a signature and 2.7 kB per gateway,
 /// so a burst across hundreds of sites gets fewer and larger blocks. See `journal/scale.md`.
-const BLOCK_INTERVAL_PER_SITE: Duration = Duration::from_millis(2);
+const BLOCK_INTERVAL_PER_SITE: Duration = Duration::from_millis(1);
 
-/// The longest interval: a third of the age at which a pending decision is overdue (R8).
-const BLOCK_INTERVAL_MAX: Duration = Duration::from_millis(200);
+/// The longest interval. At 200 ms, a burst of 1,200 decisions a second nearly filled every block.
+const BLOCK_INTERVAL_MAX: Duration = Duration::from_millis(100);
 
 impl Ledger {
     /// Runs consensus once. A decided block is committed by the next step, so that this replica's
