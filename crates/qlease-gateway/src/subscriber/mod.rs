@@ -77,6 +77,8 @@ impl FeedError {
 struct Feed {
     is_connected: bool,
     attestations: AttestationLog,
+    /// Whether an epoch change discarded `attestations`, and the replica has sent none since.
+    is_attestation_discarded: bool,
     /// The replica has sent the changes up to this epoch, of those before the configured bundle.
     history_epoch: Epoch,
     unanswered_count: u8,
@@ -117,6 +119,10 @@ impl Subscriber {
         if let Some(feed) = self.feeds.get_mut(usize::from(replica.0)) {
             (feed.is_connected, feed.unanswered_count) = (true, 0);
             self.send_subscription(replica);
+            if let Some(nonce_root) = self.time_batcher.get_open_root() {
+                self.requests
+                    .push_back((replica, FeedRequest::GetTime { nonce_root }));
+            }
         }
     }
 
@@ -147,8 +153,10 @@ impl Subscriber {
                     header_hash,
                     attestation,
                 )?;
+                feed.is_attestation_discarded = false;
                 header_hash
             }
+            FeedMessage::Extension(_) if feed.is_attestation_discarded => return Ok(()),
             FeedMessage::Extension(extension) => {
                 let result = feed.attestations.apply_extension(now, extension);
                 result.inspect_err(|_| self.repair_feed(now, replica))?
@@ -279,11 +287,12 @@ impl Subscriber {
             self.publications
                 .push_back(Publication::EpochChange(codec::encode(change)));
             // R11: nothing that was signed in the closed epoch is served again.
-            self.time_batcher.requeue_open_batches();
+            self.time_batcher.requeue_open_batch();
             self.site_sync.retain_certified_hashes(|_| false);
-            self.feeds
-                .iter_mut()
-                .for_each(|feed| feed.attestations = AttestationLog::default());
+            for feed in &mut self.feeds {
+                feed.attestations = AttestationLog::default();
+                feed.is_attestation_discarded = true;
+            }
             // Attestations of the new epoch that arrived before this change were rejected.
             self.bundle
                 .replica_ids()

@@ -1,6 +1,8 @@
 //! Batches robots' nonces under one Merkle root for the replicas to sign (R7).
+//!
+//! Only one batch is open at a time. A replica signs a gateway's latest root, so busy replicas would
+//! otherwise each sign a different batch, and none would reach a quorum.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use indexmap::IndexSet;
@@ -17,14 +19,14 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The most nonces in a batch: more than the largest site. A robot whose nonce is dropped retries.
 const BATCH_NONCE_COUNT_MAX: usize = 16_384;
 
-/// The most batches that wait for signatures, which allows a round trip of 1 s.
-const OPEN_BATCH_COUNT_MAX: usize = 10;
+/// How long a batch waits for a quorum before the next may replace it. Its robots then retry.
+const SIGNING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct TimeBatcher {
     queued_nonces: IndexSet<TimeNonce>,
-    next_batch_time: MonotonicTime,
-    open_batches: VecDeque<SignedBatch>,
+    last_batch_time: Option<MonotonicTime>,
+    open_batch: Option<SignedBatch>,
 }
 
 impl TimeBatcher {
@@ -35,25 +37,33 @@ impl TimeBatcher {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        (!self.queued_nonces.is_empty()).then_some(self.next_batch_time)
+        let delay = if self.open_batch.is_some() {
+            SIGNING_TIMEOUT
+        } else {
+            BATCH_INTERVAL
+        };
+        let due_time = self
+            .last_batch_time
+            .map_or(MonotonicTime::ZERO, |time| time + delay);
+        (!self.queued_nonces.is_empty()).then_some(due_time)
+    }
+
+    pub(super) fn get_open_root(&self) -> Option<Digest> {
+        self.open_batch.as_ref().map(|batch| batch.tree.get_root())
     }
 
     /// Turns the queued nonces into a batch if one is due, and returns its root.
     pub(super) fn close_batch(&mut self, now: MonotonicTime) -> Option<Digest> {
         self.poll_timeout().filter(|&timeout| timeout <= now)?;
-        self.next_batch_time = now + BATCH_INTERVAL;
+        self.last_batch_time = Some(now);
         let nonces = std::mem::take(&mut self.queued_nonces);
         let tree = MerkleTree::from_leaves(nonces.iter().map(TimeNonce::compute_leaf_hash));
-        let nonce_root = tree.get_root();
-        if self.open_batches.len() == OPEN_BATCH_COUNT_MAX {
-            self.open_batches.pop_front();
-        }
-        self.open_batches.push_back(SignedBatch {
+        self.open_batch = Some(SignedBatch {
             nonces,
             tree,
             times: Vec::new(),
         });
-        Some(nonce_root)
+        self.get_open_root()
     }
 
     /// Adds one replica's reading, and returns the batch once it has a quorum.
@@ -63,14 +73,13 @@ impl TimeBatcher {
         nonce_root: Digest,
         time: SignedTime,
     ) -> Result<Option<SignedBatch>, VerifyError> {
-        let Some(index) = self
-            .open_batches
-            .iter()
-            .position(|batch| batch.tree.get_root() == nonce_root)
+        let Some(SignedBatch { times, .. }) = self
+            .open_batch
+            .as_mut()
+            .filter(|batch| batch.tree.get_root() == nonce_root)
         else {
             return Ok(None);
         };
-        let times = &mut self.open_batches[index].times;
         if times.iter().all(|other| other.replica != time.replica) {
             time.verify(bundle, nonce_root)?;
             times.push(time);
@@ -78,12 +87,12 @@ impl TimeBatcher {
         if times.len() < bundle.quorum_size() {
             return Ok(None);
         }
-        Ok(self.open_batches.remove(index))
+        Ok(self.open_batch.take())
     }
 
-    /// Discards the signatures of the open batches, and queues their nonces again.
-    pub(super) fn requeue_open_batches(&mut self) {
-        for batch in std::mem::take(&mut self.open_batches) {
+    /// Discards the signatures of the open batch, and queues its nonces again.
+    pub(super) fn requeue_open_batch(&mut self) {
+        if let Some(batch) = self.open_batch.take() {
             batch
                 .nonces
                 .into_iter()

@@ -5,7 +5,9 @@ use qlease_core::fixtures::TestCluster;
 use qlease_core::radio::{
     GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason, Request, Selection,
 };
-use qlease_core::{Epoch, ReplicaId, TimeCertificate, TimeNonce, TimeStatement, WallTime, codec};
+use qlease_core::{
+    Digest, Epoch, ReplicaId, TimeCertificate, TimeNonce, TimeStatement, WallTime, codec,
+};
 
 use crate::harness::{ALL, Harness, TestRobot};
 
@@ -13,6 +15,53 @@ fn create_time_query(value: u16) -> Query {
     Query::Time {
         nonce: TimeNonce(u128::from(value).to_le_bytes()),
     }
+}
+
+fn send_signed_time(harness: &mut Harness, replica: u8, nonce_root: Digest) {
+    let statement = TimeStatement::new(
+        &harness.cluster.bundle,
+        ReplicaId(replica),
+        nonce_root,
+        WallTime::from_millis(replica.into()),
+    );
+    let time = statement.sign(&harness.cluster.attestation_keys[usize::from(replica)]);
+    harness
+        .send_feed_message(replica, FeedMessage::Time { nonce_root, time })
+        .unwrap();
+}
+
+/// Boots one robot each millisecond for 6 s. Like a replica, each feed answers only its latest time
+/// request, whenever `is_answering(replica, time_ms)`. Returns the number of requests to each
+/// replica, and the number of robots whose nonce was signed 1 s after their request.
+fn boot_robots(is_answering: impl Fn(u8, u16) -> bool) -> ([usize; 7], usize) {
+    let mut harness = Harness::with_grants();
+    let (mut request_counts, mut latest_roots, mut served_count) = ([0; 7], [None; 7], 0);
+    for time_ms in 0..6000 {
+        for index in [Some(time_ms), u16::checked_sub(time_ms, 1000)]
+            .into_iter()
+            .flatten()
+        {
+            harness.address.set_port(2000 + index);
+            let result = harness.fetch_object(create_time_query(index), Selection::All);
+            served_count += usize::from(result.is_ok());
+        }
+        harness.advance_time(0);
+        for (replica, request) in harness.take_feed_requests() {
+            let FeedRequest::GetTime { nonce_root } = request else {
+                panic!("expected a time request, got {request:?}");
+            };
+            request_counts[usize::from(replica)] += 1;
+            latest_roots[usize::from(replica)] = Some(nonce_root);
+        }
+        for replica in ALL.filter(|replica| is_answering(*replica, time_ms)) {
+            harness.send_attestations(replica..replica + 1);
+            if let Some(nonce_root) = latest_roots[usize::from(replica)].take() {
+                send_signed_time(&mut harness, replica, nonce_root);
+            }
+        }
+        harness.advance_time(1);
+    }
+    (request_counts, served_count)
 }
 
 fn fetch_first_epoch_change(
@@ -40,16 +89,7 @@ fn r7_time_is_pushed_after_five_distinct_signatures() {
     };
     for replica in [0, 0, 1, 2, 3, 4] {
         assert_eq!(harness.advance_time(1), []);
-        let statement = TimeStatement::new(
-            &harness.cluster.bundle,
-            ReplicaId(replica),
-            nonce_root,
-            WallTime::from_millis(replica.into()),
-        );
-        let time = statement.sign(&harness.cluster.attestation_keys[usize::from(replica)]);
-        harness
-            .send_feed_message(replica, FeedMessage::Time { nonce_root, time })
-            .unwrap();
+        send_signed_time(&mut harness, replica, nonce_root);
     }
     let pushed = harness.advance_time(0);
     let response = harness
@@ -72,31 +112,20 @@ fn r7_time_is_pushed_after_five_distinct_signatures() {
 
 #[test]
 fn time_requests_to_replicas_do_not_grow_with_the_fleet() {
-    let mut harness = Harness::with_grants();
-    for index in 0..999 {
-        harness.address.set_port(2000 + index);
-        assert_eq!(
-            harness.fetch_object(create_time_query(index), Selection::All),
-            Err(RefusalReason::Pending)
-        );
-        harness.advance_time(1);
-        if index % 50 == 49 {
-            harness.send_extensions(0..6);
-        }
-    }
-    let requests = harness.take_feed_requests();
-    let count_requests = |expected| {
-        requests
-            .iter()
-            .filter(|(replica, _)| *replica == expected)
-            .count()
-    };
-    assert_eq!(count_requests(0), 10);
+    let (request_counts, served_count) =
+        boot_robots(|replica, time_ms| replica < 6 && time_ms % 50 == 49);
+    assert_eq!((request_counts[0], served_count), (60, 5000));
     assert_eq!(
-        count_requests(6),
-        4,
+        request_counts[6], 4,
         "a silent replica accumulates no backlog"
     );
+}
+
+#[test]
+fn r7_robots_get_time_from_replicas_that_are_busy_with_other_gateways() {
+    let (_, served_count) =
+        boot_robots(|replica, time_ms| time_ms % 420 == u16::from(replica) * 60);
+    assert_eq!(served_count, 5000);
 }
 
 #[test]
@@ -122,6 +151,9 @@ fn r11_closed_epoch_is_no_longer_served() {
             .unwrap();
     }
     assert_eq!(harness.take_feed_requests().len(), ALL.len());
+    // Extensions that were already in flight are no fault of their senders.
+    harness.advance_time(100);
+    harness.send_extensions(ALL);
     assert_eq!(
         harness.run_exchange(old_request),
         Err(RefusalReason::NewerEpoch)

@@ -89,7 +89,9 @@ impl Attester {
                 .sign(&signer.attestation_key);
             self.outbox
                 .send_message(link, &FeedMessage::Time { nonce_root, time });
-            self.next_time_signature_at = now.monotonic + TIME_SIGNATURE_INTERVAL;
+            // Counting from the due time keeps a late wake-up from lowering the rate.
+            self.next_time_signature_at =
+                (self.next_time_signature_at + TIME_SIGNATURE_INTERVAL).max(now.monotonic);
             self.metrics.time_signatures.inc();
         }
     }
