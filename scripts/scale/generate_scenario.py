@@ -16,7 +16,7 @@ duration_s = 50
 network = "{network}"
 neighbours = {{ mean_count = 10, mean_contact_s = 4.0, pair_keys = "cached", pool_size = 200 }}
 clocks = {{ robot_offset_ms = [-250, 250] }}
-fleet = {{ boot_spread_s = 8.0, warm_up_s = 4.0, iteration_ms = 2.0, gateways_per_robot = 1 }}
+fleet = {{ boot_spread_s = 8.0, warm_up_s = 4.0, iteration_ms = 4.0, gateways_per_robot = 1 }}
 faults = [{{ at_s = 38.0, duration_s = 3.0, kind = "external", label = "stall" }}]
 windows = [
   {{ name = "steady", from_s = 0.0, to_s = 20.0 }},
