@@ -89,6 +89,8 @@ class Model:
             return
         for version in versions:
             version.acknowledged_us = min(version.acknowledged_us, decision.end_us)
+        # Without `effective_at`, the change is reported as effective at its acknowledgement.
+        versions[-1].effective_us = decision.end_us
         if effective_at := decision.response["output"]["effective_at"]:
             # The timestamp is truncated to milliseconds.
             wall_us = datetime.fromisoformat(effective_at).timestamp() * 1e6 + 1000

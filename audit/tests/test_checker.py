@@ -145,6 +145,7 @@ DEFECTS: list[tuple[str, Callable[[Example], object]]] = [
     ("read_is_correct", lambda run: move_event(run.read, 0)),
     ("revocation_bound", lambda run: run.set_verdict(0, 12_500_001)),
     ("effective_at_holds", lambda run: run.set_verdict(0, 12_501_001)),
+    ("effective_at_holds", lambda run: run.revocation.response["output"].update(effective_at=None)),
     ("trust_needs_grant", lambda run: run.set_verdict(1, 12_500_000)),
     ("trust_needs_grant", lambda run: run.history["key_installation"].clear()),
     ("verdict_unexpired", lambda run: move_event(run.poll, 13)),
