@@ -63,8 +63,70 @@ Seed 9007 ran once on commit `c8f20c5`, pinned to eleven cores, and passed all 3
 acknowledged decisions, 1,074 verified leases and 234,959 background renewals. The worst site's renewal p99 was 88 ms
 with two liars and 92 ms with two replicas paused. Trust ended at most 2,019 ms after an acknowledgement.
 
+## On separate machines
+
+Faults injected from outside were not in the history. So the two `without_quorum` checks and recovery after each fault
+did not run, and a run without any server fault passed.
+
+| Question | Choice | Alternative, not built |
+|---|---|---|
+| How the checker learns of faults | A file of intervals, each shortened by the clock error | A recorder that controls the hosts, which would depend on one way to reach them |
+| How requests fall inside unknown faults | An open loop of two revocations, one read and one `status` a second | Only the existing clients, which are already blocked when a fault begins |
+| Recovery | The local run's three conditions, found in the history afterwards. They must hold before the next fault. | A timeout alone, with which the next restart could repair a stuck replica |
+
+| # | Seed | Set-up | Product | Longest trust after ack | Renewal p99 | Result |
+|--:|--:|---|---|--:|---|---|
+| 11 | 9101 | Small rehearsal on loopback, 75 s | e617ae3 | 1,912 ms | | **Failed** `every_fault_injected` and `enough_work`, as expected without partitions or power loss |
+| 12 | 9102 | Full, ten hosts, 330 s | e617ae3 | 2,008 ms | 99, 96 ms | Passed all 39 checks of 3caf480. **Fails** the stricter `effective_at_holds` below. |
+| 13 | 9103 | Small, local, on three busy cores | fde7195 | 1,846 ms | | Passed, with the stricter check |
+
+Run 12 used AMD EPYC virtual machines with a 1,500 B MTU: 2 cores for a replica, 3 for six gateways, and 8 for the
+4,000 robots and the recorder. Traffic crossed a software tunnel. Round trips among four locations were 10 to 70 ms, and
+replica disks were capped at 1,000 operations a second to lengthen each sync. Clocks were stepped first, and measured
+within 10 ms of the client's at the end. The liars, replicas 1 and 4, were nearest to the gateways. Their logs count
+actions for each of ten behaviours. They were correct from 171 to 194 s, and for up to 2 s after each start.
+
+| At (s) | Fault | Length (s) | Recovery (ms) |
+|--:|---|--:|--:|
+| 10 | Pause of both liars | 8 | 1,339 |
+| 38 | Power loss on all replicas, in the burst of 500 revocations | 6 | 1,840 |
+| 66 | Partition in which the liars reach both sides | 7 | 1,800 |
+| 91 | Pause of three correct replicas | 5 | 1,210 |
+| 109 | Three correct replicas cut off from all other hosts | 12 | 1,779 |
+| 144 | Power loss on all replicas | 4 | 1,773 |
+| 164 | A replica is down for 3 s and returns empty | 7 | 1,788 |
+| 195 | Power loss on all replicas | 4 | 1,708 |
+| 215 | Power loss on one gateway of each site | 7 | 970 |
+| 233 | Partition of three replicas from four | 6 | 2,185 |
+| 257 | Two correct replicas receive nothing | 5 | 2,641 |
+| 280 | Pause of the other gateway of each site | 5 | 1,795 |
+| 301 | Power loss on all replicas, after five key rotations | 13 | 1,763 |
+
+Recovery includes a new decision with its 700 ms receipt delay, and the 100 ms of clock error. The empty replica was
+active 1.2 s after its start, while the liars still lied.
+
+The history has 78 agent faults, 1,651 acknowledged decisions, 2,947 verified leases, 200,504 trusting verdicts and
+544,426 background renewals. 158 requests began without a quorum, and none succeeded before it returned. Sixteen audited
+revocations were unanswered at a power loss. Of 28 unknown outcomes, 17 are in the final log. The simulator reported 581
+acknowledged revocations, trust for at most 2,066 ms after one, and a generator that was late for 0.24% of the time.
+
+As a control, the same history was checked with every fault starting 2 s earlier. `no_lease_without_quorum` then had
+1,422 violations and `no_answer_without_quorum` 90.
+
+### Findings
+
+- **The checker missed a wrong result.** A move or a key rotation had no `effective_at`, and so was shown as effective
+  at its acknowledgement. The checker skipped such changes; a model that read the source found the fault. The checker now
+  takes the acknowledgement as their effective time, and finds 3,094 violating verdicts in run 11 and 10,421 in run 12.
+  Commit 68dc22a fixes the product.
+- **Gateways blamed correct replicas.** After two of the six key rotations, gateways logged "chain extension follows no
+  valid attestation" for correct replicas, 26 times in all. Twenty followed a gateway pause that spanned the rotation. Fewer
+  than 0.1% of robots were slow then, and no check covers it. Replicas accused only the two liars.
+- **Local runs test liars less than it seemed.** Their forgeries are valid only in the first epoch, which a local run
+  leaves within about 35 s. Run 12 stayed in it for 202 s.
+
 ## Not done
 
-The check has **not run on separate machines, nor with real power loss**: the budget for machines was used
-up before its turn. Run 4 only shows that the separate-host mode works. It used one network namespace,
-no liars and one restart of all replicas.
+- There is one run on separate machines. It had no old disk, replacement or clock fault.
+- Nothing shows how many unsynced writes each power loss dropped.
+- The changes for separate machines add or tighten checks. No second model has read them.
