@@ -109,6 +109,10 @@ impl RenewalClient {
         self.transfers.iter().any(Transfer::is_grant_denied)
     }
 
+    pub(crate) fn is_renewing(&self) -> bool {
+        self.has_transfer(|query| matches!(query, Query::Lease(_)))
+    }
+
     pub(crate) fn is_download_stalled(&self) -> bool {
         self.transfers.iter().any(Transfer::is_download_stalled)
     }
@@ -357,7 +361,7 @@ impl RenewalClient {
 
     /// R7: quorum time comes before the first lease.
     fn get_lease_due_time(&self) -> MonotonicTime {
-        if !self.clock.has_bound() || self.has_transfer(|query| matches!(query, Query::Lease(_))) {
+        if !self.clock.has_bound() || self.is_renewing() {
             return MonotonicTime::MAX;
         }
         self.schedule.get_due_time()

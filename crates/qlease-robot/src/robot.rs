@@ -132,7 +132,7 @@ impl Robot {
             reply => self.renewal.handle_reply(now, &mut self.outbox, reply),
         };
         self.view
-            .set_transfer_active(self.renewal.is_download_stalled());
+            .set_download_stalled(self.renewal.is_download_stalled());
         if let Some(change) = result? {
             self.apply_lease_change(now.monotonic, change);
         }
@@ -143,7 +143,7 @@ impl Robot {
     pub fn handle_timeout(&mut self, now: ClockReading) {
         self.renewal.handle_timeout(now.monotonic, &mut self.outbox);
         self.view
-            .set_transfer_active(self.renewal.is_download_stalled());
+            .set_download_stalled(self.renewal.is_download_stalled());
         let (peers, mut context) = self.borrow_peers(now.monotonic);
         peers.handle_timeout(&mut context);
         self.report_status(now.monotonic);
@@ -155,6 +155,12 @@ impl Robot {
             .poll_timeout()
             .min(self.peers.poll_timeout())
             .min(self.reporter.poll_timeout(&self.view))
+    }
+
+    /// Returns the part of [`Self::poll_timeout`] that concerns gateways. A caller that runs many
+    /// robots on one thread can use it to serve renewals first.
+    pub fn poll_renewal_timeout(&self) -> MonotonicTime {
+        self.renewal.poll_timeout()
     }
 
     /// Returns the next datagram to send.
@@ -219,7 +225,7 @@ impl Robot {
                     .iter()
                     .any(|&index| Some(index) == own_index || self.peers.is_in_contact_with(index));
             if self.renewal.handle_hint(now, hint, is_relevant) {
-                self.peers.record_hinted_removals(&hint.removed);
+                self.peers.record_hint(hint, self.renewal.is_renewing());
             }
         }
         Ok(())

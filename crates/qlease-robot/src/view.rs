@@ -47,7 +47,7 @@ pub(crate) struct CertifiedChange {
 #[derive(Debug)]
 pub(crate) struct SiteView {
     valid_until: MonotonicTime,
-    is_transfer_active: bool,
+    is_download_stalled: bool,
     /// How long a superseded header or proof is kept: a verifier's version can be one lease old, and
     /// the newest proof that is not after it one lease older.
     retention: Duration,
@@ -60,7 +60,7 @@ impl SiteView {
     pub(crate) fn new(timing: &Timing) -> Self {
         Self {
             valid_until: MonotonicTime::ZERO,
-            is_transfer_active: false,
+            is_download_stalled: false,
             retention: 2 * (timing.lease_duration() + timing.drift_allowance()),
             headers: VecDeque::new(),
             memberships: VecDeque::new(),
@@ -78,12 +78,12 @@ impl SiteView {
     }
 
     /// Returns whether a download from a gateway is retransmitting, so that handshakes should yield.
-    pub(crate) fn is_transfer_active(&self) -> bool {
-        self.is_transfer_active
+    pub(crate) fn is_download_stalled(&self) -> bool {
+        self.is_download_stalled
     }
 
-    pub(crate) fn set_transfer_active(&mut self, is_active: bool) {
-        self.is_transfer_active = is_active;
+    pub(crate) fn set_download_stalled(&mut self, is_stalled: bool) {
+        self.is_download_stalled = is_stalled;
     }
 
     /// Returns the newest certified version.

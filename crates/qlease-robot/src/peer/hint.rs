@@ -6,8 +6,8 @@
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use qlease_core::radio::HINT_INDEX_COUNT_MAX;
-use qlease_core::{GrantIndex, MonotonicTime};
+use qlease_core::radio::{HINT_INDEX_COUNT_MAX, Hint};
+use qlease_core::{GrantIndex, MonotonicTime, SiteVersion};
 
 use super::PeerSet;
 
@@ -16,48 +16,65 @@ const DEFERRAL_DURATION: Duration = Duration::from_millis(150);
 /// The indexes of a burst of full hints.
 const HINTED_INDEX_COUNT_MAX: usize = 4 * HINT_INDEX_COUNT_MAX;
 
-/// The grants that hints have named since the latest renewal.
+struct HintedRemoval {
+    index: GrantIndex,
+    /// The hint's version if a renewal was under way when it arrived. That renewal can deliver an
+    /// older version, which neither confirms nor disproves the hint.
+    awaited_version: Option<SiteVersion>,
+}
+
+/// The grants that hints have named, and about which no renewal has decided.
 #[derive(Default)]
 pub(super) struct HintedRemovals {
-    indexes: Vec<GrantIndex>,
+    removals: Vec<HintedRemoval>,
     /// Set when the first proof is deferred.
     deferral_deadline: Option<MonotonicTime>,
+    /// Whether a proof of a hinted grant has arrived since the latest renewal.
+    has_received_proof: bool,
     is_renewal_requested: bool,
 }
 
 impl HintedRemovals {
     /// Returns whether a valid proof of the grant at `index` is ignored for now.
     pub(super) fn defer_grant(&mut self, now: MonotonicTime, index: GrantIndex) -> bool {
-        if !self.indexes.contains(&index) {
+        if !self.has_index(index) {
             return false;
         }
-        self.is_renewal_requested |= self.deferral_deadline.is_none();
+        self.is_renewal_requested |= !core::mem::replace(&mut self.has_received_proof, true);
         now < *self
             .deferral_deadline
             .get_or_insert(now + DEFERRAL_DURATION)
     }
 
-    /// Forgets all hints, and returns whether a proof was deferred.
-    pub(super) fn clear_hints(&mut self) -> bool {
-        core::mem::take(self).deferral_deadline.is_some()
+    /// Forgets the hints about which a renewal to `version` has decided, and returns whether a proof
+    /// may have been deferred.
+    pub(super) fn clear_decided_hints(&mut self, version: Option<SiteVersion>) -> bool {
+        self.removals
+            .retain_mut(|removal| removal.awaited_version.take() > version);
+        if self.removals.is_empty() {
+            self.deferral_deadline = None;
+        }
+        core::mem::take(&mut self.has_received_proof)
+    }
+
+    fn has_index(&self, index: GrantIndex) -> bool {
+        self.removals.iter().any(|removal| removal.index == index)
     }
 }
 
 impl PeerSet {
-    /// Makes the grants at `indexes` need a new proof, unless a contact holds them.
-    pub(crate) fn record_hinted_removals(&mut self, indexes: &[GrantIndex]) {
-        let hinted = &mut self.endpoint.hinted_removals.indexes;
-        let previous_count = hinted.len();
-        for index in indexes {
-            if hinted.len() < HINTED_INDEX_COUNT_MAX && !hinted.contains(index) {
-                hinted.push(*index);
+    /// Makes the grants that `hint` names need a new proof, unless a contact holds them.
+    pub(crate) fn record_hint(&mut self, hint: &Hint, is_renewing: bool) {
+        let hinted = &mut self.endpoint.hinted_removals;
+        for &index in &hint.removed {
+            if hinted.removals.len() < HINTED_INDEX_COUNT_MAX && !hinted.has_index(index) {
+                hinted.removals.push(HintedRemoval {
+                    index,
+                    awaited_version: is_renewing.then_some(hint.site_version),
+                });
             }
         }
-        if hinted.len() > previous_count {
-            self.endpoint
-                .cache
-                .discard_unlinked_grants(&hinted[previous_count..]);
-        }
+        self.endpoint.cache.discard_unlinked_grants(&hint.removed);
     }
 
     /// Returns, once, whether a deferred proof is waiting for a renewal.

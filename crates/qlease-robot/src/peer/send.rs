@@ -69,7 +69,7 @@ impl PeerSet {
                 continue;
             }
             if contact.needs_key() && contact.session.exchange.is_none() {
-                if !endpoint.may_start_exchange(context, exchange_count) {
+                if !endpoint.can_start_exchange(context, exchange_count) {
                     contact.send_at = now + endpoint.timer.compute_timeout(1) / 3;
                     continue;
                 }
@@ -95,7 +95,9 @@ impl PeerSet {
         let endpoint = &mut self.endpoint;
         let previous = core::mem::replace(&mut endpoint.versions, Versions::read(context));
         let has_new_grant = previous.grant_version_byte != endpoint.versions.grant_version_byte;
-        let needs_proofs = endpoint.hinted_removals.clear_hints()
+        let needs_proofs = endpoint
+            .hinted_removals
+            .clear_decided_hints(context.view.get_version())
             || previous.site_version != endpoint.versions.site_version;
         for contact in self.contacts.iter_mut() {
             let Some(entry) = contact.get_entry().filter(|_| !contact.needs_key()) else {
@@ -262,8 +264,8 @@ impl Endpoint {
 
     /// While renewals or the round trip show congestion, key exchanges yield: one runs at a time, and
     /// their starts are four timeouts apart, which is about twice the length of one.
-    fn may_start_exchange(&self, context: &PeerContext<'_>, exchange_count: usize) -> bool {
-        if context.view.is_transfer_active() || self.timer.is_congested() {
+    fn can_start_exchange(&self, context: &PeerContext<'_>, exchange_count: usize) -> bool {
+        if context.view.is_download_stalled() || self.timer.is_congested() {
             return exchange_count == 0
                 && context.now
                     >= self.last_exchange_started_at + 4 * self.timer.compute_timeout(1);

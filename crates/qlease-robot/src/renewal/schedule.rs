@@ -5,6 +5,7 @@
 use core::time::Duration;
 
 use qlease_core::radio::Hint;
+use qlease_core::rate_limit::TokenBucket;
 use qlease_core::timing::RENEWAL_BUDGET;
 use qlease_core::{MonotonicTime, SiteVersion};
 
@@ -42,8 +43,7 @@ pub(super) struct Schedule {
     short_lease_count: u32,
     /// When to renew for a hint, and the version that makes that unnecessary.
     hinted_renewal: Option<(MonotonicTime, SiteVersion)>,
-    /// When the leaky bucket that limits hinted renewals is empty.
-    renewal_bucket_empty_at: MonotonicTime,
+    hinted_renewal_budget: TokenBucket,
     last_hint_version: Option<SiteVersion>,
     /// When the leaky bucket that measures the rate of hints is empty.
     hint_bucket_empty_at: MonotonicTime,
@@ -59,7 +59,7 @@ impl Schedule {
             renewal_due_at: now,
             short_lease_count: 0,
             hinted_renewal: None,
-            renewal_bucket_empty_at: now,
+            hinted_renewal_budget: TokenBucket::default(),
             last_hint_version: None,
             hint_bucket_empty_at: now,
         }
@@ -158,7 +158,9 @@ impl Schedule {
             self.hinted_renewal = None;
             return false;
         }
-        self.renewal_bucket_empty_at <= now + HINT_RENEWAL_INTERVAL
+        self.hinted_renewal_budget
+            .get_ready_time(HINT_RENEWAL_INTERVAL)
+            <= now
     }
 
     pub(super) fn schedule_hinted_renewal(
@@ -173,16 +175,13 @@ impl Schedule {
             channel.sample_delay(HINT_JITTER_MAX)
         };
         self.hinted_renewal = Some((now + delay, hint.site_version));
-        self.charge_hinted_renewal(now);
+        self.hinted_renewal_budget
+            .charge_cost(now, HINT_RENEWAL_INTERVAL);
     }
 
     pub(super) fn schedule_immediate_renewal(&mut self, now: MonotonicTime) {
         self.renewal_due_at = now;
-        self.charge_hinted_renewal(now);
-    }
-
-    fn charge_hinted_renewal(&mut self, now: MonotonicTime) {
-        self.renewal_bucket_empty_at =
-            self.renewal_bucket_empty_at.max(now) + HINT_RENEWAL_INTERVAL;
+        self.hinted_renewal_budget
+            .charge_cost(now, HINT_RENEWAL_INTERVAL);
     }
 }

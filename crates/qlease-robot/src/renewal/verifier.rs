@@ -80,7 +80,7 @@ impl LeaseVerifier {
 
     /// Returns the bitmap of the replicas that attest the lease until its expiry.
     pub(super) fn get_signers(&self) -> u16 {
-        self.iterate_signers()
+        self.iter_signers()
             .map(|held| 1 << held.signed.replica.0)
             .sum()
     }
@@ -92,7 +92,7 @@ impl LeaseVerifier {
             .as_ref()
             .filter(|_| !self.attestations.is_empty())?;
         let entries = self
-            .iterate_signers()
+            .iter_signers()
             .take(self.bundle.quorum_size())
             .map(|held| CertificateEntry {
                 attestation: held.signed.clone(),
@@ -264,7 +264,7 @@ impl LeaseVerifier {
             .map_or(WallTime::ZERO, |lease| lease.certificate.get_expiry())
     }
 
-    fn iterate_signers(&self) -> impl Iterator<Item = &HeldAttestation> {
+    fn iter_signers(&self) -> impl Iterator<Item = &HeldAttestation> {
         let expiry = self.get_expiry();
         self.attestations
             .iter()

@@ -6,12 +6,17 @@ use qlease_core::{GrantIndex, SiteVersion, codec};
 use super::site::{Site, get_address};
 use crate::DistrustReason;
 
-/// Hints to robot 0 that the grant of robot 1 was removed.
-fn send_hint(site: &mut Site) {
-    let hint = GatewayMessage::Hint(Hint {
+/// Creates the hint that the grant of robot 1 was removed.
+fn create_hint() -> Hint {
+    Hint {
         site_version: SiteVersion(1),
         removed: vec![GrantIndex(1)],
-    });
+    }
+}
+
+/// Sends that hint to robot 0.
+fn send_hint(site: &mut Site) {
+    let hint = GatewayMessage::Hint(create_hint());
     site.robots[0]
         .handle_datagram(site.now, get_address(60_000), &codec::encode(&hint))
         .unwrap();
@@ -31,6 +36,28 @@ fn revoked_robot_gains_no_trust_at_a_contact_after_the_hint() {
         site.renew_lease(0);
         site.advance_ms(50);
         site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+    }
+}
+
+#[test]
+fn hint_outlasts_only_the_renewal_that_was_under_way() {
+    for is_revoked in [true, false] {
+        let mut site = Site::new(2);
+        site.robots[0].peers.record_hint(&create_hint(), true);
+        site.renew_lease(0);
+        if is_revoked {
+            site.revoke_robot(1);
+        }
+        site.begin_mutual_contact(0, 1);
+        site.advance_ms(100);
+        site.assert_distrust(0, 1, DistrustReason::NoGrant);
+        site.renew_lease(0);
+        site.advance_ms(20);
+        if is_revoked {
+            site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+        } else {
+            site.assert_mutual_trust(0, 1);
+        }
     }
 }
 
