@@ -96,6 +96,12 @@ impl Application {
             .min(self.neighbours.poll_timeout())
     }
 
+    pub(super) fn poll_renewal_timeout(&self) -> RunTime {
+        self.profile
+            .clock
+            .find_true_time(self.core.poll_renewal_timeout())
+    }
+
     pub(super) fn handle_timeout(&mut self, context: &mut WorkerContext, now: RunTime) {
         self.neighbours
             .update_contacts(context, &self.profile, &mut self.core, now);

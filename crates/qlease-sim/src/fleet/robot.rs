@@ -84,6 +84,14 @@ impl SimulatedRobot {
             .min(self.next_transition_at)
     }
 
+    /// Returns the part of [`Self::poll_timeout`] that concerns gateways.
+    pub(super) fn poll_renewal_timeout(&self) -> RunTime {
+        match (self.power, &self.application) {
+            (Power::On, Some(application)) => application.poll_renewal_timeout(),
+            _ => RunTime::MAX,
+        }
+    }
+
     pub(super) fn handle_timeout(
         &mut self,
         context: &mut WorkerContext,

@@ -30,6 +30,9 @@ const WAIT_MAX_MS: u128 = 50;
 /// Timers start new exchanges, and datagrams finish them. An overloaded thread reads its sockets
 /// after this much timer work, so that robots run late instead of timing out and retransmitting.
 const TIMER_BATCH_MAX: Duration = Duration::from_millis(2);
+/// Renewal timers in one iteration. Their certificates take about 15 ms to verify, so the replies are
+/// handled within the shortest reply timeout.
+const RENEWAL_BATCH_SIZE: usize = 48;
 /// How often measurements are handed to the fleet.
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
 /// A message of this size probably has fragments, and more datagrams behind it.
@@ -45,7 +48,7 @@ pub(super) struct Worker {
     robots: Vec<SimulatedRobot>,
     /// By slot, like `robots`. They are separate so that socket calls load no robot's memory.
     links: Vec<Link>,
-    timers: TimerQueue,
+    timers: RobotTimers,
     epoll: Epoll,
     ready_sockets: Vec<EpollEvent>,
     receive_buffer: ReceiveBuffer,
@@ -55,6 +58,22 @@ pub(super) struct Worker {
     last_ready_rounds: Vec<u64>,
     /// Empty between iterations, and kept for its capacity.
     due_frames: Vec<Frame>,
+}
+
+struct RobotTimers {
+    all: TimerQueue,
+    /// The subset that concerns gateways. A thread that is behind would otherwise make a robot wait
+    /// for other robots' checks before it requests a lost fragment.
+    renewals: TimerQueue,
+}
+
+impl RobotTimers {
+    fn set_timeouts(&mut self, slot: usize, robot: &mut SimulatedRobot, earliest: RunTime) {
+        self.all
+            .set_timeout(slot, robot.poll_timeout().max(earliest));
+        self.renewals
+            .set_timeout(slot, robot.poll_renewal_timeout().max(earliest));
+    }
 }
 
 impl Worker {
@@ -91,7 +110,10 @@ impl Worker {
             context,
             epoll,
             links,
-            timers: TimerQueue::new(robots.len()),
+            timers: RobotTimers {
+                all: TimerQueue::new(robots.len()),
+                renewals: TimerQueue::new(robots.len()),
+            },
             ready_sockets: vec![EpollEvent::empty(); robots.len().max(1)],
             receive_buffer: ReceiveBuffer::default(),
             read_round: 0,
@@ -122,7 +144,8 @@ impl Worker {
             self.read_sockets(is_behind)?;
             self.fire_timers(start);
             let iteration_end = start + iteration_period;
-            is_behind = fleet.clock.now() > iteration_end || self.timers.poll_timeout() <= start;
+            is_behind =
+                fleet.clock.now() > iteration_end || self.timers.all.poll_timeout() <= start;
             if !is_behind {
                 self.wait_for_work(iteration_end)?;
             }
@@ -146,6 +169,7 @@ impl Worker {
         let next_frame = clock.to_run_time(next_frame.map_or(WallTime::MAX, WallTime));
         let wait = self
             .timers
+            .all
             .poll_timeout()
             .min(next_frame)
             .duration_since(clock.now());
@@ -201,7 +225,7 @@ impl Worker {
                 {
                     let robot = &mut self.robots[slot];
                     robot.handle_datagram(context, link, now, source, datagram);
-                    self.timers.set_timeout(slot, robot.poll_timeout());
+                    self.timers.set_timeouts(slot, robot, RunTime::MIN);
                 }
             }
             if message.bytes.len() < FRAGMENT_BYTES_MIN && !should_drain {
@@ -240,25 +264,39 @@ impl Worker {
         self.due_frames = due_frames;
     }
 
-    /// Fires the timers that are due by `until`, oldest first, for at most [`TIMER_BATCH_MAX`].
+    /// Fires one batch of the timers that are due by `until`: renewals first, then oldest first.
     fn fire_timers(&mut self, until: RunTime) {
         let batch_end = self.context.fleet.clock.now() + TIMER_BATCH_MAX;
-        while let Some(slot) = self.timers.pop_due_slot(until) {
-            if let Some(next_slot) = self.timers.peek_due_slot(until) {
+        for _ in 0..RENEWAL_BATCH_SIZE {
+            let Some(slot) = self.timers.renewals.pop_due_slot(until) else {
+                break;
+            };
+            self.fire_timer(slot, until);
+        }
+        if self.timers.renewals.peek_due_slot(until).is_some() {
+            return;
+        }
+        while let Some(slot) = self.timers.all.pop_due_slot(until) {
+            if let Some(next_slot) = self.timers.all.peek_due_slot(until) {
                 prefetch_value(&self.robots[next_slot]);
             }
-            let now = self.context.fleet.clock.now();
-            self.robots[slot].handle_timeout(&mut self.context, &mut self.links[slot], now);
-            // A timeout that is due again waits for the next iteration, so this loop ends.
-            self.arm_timer(slot, RunTime(until.0 + 1));
-            if now > batch_end {
+            if self.fire_timer(slot, until) > batch_end {
                 break;
             }
         }
     }
 
+    /// Does all due work of the robot in `slot`, and returns the time at which it began.
+    fn fire_timer(&mut self, slot: usize, until: RunTime) -> RunTime {
+        let now = self.context.fleet.clock.now();
+        self.robots[slot].handle_timeout(&mut self.context, &mut self.links[slot], now);
+        // A timeout that is due again waits for the next iteration, so that the batch ends.
+        self.arm_timer(slot, RunTime(until.0 + 1));
+        now
+    }
+
     fn arm_timer(&mut self, slot: usize, earliest: RunTime) {
-        let timeout = self.robots[slot].poll_timeout().max(earliest);
-        self.timers.set_timeout(slot, timeout);
+        self.timers
+            .set_timeouts(slot, &mut self.robots[slot], earliest);
     }
 }
