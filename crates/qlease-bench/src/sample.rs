@@ -5,9 +5,10 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qlease_checker::{CheckParameters, HistoryRecorder, LeaseObservation, check_history};
+use qlease_checker::{CheckParameters, HistoryRecorder, check_history};
 use qlease_clock::{read_clocks, read_monotonic_time, read_wall_time};
 use qlease_core::signing_key::generate_random_bytes;
+use qlease_observer::RenewalContext;
 use qlease_robot::udp::wait_for_event;
 use qlease_robot::{Event, Renewal, Robot};
 
@@ -117,22 +118,12 @@ fn run_robot(
 fn record_lease(recorder: &mut HistoryRecorder, robot: &SampleRobot, renewal: &Renewal) {
     // The wall clock is read first, so that a pause here is not attributed to the robot.
     let offset_us = read_wall_time().0 - read_monotonic_time().0;
-    let zones = robot
-        .core
-        .get_grant()
-        .into_iter()
-        .flat_map(|grant| grant.zones.iter());
-    recorder.record_lease(&LeaseObservation {
+    let renewal_context = RenewalContext {
         robot: robot.robot_index,
         site: robot.site_index,
-        zones: &zones.map(|zone| zone.0).collect::<Vec<_>>(),
-        grant_version: renewal.grant_version,
-        site_version: renewal.site_version.0,
-        header_hash: renewal.header_hash.0,
-        signer_count: renewal.signers.count_ones() as usize,
-        expiry_us: renewal.expiry.0,
         accepted_at_us: renewal.verified_at.0 + offset_us,
         robot_clock_us: renewal.verified_at.0 + offset_us,
         valid_until_us: renewal.valid_until.0 + offset_us,
-    });
+    };
+    qlease_observer::record_lease(recorder, &robot.core, renewal, renewal_context);
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use qlease_checker::{History, HistoryRecorder, LeaseObservation, TrustObservation};
+use qlease_checker::{History, HistoryRecorder, TrustObservation};
 use qlease_core::{MonotonicTime, TrustBundle, ZoneId};
+use qlease_observer::RenewalContext;
 use qlease_robot::{
     Event, MotionMode, PeerHandle, Renewal, Robot, RobotConfig, RobotKey, RobotSettings, Verdict,
 };
@@ -191,24 +192,14 @@ impl Session {
     }
 
     fn record_lease(&mut self, context: &StepContext, renewal: &Renewal) {
-        let zones = self
-            .core
-            .get_grant()
-            .into_iter()
-            .flat_map(|grant| grant.zones.iter());
-        self.recorder.record_lease(&LeaseObservation {
+        let renewal_context = RenewalContext {
             robot: self.index.into(),
             site: self.site.into(),
-            zones: &zones.map(|zone| zone.0).collect::<Vec<_>>(),
-            grant_version: renewal.grant_version,
-            site_version: renewal.site_version.0,
-            header_hash: renewal.header_hash.0,
-            signer_count: renewal.signers.count_ones() as usize,
-            expiry_us: renewal.expiry.0,
             accepted_at_us: context.true_time.0,
             robot_clock_us: context.clocks.wall.0,
             valid_until_us: to_true_time_us(context, renewal.valid_until),
-        });
+        };
+        qlease_observer::record_lease(&mut self.recorder, &self.core, renewal, renewal_context);
     }
 }
 

@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_checker::LeaseObservation;
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{MonotonicTime, SiteId, TrustBundle};
+use qlease_observer::RenewalContext;
 use qlease_robot::{ConservativeReason, Event, MotionMode, Renewal, Robot, RobotConfig, Transmit};
 
 use super::availability::Availability;
@@ -260,26 +260,15 @@ impl Application {
     }
 
     fn record_lease(&self, context: &mut WorkerContext, now: RunTime, renewal: &Renewal) {
-        let zones: Vec<_> = self
-            .core
-            .get_grant()
-            .into_iter()
-            .flat_map(|grant| grant.zones.iter().map(|zone| zone.0))
-            .collect();
-        context.history.record_lease(&LeaseObservation {
+        let renewal_context = RenewalContext {
             robot: self.profile.index,
             site: self.profile.site as u32,
-            zones: &zones,
-            grant_version: renewal.grant_version,
-            site_version: renewal.site_version.0,
-            header_hash: renewal.header_hash.0,
-            signer_count: renewal.signers.count_ones() as usize,
-            expiry_us: renewal.expiry.0,
             accepted_at_us: context.to_unix_us(now),
             robot_clock_us: self.profile.read_clocks(context, now).wall.0,
             valid_until_us: context
                 .to_unix_us(self.profile.clock.find_true_time(renewal.valid_until)),
-        });
+        };
+        qlease_observer::record_lease(&mut context.history, &self.core, renewal, renewal_context);
     }
 }
 
