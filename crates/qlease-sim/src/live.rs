@@ -60,12 +60,12 @@ impl LiveFleet {
         self.clock
             .sleep_until(RunTime::ZERO + Duration::from_secs(elapsed_s + 1) + PUBLISH_DELAY)
             .await;
-        let tally = self
+        let aggregate = self
             .fleet
             .take_measurements()
             .sum_sites(None, Periods::WHOLE_RUN);
         let compute_fleet_rate =
-            |counter| tally.compute_robot_rate(counter) * f64::from(self.robot_count);
+            |counter| aggregate.compute_robot_rate(counter) * f64::from(self.robot_count);
         let normal_count = (compute_fleet_rate(Counter::NormalUs) / 1e6).round() as u32;
         LiveFigures {
             normal_count,
@@ -73,7 +73,9 @@ impl LiveFleet {
             renewals_per_s: compute_fleet_rate(Counter::Renewals),
             peer_checks_per_s: compute_fleet_rate(Counter::PeerChecks),
             renewal_p99_ms: Milliseconds(
-                tally.get_histogram(Latency::Renewal).get_quantile_ms(0.99),
+                aggregate
+                    .get_histogram(Latency::Renewal)
+                    .get_quantile_ms(0.99),
             ),
         }
     }

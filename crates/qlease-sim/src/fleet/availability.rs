@@ -8,7 +8,7 @@ use crate::time::RunTime;
 pub(super) struct Availability {
     site: usize,
     accounted_until: RunTime,
-    census_entry: ModeCounts,
+    mode_counts: ModeCounts,
     /// The true time at which the robot's lease ends, so a lapse between two checks counts exactly.
     pub(super) normal_until: RunTime,
     pub(super) is_eligible: bool,
@@ -20,7 +20,7 @@ impl Availability {
         Self {
             site,
             accounted_until: now,
-            census_entry: ModeCounts::default(),
+            mode_counts: ModeCounts::default(),
             normal_until: RunTime::MIN,
             is_eligible: false,
             distrusts_neighbour: false,
@@ -50,7 +50,7 @@ impl Availability {
                     self.is_eligible.into(),
                     (self.is_eligible && is_conservative).into(),
                 );
-                self.update_census(
+                self.update_mode_series(
                     recorder,
                     period.start,
                     ModeCounts {
@@ -63,16 +63,16 @@ impl Availability {
         self.accounted_until = end;
     }
 
-    /// Removes the robot from the census, because it stops running at `now`.
+    /// Removes the robot from the mode series, because it stops running at `now`.
     pub(super) fn stop_accounting(&mut self, recorder: &mut Recorder, now: RunTime) {
         self.account_time(recorder, now);
-        self.update_census(recorder, now, ModeCounts::default());
+        self.update_mode_series(recorder, now, ModeCounts::default());
     }
 
-    fn update_census(&mut self, recorder: &mut Recorder, time: RunTime, entry: ModeCounts) {
-        if entry != self.census_entry {
-            recorder.record_mode_change(self.site, time, self.census_entry, entry);
-            self.census_entry = entry;
+    fn update_mode_series(&mut self, recorder: &mut Recorder, time: RunTime, entry: ModeCounts) {
+        if entry != self.mode_counts {
+            recorder.record_mode_change(self.site, time, self.mode_counts, entry);
+            self.mode_counts = entry;
         }
     }
 }
@@ -94,7 +94,7 @@ mod tests {
         (availability.distrusts_neighbour, availability.normal_until) = (true, RunTime(290));
         availability.account_time(&mut recorder, RunTime(300));
 
-        let tally = recorder
+        let aggregate = recorder
             .take_measurements()
             .sum_sites(None, Periods::WHOLE_RUN);
         let counters = [
@@ -105,7 +105,7 @@ mod tests {
             Counter::Slowdowns,
         ];
         assert_eq!(
-            counters.map(|counter| tally.get_count(counter)),
+            counters.map(|counter| aggregate.get_count(counter)),
             [300, 200, 40, 130, 2]
         );
     }

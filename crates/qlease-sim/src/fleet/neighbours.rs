@@ -18,7 +18,7 @@ use crate::time::RunTime;
 use crate::world::{Meeting, MeetingSchedule, RobotIndex};
 
 /// A robot is degraded if it does not trust an eligible neighbour after this much contact.
-const CONTACT_GRACE: Duration = Duration::from_millis(500);
+const CONTACT_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// Contacts that are stored, and therefore prefetched, with the robot. It has ten on average.
 const INLINE_CONTACT_COUNT: usize = 20;
 
@@ -171,7 +171,7 @@ impl Neighbours {
     fn list_settled_contacts(&self, now: RunTime) -> impl Iterator<Item = &Contact> {
         self.contacts
             .iter()
-            .filter(move |contact| contact.period.start + CONTACT_GRACE <= now)
+            .filter(move |contact| contact.period.start + CONTACT_GRACE_PERIOD <= now)
     }
 
     fn check_contacts(
@@ -227,7 +227,7 @@ impl Neighbours {
                 context.call_core(profile.site, || core.end_contact(handle));
             }
             if contact.awaits_first_trust
-                && contact.period.start + CONTACT_GRACE <= contact.period.end
+                && contact.period.start + CONTACT_GRACE_PERIOD <= contact.period.end
             {
                 contact.record_first_trust(context, profile, None);
             }

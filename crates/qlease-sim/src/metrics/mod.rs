@@ -1,8 +1,8 @@
 //! Raw measurements. Those of worker threads and of hosts merge by addition, in any order.
 
 mod boot;
-mod census;
 mod histogram;
+mod mode_series;
 mod recorder;
 mod renewal;
 
@@ -13,8 +13,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub(crate) use boot::BootCurve;
-pub(crate) use census::{Census, ModeCounts};
 pub(crate) use histogram::Histogram;
+pub(crate) use mode_series::{ModeCounts, ModeSeries};
 pub(crate) use recorder::Recorder;
 pub(crate) use renewal::RenewalTracker;
 
@@ -63,15 +63,15 @@ pub(crate) type Counters = [u64; Counter::RobotCpuNs as usize + 1];
 
 /// The measurements of some robots over some time.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Tally<const PRECISION_BITS: u32 = 7> {
+pub(crate) struct Aggregate<const PRECISION_BITS: u32 = 7> {
     counters: Counters,
     latencies: [Histogram<PRECISION_BITS>; Latency::DecisionAck as usize + 1],
 }
 
 /// The timeline has only the renewal latency, and only for plots, so 6% precision is enough.
-pub(crate) type TimelineTally = Tally<4>;
+pub(crate) type TimelineAggregate = Aggregate<4>;
 
-impl<const PRECISION_BITS: u32> Tally<PRECISION_BITS> {
+impl<const PRECISION_BITS: u32> Aggregate<PRECISION_BITS> {
     pub(crate) fn get_count(&self, counter: Counter) -> u64 {
         self.counters[counter as usize]
     }
@@ -116,8 +116,8 @@ impl<const PRECISION_BITS: u32> Tally<PRECISION_BITS> {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SiteMeasurements {
     /// By index into [`Periods::windows`].
-    pub(crate) windows: BTreeMap<usize, Tally>,
-    pub(crate) census: Census,
+    pub(crate) windows: BTreeMap<usize, Aggregate>,
+    pub(crate) mode_series: ModeSeries,
 }
 
 /// How well the load generator kept its schedule.
@@ -148,7 +148,7 @@ pub(crate) struct ServerMeasurements {
 pub(crate) struct Measurements {
     pub(crate) sites: BTreeMap<usize, SiteMeasurements>,
     /// The whole fleet, by timeline interval.
-    pub(crate) timeline: BTreeMap<u32, TimelineTally>,
+    pub(crate) timeline: BTreeMap<u32, TimelineAggregate>,
     /// The share of admitted robots that hold a lease.
     pub(crate) boot_to_lease: BootCurve,
     /// The share of admitted neighbours, in contact for at least 500 ms, that are trusted.
@@ -162,13 +162,13 @@ impl Measurements {
     pub(crate) fn merge(&mut self, other: Self) {
         for (index, addition) in other.sites {
             let site = self.sites.entry(index).or_default();
-            site.census.merge(&addition.census);
-            for (window, tally) in addition.windows {
-                site.windows.entry(window).or_default().merge(&tally);
+            site.mode_series.merge(&addition.mode_series);
+            for (window, aggregate) in addition.windows {
+                site.windows.entry(window).or_default().merge(&aggregate);
             }
         }
-        for (interval, tally) in other.timeline {
-            self.timeline.entry(interval).or_default().merge(&tally);
+        for (interval, aggregate) in other.timeline {
+            self.timeline.entry(interval).or_default().merge(&aggregate);
         }
         self.boot_to_lease.merge(&other.boot_to_lease);
         self.boot_to_trust.merge(&other.boot_to_trust);
@@ -181,13 +181,13 @@ impl Measurements {
     }
 
     /// Adds up `window` over `site`, or over every site if `site` is `None`.
-    pub(crate) fn sum_sites(&self, site: Option<usize>, window: usize) -> Tally {
-        let mut total = Tally::default();
-        for tally in self
+    pub(crate) fn sum_sites(&self, site: Option<usize>, window: usize) -> Aggregate {
+        let mut total = Aggregate::default();
+        for aggregate in self
             .select_sites(site)
             .filter_map(|site| site.windows.get(&window))
         {
-            total.merge(tally);
+            total.merge(aggregate);
         }
         total
     }

@@ -97,7 +97,7 @@ impl Recorder {
             .sites
             .entry(site)
             .or_default()
-            .census
+            .mode_series
             .record_change(time, before, after);
     }
 

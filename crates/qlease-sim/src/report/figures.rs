@@ -61,9 +61,9 @@ pub(super) struct FigureSource<'a> {
 
 impl FigureSource<'_> {
     pub(super) fn compute_figures(&self, site: Option<usize>, window: usize) -> Figures {
-        let tally = self.measurements.sum_sites(site, window);
+        let aggregate = self.measurements.sum_sites(site, window);
         let get_quantile = |latency, quantile| {
-            Milliseconds(tally.get_histogram(latency).get_quantile_ms(quantile))
+            Milliseconds(aggregate.get_histogram(latency).get_quantile_ms(quantile))
         };
         let period = &self.periods.windows[window];
         let [start, end] = [period.start, period.end].map(|time| self.clock.to_wall_time(time).0);
@@ -74,14 +74,14 @@ impl FigureSource<'_> {
             renewal_p99_ms: get_quantile(Latency::Renewal, 0.99),
             renewal_p999_ms: get_quantile(Latency::Renewal, 0.999),
             renewal_max_ms: get_quantile(Latency::Renewal, 1.0),
-            degraded_percent: tally.compute_eligible_percent(Counter::DegradedUs),
-            conservative_percent: tally.compute_eligible_percent(Counter::ConservativeUs),
-            slowdown_count: tally.get_count(Counter::Slowdowns),
-            radio_bytes_per_robot_s: tally.compute_robot_rate(Counter::GatewayBytes)
-                + tally.compute_robot_rate(Counter::PeerBytes),
-            peer_radio_bytes_per_robot_s: tally.compute_robot_rate(Counter::PeerBytes),
-            radio_frames_per_robot_s: tally.compute_robot_rate(Counter::Frames),
-            robot_cpu_us_per_s: tally.compute_robot_rate(Counter::RobotCpuNs) / 1e3,
+            degraded_percent: aggregate.compute_eligible_percent(Counter::DegradedUs),
+            conservative_percent: aggregate.compute_eligible_percent(Counter::ConservativeUs),
+            slowdown_count: aggregate.get_count(Counter::Slowdowns),
+            radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::GatewayBytes)
+                + aggregate.compute_robot_rate(Counter::PeerBytes),
+            peer_radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::PeerBytes),
+            radio_frames_per_robot_s: aggregate.compute_robot_rate(Counter::Frames),
+            robot_cpu_us_per_s: aggregate.compute_robot_rate(Counter::RobotCpuNs) / 1e3,
             server_cpu_us_per_renewal: self.compute_server_cpu(site, window),
             decision_ack_p50_ms: get_quantile(Latency::DecisionAck, 0.5),
             decision_ack_p99_ms: get_quantile(Latency::DecisionAck, 0.99),
@@ -90,18 +90,22 @@ impl FigureSource<'_> {
             contact_to_trust_p99_ms: get_quantile(Latency::ContactToTrust, 0.99),
             trust_after_submit_p99_ms: self.compute_trust_after_submit_p99(site, window),
             recovery_ms: self.compute_recovery(site, window),
-            renewal_count: tally.get_count(Counter::Renewals),
-            missing_renewal_count: tally
+            renewal_count: aggregate.get_count(Counter::Renewals),
+            missing_renewal_count: aggregate
                 .get_histogram(Latency::Renewal)
                 .count_infinite_samples(),
-            peer_check_count: tally.get_count(Counter::PeerChecks),
-            contact_count: tally.get_histogram(Latency::ContactToTrust).count_samples(),
-            decision_count: tally.get_histogram(Latency::DecisionAck).count_samples(),
-            unacknowledged_decision_count: tally
+            peer_check_count: aggregate.get_count(Counter::PeerChecks),
+            contact_count: aggregate
+                .get_histogram(Latency::ContactToTrust)
+                .count_samples(),
+            decision_count: aggregate
+                .get_histogram(Latency::DecisionAck)
+                .count_samples(),
+            unacknowledged_decision_count: aggregate
                 .get_histogram(Latency::DecisionAck)
                 .count_infinite_samples(),
-            eligible_robot_s: tally.get_count(Counter::EligibleUs) as f64 / 1e6,
-            generator_late_percent: tally.compute_robot_rate(Counter::LateUs) / 1e4,
+            eligible_robot_s: aggregate.get_count(Counter::EligibleUs) as f64 / 1e6,
+            generator_late_percent: aggregate.compute_robot_rate(Counter::LateUs) / 1e4,
             safety: self.check.summarize(&Filter {
                 site: site.map(|site| site as u32),
                 window: checked_period,
@@ -112,12 +116,12 @@ impl FigureSource<'_> {
     /// A site pays for its own gateways, and for the replicas in proportion to its renewals.
     fn compute_server_cpu(&self, site: Option<usize>, window: usize) -> Option<f64> {
         let count_renewals = |site| -> u64 {
-            let tallies = self
+            let aggregates = self
                 .measurements
                 .select_sites(site)
                 .filter_map(|site| site.windows.get(&window));
-            tallies
-                .map(|tally| tally.get_count(Counter::Renewals))
+            aggregates
+                .map(|aggregate| aggregate.get_count(Counter::Renewals))
                 .sum()
         };
         let (mut replica_cpu_us, mut gateway_cpu_us) = (0, 0);
@@ -143,7 +147,7 @@ impl FigureSource<'_> {
         );
         let sites = self.measurements.select_sites(site);
         let times = sites.map(|site| {
-            site.census
+            site.mode_series
                 .find_recovery_ms(&self.fault_ends, period, lease_duration)
         });
         Milliseconds(times.fold(0.0, f64::max))

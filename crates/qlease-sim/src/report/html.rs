@@ -51,7 +51,7 @@ impl Report {
             html += &format!("<p class='alert'>{}</p>\n", escape_markup(alert));
         }
         html += "<table>\n";
-        for (label, text) in self.list_headlines() {
+        for (label, text) in self.list_key_figures() {
             html += &format!("<tr><th>{label}<td>{}\n", escape_markup(&text));
         }
         html += "</table>\n<h2>Over time</h2>\n";

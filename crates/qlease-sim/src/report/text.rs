@@ -5,9 +5,9 @@ use std::fmt;
 use super::Report;
 
 impl Report {
-    /// Returns the headline figures as label and text.
+    /// Returns the key figures as label and text.
     #[rustfmt::skip]
-    pub(super) fn list_headlines(&self) -> Vec<(&'static str, String)> {
+    pub(super) fn list_key_figures(&self) -> Vec<(&'static str, String)> {
         let (fleet, generator) = (&self.run.fleet, &self.generator);
         let safety = &fleet.safety;
         let server_cpu = fleet.server_cpu_us_per_renewal.map(|cpu_us| format!("{cpu_us:.1} us per renewal"));
@@ -30,7 +30,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (label, text) in self.list_headlines() {
+        for (label, text) in self.list_key_figures() {
             writeln!(formatter, "{label:<17} {text}")?;
         }
         for violation in &self.violations {

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::Milliseconds;
-use crate::metrics::{Counter, Latency, Measurements, Periods, Tally};
+use crate::metrics::{Aggregate, Counter, Latency, Measurements, Periods};
 
 /// The whole fleet during one interval.
 #[derive(Clone, Debug, Serialize)]
@@ -34,13 +34,13 @@ pub struct TimelinePoint {
 
 impl TimelinePoint {
     pub(crate) fn new<const PRECISION_BITS: u32>(
-        tally: &Tally<PRECISION_BITS>,
+        aggregate: &Aggregate<PRECISION_BITS>,
         at_s: f64,
         length_s: f64,
     ) -> Self {
         let get_quantile = |quantile| {
             Milliseconds(
-                tally
+                aggregate
                     .get_histogram(Latency::Renewal)
                     .get_quantile_ms(quantile),
             )
@@ -49,12 +49,12 @@ impl TimelinePoint {
             at_s,
             renewal_p50_ms: get_quantile(0.5),
             renewal_p99_ms: get_quantile(0.99),
-            renewals_per_s: tally.get_count(Counter::Renewals) as f64 / length_s,
-            peer_checks_per_s: tally.get_count(Counter::PeerChecks) as f64 / length_s,
-            conservative_percent: tally.compute_eligible_percent(Counter::ConservativeUs),
-            degraded_percent: tally.compute_eligible_percent(Counter::DegradedUs),
-            gateway_radio_bytes_per_robot_s: tally.compute_robot_rate(Counter::GatewayBytes),
-            peer_radio_bytes_per_robot_s: tally.compute_robot_rate(Counter::PeerBytes),
+            renewals_per_s: aggregate.get_count(Counter::Renewals) as f64 / length_s,
+            peer_checks_per_s: aggregate.get_count(Counter::PeerChecks) as f64 / length_s,
+            conservative_percent: aggregate.compute_eligible_percent(Counter::ConservativeUs),
+            degraded_percent: aggregate.compute_eligible_percent(Counter::DegradedUs),
+            gateway_radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::GatewayBytes),
+            peer_radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::PeerBytes),
             replica_memory_mib: 0.0,
             gateway_memory_mib: 0.0,
         }
@@ -64,7 +64,7 @@ impl TimelinePoint {
 pub(super) fn build_timeline(measurements: &Measurements, periods: &Periods) -> Vec<TimelinePoint> {
     let find_start_s =
         |interval: u32| (i64::from(interval) * periods.timeline_interval_us) as f64 / 1e6;
-    let points = measurements.timeline.iter().map(|(interval, tally)| {
+    let points = measurements.timeline.iter().map(|(interval, aggregate)| {
         let find_largest_mib = |is_gateway| {
             let servers = measurements
                 .servers
@@ -79,7 +79,7 @@ pub(super) fn build_timeline(measurements: &Measurements, periods: &Periods) -> 
         TimelinePoint {
             replica_memory_mib: find_largest_mib(false),
             gateway_memory_mib: find_largest_mib(true),
-            ..TimelinePoint::new(tally, find_start_s(*interval), find_start_s(1))
+            ..TimelinePoint::new(aggregate, find_start_s(*interval), find_start_s(1))
         }
     });
     points.collect()

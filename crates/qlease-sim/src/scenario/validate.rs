@@ -9,7 +9,7 @@ use qlease_robot::GATEWAY_COUNT_MAX;
 
 use super::{Burst, Fault, FaultKind, GatewaySelector, RobotSelector, Scenario};
 
-/// One day. The census counts 10 ms ticks in 32 bits, which is enough for 248 days.
+/// One day. The mode series counts 10 ms ticks in 32 bits, which is enough for 248 days.
 const DURATION_MAX_S: f64 = 86_400.0;
 /// Four times the design size. Every shard keeps about 40 bytes for each robot of the whole fleet.
 const ROBOT_COUNT_MAX: f64 = 4e6;

@@ -24,7 +24,7 @@ pub(crate) struct RobotClock {
 impl RobotClock {
     pub(crate) fn new(world: &World, robot: RobotIndex) -> Self {
         let draw = |stream, [low, high]: [f64; 2]| {
-            low + (high - low) * world.field.draw_fraction(stream, robot.into(), 0)
+            low + (high - low) * world.field.sample_fraction(stream, robot.into(), 0)
         };
         let steps = world
             .list_robot_faults(robot)

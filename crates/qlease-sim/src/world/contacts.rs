@@ -76,7 +76,7 @@ impl ContactModel {
     }
 
     fn list_meetings(&self, robot: RobotIndex, round: i64) -> [Meeting; 2] {
-        let draw = self.field.draw_u64(
+        let draw = self.field.sample_u64(
             Stream::ContactDistance,
             self.first_robot.into(),
             round as u64,
@@ -88,7 +88,7 @@ impl ContactModel {
         [(robot, successor), (predecessor, predecessor)].map(|(origin, peer)| {
             let draw = |stream| {
                 self.field
-                    .draw_fraction(stream, origin.into(), round as u64)
+                    .sample_fraction(stream, origin.into(), round as u64)
             };
             let start_s =
                 (round as f64 + START_SPREAD_ROUNDS * draw(Stream::ContactStart)) * self.round_s;

@@ -118,7 +118,7 @@ impl World {
     pub fn get_working_zones(&self, robot: RobotIndex) -> ZoneSet {
         let draws = 0..self.scenario.fleet.zones_per_robot;
         draws
-            .map(|draw| self.draw_working_zone(robot, draw.into()))
+            .map(|draw| self.sample_working_zone(robot, draw.into()))
             .collect()
     }
 
@@ -132,13 +132,13 @@ impl World {
     pub(crate) fn locate_robot(&self, robot: RobotIndex, time: RunTime) -> (ZoneId, RunTime) {
         let dwell_us = RunTime::from_seconds(self.scenario.fleet.zone_dwell_s).0;
         let phase_us =
-            (self.field.draw_u64(Stream::ZonePhase, robot.into(), 0) % dwell_us as u64) as i64;
+            (self.field.sample_u64(Stream::ZonePhase, robot.into(), 0) % dwell_us as u64) as i64;
         let stay = (time.0 + phase_us).div_euclid(dwell_us);
         let draw = self
             .field
-            .draw_u64(Stream::CurrentZone, robot.into(), stay as u64);
+            .sample_u64(Stream::CurrentZone, robot.into(), stay as u64);
         let zone =
-            self.draw_working_zone(robot, draw % u64::from(self.scenario.fleet.zones_per_robot));
+            self.sample_working_zone(robot, draw % u64::from(self.scenario.fleet.zones_per_robot));
         (zone, RunTime((stay + 1) * dwell_us - phase_us))
     }
 
@@ -166,7 +166,9 @@ impl World {
 
     pub(crate) fn get_boot_time(&self, robot: RobotIndex) -> RunTime {
         let fleet = &self.scenario.fleet;
-        let fraction = self.field.draw_fraction(Stream::BootTime, robot.into(), 0);
+        let fraction = self
+            .field
+            .sample_fraction(Stream::BootTime, robot.into(), 0);
         RunTime::from_seconds(-fleet.warm_up_s - fraction * fleet.boot_spread_s)
     }
 
@@ -211,12 +213,12 @@ impl World {
         }
     }
 
-    fn draw_working_zone(&self, robot: RobotIndex, draw: u64) -> ZoneId {
+    fn sample_working_zone(&self, robot: RobotIndex, draw: u64) -> ZoneId {
         let site = self.find_site(robot);
         let identity = (site as u64) << 32 | u64::from(robot - self.site_robots[site].start);
         let fraction = self
             .field
-            .draw_fraction(Stream::AdmittedZones, identity, draw);
+            .sample_fraction(Stream::AdmittedZones, identity, draw);
         ZoneId(self.site_zone_tables[site].find_rank(fraction) as u16)
     }
 

@@ -78,10 +78,10 @@ impl Planner<'_> {
         let fleet = 0..self.site_robots.last().map_or(0, |robots| robots.end);
         let mut slots = Vec::new();
         for _ in 0..(workload.rate_per_minute * duration_s / 60.0).round() as u64 {
-            let at = RunTime::from_seconds(self.draw_fraction() * duration_s);
+            let at = RunTime::from_seconds(self.sample_fraction() * duration_s);
             slots.push(Slot {
                 at,
-                kind: self.draw_kind(),
+                kind: self.sample_kind(),
                 candidates: fleet.clone(),
                 is_burst: false,
             });
@@ -143,7 +143,7 @@ impl Planner<'_> {
             DecisionKind::RemoveFromZones => &self.in_spare_zone,
             DecisionKind::Admit | DecisionKind::Revoke => {
                 for _ in 0..DRAW_COUNT_MAX {
-                    let robot = self.draw_robot(&candidates);
+                    let robot = self.sample_robot(&candidates);
                     if is_suitable(self, robot) {
                         return Some(robot);
                     }
@@ -153,8 +153,10 @@ impl Planner<'_> {
                     .find(|&robot| is_suitable(self, robot));
             }
         };
-        let offset =
-            self.field.draw_u64(Stream::Decisions, slot.at.0 as u64, 1) % candidates.len() as u64;
+        let offset = self
+            .field
+            .sample_u64(Stream::Decisions, slot.at.0 as u64, 1)
+            % candidates.len() as u64;
         let pivot = candidates.start + offset as u32;
         let rotated = earlier_targets
             .range(pivot..candidates.end)
@@ -175,21 +177,21 @@ impl Planner<'_> {
             && (kind != DecisionKind::Admit || can_gain_spare_zone)
     }
 
-    fn draw_robot(&mut self, candidates: &Range<RobotIndex>) -> RobotIndex {
-        let (fraction, count) = (self.draw_fraction(), candidates.len());
+    fn sample_robot(&mut self, candidates: &Range<RobotIndex>) -> RobotIndex {
+        let (fraction, count) = (self.sample_fraction(), candidates.len());
         let create_table = || ZipfTable::new(count, self.scenario.decisions.zipf_exponent);
         let rank = self
             .zipf_tables
             .entry(count)
             .or_insert_with(create_table)
             .find_rank(fraction);
-        let rotation = self.field.draw_u64(Stream::Decisions, 0, 2) % count as u64;
+        let rotation = self.field.sample_u64(Stream::Decisions, 0, 2) % count as u64;
         candidates.start + ((rank as u64 * RANK_MULTIPLIER + rotation) % count as u64) as u32
     }
 
-    fn draw_kind(&mut self) -> DecisionKind {
+    fn sample_kind(&mut self) -> DecisionKind {
         let mix = self.scenario.decisions.mix;
-        let mut remaining = (self.draw_fraction() * mix.sum_weights() as f64) as u64;
+        let mut remaining = (self.sample_fraction() * mix.sum_weights() as f64) as u64;
         for (kind, weight) in mix.list_weights() {
             if remaining < weight {
                 return kind;
@@ -199,10 +201,10 @@ impl Planner<'_> {
         unreachable!("the draw is less than the sum of the weights")
     }
 
-    fn draw_fraction(&mut self) -> f64 {
+    fn sample_fraction(&mut self) -> f64 {
         self.draw_count += 1;
         self.field
-            .draw_fraction(Stream::Decisions, self.draw_count, 0)
+            .sample_fraction(Stream::Decisions, self.draw_count, 0)
     }
 }
 

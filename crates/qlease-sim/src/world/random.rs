@@ -24,15 +24,15 @@ impl RandomField {
         Self(mix_bits(seed))
     }
 
-    pub(crate) fn draw_u64(self, stream: Stream, first: u64, second: u64) -> u64 {
+    pub(crate) fn sample_u64(self, stream: Stream, first: u64, second: u64) -> u64 {
         [stream as u64, first, second]
             .into_iter()
             .fold(self.0, |state, word| mix_bits(state ^ word))
     }
 
     /// Returns a value that is uniform in `[0, 1)`.
-    pub(crate) fn draw_fraction(self, stream: Stream, first: u64, second: u64) -> f64 {
-        (self.draw_u64(stream, first, second) >> 11) as f64 / (1u64 << 53) as f64
+    pub(crate) fn sample_fraction(self, stream: Stream, first: u64, second: u64) -> f64 {
+        (self.sample_u64(stream, first, second) >> 11) as f64 / (1u64 << 53) as f64
     }
 }
 
@@ -81,7 +81,7 @@ mod tests {
         let (field, table) = (RandomField::new(1), ZipfTable::new(10, 1.0));
         let mut counts = [0.0f64; 10];
         for index in 0..200_000 {
-            counts[table.find_rank(field.draw_fraction(Stream::Decisions, index, 0))] += 1.0;
+            counts[table.find_rank(field.sample_fraction(Stream::Decisions, index, 0))] += 1.0;
         }
         for (rank, count) in counts.iter().enumerate() {
             let ratio = count * (rank + 1) as f64 / counts[0];

@@ -38,9 +38,9 @@ impl ModeCounts {
 
 /// The changes of one site's [`ModeCounts`] by tick.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Census(BTreeMap<i32, ModeCounts>);
+pub(crate) struct ModeSeries(BTreeMap<i32, ModeCounts>);
 
-impl Census {
+impl ModeSeries {
     /// Records that one robot's contribution changed from `before` to `after` at `time`.
     pub(crate) fn record_change(&mut self, time: RunTime, before: ModeCounts, after: ModeCounts) {
         let tick = (time.0.max(0) + TICK_US - 1) / TICK_US;
@@ -117,14 +117,14 @@ mod tests {
 
     /// Measures a site of 100 robots in which one robot lapses for each of `lapses_s`.
     fn measure_recovery_ms(lapses_s: &[(f64, Option<f64>)], fault_ends_s: &[f64]) -> f64 {
-        let mut census = Census::default();
+        let mut mode_series = ModeSeries::default();
         for _ in 0..100 {
-            census.record_change(RunTime(-1), ModeCounts::default(), NORMAL);
+            mode_series.record_change(RunTime(-1), ModeCounts::default(), NORMAL);
         }
         for &(start_s, end_s) in lapses_s {
-            census.record_change(RunTime::from_seconds(start_s), NORMAL, CONSERVATIVE);
+            mode_series.record_change(RunTime::from_seconds(start_s), NORMAL, CONSERVATIVE);
             if let Some(end_s) = end_s {
-                census.record_change(RunTime::from_seconds(end_s), CONSERVATIVE, NORMAL);
+                mode_series.record_change(RunTime::from_seconds(end_s), CONSERVATIVE, NORMAL);
             }
         }
         let fault_ends: Vec<_> = fault_ends_s
@@ -132,7 +132,7 @@ mod tests {
             .copied()
             .map(RunTime::from_seconds)
             .collect();
-        census.find_recovery_ms(
+        mode_series.find_recovery_ms(
             &fault_ends,
             &(RunTime::ZERO..RunTime::MAX),
             Duration::from_secs(3),
