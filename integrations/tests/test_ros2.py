@@ -9,8 +9,10 @@ from pathlib import Path
 import pytest
 from cyclonedds.domain import DomainParticipant
 from cyclonedds.pub import DataWriter
+from cyclonedds.qos import Policy, Qos
 from cyclonedds.sub import DataReader
 from harness import Agent, Program, Workspace, wait_until
+from qlease_ros2.discovery import LOCALHOST_CONFIG, create_domain_config
 from qlease_ros2.limits import CommandClamp, clamp_twist, decode_limit, encode_limit
 from qlease_ros2.messages import (
     QOS,
@@ -40,7 +42,11 @@ LOOPBACK_CONFIG = """<CycloneDDS><Domain>
 
 @pytest.fixture
 def participant(workspace: Workspace, monkeypatch: pytest.MonkeyPatch) -> DomainParticipant:
-    workspace.environment |= {"CYCLONEDDS_URI": LOOPBACK_CONFIG, "ROS_DOMAIN_ID": str(DOMAIN_ID)}
+    workspace.environment |= {
+        "CYCLONEDDS_URI": LOOPBACK_CONFIG,
+        "ROS_LOCALHOST_ONLY": "1",
+        "ROS_DOMAIN_ID": str(DOMAIN_ID),
+    }
     monkeypatch.setenv("CYCLONEDDS_URI", LOOPBACK_CONFIG)
     return DomainParticipant(DOMAIN_ID)
 
@@ -103,11 +109,47 @@ def test_input_limit_survives_a_restart_of_the_adapter(
     assert wait_until(after.take)[0].speed_limit == 0.5
 
 
+@pytest.mark.parametrize("is_latched", [False, True], ids=["best_effort", "transient_local"])
+def test_input_limit_applies_with_any_publisher_qos(
+    workspace: Workspace, participant: DomainParticipant, is_latched: bool
+) -> None:
+    policy = Policy.Durability.TransientLocal if is_latched else Policy.Reliability.BestEffort
+    writer = DataWriter(
+        participant, create_topic(participant, "filter_limit", SpeedLimit), Qos(policy, base=QOS)
+    )
+    reader = DataReader(participant, create_topic(participant, "speed_limit", SpeedLimit), QOS)
+    message = SpeedLimit(HEADER, False, 0.5)
+    writer.write(message)
+    state_file = workspace.directory / "limits.json"
+    start_adapter(workspace, "--limit-input=filter_limit", f"--state-file={state_file}")
+
+    def check_limit() -> bool:
+        if not is_latched:
+            writer.write(message)
+        return [sample.speed_limit for sample in reader.take()] == [0.5]
+
+    wait_until(check_limit, timeout_s=20)
+
+
+@pytest.mark.parametrize(
+    ("environment", "is_local"),
+    [
+        ({}, False),
+        ({"ROS_LOCALHOST_ONLY": "0", "ROS_AUTOMATIC_DISCOVERY_RANGE": "SUBNET"}, False),
+        ({"ROS_LOCALHOST_ONLY": "1"}, True),
+        ({"ROS_AUTOMATIC_DISCOVERY_RANGE": "LOCALHOST"}, True),
+    ],
+)
+def test_discovery_follows_the_ros_variables(environment: dict[str, str], is_local: bool) -> None:
+    config = create_domain_config(environment | {"CYCLONEDDS_URI": "user.xml"})
+    assert config.split(",") == [LOCALHOST_CONFIG] * is_local + ["user.xml"]
+
+
 @pytest.mark.parametrize("is_stamped", [False, True])
 def test_commands_are_clamped_when_the_agent_freezes(
     workspace: Workspace, participant: DomainParticipant, is_stamped: bool
 ) -> None:
-    agent, _ = start_adapter(workspace, *(["--stamped"] if is_stamped else []))
+    agent, _ = start_adapter(workspace, *([] if is_stamped else ["--no-stamped"]))
     message_type = TwistStamped if is_stamped else Twist
     writer = DataWriter(
         participant, create_topic(participant, "cmd_vel_unclamped", message_type), QOS

@@ -10,9 +10,10 @@ from pathlib import Path
 
 import qlease
 from cyclonedds.core import InstanceState, ReadCondition, SampleState, ViewState, WaitSet
-from cyclonedds.domain import DomainParticipant
+from cyclonedds.domain import Domain, DomainParticipant
 from cyclonedds.util import duration
 
+from qlease_ros2.discovery import create_domain_config
 from qlease_ros2.limits import CommandClamp
 from qlease_ros2.outputs import SpeedLimitOutput, VelocityOutput
 from qlease_ros2.state import InputLimits
@@ -39,6 +40,8 @@ def main() -> None:
 
 
 def run_outputs(client: qlease.Client, inputs: InputLimits, arguments: argparse.Namespace) -> None:
+    # The domain is deleted with its last reference.
+    _domain = Domain(arguments.domain_id, create_domain_config(os.environ))
     participant = DomainParticipant(arguments.domain_id)
     speed_limit = SpeedLimitOutput(participant, arguments.limit_output, inputs, arguments.max_speed)
     velocity = VelocityOutput(
@@ -93,7 +96,12 @@ def parse_arguments() -> argparse.Namespace:
         default=0.5,
         help="seconds until the last command is replaced by zero; default: %(default)s",
     )
-    parser.add_argument("--stamped", action="store_true", help="use TwistStamped instead of Twist")
+    parser.add_argument(
+        "--stamped",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="use TwistStamped, as Nav2 does by default, instead of Twist",
+    )
     parser.add_argument("--state-file", type=Path, help="keeps the input limits across restarts")
     arguments = parser.parse_args()
     if arguments.limit_input and arguments.state_file is None:

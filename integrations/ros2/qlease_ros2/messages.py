@@ -19,6 +19,14 @@ QOS = Qos(
     Policy.DataRepresentation(use_cdrv0_representation=True),
 )
 
+# A reader matches only writers that offer at least its reliability and durability, and gets a
+# latched message only if it is transient-local itself. Ordered from the weakest to the strongest.
+LIMIT_READER_QOS_PROFILES = (
+    Qos(Policy.Reliability.BestEffort, base=QOS),
+    QOS,
+    Qos(Policy.Durability.TransientLocal, base=QOS),
+)
+
 
 @dataclass
 class Time(IdlStruct, typename="builtin_interfaces::msg::dds_::Time_"):

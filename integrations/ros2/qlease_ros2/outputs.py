@@ -7,7 +7,16 @@ from cyclonedds.pub import DataWriter
 from cyclonedds.sub import DataReader
 
 from qlease_ros2.limits import CommandClamp, decode_limit, encode_limit
-from qlease_ros2.messages import QOS, Header, SpeedLimit, Time, Twist, TwistStamped, create_topic
+from qlease_ros2.messages import (
+    LIMIT_READER_QOS_PROFILES,
+    QOS,
+    Header,
+    SpeedLimit,
+    Time,
+    Twist,
+    TwistStamped,
+    create_topic,
+)
 from qlease_ros2.state import InputLimits
 
 # Nav2 drops a speed limit whose frame_id is empty, and otherwise ignores the value.
@@ -33,13 +42,14 @@ class SpeedLimitOutput:
             participant, create_topic(participant, output_topic, SpeedLimit), QOS
         )
         self._readers = [
-            DataReader(participant, create_topic(participant, name, SpeedLimit), QOS)
+            (name, DataReader(participant, create_topic(participant, name, SpeedLimit), qos))
             for name in inputs.topics
+            for qos in LIMIT_READER_QOS_PROFILES
         ]
         self._inputs = inputs
 
     def publish_limit(self, lease_limit: float) -> None:
-        for topic, reader in zip(self._inputs.topics, self._readers, strict=True):
+        for topic, reader in self._readers:
             for sample in reader.take():
                 limit = (
                     decode_limit(sample, self._max_speed)

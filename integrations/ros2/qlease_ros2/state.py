@@ -45,6 +45,11 @@ class InputLimits:
             file.flush()
             os.fsync(file.fileno())
         temporary_path.replace(self._path)
+        directory_descriptor = os.open(self._path.parent, os.O_RDONLY)
+        try:
+            os.fsync(directory_descriptor)
+        finally:
+            os.close(directory_descriptor)
 
 
 def read_limits(path: Path) -> dict[str, float]:
