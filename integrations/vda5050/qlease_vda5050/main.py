@@ -9,6 +9,7 @@ import contextlib
 import logging
 import os
 import shutil
+import sys
 import threading
 import time
 
@@ -27,6 +28,10 @@ REGISTRY_POLL_INTERVAL_S = 1
 PAUSE_RETRY_INTERVAL_S = 1
 RECONNECT_DELAY_MAX_S = 2
 
+MQTT_PORT = 1883
+MQTT_TLS_PORT = 8883
+LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
 
 def main() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
@@ -34,9 +39,15 @@ def main() -> None:
     client = Client(CallbackAPIVersion.VERSION2)
     client.username_pw_set(os.environ.get("MQTT_USERNAME"), os.environ.get("MQTT_PASSWORD"))
     client.reconnect_delay_set(max_delay=RECONNECT_DELAY_MAX_S)
-    client.on_connect_fail = lambda *_: logger.warning("cannot connect to the broker")
+    # Paho passes no cause, but calls this while it handles the exception.
+    client.on_connect_fail = lambda *_: logger.warning(
+        "cannot connect to the broker: %s", sys.exc_info()[1]
+    )
     if arguments.ca_file is not None:
-        client.tls_set(arguments.ca_file)
+        try:
+            client.tls_set(arguments.ca_file)
+        except OSError as error:
+            sys.exit(f"error: --ca-file {arguments.ca_file!r}: {error}")
     bridge = PauseBridge(
         client,
         arguments.vda_version,
@@ -79,17 +90,29 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--site", required=True)
     parser.add_argument("--vda-version", required=True, choices=TOPIC_PREFIXES)
     parser.add_argument("--broker-host", required=True)
-    parser.add_argument("--broker-port", type=int, default=1883, help="default: %(default)s")
+    parser.add_argument(
+        "--broker-port", type=int, help=f"default: {MQTT_PORT}, or {MQTT_TLS_PORT} with --ca-file"
+    )
     parser.add_argument("--ca-file", help="use TLS, and trust the certificates in this file")
+    parser.add_argument(
+        "--allow-plaintext-password",
+        action="store_true",
+        help="send MQTT_PASSWORD to another host without TLS",
+    )
     parser.add_argument("--topic-prefix", default="", help=f"default by version: {TOPIC_PREFIXES}")
     parser.add_argument("--qlease", default="qlease", help="path of the qlease program")
     arguments = parser.parse_args()
+    has_tls = arguments.ca_file is not None
+    if arguments.broker_port is None:
+        arguments.broker_port = MQTT_TLS_PORT if has_tls else MQTT_PORT
+    if os.environ.get("MQTT_PASSWORD") and not (
+        has_tls or arguments.allow_plaintext_password or arguments.broker_host in LOOPBACK_HOSTS
+    ):
+        parser.error("MQTT_PASSWORD requires --ca-file or --allow-plaintext-password")
     if not 1 <= arguments.broker_port <= 65535:
         parser.error(f"--broker-port is {arguments.broker_port}, expected 1 to 65535")
     if not set(arguments.topic_prefix).isdisjoint("+#"):
         parser.error(f"--topic-prefix {arguments.topic_prefix!r} contains an MQTT wildcard")
     if shutil.which(arguments.qlease) is None:
         parser.error(f"--qlease {arguments.qlease!r} is not an executable")
-    if arguments.ca_file is not None and not os.path.isfile(arguments.ca_file):
-        parser.error(f"--ca-file {arguments.ca_file!r} is not a file")
     return arguments
