@@ -118,6 +118,9 @@ pub struct Greeting {
     pub robot_id: RobotId,
     /// The limit that the client applies by itself once a deadline has passed.
     pub conservative_speed_m_s: f64,
+    /// The agent's `CLOCK_BOOTTIME` after it accepted the connection. Older agents omit it.
+    #[serde(rename = "time_us")]
+    pub time: Option<MonotonicTime>,
 }
 
 /// How fast the robot may move.

@@ -188,6 +188,20 @@ fn only_an_observe_only_agent_reports_normal_mode_without_a_lease() {
 }
 
 #[test]
+fn agent_in_another_time_namespace_is_refused() {
+    let fixture = Fixture::new();
+    let listener = UnixListener::bind(&fixture.config.socket_path).unwrap();
+    thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        let time = read_monotonic_time() + Duration::from_secs(3600);
+        let greeting = json!({"type": "greeting", "protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.2, "time_us": time});
+        writeln!(stream, "{greeting}").unwrap();
+    });
+    let error = qlease_agent::Connection::open(&fixture.config.socket_path).unwrap_err();
+    assert!(error.to_string().contains("time namespace"), "{error}");
+}
+
+#[test]
 fn answers_of_a_frozen_agent_end_at_their_deadline() {
     let fixture = Fixture::new();
     let listener = UnixListener::bind(&fixture.config.socket_path).unwrap();

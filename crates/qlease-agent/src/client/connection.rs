@@ -5,6 +5,8 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
+use qlease_clock::read_monotonic_time;
+use qlease_core::MonotonicTime;
 use socket2::{Domain, SockAddr, SockRef, Socket, Type};
 
 use crate::protocol::{Greeting, PROTOCOL_VERSION, Request, RequestError, Response, Update};
@@ -55,6 +57,7 @@ pub struct Connection {
 impl Connection {
     /// Connects to the agent's socket and reads its greeting.
     pub fn open(socket_path: &Path) -> Result<(Self, Greeting), ClientError> {
+        let start_time = read_monotonic_time();
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         socket.set_read_timeout(Some(REQUEST_TIMEOUT))?;
         // The write timeout also bounds `connect`, which blocks once a frozen agent's backlog is full.
@@ -70,6 +73,7 @@ impl Connection {
         };
         match connection.read_response()? {
             Response::Greeting(greeting) if greeting.protocol_version == PROTOCOL_VERSION => {
+                check_shared_clock(&greeting, start_time)?;
                 Ok((connection, greeting))
             }
             response => Err(ClientError::Protocol(format!(
@@ -129,5 +133,20 @@ fn expect_update(response: Response) -> Result<Update, ClientError> {
     match response {
         Response::Update(update) => Ok(update),
         response => Err(ClientError::from_unexpected(&response)),
+    }
+}
+
+/// Fails if the agent is in a time namespace with another offset, in which its deadlines would
+/// pass at the wrong time.
+fn check_shared_clock(greeting: &Greeting, start_time: MonotonicTime) -> Result<(), ClientError> {
+    let end_time = read_monotonic_time();
+    match greeting.time {
+        Some(time) if !(start_time..=end_time).contains(&time) => {
+            Err(ClientError::Protocol(format!(
+                "time_us is {}, expected {} to {}; run the client in the agent's time namespace",
+                time.0, start_time.0, end_time.0
+            )))
+        }
+        _ => Ok(()),
     }
 }

@@ -38,6 +38,7 @@ impl SharedAgent {
                 protocol_version: PROTOCOL_VERSION,
                 robot_id: config.robot_id.clone(),
                 conservative_speed_m_s: config.robot.conservative_speed_m_s,
+                time: None,
             },
             contacts_changed: Notify::new(),
             agent: Mutex::new(Agent {

@@ -99,7 +99,9 @@ async fn serve_connection(
     connection: ConnectionId,
     mut stream: UnixStream,
 ) -> io::Result<()> {
-    write_response(&mut stream, &Response::Greeting(agent.greeting.clone())).await?;
+    let mut greeting = agent.greeting.clone();
+    greeting.time = Some(qlease_clock::read_monotonic_time());
+    write_response(&mut stream, &Response::Greeting(greeting)).await?;
     let mut lines = FramedRead::new(stream, LinesCodec::new_with_max_length(REQUEST_SIZE_MAX));
     let mut states = agent.lock().state.subscribe();
     // The state that the client holds, once it has subscribed.
