@@ -148,7 +148,7 @@ class Run:
         """Start the background load and return the Unix time at which its measurement begins."""
         directory = self.deployment.directory
         common = [f"{directory}/scenario.toml", f"--config={directory}/fleet/config.toml"]
-        run_qlease("sim", "enrol", *common)
+        run_qlease("sim", "enrol", "--allow-other-robots", *common)
         earliest_start_at = int(time.time()) + FLEET_START_S
         start_at = requested_start_at or earliest_start_at
         if start_at < earliest_start_at:

@@ -73,7 +73,7 @@ impl Client {
     }
 
     /// Returns at most `limit` robots that match `filter` and follow `cursor`.
-    pub(crate) async fn get_robot_page(
+    pub async fn get_robot_page(
         &self,
         filter: &RobotFilter,
         cursor: Option<RobotId>,

@@ -10,6 +10,7 @@ use qlease_client::Client;
 use qlease_config::ConfigError;
 
 use crate::distributed::{Participant, check_distributed_faults, merge_parts};
+use crate::operator::check_test_cluster;
 use crate::resources::ObservedServer;
 use crate::{
     Extension, Report, RunOptions, Scenario, ScenarioError, SimError, World, enrol_fleet,
@@ -28,6 +29,9 @@ pub enum SimCommand {
         scenario: PathBuf,
         #[command(flatten)]
         cluster: ClusterArguments,
+        /// Enrol beside other robots, although anyone can derive the simulated robots' keys
+        #[arg(long)]
+        allow_other_robots: bool,
     },
     /// Run one shard of a scenario's robots against an existing cluster
     Shard {
@@ -145,9 +149,17 @@ impl SimCommand {
     async fn dispatch_command(self, extension: Arc<dyn Extension>) -> Result<(), SimError> {
         let (part, arguments) = match self {
             Self::Run(arguments) => return arguments.run_locally(extension).await,
-            Self::Enrol { scenario, cluster } => {
+            Self::Enrol {
+                scenario,
+                cluster,
+                allow_other_robots,
+            } => {
                 let world = World::new(Scenario::read_file(&scenario, &[])?)?;
-                return enrol_fleet(&Client::from_config_file(&cluster.config)?, &world).await;
+                let client = Client::from_config_file(&cluster.config)?;
+                if !allow_other_robots {
+                    check_test_cluster(&client, &world).await?;
+                }
+                return enrol_fleet(&client, &world).await;
             }
             Self::Merge {
                 scenario,

@@ -39,6 +39,11 @@ pub enum SimError {
         file_count_max: u64,
         cause: io::Error,
     },
+    #[error(
+        "the cluster has other robots, such as {0}, and anyone can derive a simulated robot's key; \
+         pass --allow-other-robots if it is a test cluster"
+    )]
+    OtherRobots(qlease_core::RobotId),
     #[error("shard index is {shard}, but there are {shard_count} shards")]
     ShardIndex { shard: usize, shard_count: usize },
     #[error("shard address {address} is not the first of {robot_count} consecutive ports")]

@@ -40,6 +40,24 @@ pub async fn enrol_fleet(client: &Client, world: &World) -> Result<(), SimError>
     Ok(())
 }
 
+/// Fails unless the cluster has no robots or already has the scenario's first one. Anyone can derive
+/// a simulated robot's key, so real robots must never trust it.
+pub(crate) async fn check_test_cluster(client: &Client, world: &World) -> Result<(), SimError> {
+    let client = client.with_timeout(SET_UP_TIMEOUT);
+    let records = client.get_robots(&[world.get_robot_id(0)]).await?;
+    let mut key_hashes = records
+        .into_iter()
+        .filter_map(|record| Some(record?.enrolment?.key_hash));
+    if key_hashes.next() == Some(world.derive_robot_key(0).get_key_hash()) {
+        return Ok(());
+    }
+    let mut page = client.get_robot_page(&Default::default(), None, 1).await?;
+    match page.robots.pop() {
+        Some((robot_id, _)) => Err(SimError::OtherRobots(robot_id)),
+        None => Ok(()),
+    }
+}
+
 async fn create_site(client: &Client, site: &Site) -> Result<(), SimError> {
     let zone_names = (0..site.zone_count)
         .map(|zone| format!("zone-{zone}"))

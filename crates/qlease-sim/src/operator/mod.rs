@@ -4,6 +4,7 @@ mod enrolment;
 mod entry;
 mod workload;
 
+pub(crate) use enrolment::check_test_cluster;
 pub use enrolment::enrol_fleet;
 pub use entry::SignedEntry;
 pub use workload::Operator;

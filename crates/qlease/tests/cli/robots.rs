@@ -95,3 +95,21 @@ fn r3_a_revocation_without_a_quorum_is_unknown_until_the_quorum_returns() {
     cluster.wait_until_success(&format!("decision status {}", digest.as_str().unwrap()));
     assert_eq!(cluster.list_ids("--status revoked"), "r0");
 }
+
+#[test]
+fn simulated_robots_join_other_robots_only_on_request() {
+    let cluster = TestCluster::start();
+    for site in ["east", "west"] {
+        let scenario = format!("sites = [{{ name = {site:?}, robot_count = 20 }}]");
+        cluster.write_file(&format!("{site}.toml"), &scenario);
+    }
+    cluster.run_command("sim enrol east.toml").assert_success();
+    cluster.run_command("sim enrol east.toml").assert_success();
+    cluster
+        .run_command("sim enrol west.toml")
+        .assert_failure(1, "--allow-other-robots");
+    assert_eq!(cluster.list_ids("--search west"), "");
+    cluster
+        .run_command("sim enrol west.toml --allow-other-robots")
+        .assert_success();
+}
