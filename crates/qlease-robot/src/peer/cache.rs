@@ -77,9 +77,6 @@ pub(super) enum GrantState {
 
 pub(super) struct PeerCache {
     entries: Vec<Entry>,
-    /// By entry, the low byte of its latest verified grant's index. A search for removed grants
-    /// reads these 1 KiB instead of 170 KiB of entries.
-    grant_index_bytes: Vec<u8>,
     by_key_id: Lookup<[u8; 4]>,
     by_robot_id: Lookup<RobotId>,
 }
@@ -88,7 +85,6 @@ impl PeerCache {
     pub(super) fn new(hash_seed: u64) -> Self {
         Self {
             entries: Vec::new(),
-            grant_index_bytes: Vec::new(),
             by_key_id: Lookup::new(hash_seed, |entry| entry.key.peer_key_hash.0.first_chunk()),
             by_robot_id: Lookup::new(hash_seed, Entry::get_robot_id),
         }
@@ -139,7 +135,6 @@ impl PeerCache {
         let grant = membership.grant;
         self.assign_robot_id(index, &grant.robot);
         self[index].oldest_useful_version = membership.site_version.next();
-        self.grant_index_bytes[usize::from(index.0)] = grant.index.0 as u8;
         self[index].grant = GrantState::Verified {
             index: grant.index,
             version_byte: grant.version as u8,
@@ -149,7 +144,7 @@ impl PeerCache {
 
     /// R10: a grant in a removal set no longer holds.
     pub(super) fn remove_grants(&mut self, removals: &RemovalSet, version: SiteVersion) {
-        for entry in self.iter_possible_holders(removals.iter()) {
+        for entry in &mut self.entries {
             if matches!(entry.grant, GrantState::Verified { index, .. } if removals.contains(index))
             {
                 entry.grant = GrantState::Removed;
@@ -165,24 +160,13 @@ impl PeerCache {
 
     /// Discards the grants at `indexes` that no contact uses.
     pub(super) fn discard_unlinked_grants(&mut self, indexes: &[GrantIndex]) {
-        for entry in self.iter_possible_holders(indexes.iter().copied()) {
+        for entry in &mut self.entries {
             if matches!(entry.grant, GrantState::Verified { index, .. } if indexes.contains(&index))
                 && entry.link_count == 0
             {
                 entry.discard_grant();
             }
         }
-    }
-
-    /// Iterates over the entries whose verified grant is at one of `indexes`, and a few others.
-    fn iter_possible_holders(
-        &mut self,
-        indexes: impl Iterator<Item = GrantIndex>,
-    ) -> impl Iterator<Item = &mut Entry> {
-        let mut is_match = [false; 1 << u8::BITS];
-        indexes.for_each(|index| is_match[usize::from(index.0 as u8)] = true);
-        let entries = self.entries.iter_mut().zip(&self.grant_index_bytes);
-        entries.filter_map(move |(entry, &byte)| is_match[usize::from(byte)].then_some(entry))
     }
 
     fn clear_robot_id(&mut self, index: EntryIndex) {
@@ -208,7 +192,6 @@ impl PeerCache {
                 self.entries.reserve_exact(GROWTH_ENTRY_COUNT);
             }
             self.entries.push(entry);
-            self.grant_index_bytes.push(0);
             return EntryIndex(entry_count as u16);
         }
         let index = self.select_eviction();
