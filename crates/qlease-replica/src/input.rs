@@ -20,7 +20,7 @@ pub(crate) enum LedgerInput {
 }
 
 impl LedgerInput {
-    /// Returns whether this small input can cause a response of a megabyte.
+    /// Returns whether this small input can cause a response, or expand to a block, of a megabyte.
     pub(crate) fn is_expensive(&self) -> bool {
         matches!(
             self,
@@ -30,6 +30,7 @@ impl LedgerInput {
                     | PeerMessage::GetChunk { .. }
                     | PeerMessage::GetDecisions(_)
                     | PeerMessage::GetProposal { .. }
+                    | PeerMessage::CompactProposal(_)
             ) | Self::Client(
                 _,
                 ClientRequest {
@@ -137,5 +138,43 @@ fn get_frame_size_max(link: LinkId) -> usize {
         LinkId::Replica(_) => PEER_MESSAGE_SIZE_MAX,
         LinkId::Gateway(_) => FEED_REQUEST_SIZE_MAX,
         LinkId::Client(_) => REQUEST_SIZE_MAX,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_consensus::{Block, Claim, SignedStatement, Statement};
+    use qlease_core::{Height, Signature};
+
+    use super::*;
+    use crate::compact_proposal::CompactProposal;
+
+    #[test]
+    fn compact_proposal_is_expensive_and_a_vote_is_not() {
+        let (height, peer) = (Height(1), ReplicaId(0));
+        let signed = SignedStatement {
+            statement: Statement {
+                height,
+                round: 0,
+                signer: peer,
+                claim: Claim::Prevote(Some(Digest::ZERO)),
+            },
+            signature: Signature::from_bytes(&[]),
+        };
+        let compact = PeerMessage::CompactProposal(CompactProposal {
+            proposal: signed.clone(),
+            partial_block: Block {
+                height,
+                parent: Digest::ZERO,
+                author: peer,
+                payload: Vec::new(),
+            },
+            omitted: vec![(0, Digest::ZERO)],
+        });
+        let vote = PeerMessage::Consensus(qlease_consensus::Message::Vote(signed));
+        assert_eq!(
+            [compact, vote].map(|message| LedgerInput::Peer(peer, message).is_expensive()),
+            [true, false]
+        );
     }
 }
