@@ -3,8 +3,10 @@
 use qlease_core::{ClockReading, MonotonicTime, WallTime};
 use rustix::time::{ClockId, clock_gettime};
 
-/// The longest time for the reads of [`read_slew_offset_us`], which bounds its error.
+/// [`read_slew_offset_us`] repeats reads that take longer than this, which bounds their error.
 const SLEW_READ_DURATION_US_MAX: u64 = 100;
+/// The most attempts of [`read_slew_offset_us`]. Under an emulator or a tracer, all may be slow.
+const SLEW_READ_COUNT_MAX: usize = 8;
 
 /// Reads both clocks. R4: the monotonic clock is read first, so that a pause between the two reads
 /// can only shorten a deadline.
@@ -40,13 +42,17 @@ pub fn read_slew_offset_us() -> i64 {
 }
 
 fn read_slew_offset_us_with(mut read_clock: impl FnMut(ClockId) -> u64) -> i64 {
-    loop {
+    let mut offset_us = i64::MIN;
+    for _ in 0..SLEW_READ_COUNT_MAX {
         let slewed_us = read_clock(ClockId::Monotonic);
         let raw_us = read_clock(ClockId::MonotonicRaw);
+        // A delay between the reads lowers the offset, which only raises the bound on true time (R7).
+        offset_us = offset_us.max(slewed_us as i64 - raw_us as i64);
         if read_clock(ClockId::Monotonic) - slewed_us <= SLEW_READ_DURATION_US_MAX {
-            return slewed_us as i64 - raw_us as i64;
+            break;
         }
     }
+    offset_us
 }
 
 #[inline]
@@ -70,6 +76,15 @@ mod tests {
         assert_eq!(
             read_slew_offset_us_with(|_| readings_us.next().unwrap()),
             -7
+        );
+    }
+
+    #[test]
+    fn slew_read_terminates_when_every_clock_read_is_slow() {
+        let mut readings_us = (0..60_000).step_by(60);
+        assert_eq!(
+            read_slew_offset_us_with(|_| readings_us.next().unwrap()),
+            -60
         );
     }
 
