@@ -3,6 +3,7 @@
 
 mod archive;
 mod cores;
+mod proposal;
 mod registry;
 mod text;
 mod vote_log;
@@ -21,7 +22,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -31,6 +32,11 @@ pub const TARGETS: [Target; 9] = [
         name: "frames",
         check_input: wire::check_frame,
         create_samples: wire::create_frame_samples,
+    },
+    Target {
+        name: "proposal",
+        check_input: proposal::check_proposal,
+        create_samples: proposal::create_samples,
     },
     Target {
         name: "text",

@@ -47,6 +47,11 @@ fn frame_encodings_are_canonical() {
 }
 
 #[test]
+fn compact_proposal_expands_only_to_its_block() {
+    check_mutations("proposal", 5000);
+}
+
+#[test]
 fn text_parsers_do_not_panic() {
     check_mutations("text", 2000);
 }
