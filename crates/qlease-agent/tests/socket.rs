@@ -158,6 +158,45 @@ fn contact_count_is_limited() {
 }
 
 #[test]
+fn subscriber_that_stops_reading_delays_no_other_client() {
+    const CONTACT_COUNT: usize = 100;
+    let fixture = Fixture::new();
+    let _agent = fixture.start_agent();
+    let mut subscriber = UnixStream::connect(&fixture.config.socket_path).unwrap();
+    subscriber
+        .set_write_timeout(Some(Duration::from_secs(1)))
+        .unwrap();
+    subscriber
+        .write_all(b"{\"method\":\"subscribe\"}\n")
+        .unwrap();
+    // A write times out once unread responses have filled the socket and blocked the agent's write.
+    while subscriber
+        .write_all(b"{\"method\":\"get_motion\"}\n")
+        .is_ok()
+    {}
+
+    // `begin_contact` needs a response, and `check_peer` needs an update.
+    let client = fixture.connect_client();
+    for index in 0..CONTACT_COUNT {
+        let peer = format!("peer-{index}");
+        client.begin_contact(&peer.parse().unwrap(), None).unwrap();
+        wait_until(|| {
+            client.check_peer(&peer, ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoKeyProof)
+        });
+    }
+
+    // The subscriber gets all the changes that it missed in one update.
+    subscriber
+        .set_read_timeout(Some(Duration::from_secs(30)))
+        .unwrap();
+    let peer_count = BufReader::new(subscriber).lines().find_map(|line| {
+        let response: Value = serde_json::from_str(&line.unwrap()).unwrap();
+        Some(response["peers"].as_object()?.len()).filter(|count| *count > 0)
+    });
+    assert_eq!(peer_count, Some(CONTACT_COUNT));
+}
+
+#[test]
 fn client_is_conservative_without_its_agent_and_restores_contacts_after_a_restart() {
     let mut fixture = Fixture::new();
     fixture.config.observe_only = true;

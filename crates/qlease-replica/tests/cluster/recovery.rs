@@ -95,6 +95,32 @@ fn r6_three_replies_do_not_end_recovery() {
 }
 
 #[test]
+fn r6_three_empty_disks_never_form_a_quorum() {
+    const ERASED: [usize; 3] = [4, 5, 6];
+    for restarted in [&ERASED[..], &ALL] {
+        let mut cluster = Cluster::new();
+        cluster.wait_until_tables_match(0, 6);
+        let (erased_at, height) = (cluster.now.wall, cluster.get_status(0).height);
+        let [.., intact_storage] =
+            ERASED.map(|index| std::mem::take(&mut cluster.nodes[index].storage));
+        cluster.start_nodes(restarted);
+        let id = cluster.submit_command(&ALL, create_enrolment(1));
+        cluster.run_millis(60_000);
+        assert_eq!(cluster.list_receipt_times(id), []);
+        assert_eq!(cluster.get_status(0).height, height);
+        for index in ERASED {
+            assert!(cluster.get_status(index).is_recovering);
+            assert_eq!(cluster.list_attestations(index, erased_at), []);
+        }
+
+        // With two empty disks, the same cluster recovers.
+        cluster.nodes[6].storage = intact_storage;
+        cluster.start_nodes(&[6]);
+        cluster.wait_until_attesting(&ALL);
+    }
+}
+
+#[test]
 fn restart_of_all_at_any_point_of_a_height_loses_nothing() {
     let mut cluster = Cluster::new();
     for delay_ms in 0..12 {
