@@ -16,7 +16,7 @@ import qlease
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"))
-QLEASE = TARGET_DIRECTORY / "release/qlease"
+QLEASE = Path(os.environ.get("QLEASE_PROGRAM", TARGET_DIRECTORY / "release/qlease"))
 C_BUILD_DIRECTORY = TARGET_DIRECTORY / "cmake"
 SITE = "north"
 
