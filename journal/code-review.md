@@ -57,7 +57,7 @@ decisions that other replicas already count as overdue.
 | rustls 0.23 | Raw key signature check, optional client key, resumption off on both sides | No mismatch. |
 | aws-lc-rs, ml-dsa, fn-dsa | Key parsing, seeds, hint decoding, warnings | No mismatch. aws-lc-rs also accepts DER keys, which the size check excludes. ml-dsa is unaudited; fn-dsa precedes its standard and is opt-in. |
 | ml-kem | Modulus check, implicit rejection | No mismatch: a pair key is cached only after a tag verifies. The crate is unaudited. |
-| Linux clocks, UDP, GSO | Read order, suspend, slew, truncation, segment limits, fallback | No mismatch, judged from memory of the kernel's behaviour and not from its source. |
+| Linux clocks, UDP, GSO | Read order, suspend, slew, truncation, segment limits, fallback | No mismatch, judged from memory of the kernel's behaviour and not from its source. That was wrong; see below. |
 | DDS | Reliability, history and durability settings, also from memory | A restarted adapter forgot input limits; it now stores them. It hears no best-effort publisher, which is documented. |
 
 ## Wrong guesses
@@ -71,6 +71,45 @@ decisions that other replicas already count as overdue.
   `r8_revocation_is_proposed_before_waiting_enrolments`, whose large decisions always leave room for a small one.
   The new test fills the block with small decisions, and covers revocations too.
 
+## Clocks, UDP and DDS against their sources
+
+The two rows above that came from memory were checked again, against Linux 6.12.124, man-pages 6.03, chrony 4.3's
+manual, Cyclone DDS `2c4325b`, rmw_cyclonedds `11f66b3`, Nav2 `f5947c7` and the installed Paho client.
+
+| Source | Mismatch | Evidence | Fix |
+|---|---|---|---|
+| chrony.conf(5) | R7 assumed 500 ppm. chrony slews at 83,333 ppm by default, and the `maxslewrate` that we advised does not limit its frequency correction (100,000 ppm). | Arithmetic: the bound could fall 25 s behind between two measurements. It takes a false time source and withheld fresh leases. | The robot adds each fall of `CLOCK_MONOTONIC` against `CLOCK_MONOTONIC_RAW` to its bound. |
+| `sock.c`, `timer.c` | `SO_RCVTIMEO` runs on the timer wheel, so `wait_for_event` overran a control cycle. | Median lateness of 10, 100 and 500 ms waits at 250 Hz on busy cores: 8.6, 5.6 and 24.8 ms; with `select` 0.2, 0.3 and 3.1 | `poll`, then a non-blocking read |
+| `udp.c` | A connected socket reports ICMP errors, which the driver took as fatal. | Unit test | They count as loss. |
+| Experiment | Datagrams that wait for ARP hold the send buffer, and both robot drivers blocked on it. | The 94th send of 900 B to absent neighbours blocked for 3.06 s. | Sends never wait. |
+| `sock.c` | Buffer sizes are limited silently. | The usual limit held 512 of 4,000 small datagrams. | The package raises the limits; the gateway and `doctor` warn. |
+| DDS QoS matching | A best-effort or latched speed limit never arrived, so the robot drove faster than that limit. | Both tests failed before the fix. | Three readers for each input |
+| rmw_cyclonedds | ROS 2, not DDS, applies `ROS_AUTOMATIC_DISCOVERY_RANGE`. The adapter was discoverable on the whole subnet. | Reading | It follows the variables. |
+| Nav2 | `cmd_vel` is `TwistStamped` by default, and ours was `Twist`. | Reading | Same default |
+| Paho | TLS worked and checks the host name, but a refused certificate was logged without its cause. The password went in clear by default, and the port stayed 1883. | Three tests failed before the fix. | All three changed. |
+
+No mismatch: the GSO limits and error codes (the fallback passes its test with an MTU of 1,000 B); GRO, which a socket
+gets only on request; partial `sendmmsg`; Nav2's validation of `SpeedLimit`; topic and type names.
+
+Wrong guesses:
+
+- udp(7) says that an unconnected socket gets ICMP errors too, which would stop a gateway. The kernel delivers them
+  only with `IP_RECVERR` or after `connect`.
+- Slew would shorten a replica's receipt delay. It does, but both of its clocks slew together, so a wall clock within
+  50 ms keeps the bound of 2,350 ms.
+- Running robots on `CLOCK_MONOTONIC_RAW` would be simpler. It stops in suspend, and every client compares
+  deadlines with `CLOCK_BOOTTIME`.
+
+## Caveats that became checks
+
+| The documents said | Now |
+|---|---|
+| Turn on `udp.rate_limit_per_ip` | It is on. Loopback is exempt, so `qlease dev` and the simulator need no setting. |
+| Firewall the gateway's status port | Reports need a key that three replicas list. A list of keys in each gateway's file was simpler, but removing an operator would not have reached it. |
+| A site operator can grow the state | Two cluster-wide limits. A quota for each operator would need stored counters, on which replicas upgraded at different heights would disagree. Old and new replicas still disagree past a limit. |
+| Clients must share the agent's time namespace | The greeting has the agent's time. Before, a client under `unshare --time --boottime -100` connected. |
+| Never enrol simulated robots in production | `sim enrol` refuses a cluster with other robots. |
+
 ## Open weaknesses
 
 None of these was reproduced. Three further findings are fixed; see
@@ -78,8 +117,12 @@ None of these was reproduced. Three further findings are fixed; see
 
 - A faulty replica can keep the log busy with key registrations and pad its own blocks to 2 MiB. Two of them can
   keep about 6 GB of blocks on every disk.
-- Until it is removed, a site operator can grow the state by revoking unknown IDs, and can keep 16 MiB of
-  decisions ahead of other revocations.
-- Limits on anonymous connections are per address, and a gateway's rate limit is per address and port.
+- Until it is removed, a site operator can lengthen the audit log, enrol 1,048,576 robots in each of its sites, use
+  up the growth limits for all site operators, and keep 16 MiB of decisions ahead of other revocations.
+- Limits on anonymous connections and a gateway's rate limit are per address.
+- A feed needs no credential, so whoever reaches a replica can read every site's grants. Gateways would need
+  enrolled keys.
+- A false time source can still slew up to 10% off one running lease, 300 ms, unless chrony caps it. A leap second
+  that all replicas take as a step can extend a lease by up to 1 s.
 - A hostile gateway could make a robot allocate about 10 MiB while decoding a removal set. Removal sets now stay
   encoded, but an object of up to 149 KiB and its decoded copy are still too much for a small microcontroller.

@@ -76,8 +76,11 @@ With 200 robots flooding, the others' p99 went from 53.0 ms to at most 53.2 ms i
 | Bucket key | Drawback | Decision |
 |---|---|---|
 | Robot ID | Requests are unauthenticated, so anybody could drain a victim's bucket. | rejected |
-| IP address | Throttles robots behind one NAT, and simulated fleets. | `udp.rate_limit_per_ip` |
-| Address and port | A robot can use many ports. | default |
+| IP address | Throttles robots behind one NAT, and simulated fleets. | default, except on loopback |
+| Address and port | A robot can use many ports. | `udp.rate_limit_per_ip = false` |
+
+Address and port was the first default, for the simulator's convenience. Robots must reach each other directly, so a
+real fleet rarely shares an address.
 
 Replicas can flood too: a false chain extension of 40 B costs up to 4,096 hashes. Counting messages would
 not bound that, so each feed is charged its measured processing time and gets at most 10% of a core. This
