@@ -53,6 +53,8 @@ pub(crate) struct Instance {
     deferred_proposals: BTreeMap<u32, Message>,
     /// The round being entered and the round of the polka when a polka was last announced.
     last_announcement: Option<(u32, Round)>,
+    /// The last round whose polka was forwarded within that round, or 0.
+    last_forwarded_round: u32,
 }
 
 impl Instance {
@@ -87,6 +89,7 @@ impl Instance {
             host: Host::new(parameters, context),
             deferred_proposals: BTreeMap::new(),
             last_announcement: None,
+            last_forwarded_round: 0,
         };
         // No target time: with one, the core's behaviour would depend on the system clock.
         instance.run_core(Input::StartHeight(
@@ -151,6 +154,7 @@ impl Instance {
         application: &mut dyn Application,
     ) -> Result<Output, ConsensusError> {
         while !self.core.driver.step_is_commit() {
+            self.forward_current_polka()?;
             self.announce_polka()?;
             let Some(input) = self.poll_local_input(now, application)? else {
                 break;
@@ -299,6 +303,22 @@ impl Instance {
             author: *replica_id,
             payload: application.build_payload(),
         }))
+    }
+
+    /// Sends the current round's polka as soon as it is known, except in round 0.
+    ///
+    /// Replicas that received conflicting prevotes then precommit before their timeout. While a
+    /// replica rejoins, a block needs the precommits of nearly all other correct replicas.
+    fn forward_current_polka(&mut self) -> Result<(), ConsensusError> {
+        let (driver, round) = (&self.core.driver, self.round());
+        if round > self.last_forwarded_round
+            && let Some(valid) = driver.valid_value()
+            && let Some(polka) = driver.polka_certificate(self.core.round(), &valid.value.digest)
+        {
+            self.last_forwarded_round = round;
+            self.host.publish_polka(polka)?;
+        }
+        Ok(())
     }
 
     /// Sends the latest polka and its block when a round is about to fail, or has failed.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use qlease_consensus::{Claim, Message, PROPOSER_ROTATION_HEIGHTS};
+use qlease_consensus::{Claim, Message, PROPOSER_ROTATION_HEIGHTS, Statement};
 
 use crate::cluster::{Cluster, Network};
-use crate::node::{create_block, create_proposal};
+use crate::node::{create_block, create_proposal, sign_claim};
 
 const ONE_WAY_DELAY: Duration = Duration::from_millis(35);
 /// The 3 s acknowledgement bound, less the 700 ms receipt delay and the client's round trip.
@@ -94,6 +94,29 @@ fn lock_of_a_single_replica_does_not_defeat_a_correct_proposer() {
     });
     measure_commit(&mut cluster, 1);
     assert_eq!(cluster.nodes[2].blocks[0].certificate.round, 2);
+}
+
+#[test]
+fn votes_shown_to_one_replica_commit_a_block_while_another_replica_rejoins() {
+    let mut cluster = create_cluster(|receiver, message| {
+        let Statement {
+            signer,
+            round,
+            claim,
+            ..
+        } = message.statements()[0].statement;
+        let nil_claim = match (message, claim) {
+            _ if receiver <= 2 => return Some(message.clone()),
+            (Message::Proposal { .. }, _) => return Some(message.clone()),
+            (Message::Vote(_), Claim::Prevote(_)) => Claim::Prevote(None),
+            (Message::Vote(_), _) => Claim::Precommit(None),
+            _ => return None,
+        };
+        Some(Message::Vote(sign_claim(signer.0, round, nil_claim)))
+    });
+    cluster.nodes[6].engine.set_voting_enabled(false);
+    measure_commit(&mut cluster, 1);
+    assert_eq!(cluster.nodes[2].blocks[0].certificate.round, 1);
 }
 
 #[test]
