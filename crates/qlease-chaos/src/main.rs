@@ -48,6 +48,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    qlease_cluster::set_parent_death_signal();
     let cli = Cli::parse();
     let log_guard = cli.logging.install_logger();
     let result = run_command(cli.command);

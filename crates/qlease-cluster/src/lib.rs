@@ -14,5 +14,5 @@ mod spec;
 pub use cluster::LocalCluster;
 pub use error::ClusterError;
 pub use layout::ClusterLayout;
-pub use process::ChildProcess;
+pub use process::{ChildProcess, set_parent_death_signal};
 pub use spec::{ClusterSpec, Node};

@@ -5,14 +5,20 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{LazyLock, mpsc};
+use std::sync::{LazyLock, OnceLock, mpsc};
 
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, getppid};
 use qlease_config::ConfigError;
 
 use crate::ClusterError;
+
+/// The environment variable that asks a child to set its own parent-death signal.
+const PARENT_PID_VARIABLE: &str = "QLEASE_PARENT_PID";
+
+/// The current executable, once it has called [`set_parent_death_signal`].
+static COOPERATING_PROGRAM: OnceLock<PathBuf> = OnceLock::new();
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
@@ -29,6 +35,23 @@ static SPAWNER: LazyLock<mpsc::Sender<SpawnRequest>> = LazyLock::new(|| {
     });
     sender
 });
+
+/// Makes this process end with its parent, if it is a [`ChildProcess`]. Call it first in `main`.
+///
+/// An executable that does so starts copies of itself without `fork`. Forking a simulator
+/// write-protects all of its memory, and the page faults stall its robots for seconds.
+pub fn set_parent_death_signal() {
+    if let Ok(program) = std::env::current_exe() {
+        COOPERATING_PROGRAM.get_or_init(|| program);
+    }
+    if let Ok(parent_pid) = std::env::var(PARENT_PID_VARIABLE) {
+        set_pdeathsig(Signal::SIGKILL).expect("SIGKILL is a valid signal");
+        // The parent may have ended before the signal was set.
+        if getppid().to_string() != parent_pid {
+            std::process::exit(1);
+        }
+    }
+}
 
 /// A process that is killed when this value is dropped or the current process dies.
 #[derive(Debug)]
@@ -48,8 +71,16 @@ impl ChildProcess {
             .open(log_file)
             .map_err(|cause| ConfigError::new(log_file, cause))?;
         command.stdin(Stdio::null()).stderr(log).process_group(0);
-        // SAFETY: The closure makes one system call, and neither allocates nor takes a lock.
-        unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
+        if COOPERATING_PROGRAM
+            .get()
+            .is_some_and(|program| program == command.get_program())
+        {
+            command.env(PARENT_PID_VARIABLE, std::process::id().to_string());
+        } else {
+            command.env_remove(PARENT_PID_VARIABLE);
+            // SAFETY: The closure makes one system call, and neither allocates nor takes a lock.
+            unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
+        }
         let program = PathBuf::from(command.get_program());
         let (reply, result) = mpsc::channel();
         SPAWNER

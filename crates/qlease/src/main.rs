@@ -24,6 +24,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    qlease_cluster::set_parent_death_signal();
     let cli = Cli::parse();
     let log_guard = cli.logging.install_logger();
     let result = commands::run_command(cli.command);
