@@ -54,7 +54,8 @@ pub(super) fn rewrite_message(
                 committed.certificate.block_digest = committed.block.compute_digest();
             }
         }
-        PeerMessage::Manifest(manifest) if should_falsify_history() => {
+        // Only the sender of the true manifest is asked for chunks, and can falsify those.
+        PeerMessage::Manifest(manifest) if rand::random() && should_falsify_history() => {
             manifest.chunk_hashes.pop();
         }
         PeerMessage::Chunk(chunk) if should_falsify_history() => {

@@ -1,133 +1,139 @@
-//! Writes a long history of signed decisions straight into a data directory.
+//! Writes a long history of signed decisions straight into a data directory, and measures one.
 
 use std::ops::ControlFlow;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use qlease_client::Client;
-use qlease_core::{Digest, Height, RobotId, SiteId, ZoneId};
+use qlease_consensus::CommittedBlock;
+use qlease_core::{Digest, Height, SiteId, codec};
 use qlease_registry::{
     Command, Labels, MemoryRecords, Outcome, Registry, RobotAction, RobotChange, SignedDecision,
     SiteDefinition,
 };
 use qlease_replica::storage::{DiskStorage, Storage, Table, Write};
+use qlease_sim::{RobotIndex, World};
 use rayon::prelude::*;
 
 const DECISIONS_PER_COMMIT: usize = 5000;
 const ROBOTS_PER_ENROLMENT: usize = 5000;
 
-/// The size of the fleet and its history.
-#[derive(Clone, Copy, Debug, clap::Args)]
-pub(crate) struct Fleet {
-    #[arg(long, default_value_t = 300)]
-    pub(crate) site_count: usize,
-    #[arg(long, default_value_t = 1_000_000)]
-    robot_count: usize,
-    /// Past decisions about one robot each
-    #[arg(long, default_value_t = 1_000_000)]
-    decision_count: usize,
-}
-
-impl Fleet {
-    pub(crate) fn write_history(self, data_directory: &Path, client: &Client) -> Result<()> {
-        let mut storage = DiskStorage::open(data_directory)?;
-        let mut records = Vec::new();
-        storage
-            .open_view()?
-            .scan(Table::State, &[], &mut |key, value| {
-                records.push((key.to_vec(), value.to_vec()));
-                ControlFlow::Continue(())
-            })?;
-        let mut registry = Registry::restore(records)?;
-        for commands in self.create_commands().chunks(DECISIONS_PER_COMMIT) {
-            let decisions: Vec<SignedDecision> = commands
-                .par_iter()
-                .map(|command| client.sign_decision(command.clone(), "history"))
-                .collect();
-            let mut block = registry.begin_block(Height(0));
-            for decision in &decisions {
-                block.apply_decision(decision, &MemoryRecords::default())?;
-            }
-            let effects = block.finish();
-            let applied = effects
-                .records
-                .iter()
-                .filter(|record| matches!(record.outcomes[0], Outcome::Applied { .. }));
-            ensure!(
-                applied.count() == decisions.len(),
-                "a generated decision was rejected"
-            );
-            storage.commit(
-                effects
-                    .changes
-                    .into_iter()
-                    .map(|change| Write::Put(change.table.into(), change.key, change.value))
-                    .collect(),
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Removes a zone from a robot. Both follow from `seed`, and low robot indexes are more likely.
-    pub(crate) fn create_removal(self, seed: u64) -> Command {
-        let random = u64::from_le_bytes(Digest::compute("removal", &seed).get_prefix());
-        let robot_index = (random as f64 / u64::MAX as f64).powi(2) * (self.robot_count - 1) as f64;
-        let action = RobotAction::RemoveZones {
-            site_id: self.compute_site_id(robot_index as usize),
-            zones: [ZoneId(random as u16 % 40)].into_iter().collect(),
-        };
-        Command::ChangeRobots(vec![RobotChange {
-            robot_id: create_robot_id(robot_index as usize),
-            action,
-        }])
-    }
-
-    fn create_commands(self) -> Vec<Command> {
-        let zone_names: Vec<_> = (0..40).map(|index| format!("zone-{index}")).collect();
-        let sites = (0..self.site_count).map(|index| {
-            Command::CreateSite(SiteDefinition {
-                name: format_site_name(index),
-                zone_names: zone_names.clone(),
-            })
-        });
-        let robots: Vec<_> = (0..self.robot_count)
-            .map(|index| self.create_enrolment(index))
+/// Enrols the fleet of `world`, and adds `decision_count` decisions about one robot each.
+pub(crate) fn write_history(
+    world: &World,
+    decision_count: u64,
+    data_directory: &Path,
+    client: &Client,
+) -> Result<()> {
+    let mut storage = DiskStorage::open(data_directory)?;
+    let mut records = Vec::new();
+    storage
+        .open_view()?
+        .scan(Table::State, &[], &mut |key, value| {
+            records.push((key.to_vec(), value.to_vec()));
+            ControlFlow::Continue(())
+        })?;
+    let mut registry = Registry::restore(records)?;
+    for commands in create_commands(world, decision_count).chunks(DECISIONS_PER_COMMIT) {
+        let decisions: Vec<SignedDecision> = commands
+            .par_iter()
+            .map(|command| client.sign_decision(command.clone(), "history"))
             .collect();
-        let enrolments = robots
-            .chunks(ROBOTS_PER_ENROLMENT)
-            .map(|changes| Command::ChangeRobots(changes.to_vec()));
-        sites
-            .chain(enrolments)
-            .chain((0..self.decision_count).map(|index| self.create_removal(index as u64)))
-            .collect()
-    }
-
-    /// Site sizes grow with the square of the site index, up to three times the mean.
-    fn compute_site_id(self, robot_index: usize) -> SiteId {
-        let site_index =
-            (robot_index as f64 / self.robot_count as f64).cbrt() * self.site_count as f64;
-        SiteId::from_name(&format_site_name(site_index as usize))
-    }
-
-    fn create_enrolment(self, index: usize) -> RobotChange {
-        let action = RobotAction::Enrol {
-            expected_version: 0,
-            key_hash: Digest::compute("robot", &index),
-            site_id: self.compute_site_id(index),
-            zones: (0..40).map(ZoneId).collect(),
-            labels: Labels::default(),
-        };
-        RobotChange {
-            robot_id: create_robot_id(index),
-            action,
+        let mut block = registry.begin_block(Height(0));
+        for decision in &decisions {
+            block.apply_decision(decision, &MemoryRecords::default())?;
         }
+        let effects = block.finish();
+        let applied = effects
+            .records
+            .iter()
+            .filter(|record| matches!(record.outcomes[0], Outcome::Applied { .. }));
+        ensure!(
+            applied.count() == decisions.len(),
+            "a generated decision was rejected"
+        );
+        storage.commit(
+            effects
+                .changes
+                .into_iter()
+                .map(|change| Write::Put(change.table.into(), change.key, change.value))
+                .collect(),
+        )?;
+    }
+    Ok(())
+}
+
+/// Describes the commit certificates in `data_directory`, whose replica must not be running.
+pub(crate) fn describe_certificates(data_directory: &Path) -> Result<String> {
+    let mut certificates = Vec::new();
+    let storage = DiskStorage::open(data_directory)?;
+    storage
+        .open_view()?
+        .scan(Table::Blocks, &[], &mut |_, value| {
+            let block = codec::decode::<CommittedBlock>(value, value.len());
+            certificates.push(block.map(|block| block.certificate));
+            ControlFlow::Continue(())
+        })?;
+    let certificates = certificates.into_iter().collect::<Result<Vec<_>, _>>()?;
+    Ok(format!(
+        "{} commit certificates of {} MB at height {}",
+        certificates.len(),
+        codec::encode(&certificates).len() / 1_000_000,
+        certificates.last().map_or(Height(0), |last| last.height)
+    ))
+}
+
+fn create_commands(world: &World, decision_count: u64) -> Vec<Command> {
+    let sites = world.scenario().sites.iter().map(|site| {
+        Command::CreateSite(SiteDefinition {
+            name: site.name.clone(),
+            zone_names: (0..site.zone_count)
+                .map(|index| format!("zone-{index}"))
+                .collect(),
+        })
+    });
+    let robots: Vec<_> = (0..world.count_robots())
+        .into_par_iter()
+        .map(|robot| create_enrolment(world, robot))
+        .collect();
+    let enrolments = robots
+        .chunks(ROBOTS_PER_ENROLMENT)
+        .map(|changes| Command::ChangeRobots(changes.to_vec()));
+    sites
+        .chain(enrolments)
+        .chain((0..decision_count).map(|seed| create_removal(world, seed)))
+        .collect()
+}
+
+fn create_enrolment(world: &World, robot: RobotIndex) -> RobotChange {
+    RobotChange {
+        robot_id: world.get_robot_id(robot),
+        action: RobotAction::Enrol {
+            expected_version: 0,
+            key_hash: world.derive_robot_key(robot).get_key_hash(),
+            site_id: compute_site_id(world, robot),
+            zones: world.get_working_zones(robot),
+            labels: Labels::default(),
+        },
     }
 }
 
-pub(crate) fn format_site_name(index: usize) -> String {
-    format!("site-{index}")
+/// Removes the spare zone from a robot that follows from `seed`. Low indexes are more likely.
+fn create_removal(world: &World, seed: u64) -> Command {
+    let random = u64::from_le_bytes(Digest::compute("removal", &seed).get_prefix());
+    let fraction = (random as f64 / u64::MAX as f64).powi(2);
+    let robot = (fraction * f64::from(world.count_robots() - 1)) as RobotIndex;
+    Command::ChangeRobots(vec![RobotChange {
+        robot_id: world.get_robot_id(robot),
+        action: RobotAction::RemoveZones {
+            site_id: compute_site_id(world, robot),
+            zones: [world.get_spare_zone(world.find_site(robot))]
+                .into_iter()
+                .collect(),
+        },
+    }])
 }
 
-fn create_robot_id(index: usize) -> RobotId {
-    RobotId::new(&format!("robot-{index:07}")).expect("the ID is valid")
+fn compute_site_id(world: &World, robot: RobotIndex) -> SiteId {
+    SiteId::from_name(&world.scenario().sites[world.find_site(robot)].name)
 }

@@ -1,28 +1,35 @@
 //! Measures how long one replica of a large, busy cluster takes to restart after SIGKILL and to
-//! rejoin with an empty disk, and what that does to the others' service.
+//! rejoin with an empty disk, and what that does to the renewals of simulated robots.
 
+mod fleet;
 mod history;
 mod load;
+mod replicas;
 
-use std::fs;
+use std::fs::{self, File};
+use std::ops::Range;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Parser;
 use qlease_client::Client;
 use qlease_cluster::{ClusterSpec, LocalCluster, Node};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::time::sleep;
+use qlease_config::{FileAccess, write_toml};
+use qlease_core::SiteId;
+use qlease_sim::World;
+use rayon::prelude::*;
+use rustix::fs::{Advice, fadvise};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use crate::history::Fleet;
-use crate::load::Load;
+use crate::fleet::{Fleet, FleetRun};
+use crate::replicas::{REPLICA_COUNT, Replicas};
 
 const MEASURED_INDEX: u8 = 6;
 const MEASURED: Node = Node::Replica(MEASURED_INDEX);
-const STEADY_DURATION: Duration = Duration::from_secs(8);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+const START_TIMEOUT: Duration = Duration::from_secs(300);
+const RESTART_AT: Duration = Duration::from_secs(15);
+const EMPTY_DISK_AT: Duration = Duration::from_secs(30);
 
 #[derive(Parser)]
 struct Arguments {
@@ -31,167 +38,189 @@ struct Arguments {
     /// A new data directory for the measured replica, for example on another disk
     #[arg(long)]
     measured_directory: Option<PathBuf>,
+    /// Evict the measured replica's files from the page cache before its restart, as a reboot does
+    #[arg(long)]
+    cold_cache: bool,
     #[arg(long, default_value = "target/release/qlease")]
     program: PathBuf,
+    /// Byzantine behaviours of replicas 1 and 4, which then run the qlease-chaos beside --program
+    #[arg(long)]
+    behaviours: Option<String>,
+    /// Sites with a subscriber. Replicas attest only those
+    #[arg(long, default_value_t = 300)]
+    subscribed_site_count: usize,
+    /// Past decisions about one robot each
+    #[arg(long, default_value_t = 1_000_000)]
+    decision_count: u64,
     #[command(flatten)]
     fleet: Fleet,
-    #[arg(long, default_value_t = 210, value_parser = clap::value_parser!(u32).range(1..))]
-    decisions_per_second: u32,
-    #[arg(long, default_value_t = 3)]
-    repeat_count: u32,
-    /// Leave out the runs with an empty disk
-    #[arg(long)]
-    restart_only: bool,
 }
 
-#[tokio::main(worker_threads = 4)]
+struct Phase {
+    name: &'static str,
+    /// Relative to the start of the measured time.
+    period: Range<Duration>,
+    peak_memory_mib: Vec<u64>,
+}
+
+#[tokio::main(worker_threads = 1)]
 async fn main() -> Result<()> {
-    // A panic in a background task means that an attestation did not verify.
-    std::panic::set_hook(Box::new(|panic| {
-        eprintln!("{panic}");
-        std::process::exit(1);
-    }));
     let arguments = Arguments::parse();
-    let is_new = !arguments.directory.exists();
-    let spec = ClusterSpec::new(&arguments.program, Vec::new());
+    let program = arguments.program.canonicalize().context("--program")?;
+    let world = World::new(arguments.fleet.format_scenario()?.parse()?)?;
+    let sites = &world.scenario().sites;
+    let spec = ClusterSpec {
+        replica_overrides: world.scenario().replica.clone(),
+        ..ClusterSpec::new(&program, vec![sites[0].name.clone()])
+    };
     let cluster = LocalCluster::open(&arguments.directory, spec)?;
-    let client = Client::from_config_file(&cluster.write_operator_config()?)?;
-    if is_new {
-        create_data_directories(&cluster, &client, &arguments)?;
+    create_data_directories(&cluster, &world, &arguments)?;
+    let chaos_program = program.with_file_name("qlease-chaos");
+    let replicas = Replicas::start(&cluster, &chaos_program, arguments.behaviours.as_deref())?;
+    for index in 0..REPLICA_COUNT {
+        timeout(START_TIMEOUT, replicas.wait_for_metric(index, "attesting"))
+            .await
+            .with_context(|| format!("replica {index} did not start"))??;
     }
-    cluster.start_all()?;
-    for node in cluster.get_nodes() {
-        wait_for_metric(&cluster, *node, "attesting").await?;
+    for site in sites.iter().take(arguments.subscribed_site_count).skip(1) {
+        load::subscribe_to_site(&cluster, SiteId::from_name(&site.name));
     }
-    let load = Load::start(
-        &cluster,
-        &client,
-        arguments.fleet,
-        arguments.decisions_per_second,
+    let run = FleetRun::start(&arguments.fleet, &program, &arguments.directory)?;
+    let phases = measure_phases(&cluster, &replicas, run.start, &arguments).await?;
+    let report = run.collect_report().await?;
+    for Phase {
+        name,
+        period,
+        peak_memory_mib,
+    } in phases
+    {
+        println!(
+            "{name}: {:.2?}; peak memory {peak_memory_mib:?} MiB",
+            period.end - period.start
+        );
+        print!("{}", report.describe_period(&period)?);
+    }
+    println!("{}", report.describe_totals());
+    cluster.kill_nodes(&[Node::Replica(0)]);
+    let data_directory = cluster.get_layout().get_data_directory(0);
+    println!(
+        "replica 0: {}",
+        history::describe_certificates(&data_directory)?
     );
-    sleep(STEADY_DURATION / 2).await;
-    load.take_summary();
-    for _ in 0..arguments.repeat_count {
-        measure_recovery(&cluster, &load, arguments.restart_only).await?;
-    }
     Ok(())
 }
 
+/// Gives every replica a copy of the history, which only the first run generates.
 fn create_data_directories(
     cluster: &LocalCluster,
-    client: &Client,
+    world: &World,
     arguments: &Arguments,
 ) -> Result<()> {
     let layout = cluster.get_layout();
-    if let Some(directory) = &arguments.measured_directory {
-        fs::create_dir(directory)?;
-        fs::remove_dir_all(layout.get_data_directory(MEASURED_INDEX))?;
-        std::os::unix::fs::symlink(
-            directory.canonicalize()?,
-            layout.get_data_directory(MEASURED_INDEX),
-        )?;
+    let client = Client::from_config_file(&write_operator_config(cluster, world)?)?;
+    let history_directory = arguments.directory.join("history");
+    if !history_directory.exists() {
+        let directory = layout.get_data_directory(0);
+        history::write_history(world, arguments.decision_count, &directory, &client)?;
+        fs::rename(directory, &history_directory)?;
     }
-    arguments
-        .fleet
-        .write_history(&layout.get_data_directory(0), client)?;
-    for entry in fs::read_dir(layout.get_data_directory(0))? {
-        let entry = entry?;
-        println!(
-            "{}: {} MB",
-            entry.file_name().display(),
-            entry.metadata()?.len() / 1_000_000
-        );
-        for index in 1..=MEASURED_INDEX {
-            let path = layout.get_data_directory(index).join(entry.file_name());
-            fs::copy(entry.path(), &path)?;
-            fs::File::open(path)?.sync_all()?;
+    (0..REPLICA_COUNT).into_par_iter().try_for_each(|index| {
+        let directory = layout.get_data_directory(index);
+        if directory.symlink_metadata().is_ok() {
+            fs::remove_dir_all(&directory)?;
         }
-    }
-    Ok(())
+        match &arguments.measured_directory {
+            Some(target) if index == MEASURED_INDEX => {
+                fs::create_dir(target).context("--measured-directory")?;
+                std::os::unix::fs::symlink(target.canonicalize()?, &directory)?;
+            }
+            _ => fs::create_dir(&directory)?,
+        }
+        for entry in fs::read_dir(&history_directory)? {
+            let entry = entry?;
+            let path = directory.join(entry.file_name());
+            fs::copy(entry.path(), &path)?;
+            File::open(path)?.sync_all()?;
+        }
+        Ok(())
+    })
 }
 
-async fn measure_recovery(cluster: &LocalCluster, load: &Load, restart_only: bool) -> Result<()> {
-    let report_phase = |name: &str, duration: Duration| -> Result<()> {
-        let status = read_process_file(cluster, "status")?;
-        let peak_memory = status
-            .lines()
-            .find_map(|line| line.strip_prefix("VmHWM:"))
-            .unwrap_or_default()
-            .trim();
-        println!(
-            "{name}: {duration:.2?}; peak memory {peak_memory}; {}",
-            load.take_summary()
-        );
+/// A shard requires a gateway address for every site, but uses only those of its own robots.
+fn write_operator_config(cluster: &LocalCluster, world: &World) -> Result<PathBuf> {
+    let (mut config, sites) = (cluster.get_operator_config(), &world.scenario().sites);
+    let addresses = config.gateways[&sites[0].name].clone();
+    config.gateways.extend(
+        sites
+            .iter()
+            .map(|site| (site.name.clone(), addresses.clone())),
+    );
+    let path = cluster.get_layout().get_operator_config_file();
+    write_toml(&path, &config, FileAccess::Public)?;
+    Ok(path)
+}
+
+async fn measure_phases(
+    cluster: &LocalCluster,
+    replicas: &Replicas<'_>,
+    start: Instant,
+    arguments: &Arguments,
+) -> Result<Vec<Phase>> {
+    let duration = Duration::from_secs(arguments.fleet.duration_s);
+    let wait_for_metric = |name| {
+        timeout_at(
+            start + duration,
+            replicas.wait_for_metric(MEASURED_INDEX, name),
+        )
+    };
+    let data_directory = cluster.get_layout().get_data_directory(MEASURED_INDEX);
+    let mut phases: Vec<Phase> = Vec::new();
+    let mut end_phase = |name, end: Duration| -> Result<()> {
+        let period =
+            phases.last().map_or(Duration::ZERO, |last| last.period.end)..end.min(duration);
+        if !period.is_empty() {
+            phases.push(Phase {
+                name,
+                period,
+                peak_memory_mib: replicas.read_peak_memory()?,
+            });
+        }
         Ok(())
     };
-    let cpu_time = read_cpu_time(cluster)?;
-    sleep(STEADY_DURATION).await;
-    let core_count = (read_cpu_time(cluster)? - cpu_time).div_duration_f64(STEADY_DURATION);
-    report_phase(&format!("steady on {core_count:.2} cores"), STEADY_DURATION)?;
 
+    sleep_until(start + RESTART_AT).await;
+    end_phase("before the restart", RESTART_AT)?;
     cluster.kill_nodes(&[MEASURED]);
-    cluster.start_nodes(&[MEASURED])?;
-    report_phase(
-        "restart",
-        wait_for_metric(cluster, MEASURED, "attesting").await?,
-    )?;
-
-    if restart_only {
-        return Ok(());
+    if arguments.cold_cache {
+        for entry in fs::read_dir(&data_directory)? {
+            fadvise(File::open(entry?.path())?, 0, None, Advice::DontNeed)?;
+        }
     }
+    let restarted_at = start.elapsed();
+    cluster.start_nodes(&[MEASURED])?;
+    if arguments.cold_cache {
+        end_phase("page cache eviction", restarted_at)?;
+    }
+    wait_for_metric("attesting").await.context("restart")??;
+    end_phase("restart", start.elapsed())?;
+
+    sleep_until(start + EMPTY_DISK_AT).await;
+    end_phase("before the disk loss", EMPTY_DISK_AT)?;
     cluster.kill_nodes(&[MEASURED]);
-    for entry in fs::read_dir(cluster.get_layout().get_data_directory(MEASURED_INDEX))? {
+    for entry in fs::read_dir(&data_directory)? {
         fs::remove_file(entry?.path())?;
     }
     cluster.start_nodes(&[MEASURED])?;
-    report_phase(
-        "empty disk",
-        wait_for_metric(cluster, MEASURED, "attesting").await?,
-    )?;
-    report_phase(
-        "audit log",
-        wait_for_metric(cluster, MEASURED, "audit_log_complete").await?,
-    )
-}
+    wait_for_metric("attesting").await.context("empty disk")??;
+    end_phase("empty disk", start.elapsed())?;
 
-fn read_process_file(cluster: &LocalCluster, name: &str) -> Result<String> {
-    let pid = cluster
-        .get_pid(MEASURED)
-        .context("the measured replica has exited")?;
-    Ok(fs::read_to_string(format!("/proc/{pid}/{name}"))?)
-}
-
-/// Sums `utime` and `stime`, which Linux reports in units of 10 ms.
-fn read_cpu_time(cluster: &LocalCluster) -> Result<Duration> {
-    let fields = read_process_file(cluster, "stat")?;
-    let tick_count: u64 = fields
-        .split(' ')
-        .skip(13)
-        .take(2)
-        .map(str::parse::<u64>)
-        .sum::<Result<_, _>>()?;
-    Ok(Duration::from_millis(10 * tick_count))
-}
-
-/// Returns how long it took until the gauge `name` of `node` was 1.
-async fn wait_for_metric(cluster: &LocalCluster, node: Node, name: &str) -> Result<Duration> {
-    let fetch_metrics = async || -> Result<String> {
-        let mut stream = TcpStream::connect(cluster.get_monitoring_address(node)).await?;
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
-        let mut response = String::new();
-        stream.read_to_string(&mut response).await?;
-        Ok(response)
-    };
-    let (start, expected) = (Instant::now(), format!("\nqlease_replica_{name} 1\n"));
-    while !fetch_metrics()
-        .await
-        .is_ok_and(|metrics| metrics.contains(&expected))
-    {
-        ensure!(
-            start.elapsed() < RECOVERY_TIMEOUT && cluster.get_pid(node).is_some(),
-            "{name} of {node} did not become 1"
-        );
-        sleep(Duration::from_millis(20)).await;
+    if let Ok(result) = wait_for_metric("audit_log_complete").await {
+        result?;
+        end_phase("audit log", start.elapsed())?;
+        sleep_until(start + duration).await;
+        end_phase("after the recovery", duration)?;
+    } else {
+        end_phase("audit log, incomplete", duration)?;
     }
-    Ok(start.elapsed())
+    Ok(phases)
 }
