@@ -66,6 +66,10 @@ impl Transport {
         frames: Vec<Bytes>,
         behaviours: &Behaviours<'_>,
     ) {
+        // The frames of a closed link are never released, so keep none without a use for them.
+        let needs_history = [Behaviour::ReplayMessages, Behaviour::FloodMessages]
+            .into_iter()
+            .any(|behaviour| behaviours.find_settings(behaviour).is_some());
         for frame in frames {
             let mut sent_frames = self.sent_frames.lock();
             let history = sent_frames.entry((link, site)).or_default();
@@ -73,7 +77,9 @@ impl Transport {
                 .choose_item()
                 .filter(|_| behaviours.begin_action(Behaviour::ReplayMessages))
                 .cloned();
-            history.extend((frame.len() <= STORED_FRAME_SIZE_MAX).then(|| frame.clone()));
+            if needs_history && frame.len() <= STORED_FRAME_SIZE_MAX {
+                history.extend([frame.clone()]);
+            }
             drop(sent_frames);
             // Most frames stay intact, so that receivers also see faults in established sessions.
             let is_malformed =
