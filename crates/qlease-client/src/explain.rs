@@ -172,8 +172,8 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
     {
         return Some(Finding::new(
             "no_gateway",
-            "No gateway of the site answers this client, so the robot's motion mode is unknown.",
-            "Check the gateways, and the [gateways] table of the operator configuration.",
+            "No gateway of the site gives this client reports, so the robot's motion mode is unknown.",
+            "Run `qlease doctor`, and check the [gateways] table of the operator configuration.",
         ));
     }
     let Some(report) = site_status

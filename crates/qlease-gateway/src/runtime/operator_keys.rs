@@ -1,6 +1,6 @@
 //! Learns from the replicas which keys may read robots' status reports.
 //!
-//! The gateway asks only when a status request arrives. A key counts if f + 1 replicas list it, so
+//! The gateway asks at start and on status requests. A key counts if f + 1 replicas list it, so
 //! faulty replicas can add no reader, and a quorum of answers always includes that many correct ones.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,6 +49,16 @@ impl OperatorKeys {
             cache.record_answers(qlease_clock::read_monotonic_time(), bundle, &answers);
         }
         cache.keys.contains(fingerprint)
+    }
+
+    /// Fetches the keys unless some are known, and returns whether some are known afterwards.
+    pub(super) async fn fill_empty_cache(&self, bundle: &TrustBundle) -> bool {
+        let mut cache = self.cache.lock().await;
+        if cache.keys.is_empty() {
+            let answers = self.fetch_answers(bundle).await;
+            cache.record_answers(qlease_clock::read_monotonic_time(), bundle, &answers);
+        }
+        !cache.keys.is_empty()
     }
 
     /// Returns the first quorum of answers, or those that arrive within [`FETCH_TIMEOUT`].

@@ -22,6 +22,10 @@ const CONNECTION_COUNT_MAX: usize = 32;
 /// The time that a client has to send its request and read the response.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The first and the longest delay before an attempt to prefetch the operators' keys.
+const PREFETCH_DELAY_MIN: Duration = Duration::from_secs(1);
+const PREFETCH_DELAY_MAX: Duration = Duration::from_secs(60);
+
 struct StatusServer {
     shared: Arc<Shared>,
     configured_bundle: TrustBundle,
@@ -41,6 +45,7 @@ pub(super) async fn serve_status(
         operator_keys: OperatorKeys::new(replica_addresses),
     });
     let mut tasks = JoinSet::new();
+    tasks.spawn(server.clone().prefetch_operator_keys());
     loop {
         if tasks.len() == CONNECTION_COUNT_MAX {
             tasks.join_next().await;
@@ -58,6 +63,24 @@ pub(super) async fn serve_status(
 }
 
 impl StatusServer {
+    /// Learns the keys as soon as the replicas certify the site. The first status request may arrive
+    /// only after an outage has begun, when the replicas cannot confirm its key.
+    async fn prefetch_operator_keys(self: Arc<Self>) {
+        let mut delay = PREFETCH_DELAY_MIN;
+        loop {
+            tokio::time::sleep(delay).await;
+            let now = read_monotonic_time();
+            if self.shared.catalog.read().get_current_offer(now).is_err() {
+                continue;
+            }
+            let bundle = self.get_newest_bundle();
+            if self.operator_keys.fill_empty_cache(&bundle).await {
+                return;
+            }
+            delay = (delay * 2).min(PREFETCH_DELAY_MAX);
+        }
+    }
+
     async fn answer_request(
         self: Arc<Self>,
         connection: Connection,

@@ -1,6 +1,7 @@
 //! A gateway process with several UDP threads, between real replicas and real robots.
 
 use std::net::UdpSocket;
+use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use qlease_registry::{
 use qlease_robot::udp::wait_for_event;
 use qlease_robot::{ConservativeReason, Robot, RobotConfig, RobotKey};
 
-use crate::harness::{PROGRAM, acquire_cluster_lock};
+use crate::harness::{PROGRAM, acquire_cluster_lock, run_qlease};
 
 const SITE_NAME: &str = "north";
 const GATEWAY: Node = Node::Gateway { site: 0, index: 0 };
@@ -102,6 +103,20 @@ async fn check_report_access(cluster: &LocalCluster, administrator: &Client) {
     .await;
 }
 
+/// Checks a gateway whose first status request arrives after it has lost the replicas.
+async fn check_reports_during_outage(cluster: &LocalCluster, client: &Client, directory: &Path) {
+    cluster.kill_nodes(&[GATEWAY]);
+    cluster.start_nodes(&[GATEWAY]).unwrap();
+    cluster.write_operator_config().unwrap();
+    run_qlease(directory, "lease fetch robot-1 --out lease").assert_success();
+    // Once it serves leases, the gateway starts to fetch the keys within 1 s, with a timeout of 1 s.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster.kill_nodes(&Vec::from_iter((0..7).map(Node::Replica)));
+    let gateways = [cluster.get_address(GATEWAY).into()];
+    let status = client.fetch_site_status(&gateways, None, TIMEOUT).await;
+    assert_eq!(status.gateways[0].error, None);
+}
+
 #[test]
 fn status_reports_follow_a_revocation_and_a_gateway_restart() {
     let _lock = acquire_cluster_lock();
@@ -171,4 +186,5 @@ async fn check_status_reports() {
         status.count_modes().normal == ROBOT_COUNT - 1
     })
     .await;
+    check_reports_during_outage(&cluster, &client, directory.path()).await;
 }
