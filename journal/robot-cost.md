@@ -72,6 +72,19 @@ incident itself the bytes did not change measurably. Contact to trust p99 there 
 and 281 ms after. The high values came with a generator lag above 11 ms, as did 360 ms and 0.044% degraded at the
 incident's site in a 4,000-robot run.
 
+### An index of cached grants (rejected)
+
+Each hint and each removal set reads every cached peer. I guessed that this costs several µs/s, and kept one byte of each grant index
+in a separate array. `fleet_cost` ran with 200 s of warm-up and 62 decisions a minute, all six runs at once. The machine's speed varied,
+so the table also has peer datagrams, which the change does not affect.
+
+| Version | Gateway datagrams, µs/s | Peer datagrams, µs/s | Ratio |
+|---|---|---|---|
+| **Linear search** | 102, 111, 110 | 27.0, 28.6, 28.5 | 3.8, 3.9, 3.9 |
+| Index | 93, 124, 124 | 22.8, 32.9, 33.5 | 4.1, 3.8, 3.7 |
+
+The patch is in `experiments/peer-cache-index`.
+
 ## The meter
 
 The simulator did not count `poll_transmit`, `poll_event`, `poll_timeout` or `get_motion_mode`. `poll_timeout`
