@@ -110,6 +110,43 @@ Wrong guesses:
 | Clients must share the agent's time namespace | The greeting has the agent's time. Before, a client under `unshare --time --boottime -100` connected. |
 | Never enrol simulated robots in production | `sim enrol` refuses a cluster with other robots. |
 
+## Review of the changes after `e617ae3`
+
+A model that wrote none of them read the changes up to `135974c`. It found no wrong lease, receipt or verdict.
+Each fix has a test that fails without it.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A compact proposal took one of its sender's 64 queue slots, although it expands before its signature is checked. | A frame of 2,635 B that names one pending decision of 10,000 entries three times took 10 ms at `opt-level = 1`. Two faulty replicas could queue 128 ahead of correct votes. The stall itself was not reproduced. | One waits at a time, like a request for blocks. |
+| A gateway fetched the operators' keys only for a status request. If the first came during an outage, it withheld the reports. | Reproduced with real processes | It also fetches once it serves leases. |
+| The slew read repeated until three clock reads took at most 100 µs, which may never happen under a tracer. | Unit test with a slow clock | Eight attempts. A slow read errs towards a later time bound. |
+| The replica page said that headers and the receipt delay change in one step. | They are now separate events, in the order that R2 needs. | Corrected |
+
+| Check | Result |
+|---|---|
+| Data directories of `e617ae3`, after a key rotation and SIGKILL | The new build opens them, lists the same robots and commits. Each build verifies the other's audit archive. |
+| Simulation: 6,000 seeds from 7,000,000 at `7660a14`, and 12,000 from 7,200,000 at `135974c` | No failure. Trust lasted at most 2,285 ms after an acknowledgement. |
+| Simulation: 5,000 seeds from 7,100,000, with the size and age thresholds of compact proposals removed | No failure. The standard run's 20 decisions are unlikely to fill a block of 12 KiB. |
+| Fuzzing, 60 s each | No finding in 1,137,049 inputs for the new `proposal` target, 962,741 for `frames`, 38,316 for `robot`, 27,824 for `gateway` and 6,854 for `replica` |
+| New tests of three empty disks and of a stalled subscriber | They fail if a replica rejoins without its nonce, and if the agent's connections share a write lock. |
+| Changed tests and checkers | None is weaker. The test of time requests has a new workload with the same rate limit, and also counts the robots served. |
+| Simulator | No latency or availability definition changed. A thread that is behind now serves renewals first, so its renewal latency counts only together with `generator_late_percent`, which is weighted by time. |
+
+Left as they are:
+
+- `qlease-replica/1` gained two messages. An older replica reports a compact proposal as invalid and cannot vote for
+  it. A new protocol name would instead split the cluster during a rolling upgrade. Mixed versions were not run.
+- Two faulty replicas and a correct one that lags can confirm a removed operator's key to a gateway. That exposes
+  only status reports.
+- A fault-injection replica alters a compact proposal only if it has seen all of the omitted submissions.
+
+Wrong guesses:
+
+- A rebroadcast would overwrite the one stored proposal that peers can request. Only votes and certificates are
+  rebroadcast.
+- Requests for a proposal could repeat forever. Each answer omits fewer decisions; the fuzz target asserts it.
+- Skipped checks would hide a simulator's lag. A late check counts its whole delay.
+
 ## Open weaknesses
 
 None of these was reproduced. Three further findings are fixed; see
