@@ -1,0 +1,26 @@
+# Installation and CI
+
+## Units under systemd
+
+`systemd-analyze verify` cannot show that the sandbox options let a server run. We booted Debian 12 under QEMU's
+software emulation with three CPUs and no network, installed the package of commit `7660a14`, and followed
+`docs/deployment.md` on loopback. Replica 0, a gateway and an agent ran as units, and six replicas ran by hand.
+
+The agent got a lease, keys rotated with two approvals, and all three units came back after SIGKILL, in each of four
+runs. Two of them went on to a revocation. In one it took effect, and removing the package stopped the units and kept
+the data.
+
+**In the other, the revocation did not commit within 60 s.** Reads worked, the command exited with 4, and the site's
+leases ended as R8 requires. The guest had no idle CPU: `qlease --version` took 2.8 s. Replica 0 was still at the
+rotation's height 38 s after it. We suspect that heartbeats and rebroadcasts, whose intervals are fixed, outran the
+ledger threads, but that run recorded no metrics. Natively, the same sequence committed in 0.8 s, and in 1.7 and 7.8 s
+with all replicas at the lowest priority on one core beside one and six busy loops.
+
+`qlease status` waits only 1.5 s whatever `--timeout` says, so it reported no quorum for these starved clusters.
+That ended the first two runs, whose script waited for it.
+
+## CI duration
+
+CI took 1,172 s on 32 cores with all steps in turn, and most steps wait for real clusters. Running all of them at
+once would let a compiler starve a fault test, so four groups each get a quarter of the cores, and the steps without
+real-time checks run at idle priority. Below 24 cores the steps still run in turn.
