@@ -23,6 +23,11 @@ pub(crate) enum LedgerEvent {
     },
     /// The replica must sign nothing until the next [`Self::Activated`].
     Suspended,
+    /// Blocks with `decision_count` decisions are durable up to `height`. Their site versions follow.
+    Stored {
+        height: Height,
+        decision_count: usize,
+    },
     /// The next durable version of a site. Each is an event of its own, so that its frames leave
     /// while the attester signs those of the block's other sites.
     SiteChanged(CommittedHeader),

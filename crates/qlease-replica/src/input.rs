@@ -2,7 +2,7 @@
 
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedRequest};
-use qlease_core::{Digest, Epoch, MonotonicTime, ReplicaId, SiteId, WallTime};
+use qlease_core::{Digest, Epoch, Height, MonotonicTime, ReplicaId, SiteId, WallTime};
 use qlease_registry::{ClientRequest, REQUEST_SIZE_MAX, Request};
 
 use crate::link::{ClientId, LinkId};
@@ -44,6 +44,7 @@ impl LedgerInput {
 
 #[derive(Debug)]
 pub(crate) enum AttesterInput {
+    PeerHeight(ReplicaId, Height),
     ClockProbe {
         peer: ReplicaId,
         sent_at: MonotonicTime,
@@ -86,6 +87,10 @@ impl Inputs {
                     time,
                 }
                 .into(),
+                Ok(PeerMessage::Heartbeat(heartbeat)) => Self {
+                    attester: Some(AttesterInput::PeerHeight(peer, heartbeat.height)),
+                    ledger: Some(LedgerInput::Peer(peer, PeerMessage::Heartbeat(heartbeat))),
+                },
                 Ok(message) => LedgerInput::Peer(peer, message).into(),
                 Err(error) => LedgerInput::MalformedFrame(peer, error).into(),
             },

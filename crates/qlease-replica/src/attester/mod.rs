@@ -8,6 +8,7 @@
 //! The caller must pass each method a reading taken after the previous call returned.
 
 mod clock_monitor;
+mod event_queue;
 mod gateways;
 mod receipts;
 mod site;
@@ -21,6 +22,7 @@ use qlease_registry::{Receipt, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
 
 use self::clock_monitor::ClockMonitor;
+use self::event_queue::EventQueue;
 use self::gateways::Subscription;
 use self::receipts::ReceiptQueue;
 pub use self::site::AttestationSchedule;
@@ -34,6 +36,9 @@ use crate::options::ReplicaOptions;
 
 /// Receipts signed in one call, about 2 ms of work, so that a burst does not delay a tick.
 const RECEIPT_BATCH_SIZE: usize = 16;
+
+/// Waiting events applied in one call. Each can take a signature.
+const EVENT_BATCH_SIZE: usize = 32;
 
 /// What signing an attestation in one epoch needs.
 #[derive(Debug)]
@@ -52,6 +57,7 @@ pub(crate) struct Attester {
     /// `None` while the replica is suspended or lacks the attestation key of its epoch.
     signer: Option<EpochSigner>,
     clock: ClockMonitor,
+    events: EventQueue,
     deadlines: Deadlines,
     sites: BTreeMap<SiteId, SiteAttester>,
     subscriptions: BTreeMap<LinkId, Subscription>,
@@ -76,6 +82,7 @@ impl Attester {
             is_active: false,
             signer: None,
             clock: ClockMonitor::new(now, options.trust_bundle.fault_count_max()),
+            events: EventQueue::default(),
             deadlines: Deadlines::default(),
             sites: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
@@ -92,6 +99,12 @@ impl Attester {
 
     pub(crate) fn handle_event(&mut self, now: ClockReading, event: LedgerEvent) {
         self.clock.check_reading(now);
+        for event in self.events.push_event(now.monotonic, event) {
+            self.apply_event(now, event);
+        }
+    }
+
+    fn apply_event(&mut self, now: ClockReading, event: LedgerEvent) {
         let release_at = now.monotonic + self.bundle.timing.receipt_delay();
         match event {
             LedgerEvent::Activated {
@@ -116,6 +129,7 @@ impl Attester {
                 self.receipts.cancel_delays();
                 self.attest_all_sites(now);
             }
+            LedgerEvent::Stored { .. } => {}
             LedgerEvent::SiteChanged(version) => self.publish_version(now, version),
             LedgerEvent::Committed { height } => {
                 if self.is_active {
@@ -180,6 +194,7 @@ impl Attester {
                     self.attest_all_sites(now);
                 }
             }
+            AttesterInput::PeerHeight(peer, height) => self.events.set_peer_height(peer, height),
             AttesterInput::Subscribe { link, site, epoch } => {
                 self.add_subscription(now, link, site, epoch)
             }
@@ -193,6 +208,12 @@ impl Attester {
     /// Does the work that is due. Calling it early is harmless.
     pub(crate) fn handle_timeout(&mut self, now: ClockReading) {
         self.clock.check_reading(now);
+        for _ in 0..EVENT_BATCH_SIZE {
+            let Some(event) = self.events.pop_due_event(now.monotonic) else {
+                break;
+            };
+            self.apply_event(now, event);
+        }
         if now.monotonic >= self.next_tick_at {
             self.attest_all_sites(now);
         }
@@ -214,6 +235,7 @@ impl Attester {
         let can_sign_time =
             !self.time_requests.is_empty() && self.signer.is_some() && self.clock.is_trusted();
         let timeouts = [
+            self.events.poll_timeout(),
             self.receipts.poll_timeout(),
             can_sign_time.then_some(self.next_time_signature_at),
             Some(self.clock.poll_timeout()),

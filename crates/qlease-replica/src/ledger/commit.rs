@@ -140,6 +140,10 @@ impl Ledger {
                 .for_each(|peer| self.send_epoch_proofs(peer, first_epoch));
         }
         self.next_block_at = Some(now + compute_block_interval(batch.versions.len()));
+        self.events.push_back(LedgerEvent::Stored {
+            height,
+            decision_count: batch.decisions.len(),
+        });
         self.publish_commit(height, batch.versions);
 
         self.start_next_height(now, batch.decisions)?;

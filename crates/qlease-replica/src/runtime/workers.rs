@@ -102,7 +102,7 @@ pub(super) fn run_attester(
     select.recv(inputs);
     loop {
         let start = Instant::now();
-        // R1: the attester takes every durable header before its next tick.
+        // R1: the attester receives every event before its next tick.
         loop {
             match events.try_recv() {
                 Ok(event) => attester.handle_event(environment.read_clocks(), event),
