@@ -56,7 +56,11 @@ def place_gateways(
 
 
 def write_configs(
-    directory: Path, replica_hosts: list[str], gateway_hosts: dict[str, list[str]], interval_ms: int
+    directory: Path,
+    replica_hosts: list[str],
+    gateway_hosts: dict[str, list[str]],
+    interval_ms: int,
+    gateway_thread_count: int,
 ) -> None:
     common: dict[str, object] = {
         "replica_addresses": [f"{host}:{REPLICA_PORT}" for host in replica_hosts],
@@ -85,6 +89,7 @@ def write_configs(
                 "listen_address": f"0.0.0.0:{port}",
                 # All robots of a shard share their host's address.
                 "udp.rate_limit_per_ip": False,
+                "udp.thread_count": gateway_thread_count,
             }
             write_toml(directory / host / f"gateway-{site}-{index}.toml", common | gateway)
             addresses.append(f"{host}:{port}")
@@ -114,6 +119,7 @@ def main() -> None:
     )
     parser.add_argument("--gateways-per-site", type=int, default=2, help="the least number")
     parser.add_argument("--attestation-interval-ms", type=int, default=25)
+    parser.add_argument("--gateway-threads", type=int, default=1)
     parser.add_argument("--qlease", default="qlease", help="path of the qlease executable")
     arguments = parser.parse_args()
     sites = tomllib.loads(arguments.scenario.read_text())["sites"]
@@ -122,7 +128,11 @@ def main() -> None:
     create_keys(arguments.qlease, arguments.out_dir, arguments.replica_hosts)
     gateway_hosts = place_gateways(site_sizes, arguments.fleet_hosts, arguments.gateways_per_site)
     write_configs(
-        arguments.out_dir, arguments.replica_hosts, gateway_hosts, arguments.attestation_interval_ms
+        arguments.out_dir,
+        arguments.replica_hosts,
+        gateway_hosts,
+        arguments.attestation_interval_ms,
+        arguments.gateway_threads,
     )
     write_shards(arguments.out_dir, arguments.fleet_hosts, sum(site_sizes.values()))
 
