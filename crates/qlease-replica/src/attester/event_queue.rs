@@ -1,4 +1,4 @@
-//! Holds the headers of a large block until the other replicas have stored it too.
+//! In a burst of decisions, holds a block's headers until the other replicas have stored it too.
 //!
 //! With two faulty replicas, a lease needs all five correct ones on one header. Once the fastest
 //! leaves a header, that site's leases age until the slowest arrives (`journal/scale.md`). Events
@@ -10,24 +10,27 @@ use std::time::Duration;
 use qlease_core::{Height, MonotonicTime, ReplicaId};
 
 use crate::event::LedgerEvent;
-use crate::message::PAYLOAD_DECISION_COUNT_MAX;
 
-/// Replicas store a smaller block at nearly the same time, so nothing waits for it.
-const DECISION_COUNT_MIN: usize = 16;
+/// What each decision adds to the allowed wait, which therefore grows above 250 decisions a second.
+const WAIT_PER_DECISION: Duration = Duration::from_millis(4);
 
-/// The longest wait for each decision of the block, which a slow host needs to store one. A faulty
-/// peer can add as much to the block's acknowledgements.
-const WAIT_PER_DECISION: Duration = Duration::from_millis(1);
+/// A shorter allowance is not used, because replicas store a few decisions at nearly the same time.
+const WAIT_MIN: Duration = Duration::from_millis(100);
 
-/// A peer that is more blocks behind is down or catching up, and is not awaited.
+/// The longest wait. A faulty peer can add as much to the acknowledgements of a burst.
+const WAIT_MAX: Duration = Duration::from_millis(600);
+
+/// A peer is awaited while it is at most this many blocks behind, or while its height advances.
 const PEER_LAG_MAX: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct EventQueue {
-    /// Each event with its arrival time.
+    /// Each event with the latest time at which it applies.
     events: VecDeque<(MonotonicTime, LedgerEvent)>,
-    /// The height in each peer's last heartbeat.
-    peer_heights: BTreeMap<ReplicaId, Height>,
+    /// The end of the wait that the recent decisions allow.
+    wait_until: MonotonicTime,
+    /// The height in each peer's last heartbeat, and when it changed.
+    peer_heights: BTreeMap<ReplicaId, (Height, MonotonicTime)>,
 }
 
 impl EventQueue {
@@ -39,15 +42,22 @@ impl EventQueue {
     ) -> Vec<LedgerEvent> {
         // R6, R11: nothing delays a suspension.
         let is_suspension = matches!(event, LedgerEvent::Suspended);
-        self.events.push_back((now, event));
+        let deadline = match event {
+            LedgerEvent::Stored { decision_count, .. } => self.extend_wait(now, decision_count),
+            _ => now,
+        };
+        self.events.push_back((deadline, event));
         if is_suspension || (self.events.len() == 1 && self.poll_timeout() <= Some(now)) {
             return self.events.drain(..).map(|(_, event)| event).collect();
         }
         Vec::new()
     }
 
-    pub(super) fn set_peer_height(&mut self, peer: ReplicaId, height: Height) {
-        self.peer_heights.insert(peer, height);
+    pub(super) fn set_peer_height(&mut self, now: MonotonicTime, peer: ReplicaId, height: Height) {
+        let known = self.peer_heights.entry(peer).or_insert((height, now));
+        if known.0 != height {
+            *known = (height, now);
+        }
     }
 
     pub(super) fn pop_due_event(&mut self, now: MonotonicTime) -> Option<LedgerEvent> {
@@ -57,25 +67,28 @@ impl EventQueue {
 
     /// Returns when the first event is due.
     pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        Some(match *self.events.front()? {
-            (
-                arrived_at,
-                LedgerEvent::Stored {
-                    height,
-                    decision_count,
-                },
-            ) if decision_count >= DECISION_COUNT_MIN && self.is_peer_storing(height) => {
-                arrived_at
-                    + WAIT_PER_DECISION * decision_count.min(PAYLOAD_DECISION_COUNT_MAX) as u32
-            }
-            (arrived_at, _) => arrived_at,
-        })
+        let (deadline, event) = self.events.front()?;
+        let LedgerEvent::Stored { height, .. } = event else {
+            return Some(*deadline);
+        };
+        let peer_timeouts =
+            self.peer_heights.values().map(|(peer_height, changed_at)| {
+                match height.0.saturating_sub(peer_height.0) {
+                    0 => MonotonicTime::ZERO,
+                    1..=PEER_LAG_MAX => MonotonicTime::MAX,
+                    _ => *changed_at + WAIT_MAX,
+                }
+            });
+        Some(peer_timeouts.max().unwrap_or_default().min(*deadline))
     }
 
-    fn is_peer_storing(&self, height: Height) -> bool {
-        let awaited = height.0.saturating_sub(PEER_LAG_MAX)..height.0;
-        self.peer_heights
-            .values()
-            .any(|peer_height| awaited.contains(&peer_height.0))
+    fn extend_wait(&mut self, now: MonotonicTime, decision_count: usize) -> MonotonicTime {
+        let wait_until = self.wait_until.max(now) + WAIT_PER_DECISION * decision_count as u32;
+        self.wait_until = wait_until.min(now + WAIT_MAX);
+        if self.wait_until < now + WAIT_MIN {
+            now
+        } else {
+            self.wait_until
+        }
     }
 }

@@ -194,7 +194,9 @@ impl Attester {
                     self.attest_all_sites(now);
                 }
             }
-            AttesterInput::PeerHeight(peer, height) => self.events.set_peer_height(peer, height),
+            AttesterInput::PeerHeight(peer, height) => {
+                self.events.set_peer_height(now.monotonic, peer, height)
+            }
             AttesterInput::Subscribe { link, site, epoch } => {
                 self.add_subscription(now, link, site, epoch)
             }

@@ -104,7 +104,7 @@ fn r2_receipt_delay_starts_after_the_wait_for_a_slow_replica() {
     let mut cluster = Cluster::new();
     let (id, old_header) = commit_large_block_without_one_replica(&mut cluster);
     let wait = cluster.wait_until(|cluster| cluster.get_attested_header(0) != old_header);
-    assert!(wait <= Duration::from_millis(100), "{wait:?}");
+    assert!(wait <= Duration::from_millis(500), "{wait:?}");
     let changed_at = cluster.now.wall;
     cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 6);
     assert!(
