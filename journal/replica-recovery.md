@@ -54,6 +54,80 @@ Our wrong guess in the epoch bug was to read "sign a closing and erase the key" 
 only against a crash, by storing the closing in the block's transaction. Keeping the key until the change is
 certified is simpler and also survives the loss of the disk.
 
+## Recovery with renewing robots
+
+The first benchmark had no robots and a 64 MiB database cache. It now runs a simulator shard, the operator and the
+checker, with one report window per second. `docs/performance/replica.md` has the six final runs. These came before them:
+
+| Run | Restart, empty disk (s) | Outcome |
+|---|---|---|
+| Three cores, shared with a compiler | 5.9, over 40 | Peers needed 12 s to hash the state, so the first attempt's 10 s timeout was wasted. Not changed: an empty replica does not know the size. |
+| Two runs without robots, one that stopped | | Benchmark bugs: a shard requires gateways for all sites, and memory was read from a killed process. |
+| Seven shared cores, tmpfs, no liar | 2.3, 11.2 | Worst second's p99 142 ms, against 126 before. Audit log in 51 s. |
+| Liars also sign stale state and equivocate; 30 subscribed sites | 1.7, 9.6 | Only four replicas attest: p99 1,769 ms in the restart, and all robots slowed down in the catch-up. Audit log in 42 s. |
+| `false_history`, seven shared cores | 2.1, 16.8 | p99 1,802 ms and 1,373 slowdowns. The simulator was late in each bad second, by up to 94% of robot-time. |
+| The same, robots on two cores of their own; real disk, cold cache | 10.2, 30.8 | p99 at most 207 ms, so the previous row measured CPU shortage. 82 renewals were missing and four robots slowed down. |
+
+The four robots are probably an artefact, which we did not trace: acknowledgements waited 33 s, so a reinstatement can
+carry an old version and be rejected, while a shard assumes that it applied. We first took those waits for a consensus
+stall, but blocks kept committing. `false_history` also falsifies receipts, which leaves four true ones.
+
+Serving a snapshot needed no change. Hashing takes the ledger's thread to 57%, but the attester has its own. One final
+run still had a p99 of 453 ms in its worst second, after the replica was back, with the simulator late again.
+`false_history` had always falsified the manifest, so nobody ever requested its false chunks. It now sends the true
+manifest half of the time.
+
+A cold cache misses the 5 s target. Loading alone took 1.9 s warm and 4.7 and 4.1 s cold, and 8.2 s in the run above.
+Scanning key ranges in parallel was not tried. A first attempt to see certificates pruned ended at height 8,562, below
+the retention of 10,000 blocks, and was repeated with more decisions.
+
+## Rejoining beside two equivocators
+
+On separate hosts an empty replica had its snapshot after 2.1 s and was active after 8.9 s. The 2.1 s was the clue: it is
+the timeout for a cluster that commits nothing. With four correct voters, those that receive the liars' conflicting
+prevotes see no polka and precommit nil. The polka was only announced once the round had failed, and the next round
+failed in the same way, with longer timeouts. A local reproduction was in rounds 2 to 9 near the end of the outage.
+
+| Option | Assessment |
+|---|---|
+| Vote before the nonce commits | Unsafe. The lost disk may have voted at the stalled height, which makes three double voters. |
+| Attest before the nonce commits | Unsafe. The lost disk may have signed a receipt that four replying peers do not reflect. |
+| Use the snapshot's nonce as the recovery nonce | Saves one block, and none if the snapshot was taken without one. Not built. |
+| Forward a polka at once, from round 1 on | Only repeats signed votes, and costs nothing in round 0. Chosen. |
+
+Five seeds, each with another replica absent for 60 s, 60 robots and `warehouse` delays. The five old runs came first,
+not alternately, and the new build also had compact proposals. A consensus test fails without the forwarding alone.
+
+| Build | Snapshot (s) | Active (s) | Slowest acknowledgement (s) |
+|---|---|---|---|
+| Old | 2.2 in all | 12.4, 12.7, 2.6, 16.2, 14.3 | 9.0 to 17.5 |
+| New | 0.4 to 2.2 | 2.9, 1.7, 1.8, 2.5, 1.4 | 1.5 to 3.4 |
+
+This helps only while the liars vote for the block towards somebody. Three faults have no liveness guarantee.
+
+## The 30-minute run with two liars
+
+| Run | Worst recovery (ms) | Worst after a gateway restart (ms) | Periods over 300 ms, of 41 | Largest liar (MiB) | Violations |
+|---|--:|--:|--:|--:|--:|
+| First, four cores | 4,380 | 3,110 | 12, up to 1,368 ms | 68 | 0 |
+| Second, five cores | 1,530 | 0 | 0 | 27 | 0 |
+
+One window per fault showed that the slow recoveries followed kills and not pauses, even kills of a redundant gateway.
+We suspected failover, but p99 was 143 ms while the gateway was down and rose only when it *started*. The runner set the
+parent-death signal between `fork` and `exec`, so each restart forked the 1 GB process that runs the robots, and
+write-protected all of its pages. A child now sets that signal itself, which allows `posix_spawn`. The earlier run
+without liars (2,820 ms) had the same runner and faults, so this very probably explains it too.
+
+The second run also had one more core and a faster simulator. One pair of 40 s runs on the same four cores, before those
+simulator changes and with a smaller heap, is nearer to the change by itself: p99 after the gateway restart fell from 307
+to 94 ms, and recovery after four replicas restart from 2,180 to 1,770 ms. With only 120 robots, on busy cores, that
+recovery took 1,170 ms, so restarting replicas, not the fleet's size, are probably most of what remains.
+
+The liars grew by about 25 MiB in 10 minutes between restarts. That was the test tool, which kept frames of closed links
+for replay; it now keeps frames only for behaviours that use them. Correct replicas stayed under 29 MiB in both runs.
+The two largest sites' gateways level off at 18 MiB after 20 minutes. The others still grow slowly towards that. We
+guess that they are filling their bounded header and version queues, but ran no longer test to confirm it.
+
 ## Known limit
 
 A replica with an empty disk needs a block, hence five other voting replicas. With two silent replicas as well,
