@@ -34,7 +34,7 @@ Latency was within the goal on the first run, and nearly all of it is the 50 ms 
 were elsewhere: radio bytes at 2.7 times the 4 kB/s target, and robot CPU at about 3 times its target. Peer
 traffic alone exceeded the whole radio budget, which the cost model had not predicted.
 
-## Against the end of the round
+## Against commit `aaa3ebd`
 
 `baseline` and commit `aaa3ebd` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine.
 Each run had three parts on separate cores: the reference workload for 30 s on `lan`, the same on `warehouse`, and
@@ -73,3 +73,38 @@ The comparison exposed two mistakes:
   error, those at the top of this entry too.
   Repeating `lan+liars+incident` on a busy machine gave 9.9, 10.0 and 10.2 kB/s at the incident's site, where we had
   measured 12. Its renewal p99 there was 51, 51 and 40 ms, and its acknowledgement p99 852, 840 and 836 ms.
+
+## Against commit `5d7d3dd`
+
+`benchmarks/measure-build` ran on both builds alternately, four times each, on a fresh 32-core AMD EPYC virtual machine
+that ran nothing else. Unlike above, its parts ran in turn. Every run is listed, in order. None had a violation, and
+the load generator never fell behind.
+
+| Figure | `baseline` | `5d7d3dd` |
+|---|--:|--:|
+| Renewal p99 on `warehouse`, ms | 108; 108; 109; 109 | 73; 73; 73; 74 |
+| Renewal p99 on `lan`, ms | 53; 53; 53; 53 | 26; 26; 26; 26 |
+| Degraded time on `warehouse`, % | 0.0006; 0.0005; 0.0007; 0.0008 | 0.0002; 0.0006; 0.0006; 0.0004 |
+| Radio per robot on `warehouse`, B/s | 9,727; 9,729; 9,732; 9,720 | 4,214; 4,158; 4,163; 4,276 |
+| Radio per robot on `lan`, B/s | 10,994; 10,990; 10,901; 10,890 | 4,049; 4,059; 3,996; 4,044 |
+| Robot CPU on `warehouse`, µs/s | 196; 196; 204; 232 | 115; 110; 142; 113 |
+| Robot CPU on `lan`, µs/s | 212; 203; 240; 239 | 106; 106; 123; 102 |
+| Server CPU on `warehouse`, µs per renewal | 326; 328; 342; 399 | 272; 268; 364; 280 |
+| Server CPU on `lan`, µs per renewal | 311; 313; 361; 368 | 266; 273; 342; 260 |
+| Acknowledgement p99 on `warehouse`, ms | 852; 850; 850; 855 | 875; 873; 879; 873 |
+| Acknowledgement p99 on `lan`, ms | 716; 716; 720; 718 | 727; 729; 730; 725 |
+| Longest trust after submission on `warehouse`, ms | 2,067; 2,077; 2,020; 2,050 | 202; 164; 178; 200 |
+| Longest trust after submission on `lan`, ms | 1,995; 1,886; 1,969; 1,922 | 32; 30; 37; 31 |
+| Gateway core, unchanged site, thousand renewals/s | 175; 177; 176; 161 | 165; 163; 120; 163 |
+| The same over the bare server, % | 90; 89; 89; 92 | 88; 90; 64; 91 |
+| Gateway core, changing site, thousand renewals/s | 51; 43; 38; 32 | 40; 36; 32; 41 |
+| The same over the bare server, % | 128; 96; 92; 85 | 83; 102; 84; 94 |
+
+The machine was slower from the third `baseline` run to the fourth, which shows in the CPU rows of both builds and
+includes the one ratio under 70%. Two figures are worse in every pair of runs or nearly so: acknowledgements take 10 to
+25 ms longer, and a gateway core serves 7% fewer renewals of an unchanged site at the median. The bare server's rate
+was also lower in the later build's runs, by 6%. We isolated neither cause.
+
+A rehearsal on five busy cores gave 44,514 renewals/s for the unchanged site, with 7 datagrams in a reply instead of 1.
+The light generator never learns new attestations, so we suspect that starved replicas changed the gateway's choice of
+signers. Three runs each of that build and of `e617ae3` on nine cores had 1, as did all runs above.

@@ -1,5 +1,15 @@
 # Installation and CI
 
+## Outside the checkout
+
+At commit `5d7d3dd`, `.ci/steps/90-installation` passed with 4,000 robots for the package and for
+`cargo install --locked --git`, each with the wheel in a new virtual environment. Through the wheel, a revoked robot
+was distrusted before the acknowledgement.
+
+The packaged binary then ran its `two-replicas-killed.toml` on `warehouse` twice, without a violation. On six busy
+cores the load generator fell behind: the worst site's renewal p99 was 173 ms, with 3 slowdowns. On nine it was 89 ms,
+with none.
+
 ## Units under systemd
 
 `systemd-analyze verify` cannot show that the sandbox options let a server run. We booted Debian 12 under QEMU's
