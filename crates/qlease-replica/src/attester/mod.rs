@@ -37,9 +37,6 @@ use crate::options::ReplicaOptions;
 /// Receipts signed in one call, about 2 ms of work, so that a burst does not delay a tick.
 const RECEIPT_BATCH_SIZE: usize = 16;
 
-/// Waiting events applied in one call. Each can take a signature.
-const EVENT_BATCH_SIZE: usize = 32;
-
 /// What signing an attestation in one epoch needs.
 #[derive(Debug)]
 struct EpochSigner {
@@ -210,10 +207,7 @@ impl Attester {
     /// Does the work that is due. Calling it early is harmless.
     pub(crate) fn handle_timeout(&mut self, now: ClockReading) {
         self.clock.check_reading(now);
-        for _ in 0..EVENT_BATCH_SIZE {
-            let Some(event) = self.events.pop_due_event(now.monotonic) else {
-                break;
-            };
+        for event in self.events.pop_due_events(now.monotonic) {
             self.apply_event(now, event);
         }
         if now.monotonic >= self.next_tick_at {
