@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qlease_checker::{GrantSpan, PooledAttestation, SignaturePool};
-use qlease_core::feed::FeedMessage;
+use qlease_core::feed::{FeedMessage, SiteUpdate};
 use qlease_core::{
     Attestation, Digest, Epoch, Grant, ReplicaId, SiteHeader, SiteVersion, WallTime,
 };
@@ -31,13 +31,7 @@ impl Observer {
         message: FeedMessage,
     ) {
         match message {
-            FeedMessage::Update(update) => {
-                let grants = update.changes.into_iter().filter_map(|(_, grant)| grant);
-                self.changed_grants
-                    .insert((feed.1, update.header.version), grants.collect());
-                self.headers
-                    .insert(update.header.compute_hash(), update.header);
-            }
+            FeedMessage::Update(update) => self.record_update(update),
             FeedMessage::Snapshot(snapshot) => {
                 self.headers.extend(
                     snapshot
@@ -57,6 +51,16 @@ impl Observer {
             FeedMessage::Extension(extension) => self.record_expiry(now, feed, extension.index),
             _ => {}
         }
+    }
+
+    pub(crate) fn record_update(&mut self, update: SiteUpdate) {
+        let SiteUpdate { header, changes } = update;
+        let grants = changes.into_iter().filter_map(|(_, grant)| grant);
+        self.changed_grants.insert(
+            (to_site_index(header.site), header.version),
+            grants.collect(),
+        );
+        self.headers.insert(header.compute_hash(), header);
     }
 
     pub(crate) fn create_pool(&self, faulty_replicas: Vec<u8>) -> SignaturePool {

@@ -97,6 +97,10 @@ impl ReplicaProcess {
         Some(self.core.as_ref()?.create_status(clocks))
     }
 
+    pub(crate) fn iter_queued_updates(&self) -> impl Iterator<Item = &[u8]> {
+        self.core.iter().flat_map(Replica::iter_queued_updates)
+    }
+
     pub(crate) fn interrupt_next_write(&self, is_durable: bool) {
         self.disk
             .set_power_state(PowerState::FailsAtNextWrite { is_durable });

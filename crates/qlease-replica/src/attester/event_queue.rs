@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use qlease_core::{Height, MonotonicTime, ReplicaId};
 
 use crate::event::LedgerEvent;
@@ -84,6 +85,13 @@ impl EventQueue {
             batch.push(event);
         }
         batch
+    }
+
+    pub(super) fn iter_update_frames(&self) -> impl Iterator<Item = &Bytes> {
+        self.events.iter().filter_map(|(_, event)| match event {
+            LedgerEvent::SiteChanged(version) => version.update_frame.as_ref(),
+            _ => None,
+        })
     }
 
     /// Returns when the first event is due.

@@ -246,6 +246,10 @@ impl Attester {
         self.outbox.pop_transmit()
     }
 
+    pub(crate) fn iter_queued_updates(&self) -> impl Iterator<Item = &Bytes> {
+        self.events.iter_update_frames()
+    }
+
     fn can_attest(&self, now: MonotonicTime) -> bool {
         self.signer.is_some() && self.clock.is_trusted() && now < self.deadlines.all_sites
     }
