@@ -147,6 +147,13 @@ Wrong guesses:
 - Requests for a proposal could repeat forever. Each answer omits fewer decisions; the fuzz target asserts it.
 - Skipped checks would hide a simulator's lag. A late check counts its whole delay.
 
+## Review of the attester's event queue
+
+A model that did not write the queue found three defects by reading, now fixed: an overdue queue could grow without limit,
+site snapshots waited outside the send budget, and a receipt delay could share a clock reading with an older attestation.
+With every block waiting, 10 of 5,400 seeds failed P4, because the observer missed headers that all replicas had queued when they crashed.
+It now records those. The 10 seeds and a rerun of the first 2,600 pass; the longest lease expires 2,347 ms after an acknowledgement.
+
 ## Open weaknesses
 
 None of these was reproduced. Three further findings are fixed; see
