@@ -1,4 +1,4 @@
-# Scaling to 100,000 robots, and the million that did not run
+# Scaling to 1,000,000 robots
 
 The question was whether seven replicas serve 100,000 and then 1,000,000 robots. Current figures and hardware are in
 `docs/performance/scale.md`. These are the bottlenecks in the order found.
@@ -46,7 +46,7 @@ the full decision load with one site's robots.
 The replica itself stayed near half a core. Its load does not follow the number of robots, but it does follow the
 number of gateways. Two gateways per site would halve it; the tunnel forced one per fleet host.
 
-## 5. A replica's bandwidth in a burst (open)
+## 5. A replica's bandwidth in a burst (continued in 8)
 
 At 1,200 single-entry decisions a second, the largest site's p99 rose from 155 to 475 ms (236 to 541 in the other run).
 I expected the attester to be busy signing receipts, but no replica thread exceeded 42%. One replica sent 40 MB/s, the most
@@ -55,7 +55,7 @@ replica 18 MB/s for new attestations (2.7 kB per change to 5.5 gateways on avera
 did not confirm it by changing it. Not tried: batched revocations, proposals that name decisions by digest, and one
 feed per site that its gateways share.
 
-## 6. The million-robot run
+## 6. The first attempt at a million robots
 
 It did not take place. 1,000 hosts were started, then stood idle for 14 minutes while the work was interrupted. I began
 the set-up without checking the machine time left, and it ran out before any robot booted. Nothing was measured, so this
@@ -79,10 +79,102 @@ The plateau is from the fast run, which had 600 robots. I did not repeat the ben
 The simulator's own memory rose for 20 minutes and then stayed near 1 GiB, or 260 KiB per robot. That fits peer caches
 filling, but I did not separate them from the history and from allocator overhead.
 
-## The wide-area run
+## 8. Burst bandwidth, which was not the cause
+
+I acted on the estimate in 5 with three changes, built together:
+
+- Proposals name decisions by digest. A peer that lacks some asks for those.
+- A block waits 2 ms for each site that the previous one changed, up to 200 ms.
+- A long attestation interval spreads the sites' ticks, so that 1,300 packets do not leave at once.
+
+I rejected a feed that a site's gateways share. Real sites have two gateways, so it would only serve these test hosts.
+
+One run each, on the same hosts: 1,000,000 enrolled, 1,297 gateways, 100 ms ticks, and 10,000 robots without neighbours.
+
+| | Old | New |
+|---|--:|--:|
+| Proposer in the burst (MB/s); packets dropped a second | 35; 150 | 16; 0 |
+| Other correct replicas in the burst (MB/s) | 17 to 20 | 12 |
+| Steady p50, p99 (ms) | 84, 151 | 75, 137 |
+| Burst p99 (ms) | 189 | 191 |
+| Decisions pending at the end of the burst | 58 | 395 |
+| Recovery (ms) | 820 | 930 |
+
+Each change moves a different row. Digests cut the proposer's excess from 17 to 4 MB/s, pacing cut the other replicas'
+traffic, and spread ticks gained 9 ms. But **my diagnosis was wrong**: the old build did not reproduce the 475 ms. Pacing
+also nearly filled every block, so I halved it to 1 ms per site and 100 ms at most.
+
+## 9. One-core hosts
+
+The plan was 1,000 one-core hosts. In the rehearsal on 100, every site's p99 was infinite and the generator was late for
+39% of the time, while the replicas used 0.29 cores. The median host was 90% busy, with 43% in the kernel, 14% in the
+tunnel and 11% stolen. The fastest did the same work in 25%. A profile of the shard was flat, and it became only 19% cheaper
+(`journal/simulator.md`). Hosts of three cores with 2,000 robots pay for fewer wake-ups and fewer packets between
+hosts per robot. They ran 100,000 robots at a p99 of 90 ms. 1,000 two-core hosts would have needed about 460 core-hours,
+mostly for starting, and only 400 were left.
+
+## 10. Quorum time when every gateway boots at once
+
+I found this by extrapolating from 11,700 time signatures in the boot of 100,000 robots. A gateway asked ten times a
+second. A replica signs 4,000 times a second in all, and only a gateway's latest batch. Above 400 gateways each replica
+therefore signs a different batch, and none gets five signatures. Robots cannot accept a lease without time, so they keep
+asking. No rehearsal had shown it, because robots had never run behind more than 128 gateways.
+
+A gateway now keeps one batch open until it has a quorum. One signature for all gateways would have needed a new
+certificate format, and still 2.5 kB to each. With 900 gateways and 54,000 robots on one busy machine:
+
+| | Boot to lease, p99 | Degraded | Renewals in 12 s |
+|---|--:|--:|--:|
+| Up to ten open batches | never | 99.3% | 2,470 |
+| One open batch | 1.1 s | 0.0001% | 336,195 |
+
+## 11. A slow correct replica in a burst
+
+The first run of 1,000,000 robots used 500 three-core hosts and 797 gateways. It made 26 million renewals without a
+violation, and the steady p99 was 151 ms. In the burst, 275 of 300 sites exceeded 300 ms (worst 905), and the
+acknowledgement p99 was 6.9 s. Seven sites took over 1.2 s to recover (worst 1,520 ms).
+
+The generator was punctual and no correct replica sent over 11 MB/s. Replica 6 had a slow host: its ledger was 89% busy against 51 to
+77% on the other correct ones, and it was a block behind. The liars voted, so the others committed without it. But the liars
+did not attest, so every changed site's lease needed replica 6, and aged from the moment that the fastest replica left the old header.
+This probably explains the 475 ms in 5 too.
+
+| Option | Result |
+|---|---|
+| A 64 MiB database cache; storage was 63% of the ledger's CPU | A quarter of the reads, but no time: the ledger was busy for 4.7, 4.7, 4.6 of 5 s against 4.5, 4.6, 4.6. No gain on separate hosts either. Dropped. |
+| Not verifying a decision again when it is applied | 8% of the ledger's CPU. Not built. |
+| Attesting a decided block before it is on disk | Changes R1 and its crash cases. Not built. |
+| The proposer waits for slow peers | Caps throughput at the slowest peer, and leaves one block of skew. Not built. |
+| The attester holds a large block's headers until its peers report it | Missed the case below, where the slow replica was ten small blocks behind. |
+| The same, with an allowance that grows with the decision rate | Chosen. The receipt delay starts after the wait, so P3 is unchanged. |
+
+Pinning one replica to one core did not reproduce the fault (174 ms; 155 with the first version), because it became the proposer and
+set the pace. A 40 ms `slow_sync` on replica 6 did, with two liars, 100 sites and 4,000 revocations in 5 s on one machine:
+
+| | Renewal p99 (ms) | Acknowledgement p99 (ms) |
+|---|---|---|
+| No wait | 365, 358, 338 | 872, 795, 831 |
+| Wait after large blocks | 389, 338, 373; 371, 422, 391 | 836, 827, 807; 799, 799, 803 |
+| Wait by decision rate (run afterwards, not alternately) | 153, 170, 211 | 1,204, 1,262, 1,327 |
+
+The wait costs acknowledgement time, so it applies only above 250 decisions a second. The reference incident has 100.
+
+The second run of 1,000,000 robots had a burst p99 of 134 ms and recovered in 870 ms. It does not isolate the change.
+The remaining machine time allowed only 160 eight-core hosts, which start sooner and need 459 gateways, and no replica's
+host was as slow as before.
+
+## The wide-area runs
 
 I had expected the faults to be survivable, but two liars already use the whole margin: a partition of one more replica
 or its loss slows every robot until it ends. Safety held throughout. The empty replica had its snapshot after 2.1 s but
 was active only after 8.9 s. It needs a block with its recovery nonce, and that block needs the vote of a liar. The power
 loss came 0.9 s before its scheduled time, inside a window meant to be free of it. I report that window as it was defined
 (514 ms). Latency had already risen in the burst's first second, when the largest site's hosts were near their CPU limit.
+
+The second run gave the busy sites four-core hosts and put the seventh replica in its own location. All four windows were
+at 88 to 101 ms, and the empty replica was active after 1.7 s (`journal/replica-recovery.md`). Every fault came 1.8 s after its
+time in the scenario, and the replacement host started 3 s late, so the report's `recovery_ms` of 5,070 means nothing. The
+power loss still fell inside the burst.
+
+One 100,000-robot run started no robot, because I chose a start time that was too early. It became the control for
+replica CPU: 0.174, 0.223, 0.227, 0.195 and 0.198 cores, against 0.181, 0.251, 0.252, 0.213 and 0.219 with robots.
