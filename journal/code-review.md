@@ -153,6 +153,7 @@ A model that did not write the queue found three defects by reading, now fixed: 
 site snapshots waited outside the send budget, and a receipt delay could share a clock reading with an older attestation.
 With every block waiting, 10 of 5,400 seeds failed P4, because the observer missed headers that all replicas had queued when they crashed.
 It now records those. The 10 seeds and a rerun of the first 2,600 pass; the longest lease expires 2,347 ms after an acknowledgement.
+A second model read that correction, and the one to `effective_at_holds` in the promise check. Neither removes a check.
 
 ## Open weaknesses
 
