@@ -112,6 +112,18 @@ On the reference workload with `warehouse`, peer traffic fell from 1,942 to 1,63
 4,363 B/s. Gateway traffic, which none of these changes affects, was 2,615 and 2,729 B/s in those two runs.
 Degraded time was 0.0002% in both, and contact to trust p99 was 79 and 77 ms.
 
+## The figure follows the machine
+
+The reference workload gave 128 to 134 µs/s on a quiet machine, and 180 to 192 on a busy one after the simulator's event loop changed.
+To rule out a regression, the builds before and after ran alternately for 30 s on the busy machine, without Byzantine replicas.
+
+| Build | Robot CPU, µs/s | Simulator, cores | Server CPU, µs per renewal |
+|---|---|---|---|
+| `e617ae3` | 190, 194, 205 | 2.54, 2.51, 2.63 | 486, 470, 478 |
+| `8fcd111` | 189, 189, 194 | 2.42, 2.32, 2.39 | 522, 489, 496 |
+
+I did not look into the servers' 4 to 8%. The second build ran through `qlease-chaos`, and has other server changes.
+
 ## Not built
 
 | Option | Estimated gain | Cost |
