@@ -77,19 +77,24 @@ def check_log(model: Model, report: Report) -> None:
 def check_preconditions(model: Model, report: Report) -> None:
     """R5: an entry applies exactly if its precondition holds, and then advances the version."""
     current_versions: Counter[str] = Counter()
+    used_key_hashes: set[str] = set()
     for record in model.log:
         decision = model.decisions.get(record["reason"])
         if not decision or (action := decision.request["change"]["action"]) not in ROBOT_ACTIONS:
             continue
         robot, entry = decision.request["target"], record["entries"][0]
         version = current_versions[robot]
+        key_hash = decision.request["change"].get("key_hash")
         is_unconditional = action not in REQUIRED_STATUSES
         may_apply = is_unconditional or (
             model.versions[robot][version].state.status in REQUIRED_STATUSES[action]
             and decision.request.get("expected_version", version) == version
+            and key_hash not in used_key_hashes
         )
         if entry["result"] == "applied":
             current_versions[robot] += 1
+            if key_hash:
+                used_key_hashes.add(key_hash)
             is_correct = may_apply and entry["version"] == version + 1
         else:  # The command line does not print the version that it expected.
             is_version_known = is_unconditional or "expected_version" in decision.request

@@ -185,6 +185,19 @@ def test_defect_fails_its_check(check: str, add_defect: Callable[[Example], obje
     assert check in example.run_checks().violations
 
 
+@pytest.mark.parametrize("is_key_used", [False, True])
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_rotation_must_apply_exactly_if_its_key_is_unused(
+    is_key_used: bool, is_applied: bool
+) -> None:
+    example = Example()
+    change = {"action": "rotate_key", "key_hash": GRANT["key_hash"] if is_key_used else "unused"}
+    rotation = example.add_decision(24, "a", change, version=3 if is_applied else None)
+    rotation.request["expected_version"] = 2
+    has_violation = "precondition_respected" in example.run_checks().violations
+    assert has_violation == (is_key_used == is_applied)
+
+
 def test_correct_history_with_little_work_fails() -> None:
     assert set(check_history(Example().history).violations) == {
         "enough_work",
