@@ -79,6 +79,8 @@ did not run, and a run without any server fault passed.
 | 11 | 9101 | Small rehearsal on loopback, 75 s | e617ae3 | 1,912 ms | | **Failed** `every_fault_injected` and `enough_work`, as expected without partitions or power loss |
 | 12 | 9102 | Full, ten hosts, 330 s | e617ae3 | 2,008 ms | 99, 96 ms | Passed all 39 checks of 3caf480. **Fails** the stricter `effective_at_holds` below. |
 | 13 | 9103 | Small, local, on three busy cores | fde7195 | 1,846 ms | | Passed, with the stricter check |
+| 14 | 9104 | Full, ten hosts, 330 s | f5a562b | 2,012 ms | 105, 106 ms | **Failed** `precondition_respected` ([cause](#run-14)); passed the other 38 |
+| 15 | 9105 | Small, local, on three cores | 1e5ff91 | 1,959 ms | | Passed all 37 checks |
 
 Run 12 used AMD EPYC virtual machines with a 1,500 B MTU: 2 cores for a replica, 3 for six gateways, and 8 for the
 4,000 robots and the recorder. Traffic crossed a software tunnel. Round trips among four locations were 10 to 70 ms, and
@@ -125,8 +127,40 @@ As a control, the same history was checked with every fault starting 2 s earlier
 - **Local runs test liars less than it seemed.** Their forgeries are valid only in the first epoch, which a local run
   leaves within about 35 s. Run 12 stayed in it for 202 s.
 
+### Run 14
+
+The hosts' sizes, round trips and disk caps were those of run 12, with new locations and a new schedule. The liars were
+replicas 0 and 5, which were correct from 146 to 166 s. Clocks measured within 13 ms of the client's at the end.
+
+| At (s) | Fault | Length (s) | Recovery (ms) |
+|--:|---|--:|--:|
+| 10 | Pause of both liars | 8 | 1,662 |
+| 39, 113, 166, 234 | Power loss on all replicas, the first in the burst | 4, 9, 5, 11 | At most 2,274 |
+| 62 | Three correct replicas cut off from all other hosts | 9 | 1,647 |
+| 87 | Partition in which the liars reach both sides | 10 | 1,268 |
+| 138 | A replica is down for 4 s and returns empty | 8 | 1,666 |
+| 187 | Partition of three replicas from four | 8 | 2,578 |
+| 212 | Pause of one gateway of each site | 7 | 1,584 |
+| 262 | Pause of three correct replicas | 6 | 1,444 |
+| 284 | Two correct replicas receive nothing | 7 | 1,840 |
+| 307 | Power loss on the other gateway of each site | 6 | 1,081 |
+
+The history has 79 agent faults, 1,635 acknowledged decisions, 2,822 verified leases and 544,752 background renewals.
+145 requests began without a quorum, and none succeeded before it returned. `effective_at_holds` had no violation in
+189,991 verdicts. The simulator reported trust for at most 2,103 ms after one of its 581 revocations, and a generator that
+was late for 0.5% of the time. After seven key rotations, gateways blamed no correct replica.
+
+**The one violation is an error in the checker.** A robot's key rotation timed out in the partition of three from four,
+and was applied as decision 1900. The recorder then signed a new decision with the same key and the current version.
+The cluster rejected it as decision 1921, because a rotation [needs an unused key](../docs/protocol/decisions.md#robot-entries-r5).
+The checker modelled only status and version, so it expected that entry to apply. It would also have accepted a reused key.
+
+The correction requires the rejection of a used key and the application of an unused one. With it, the same history passes
+all 39 checks, and no other line of the report changes. The run was not repeated. The correction awaits a second model's review.
+
 ## Not done
 
-- There is one run on separate machines. It had no old disk, replacement or clock fault.
+- There are two runs on separate machines. Neither had an old disk, a replacement or a clock fault.
+- Commit 698b60e, which bounds the attester's event queue, came after run 14. Only the small run 15 includes it.
 - Nothing shows how many unsynced writes each power loss dropped.
 - The changes for separate machines add or tighten checks. No second model has read them.
