@@ -155,7 +155,7 @@ and was applied as decision 1900. The recorder then signed a new decision with t
 The cluster rejected it as decision 1921, because a rotation [needs an unused key](../docs/protocol/decisions.md#robot-entries-r5).
 The checker modelled only status and version, so it expected that entry to apply. It would also have accepted a reused key.
 
-The correction requires the rejection of a used key and the application of an unused one. With it, the same history passes
+Commit 7fdaeec requires the rejection of a used key and the application of an unused one. With it, the same history passes
 all 39 checks, and no other line of the report changes. The run was not repeated. The correction awaits a second model's review.
 
 ## Not done
