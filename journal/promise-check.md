@@ -79,8 +79,12 @@ did not run, and a run without any server fault passed.
 | 11 | 9101 | Small rehearsal on loopback, 75 s | e617ae3 | 1,912 ms | | **Failed** `every_fault_injected` and `enough_work`, as expected without partitions or power loss |
 | 12 | 9102 | Full, ten hosts, 330 s | e617ae3 | 2,008 ms | 99, 96 ms | Passed all 39 checks of 3caf480. **Fails** the stricter `effective_at_holds` below. |
 | 13 | 9103 | Small, local, on three busy cores | fde7195 | 1,846 ms | | Passed, with the stricter check |
-| 14 | 9104 | Full, ten hosts, 330 s | f5a562b | 2,012 ms | 105, 106 ms | **Failed** `precondition_respected` ([cause](#run-14)); passed the other 38 |
+| 14 | 9104 | Full, ten hosts, 330 s | f5a562b | 2,012 ms | 101, 101 ms | **Failed** `precondition_respected` ([cause](#run-14)); passed the other 37 |
 | 15 | 9105 | Small, local, on three cores | 1e5ff91 | 1,959 ms | | Passed all 37 checks |
+| 16 | 9105 | Full, ten hosts, 330 s | 1e5ff91 | 2,016 ms | 110, 106 ms | [Passed](#run-16) all 38 checks that had observations |
+
+The p99 values are the fleet's. The worst site had 104 and 99 ms in run 12, 105 and 106 ms in run 14, and 118 and 111 ms
+in run 16.
 
 Run 12 used AMD EPYC virtual machines with a 1,500 B MTU: 2 cores for a replica, 3 for six gateways, and 8 for the
 4,000 robots and the recorder. Traffic crossed a software tunnel. Round trips among four locations were 10 to 70 ms, and
@@ -156,11 +160,43 @@ The cluster rejected it as decision 1921, because a rotation [needs an unused ke
 The checker modelled only status and version, so it expected that entry to apply. It would also have accepted a reused key.
 
 Commit 7fdaeec requires the rejection of a used key and the application of an unused one. With it, the same history passes
-all 39 checks, and no other line of the report changes. The run was not repeated. The correction awaits a second model's review.
+all 38 checks that had observations, and no other line of the report changes. The run was not repeated. A second model,
+which did not write the correction, read it and found it at least as strict.
+
+### Run 16
+
+This run includes commit 698b60e, which bounds the attester's event queue and came after run 14. It ran once, with the
+checker of 7fdaeec, and shares its seed with the small run 15. The hosts' sizes, round trips and disk caps were those of
+run 12, with new locations and a new schedule. The liars were replicas 2 and 6, which were correct from 161 to 183 s. Their
+logs count actions for each of eleven behaviours. Clocks measured within 13 ms of the client's at the end.
+
+| At (s) | Fault | Length (s) | Recovery (ms) |
+|--:|---|--:|--:|
+| 9 | Pause of both liars | 8 | 869 |
+| 37, 133, 183, 281 | Power loss on all replicas, the first in the burst | 8, 5, 3, 9 | At most 2,213 |
+| 64 | Pause of three correct replicas | 9 | 1,633 |
+| 88 | Partition in which the liars reach both sides | 9 | 1,434 |
+| 114 | Power loss on one gateway of each site | 5 | 1,063 |
+| 153 | A replica is down for 4 s and returns empty | 8 | 969 |
+| 203 | Two correct replicas receive nothing | 6 | 1,637 |
+| 226 | Pause of the other gateway of each site | 8 | 1,267 |
+| 248 | Three correct replicas cut off from all other hosts | 10 | 1,783 |
+| 306 | Partition of three replicas from four | 7 | 1,800 |
+
+The history has 1,641 acknowledged decisions, 2,889 verified leases and 542,251 background renewals. 146 requests began
+without a quorum, and none succeeded before it returned. `revocation_bound` and `effective_at_holds` had no violation in
+189,767 verdicts. The simulator reported trust for at most 2,067 ms after one of its 571 revocations, and a generator that
+was late for 0.08% of the time. The empty replica was active 1.0 s after its start, while the liars still lied.
+
+Replicas accused only the two liars. Gateways rejected 22 feed messages of correct replicas ("replica does not know the
+site"), all in the first second after the initial start, and none after the six key rotations.
+
+Two cases did not occur. No decision failed before submission, so the 39th check, `error_has_no_effect`, had no
+observations, as in run 14. None of the 47 audited enrolments and key rotations in the log reused a key, so this run
+does not test that rejection.
 
 ## Not done
 
-- There are two runs on separate machines. Neither had an old disk, a replacement or a clock fault.
-- Commit 698b60e, which bounds the attester's event queue, came after run 14. Only the small run 15 includes it.
+- There are three runs on separate machines. None had an old disk, a replacement or a clock fault.
 - Nothing shows how many unsynced writes each power loss dropped.
-- The changes for separate machines add or tighten checks. No second model has read them.
+- The changes for separate machines add or tighten checks. A second model has read only 7fdaeec.
