@@ -77,7 +77,8 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
             read_cpu_time(&[pid])? - initial_cpu_time,
             sample.take_measurement()?,
         );
-        let bare = run_bare_server(&target, &cores, saturate_server)?;
+        // After a new hash chain, the reply to `target` would be a whole certificate.
+        let bare = run_bare_server(&deployment.fetch_target(0)?, &cores, saturate_server)?;
 
         let [gateway_count, bare_count, verified_count] =
             [&gateway, &bare, &verified].map(|part| part.get_completed_count());
