@@ -108,3 +108,27 @@ was also lower in the later build's runs, by 6%. We isolated neither cause.
 A rehearsal on five busy cores gave 44,514 renewals/s for the unchanged site, with 7 datagrams in a reply instead of 1.
 The light generator never learns new attestations, so we suspect that starved replicas changed the gateway's choice of
 signers. Three runs each of that build and of `e617ae3` on nine cores had 1, as did all runs above.
+
+## Against commit `f39a156`
+
+The same measurements, three times each, after the last change to the attester. No run had a violation or a late generator.
+
+| Figure | `baseline` | `f39a156` |
+|---|--:|--:|
+| Renewal p99 on `warehouse`, ms | 109; 108; 109 | 74; 73; 74 |
+| Renewal p99 on `lan`, ms | 53; 53; 54 | 26; 26; 26 |
+| Degraded time on `warehouse`, % | 0.0007; 0.0005; 0.0003 | 0.0005; 0.0004; 0.0008 |
+| Radio per robot on `warehouse`, B/s | 9,736; 9,733; 9,734 | 4,179; 4,201; 4,223 |
+| Robot CPU on `warehouse`, µs/s | 221; 205; 211 | 130; 114; 129 |
+| Server CPU on `warehouse`, µs per renewal | 379; 346; 355 | 358; 285; 347 |
+| Acknowledgement p99 on `warehouse`, ms | 851; 850; 850 | 874; 874; 891 |
+| Longest trust after submission on `warehouse`, ms | 1,945; 2,015; 2,002 | 177; 171; 201 |
+| Gateway core, unchanged site, thousand renewals/s | 142; 164; 153 | 165; 177; 116 |
+| The same over the bare server, % | 89; 82; 84 | 352; 100; 302 |
+| Gateway core, changing site, thousand renewals/s | 33; 39; 34 | 39; 32; 31 |
+| The same over the bare server, % | 100; 92; 92 | 102; 74; 91 |
+
+The ratios of 352% and 302% are invalid. The bare server managed 47,000 and 39,000 replies a second, its rate for whole
+certificates. It recorded its reply after the gateway's round, with the request from before that round. A hash chain
+probably ended in between: chains last 102.4 s there, and a run took 102 s. It now records the reply to a new request.
+Against the bare rates of the other runs, the 116,000 of the third run would be 58 to 73%.

@@ -82,6 +82,7 @@ did not run, and a run without any server fault passed.
 | 14 | 9104 | Full, ten hosts, 330 s | f5a562b | 2,012 ms | 101, 101 ms | **Failed** `precondition_respected` ([cause](#run-14)); passed the other 37 |
 | 15 | 9105 | Small, local, on three cores | 1e5ff91 | 1,959 ms | | Passed all 37 checks |
 | 16 | 9105 | Full, ten hosts, 330 s | 1e5ff91 | 2,016 ms | 110, 106 ms | [Passed](#run-16) all 38 checks that had observations |
+| 17 | 9201 | Full, local, with an old disk and a replacement | f39a156 | 2,008 ms | 91, 88 ms | Passed all 38 checks that had observations |
 
 The p99 values are the fleet's. The worst site had 104 and 99 ms in run 12, 105 and 106 ms in run 14, and 118 and 111 ms
 in run 16.
@@ -199,4 +200,4 @@ does not test that rejection.
 
 - There are three runs on separate machines. None had an old disk, a replacement or a clock fault.
 - Nothing shows how many unsynced writes each power loss dropped.
-- The changes for separate machines add or tighten checks. A second model has read only 7fdaeec.
+- The changes for separate machines add or tighten checks. A second model has read only 7fdaeec and 635d59b.
