@@ -132,3 +132,5 @@ The ratios of 352% and 302% are invalid. The bare server managed 47,000 and 39,0
 certificates. It recorded its reply after the gateway's round, with the request from before that round. A hash chain
 probably ended in between: chains last 102.4 s there, and a run took 102 s. It now records the reply to a new request.
 Against the bare rates of the other runs, the 116,000 of the third run would be 58 to 73%.
+Thirteen rounds with the correction, on another machine and across the end of a chain, gave 86, 80, 88, 88, 90, 67, 80,
+82, 85, 74, 91, 85 and 68%.
