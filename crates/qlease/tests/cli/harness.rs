@@ -83,6 +83,13 @@ pub(crate) struct TestCluster {
 
 impl TestCluster {
     pub(crate) fn start() -> Self {
+        let cluster = Self::start_without_site();
+        cluster.run_for_json("site create north --zone dock,lift");
+        cluster
+    }
+
+    /// Starts the servers, and leaves the creation of `north` to the caller.
+    pub(crate) fn start_without_site() -> Self {
         let lock = acquire_cluster_lock();
         let directory = tempfile::tempdir().unwrap();
         let nodes = LocalCluster::open(
@@ -92,13 +99,11 @@ impl TestCluster {
         .unwrap();
         nodes.write_operator_config().unwrap();
         nodes.start_all().unwrap();
-        let cluster = Self {
+        Self {
             nodes,
             directory,
             _lock: lock,
-        };
-        cluster.run_for_json("site create north --zone dock,lift");
-        cluster
+        }
     }
 
     pub(crate) fn run_command(&self, arguments: &str) -> CommandOutput {

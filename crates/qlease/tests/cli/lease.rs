@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use qlease_clock::read_wall_time;
-use qlease_cluster::{ClusterSpec, LocalCluster};
 use qlease_core::fixtures::TestCluster;
 
-use crate::harness::{PROGRAM, acquire_cluster_lock, run_qlease, run_with_timeout};
+use crate::harness::{self, run_qlease, run_with_timeout};
 
 #[test]
 fn r4_verify_accepts_only_an_intact_unexpired_lease() {
@@ -38,15 +37,8 @@ fn r4_verify_accepts_only_an_intact_unexpired_lease() {
 
 #[test]
 fn fetch_returns_a_lease_until_the_robot_is_revoked() {
-    let _lock = acquire_cluster_lock();
-    let directory = tempfile::tempdir().unwrap();
-    let cluster = LocalCluster::open(
-        directory.path(),
-        ClusterSpec::new(PROGRAM, vec!["north".into()]),
-    )
-    .unwrap();
-    cluster.start_all().unwrap();
-    cluster.write_operator_config().unwrap();
+    let cluster = harness::TestCluster::start_without_site();
+    let directory = &cluster.directory;
     let run_command =
         |arguments: &str| run_with_timeout(directory.path(), arguments, Duration::from_secs(60));
     run_command("site create north").assert_success();
@@ -65,7 +57,7 @@ fn fetch_returns_a_lease_until_the_robot_is_revoked() {
 
     run_command("robot revoke robot-1 --reason test --yes").assert_success();
     run_command("lease fetch robot-1 --out other").assert_failure(1, "revoked");
-    std::thread::sleep(cluster.get_trust_bundle().timing.revocation_bound());
+    std::thread::sleep(cluster.nodes.get_trust_bundle().timing.revocation_bound());
     run_command("lease verify lease").assert_failure(1, "expired");
     run_command("lease fetch robot-1 --out other --site north").assert_failure(1, "no grant");
     assert!(!directory.path().join("other").exists());
