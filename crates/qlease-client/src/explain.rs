@@ -176,16 +176,28 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
             "Run `qlease doctor`, and check the [gateways] table of the operator configuration.",
         ));
     }
-    let Some(report) = site_status
-        .robots
-        .get(&robot.id)
-        .filter(|report| !report.is_stale())
-    else {
-        return Some(Finding::new(
-            "no_report",
-            "No gateway has a recent report from the robot.",
-            "Check that the robot runs with the enrolled key and reaches a gateway of its site.",
-        ));
+    let Some(report) = site_status.get_current_report(&robot.id) else {
+        return Some(
+            match site_status
+                .gateways
+                .iter()
+                .find(|gateway| gateway.error.is_some())
+            {
+                Some(gateway) => Finding::new(
+                    "no_gateway",
+                    format!(
+                        "The robot's motion mode is unknown: it may report to gateway {}, which gives this client no reports.",
+                        gateway.address
+                    ),
+                    "Run `qlease doctor`, and repair that gateway.",
+                ),
+                None => Finding::new(
+                    "no_report",
+                    "No gateway has a recent report from the robot.",
+                    "Check that the robot runs with the enrolled key and reaches a gateway of its site.",
+                ),
+            },
+        );
     };
     let reason = report.status.conservative_reason?;
     let next_step = match reason {
@@ -211,7 +223,10 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
     };
     Some(Finding::new(
         "conservative",
-        format!("The robot reports conservative mode: {reason}."),
+        format!(
+            "The robot reports conservative mode: {reason}. The report is {} s old.",
+            report.age_ms / 1000
+        ),
         next_step,
     ))
 }

@@ -33,6 +33,6 @@ pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
 pub use log::{DecisionState, DecisionStatus};
 pub use report::{ChangeReport, DecisionReport, EntryReport, EntryResult};
 pub use selection::{RobotOperation, RobotViewPage, Selection, Selector};
-pub use site_status::{GatewayStatus, ModeCounts, SiteStatus};
+pub use site_status::{GatewayStatus, ModeCounts, ReportedMode, SiteStatus};
 pub use submit::Progress;
 pub use summary::{DecisionSummary, EntrySummary, format_time};

@@ -5,17 +5,23 @@
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::iter::Sum;
 use std::time::Duration;
 
 use qlease_config::HostAddress;
 use qlease_core::status::{
-    ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
+    REPORT_INTERVAL, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest,
+    SiteStatusResponse,
 };
 use qlease_core::{RobotId, SiteVersion, codec};
 use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
-use serde::Serialize;
+use qlease_registry::RobotStatus;
+use serde::{Deserialize, Serialize};
 
 use crate::Client;
+
+/// How late a periodic report may arrive before it counts as overdue.
+const REPORT_DELAY_MAX: Duration = Duration::from_secs(1);
 
 const UNCONFIRMED_KEY_MESSAGE: &str = "reports are withheld because the replicas have not confirmed the operator's key to the gateway";
 
@@ -39,36 +45,102 @@ pub struct GatewayStatus {
     pub error: Option<String>,
 }
 
-/// The number of robots in each motion mode.
+/// What the gateways' reports say about a robot's motion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReportedMode {
+    /// It recently reported normal mode.
+    Normal,
+    /// It recently reported conservative mode.
+    Conservative,
+    /// It recently reported that it limits its speed in neither mode.
+    NotEnforcing,
+    /// It is active and every gateway answers, but none has a recent report.
+    Silent,
+    /// There is no recent report, and a running robot need not have one: a gateway does not answer,
+    /// or the robot has no grant, without which it cannot start to report.
+    Unknown,
+}
+
+/// The number of robots in each [`ReportedMode`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "`ReportedMode` describes each field")]
 pub struct ModeCounts {
-    /// Robots that recently reported normal mode.
     pub normal: usize,
-    /// Robots that recently reported conservative mode.
     pub conservative: usize,
-    /// Robots whose latest report is stale.
+    pub not_enforcing: usize,
     pub silent: usize,
+    pub unknown: usize,
 }
 
 impl ModeCounts {
     /// Counts one robot.
-    pub fn add_report(&mut self, report: &ReportedStatus) {
-        match report.status.conservative_reason {
-            _ if report.is_stale() => self.silent += 1,
-            Some(_) => self.conservative += 1,
-            None => self.normal += 1,
+    pub fn add_robot(&mut self, mode: ReportedMode) {
+        match mode {
+            ReportedMode::Normal => self.normal += 1,
+            ReportedMode::Conservative => self.conservative += 1,
+            ReportedMode::NotEnforcing => self.not_enforcing += 1,
+            ReportedMode::Silent => self.silent += 1,
+            ReportedMode::Unknown => self.unknown += 1,
         }
     }
 }
 
-impl SiteStatus {
-    /// Counts the robots that have reported, by motion mode.
-    pub fn count_modes(&self) -> ModeCounts {
-        let mut counts = ModeCounts::default();
-        self.robots
-            .values()
-            .for_each(|report| counts.add_report(report));
+impl FromIterator<ReportedMode> for ModeCounts {
+    fn from_iter<I: IntoIterator<Item = ReportedMode>>(modes: I) -> Self {
+        let mut counts = Self::default();
+        modes.into_iter().for_each(|mode| counts.add_robot(mode));
         counts
+    }
+}
+
+impl Sum for ModeCounts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |left, right| Self {
+            normal: left.normal + right.normal,
+            conservative: left.conservative + right.conservative,
+            not_enforcing: left.not_enforcing + right.not_enforcing,
+            silent: left.silent + right.silent,
+            unknown: left.unknown + right.unknown,
+        })
+    }
+}
+
+impl SiteStatus {
+    /// Returns the mode of `robot`, whose status in the registry is `status`.
+    pub fn get_mode(&self, robot: &RobotId, status: RobotStatus) -> ReportedMode {
+        match self.get_current_report(robot) {
+            Some(report) if report.status.conservative_reason.is_some() => {
+                ReportedMode::Conservative
+            }
+            // A report of normal mode dates from before the robot lost its grant.
+            _ if status != RobotStatus::Active => ReportedMode::Unknown,
+            Some(_) => ReportedMode::Normal,
+            None if self.is_complete() => ReportedMode::Silent,
+            None => ReportedMode::Unknown,
+        }
+    }
+
+    /// Counts the robots that have reported, as if all were active.
+    pub fn count_modes(&self) -> ModeCounts {
+        self.robots
+            .keys()
+            .map(|robot| self.get_mode(robot, RobotStatus::Active))
+            .collect()
+    }
+
+    /// Returns the report of `robot`, unless it is stale or its successor is overdue and may be on a
+    /// gateway that does not answer.
+    pub(crate) fn get_current_report(&self, robot: &RobotId) -> Option<&ReportedStatus> {
+        self.robots.get(robot).filter(|report| {
+            let is_overdue =
+                Duration::from_millis(report.age_ms) > REPORT_INTERVAL + REPORT_DELAY_MAX;
+            !report.is_stale() && (!is_overdue || self.is_complete())
+        })
+    }
+
+    fn is_complete(&self) -> bool {
+        !self.gateways.is_empty() && self.gateways.iter().all(|gateway| gateway.error.is_none())
     }
 }
 

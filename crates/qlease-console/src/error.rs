@@ -33,6 +33,8 @@ pub(crate) enum ApiError {
     InvalidRequest(String),
     #[error("{0} operations are in progress; retry when one has finished")]
     TooManyOperations(usize),
+    #[error("the sites are unknown, because no read from a quorum of replicas has finished yet")]
+    UnknownSites,
     #[error("{}", .0.body_text())]
     Body(#[from] JsonRejection),
     #[error("{}", .0.body_text())]
@@ -61,7 +63,9 @@ impl IntoResponse for ApiError {
                 (StatusCode::BAD_REQUEST, "invalid_request")
             }
             Self::Client(ClientError::Rejected(_)) => (StatusCode::FORBIDDEN, "rejected"),
-            Self::Client(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Self::UnknownSites | Self::Client(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
         };
         (
             status,

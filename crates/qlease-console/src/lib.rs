@@ -1,7 +1,7 @@
 //! The web console and its HTTP API.
 //!
 //! The console runs on the operator's machine and signs with that operator's key. It never runs on
-//! a replica, because a replica may lie. `assets/openapi.yaml` specifies the API.
+//! a replica, because a replica may be Byzantine. `assets/openapi.yaml` specifies the API.
 
 mod access;
 mod api;
@@ -9,6 +9,8 @@ mod assets;
 mod error;
 mod monitor;
 mod operation;
+mod registry_cache;
+mod report_tracker;
 mod server;
 
 pub use access::AccessToken;

@@ -2,33 +2,33 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use qlease_client::{Client, ClusterHealth, ModeCounts, SiteStatus};
+use qlease_client::{Client, ClusterHealth, ModeCounts, ReportedMode, SiteStatus};
 use qlease_config::HostAddress;
 use qlease_core::RobotId;
-use qlease_registry::SiteSummary;
-use serde::{Deserialize, Serialize};
+use qlease_registry::{RobotStatus, SiteSummary};
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
+use crate::registry_cache::RegistryCache;
+use crate::report_tracker::ReportTracker;
+
 /// The time between polls, and the timeout of each.
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// Ten minutes of history.
-const SAMPLE_COUNT_MAX: usize = 300;
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const HISTORY_DURATION_MS: u64 = 600_000;
 
 /// The result of the latest poll.
 #[derive(Debug)]
 pub(crate) struct Snapshot {
+    /// When the poll began.
     pub(crate) time_ms: u64,
     pub(crate) health: ClusterHealth,
-    /// The result of the latest successful read.
-    pub(crate) sites: Vec<SiteSummary>,
-    /// Why the latest read of `sites` failed.
-    pub(crate) read_error: Option<String>,
+    pub(crate) registry: RegistryCache,
     /// The advisory reports by site name.
     pub(crate) reports: BTreeMap<String, SiteStatus>,
+    /// Oldest first. The last is that of this poll, unless the sites are still unknown.
     pub(crate) samples: VecDeque<Arc<ModeSample>>,
 }
 
@@ -39,119 +39,107 @@ pub(crate) struct ModeSample {
     pub(crate) sites: BTreeMap<String, ModeCounts>,
 }
 
-/// A robot's reported motion mode, or `Silent` without a recent report.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum ReportedMode {
-    Normal,
-    Conservative,
-    Silent,
-}
-
 impl Snapshot {
-    pub(crate) fn get_mode(&self, site: &str, robot: &RobotId) -> ReportedMode {
-        let report = self
-            .reports
-            .get(site)
-            .and_then(|status| status.robots.get(robot));
-        match report.filter(|report| !report.is_stale()) {
-            None => ReportedMode::Silent,
-            Some(report) if report.status.conservative_reason.is_some() => {
-                ReportedMode::Conservative
-            }
-            Some(_) => ReportedMode::Normal,
-        }
+    pub(crate) fn get_mode(
+        &self,
+        site: &str,
+        robot: &RobotId,
+        status: RobotStatus,
+    ) -> ReportedMode {
+        let reports = self.reports.get(site);
+        reports.map_or(ReportedMode::Unknown, |reports| {
+            reports.get_mode(robot, status)
+        })
     }
 
-    /// Counts the robots of `site`. Active robots that have never reported count as silent.
-    pub(crate) fn count_modes(&self, site: &SiteSummary) -> ModeCounts {
-        let counts = self
-            .reports
-            .get(&site.name)
-            .map(SiteStatus::count_modes)
-            .unwrap_or_default();
-        let unreported_count =
-            (site.active_count as usize).saturating_sub(counts.normal + counts.conservative);
-        ModeCounts {
-            silent: counts.silent.max(unreported_count),
-            ..counts
-        }
+    /// Returns each active or revoked robot of `site` with its mode.
+    pub(crate) fn list_modes<'a>(
+        &'a self,
+        site: &'a SiteSummary,
+    ) -> impl Iterator<Item = (&'a RobotId, ReportedMode)> {
+        let members = self.registry.get_members(site.id).iter();
+        members.map(|(id, member)| (id, self.get_mode(&site.name, id, member.status)))
+    }
+
+    fn add_sample(&mut self) {
+        let sites = self.registry.sites.iter().map(|site| {
+            let modes = self.list_modes(site).map(|(_, mode)| mode);
+            (site.name.clone(), modes.collect())
+        });
+        let sample = ModeSample {
+            time_ms: self.time_ms,
+            sites: sites.collect(),
+        };
+        let window_ms = self.time_ms.saturating_sub(HISTORY_DURATION_MS)..self.time_ms;
+        self.samples
+            .retain(|sample| window_ms.contains(&sample.time_ms));
+        self.samples.push_back(Arc::new(sample));
     }
 }
 
 pub(crate) struct Monitor {
     client: Client,
-    gateways: BTreeMap<String, Vec<HostAddress>>,
-    sender: watch::Sender<Arc<Snapshot>>,
+    gateways: BTreeMap<String, (Vec<HostAddress>, ReportTracker)>,
+    registry: watch::Receiver<RegistryCache>,
 }
 
 impl Monitor {
-    /// Takes the first snapshot.
-    pub(crate) async fn start(
+    pub(crate) fn new(
         client: &Client,
         gateways: BTreeMap<String, Vec<HostAddress>>,
+        registry: watch::Receiver<RegistryCache>,
     ) -> Self {
-        let client = client.with_timeout(POLL_INTERVAL);
-        let sender = watch::Sender::new(take_snapshot(&client, &gateways, None).await);
+        let gateways = gateways
+            .into_iter()
+            .map(|(site, addresses)| (site, (addresses, ReportTracker::default())));
         Self {
-            client,
-            gateways,
-            sender,
+            client: client.with_timeout(POLL_INTERVAL),
+            gateways: gateways.collect(),
+            registry,
         }
     }
 
-    pub(crate) fn subscribe(&self) -> watch::Receiver<Arc<Snapshot>> {
-        self.sender.subscribe()
-    }
-
-    pub(crate) async fn poll_cluster(self) {
+    pub(crate) async fn poll_cluster(mut self, sender: watch::Sender<Arc<Snapshot>>) {
         let mut interval = tokio::time::interval(POLL_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             interval.tick().await;
-            let previous = self.sender.borrow().clone();
-            self.sender
-                .send_replace(take_snapshot(&self.client, &self.gateways, Some(&previous)).await);
+            let samples = sender.borrow().samples.clone();
+            sender.send_replace(self.take_snapshot(samples).await);
         }
+    }
+
+    pub(crate) async fn take_snapshot(
+        &mut self,
+        samples: VecDeque<Arc<ModeSample>>,
+    ) -> Arc<Snapshot> {
+        let (client, time_ms, start_time) = (&self.client, read_time_ms(), Instant::now());
+        let reports = self
+            .gateways
+            .iter_mut()
+            .map(|(site, (addresses, tracker))| async move {
+                let mut status = client
+                    .fetch_site_status(addresses, None, POLL_INTERVAL)
+                    .await;
+                tracker.remove_superseded_reports(&mut status, start_time);
+                (site.clone(), status)
+            });
+        let (health, reports) = tokio::join!(client.get_cluster_health(), join_all(reports));
+        let mut snapshot = Snapshot {
+            time_ms,
+            health,
+            registry: self.registry.borrow().clone(),
+            reports: reports.into_iter().collect(),
+            samples,
+        };
+        if snapshot.registry.time_ms.is_some() {
+            snapshot.add_sample();
+        }
+        Arc::new(snapshot)
     }
 }
 
-async fn take_snapshot(
-    client: &Client,
-    gateways: &BTreeMap<String, Vec<HostAddress>>,
-    previous: Option<&Snapshot>,
-) -> Arc<Snapshot> {
-    let reports = join_all(
-        gateways
-            .values()
-            .map(|addresses| client.fetch_site_status(addresses, None, POLL_INTERVAL)),
-    );
-    let (health, sites, reports) =
-        tokio::join!(client.get_cluster_health(), client.list_sites(), reports);
-    let mut snapshot = Snapshot {
-        time_ms: qlease_clock::read_wall_time().as_micros() / 1000,
-        health,
-        read_error: sites.as_ref().err().map(ToString::to_string),
-        sites: sites
-            .ok()
-            .or_else(|| previous.map(|previous| previous.sites.clone()))
-            .unwrap_or_default(),
-        reports: gateways.keys().cloned().zip(reports).collect(),
-        samples: previous
-            .map(|previous| previous.samples.clone())
-            .unwrap_or_default(),
-    };
-    let sites = snapshot
-        .sites
-        .iter()
-        .map(|site| (site.name.clone(), snapshot.count_modes(site)))
-        .collect();
-    if snapshot.samples.len() == SAMPLE_COUNT_MAX {
-        snapshot.samples.pop_front();
-    }
-    snapshot.samples.push_back(Arc::new(ModeSample {
-        time_ms: snapshot.time_ms,
-        sites,
-    }));
-    Arc::new(snapshot)
+/// Returns the Unix time in milliseconds.
+pub(crate) fn read_time_ms() -> u64 {
+    qlease_clock::read_wall_time().as_micros() / 1000
 }

@@ -1,5 +1,6 @@
 //! Starts the console's tasks and serves HTTP.
 
+use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -9,12 +10,14 @@ use axum::routing::get;
 use qlease_client::{Client, ClientOptions};
 use qlease_config::OperatorConfig;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::access::{require_local_origin, require_token};
 use crate::api::{ApiState, create_api_router};
 use crate::assets::get_asset;
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, POLL_INTERVAL};
+use crate::registry_cache::{RegistryCache, follow_registry};
 use crate::{AccessToken, ConsoleError};
 
 /// A running console. Dropping it stops it.
@@ -38,16 +41,22 @@ impl Console {
             .map_err(describe_error)?;
         let address = listener.local_addr().map_err(describe_error)?;
         let client = Client::connect(ClientOptions::from_config(config)?)?;
-        let monitor = Monitor::start(&client, config.gateways.clone()).await;
-        let state = Arc::new(ApiState::new(client, monitor.subscribe()));
+        let mut tasks = JoinSet::new();
+        let (registry_sender, mut registry) = watch::channel(RegistryCache::default());
+        tasks.spawn(follow_registry(client.clone(), registry_sender));
+        // After a timeout, the sites are unknown until the first read ends.
+        let _ = tokio::time::timeout(POLL_INTERVAL, registry.changed()).await;
+        let mut monitor = Monitor::new(&client, config.gateways.clone(), registry.clone());
+        let (snapshot_sender, snapshots) =
+            watch::channel(monitor.take_snapshot(VecDeque::new()).await);
+        let state = Arc::new(ApiState::new(client, snapshots, registry));
         let api = create_api_router(state).layer(from_fn_with_state(token.clone(), require_token));
         let router = Router::new()
             .nest("/api/v1", api)
             .fallback(get(get_asset))
             .layer(from_fn(require_local_origin));
 
-        let mut tasks = JoinSet::new();
-        tasks.spawn(monitor.poll_cluster());
+        tasks.spawn(monitor.poll_cluster(snapshot_sender));
         tasks.spawn(async {
             axum::serve(listener, router)
                 .await

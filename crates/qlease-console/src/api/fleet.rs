@@ -2,18 +2,20 @@
 
 use axum::Json;
 use qlease_client::{ClusterHealth, GatewayStatus, ModeCounts};
-use qlease_registry::{RobotFilter, SiteSummary};
+use qlease_registry::{RobotStatus, SiteSummary};
 use serde::{Deserialize, Serialize};
 
 use super::{ApiResult, Path, Query, SharedState};
 use crate::error::ApiError;
-use crate::monitor::Snapshot;
+use crate::monitor::{Snapshot, read_time_ms};
 
 #[derive(Serialize)]
 pub(super) struct Overview {
     time_ms: u64,
+    age_ms: u64,
     health: ClusterHealth,
     read_error: Option<String>,
+    sites_time_ms: Option<u64>,
     sites: Vec<SiteOverview>,
 }
 
@@ -45,19 +47,30 @@ pub(super) struct Zone {
 
 pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
     let snapshot = state.get_snapshot();
-    let sites = snapshot.sites.iter().map(|site| SiteOverview {
-        summary: site.clone(),
-        modes: snapshot.count_modes(site),
-        gateways: snapshot
-            .reports
-            .get(&site.name)
-            .map(|status| status.gateways.clone())
-            .unwrap_or_default(),
+    let sites = snapshot.registry.sites.iter().filter_map(|site| {
+        let reports = snapshot.reports.get(&site.name);
+        Some(SiteOverview {
+            summary: site.clone(),
+            modes: *snapshot.samples.back()?.sites.get(&site.name)?,
+            gateways: reports
+                .map(|status| status.gateways.clone())
+                .unwrap_or_default(),
+        })
     });
+    let sites_time_ms = snapshot.registry.time_ms;
+    let newest_error = state.registry.borrow().read_error.clone();
     Json(Overview {
         time_ms: snapshot.time_ms,
+        age_ms: read_time_ms().saturating_sub(snapshot.time_ms),
         health: snapshot.health.clone(),
-        read_error: snapshot.read_error.clone(),
+        read_error: newest_error
+            .or_else(|| snapshot.registry.read_error.clone())
+            .or_else(|| {
+                sites_time_ms
+                    .is_none()
+                    .then(|| ApiError::UnknownSites.to_string())
+            }),
+        sites_time_ms,
         sites: sites.collect(),
     })
 }
@@ -72,19 +85,13 @@ pub(super) async fn get_history(
         .map(|name| find_site(&snapshot, &name))
         .transpose()?;
     let samples = snapshot.samples.iter().map(|sample| {
-        let mut modes = ModeCounts::default();
-        for (_, counts) in sample
+        let sites = sample
             .sites
             .iter()
-            .filter(|(name, _)| site.is_none_or(|site| site.name == **name))
-        {
-            modes.normal += counts.normal;
-            modes.conservative += counts.conservative;
-            modes.silent += counts.silent;
-        }
+            .filter(|(name, _)| site.is_none_or(|site| site.name == **name));
         HistorySample {
             time_ms: sample.time_ms,
-            modes,
+            modes: sites.map(|(_, counts)| *counts).sum(),
         }
     });
     Ok(Json(samples.collect()))
@@ -104,32 +111,25 @@ pub(super) async fn list_zones(
             modes: ModeCounts::default(),
         })
         .collect();
-    let filter = RobotFilter {
-        site_id: Some(site.id),
-        ..RobotFilter::default()
-    };
-    for (robot, record) in state.client.list_robots(&filter).await? {
-        let report = snapshot
-            .reports
-            .get(&name)
-            .and_then(|status| status.robots.get(&robot));
-        for zone_id in record
-            .get_active_enrolment()
-            .iter()
-            .flat_map(|enrolment| enrolment.zones.iter())
-        {
-            match (zones.get_mut(usize::from(zone_id.0)), report) {
-                (Some(zone), Some(report)) => zone.modes.add_report(report),
-                (Some(zone), None) => zone.modes.silent += 1,
-                // The zone was created after the snapshot.
-                (None, _) => {}
+    let members = snapshot.registry.get_members(site.id).iter();
+    for (robot, member) in members.filter(|(_, member)| member.status == RobotStatus::Active) {
+        let mode = snapshot.get_mode(&name, robot, member.status);
+        for zone_id in member.zones.iter() {
+            // The robot may have been read after the site, and be in a newer zone.
+            if let Some(zone) = zones.get_mut(usize::from(zone_id.0)) {
+                zone.modes.add_robot(mode);
             }
         }
     }
     Ok(Json(zones))
 }
 
+pub(super) fn get_sites(snapshot: &Snapshot) -> Result<&[SiteSummary], ApiError> {
+    snapshot.registry.time_ms.ok_or(ApiError::UnknownSites)?;
+    Ok(&snapshot.registry.sites)
+}
+
 fn find_site<'a>(snapshot: &'a Snapshot, name: &str) -> Result<&'a SiteSummary, ApiError> {
-    let site = snapshot.sites.iter().find(|site| site.name == name);
+    let site = get_sites(snapshot)?.iter().find(|site| site.name == name);
     site.ok_or_else(|| ApiError::NotFound(format!("site {name:?}")))
 }

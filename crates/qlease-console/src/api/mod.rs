@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use crate::error::ApiError;
 use crate::monitor::Snapshot;
 use crate::operation::OperationTable;
+use crate::registry_cache::RegistryCache;
 
 const DEFAULT_PAGE_SIZE: usize = 50;
 const PAGE_SIZE_MAX: usize = 1000;
@@ -26,14 +27,20 @@ type ApiResult<T> = Result<axum::Json<T>, ApiError>;
 pub(crate) struct ApiState {
     client: Client,
     snapshots: watch::Receiver<Arc<Snapshot>>,
+    registry: watch::Receiver<RegistryCache>,
     operations: OperationTable,
 }
 
 impl ApiState {
-    pub(crate) fn new(client: Client, snapshots: watch::Receiver<Arc<Snapshot>>) -> Self {
+    pub(crate) fn new(
+        client: Client,
+        snapshots: watch::Receiver<Arc<Snapshot>>,
+        registry: watch::Receiver<RegistryCache>,
+    ) -> Self {
         Self {
             client,
             snapshots,
+            registry,
             operations: OperationTable::default(),
         }
     }

@@ -1,14 +1,15 @@
 //! Robot search and explanation.
 
 use axum::Json;
-use qlease_client::{Explanation, RobotView, Selector};
+use qlease_client::{Explanation, ReportedMode, RobotView, RobotViewPage, Selector};
 use qlease_core::RobotId;
 use qlease_registry::{LabelError, RobotStatus};
 use serde::{Deserialize, Serialize};
 
-use super::{ApiResult, Path, Query, SharedState, validate_page_size};
+use super::fleet::get_sites;
+use super::{ApiResult, ApiState, PAGE_SIZE_MAX, Path, Query, SharedState, validate_page_size};
 use crate::error::ApiError;
-use crate::monitor::{ReportedMode, Snapshot};
+use crate::monitor::Snapshot;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -18,12 +19,13 @@ pub(super) struct RobotQuery {
     zone: Option<String>,
     labels: String,
     status: Option<RobotStatus>,
+    mode: Option<ReportedMode>,
     conservative: bool,
     cursor: Option<RobotId>,
     limit: Option<usize>,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 pub(super) struct RobotPage {
     robots: Vec<WithMode<RobotView>>,
     next_cursor: Option<RobotId>,
@@ -42,17 +44,7 @@ pub(super) async fn list_robots(
 ) -> ApiResult<RobotPage> {
     let snapshot = state.get_snapshot();
     let limit = validate_page_size(query.limit)?;
-    let mut ids = Vec::new();
-    if query.conservative {
-        ids = find_conservative_robots(&snapshot, &query);
-        if ids.is_empty() {
-            return Ok(Json(RobotPage::default()));
-        }
-    }
-    let id_cursor = (ids.len() > limit).then(|| ids[limit - 1].clone());
-    ids.truncate(limit);
     let selector = Selector {
-        ids,
         site: query.site,
         zones: Vec::from_iter(query.zone),
         labels: query
@@ -61,18 +53,30 @@ pub(super) async fn list_robots(
             .map_err(|error: LabelError| ApiError::InvalidRequest(error.to_string()))?,
         status: query.status,
         search: query.search,
+        ..Selector::default()
     };
-    let page = state
-        .client
-        .search_robots(&selector, query.cursor, limit)
-        .await?;
+    let page = match query
+        .mode
+        .or(query.conservative.then_some(ReportedMode::Conservative))
+    {
+        Some(mode) => {
+            let ids = find_robots_in_mode(&snapshot, mode, &selector, query.cursor.as_ref())?;
+            search_among_robots(&state, selector, &ids, limit).await?
+        }
+        None => {
+            state
+                .client
+                .search_robots(&selector, query.cursor, limit)
+                .await?
+        }
+    };
     let robots = page.robots.into_iter().map(|robot| WithMode {
         mode: get_mode(&snapshot, &robot),
         value: robot,
     });
     Ok(Json(RobotPage {
         robots: robots.collect(),
-        next_cursor: page.next_cursor.or(id_cursor),
+        next_cursor: page.next_cursor,
     }))
 }
 
@@ -88,27 +92,62 @@ pub(super) async fn get_robot(
 }
 
 fn get_mode(snapshot: &Snapshot, robot: &RobotView) -> ReportedMode {
-    robot.site.as_ref().map_or(ReportedMode::Silent, |site| {
-        snapshot.get_mode(site, &robot.id)
+    robot.site.as_ref().map_or(ReportedMode::Unknown, |site| {
+        snapshot.get_mode(site, &robot.id, robot.status)
     })
 }
 
-/// Returns the sorted IDs after the cursor. Replicas cannot filter by mode, which only gateways know.
-fn find_conservative_robots(snapshot: &Snapshot, query: &RobotQuery) -> Vec<RobotId> {
-    let sites = snapshot
-        .reports
+/// Returns the sorted IDs after `cursor`. Replicas cannot filter by mode, which only gateways know.
+fn find_robots_in_mode<'a>(
+    snapshot: &'a Snapshot,
+    mode: ReportedMode,
+    selector: &Selector,
+    cursor: Option<&RobotId>,
+) -> Result<Vec<&'a RobotId>, ApiError> {
+    let mut ids: Vec<_> = get_sites(snapshot)?
         .iter()
-        .filter(|(name, _)| query.site.as_ref().is_none_or(|site| site == *name));
-    let mut ids: Vec<_> = sites
-        .flat_map(|(site, status)| {
-            status
-                .robots
-                .keys()
-                .filter(|id| snapshot.get_mode(site, id) == ReportedMode::Conservative)
+        .filter(|site| {
+            selector
+                .site
+                .as_ref()
+                .is_none_or(|name| name.eq_ignore_ascii_case(&site.name))
         })
-        .filter(|id| Some(*id) > query.cursor.as_ref())
-        .cloned()
+        .flat_map(|site| snapshot.list_modes(site))
+        .filter_map(|(id, robot_mode)| (robot_mode == mode && Some(id) > cursor).then_some(id))
         .collect();
     ids.sort_unstable();
-    ids
+    Ok(ids)
+}
+
+/// Returns the first `limit` of the sorted `ids` that `selector` matches.
+async fn search_among_robots(
+    state: &ApiState,
+    mut selector: Selector,
+    ids: &[&RobotId],
+    limit: usize,
+) -> Result<RobotViewPage, ApiError> {
+    if ids.is_empty() {
+        // A misspelt site or zone is an error, not an empty page.
+        state.client.search_robots(&selector, None, 1).await?;
+    }
+    let mut robots = Vec::new();
+    for chunk in ids.chunks(PAGE_SIZE_MAX) {
+        selector.ids = chunk.iter().copied().cloned().collect();
+        robots.extend(
+            state
+                .client
+                .search_robots(&selector, None, limit + 1)
+                .await?
+                .robots,
+        );
+        if robots.len() > limit {
+            break;
+        }
+    }
+    let next_cursor = (robots.len() > limit).then(|| robots[limit - 1].id.clone());
+    robots.truncate(limit);
+    Ok(RobotViewPage {
+        robots,
+        next_cursor,
+    })
 }

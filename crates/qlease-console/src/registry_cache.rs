@@ -1,0 +1,117 @@
+//! A copy of the sites and of each robot's site, status and zones, which follows the audit log.
+//!
+//! Gateways know only the robots that report. The copy names the others, also without a quorum.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use qlease_client::{Client, ClientError};
+use qlease_core::{RobotId, SiteId, ZoneSet};
+use qlease_registry::{RobotFilter, RobotRecord, RobotStatus, SiteSummary};
+use tokio::sync::watch;
+
+use crate::monitor::{POLL_INTERVAL, read_time_ms};
+
+const REFRESH_DELAY: Duration = Duration::from_millis(500);
+/// A copy that is more decisions behind is read anew.
+const DECISION_COUNT_MAX: u64 = 200;
+
+/// An active or revoked robot.
+#[derive(Clone, Debug)]
+pub(crate) struct SiteMember {
+    pub(crate) status: RobotStatus,
+    pub(crate) zones: ZoneSet,
+}
+
+type MemberTable = BTreeMap<SiteId, BTreeMap<RobotId, SiteMember>>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RegistryCache {
+    /// When a quorum last confirmed the content, or `None` if it is unknown.
+    pub(crate) time_ms: Option<u64>,
+    /// Why the latest refresh failed.
+    pub(crate) read_error: Option<String>,
+    pub(crate) sites: Arc<[SiteSummary]>,
+    members: Arc<MemberTable>,
+    /// The content reflects at least the decisions up to this audit log sequence.
+    sequence: Option<u64>,
+}
+
+impl RegistryCache {
+    pub(crate) fn get_members(&self, site_id: SiteId) -> &BTreeMap<RobotId, SiteMember> {
+        static NO_MEMBERS: BTreeMap<RobotId, SiteMember> = BTreeMap::new();
+        self.members.get(&site_id).unwrap_or(&NO_MEMBERS)
+    }
+
+    /// Changes nothing if it fails.
+    async fn refresh_content(&mut self, client: &Client) -> Result<(), ClientError> {
+        let time_ms = read_time_ms();
+        let head = client.with_timeout(POLL_INTERVAL).get_log_head().await?;
+        if self.sequence != Some(head.sequence) {
+            let sites = client.list_sites().await?;
+            let (mut members, records) = match self.list_changed_ids(client, head.sequence).await {
+                Some(ids) => {
+                    let records = client.get_robots(&ids).await?;
+                    let mut members = MemberTable::clone(&self.members);
+                    for robots in members.values_mut() {
+                        robots.retain(|id, _| ids.binary_search(id).is_err());
+                    }
+                    let records = records.into_iter().map(Option::unwrap_or_default);
+                    (members, ids.into_iter().zip(records).collect())
+                }
+                None => (
+                    MemberTable::new(),
+                    client.list_robots(&RobotFilter::default()).await?,
+                ),
+            };
+            add_members(&mut members, records);
+            (self.sites, self.members) = (sites.into(), members.into());
+        }
+        (self.sequence, self.time_ms) = (Some(head.sequence), Some(time_ms));
+        Ok(())
+    }
+
+    /// Returns a sorted superset of the robots that changed, or `None` if all must be read.
+    async fn list_changed_ids(&self, client: &Client, head_sequence: u64) -> Option<Vec<RobotId>> {
+        let sequence = self.sequence?;
+        if head_sequence.checked_sub(sequence)? > DECISION_COUNT_MAX {
+            return None;
+        }
+        let decisions = client
+            .list_decisions(sequence + 1, head_sequence)
+            .await
+            .ok()?;
+        let entries = decisions.iter().flat_map(|decision| &decision.entries);
+        let ids: BTreeSet<_> = entries
+            .filter_map(|entry| entry.target.parse().ok())
+            .collect();
+        Some(ids.into_iter().collect())
+    }
+}
+
+/// Refreshes the cache in `sender` until the future is dropped.
+pub(crate) async fn follow_registry(client: Client, sender: watch::Sender<RegistryCache>) {
+    let mut cache = RegistryCache::default();
+    loop {
+        let result = cache.refresh_content(&client).await;
+        cache.read_error = result.err().map(|error| error.to_string());
+        sender.send_replace(cache.clone());
+        tokio::time::sleep(REFRESH_DELAY).await;
+    }
+}
+
+fn add_members(members: &mut MemberTable, records: Vec<(RobotId, RobotRecord)>) {
+    for (id, record) in records {
+        if let Some(enrolment) = record.enrolment {
+            let member = SiteMember {
+                status: record.status,
+                zones: enrolment.zones,
+            };
+            members
+                .entry(enrolment.site_id)
+                .or_default()
+                .insert(id, member);
+        }
+    }
+}
