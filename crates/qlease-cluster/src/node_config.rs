@@ -68,6 +68,7 @@ impl LocalCluster {
                     replica_addresses,
                     trust_bundle_file,
                     monitoring_address,
+                    key_file: None,
                     udp: Default::default(),
                 };
                 self.write_with_overrides(node, &config, &self.spec.gateway_overrides)

@@ -21,6 +21,8 @@ pub struct GatewayConfig {
     pub replica_addresses: Vec<HostAddress>,
     /// The trust bundle of any epoch.
     pub trust_bundle_file: PathBuf,
+    /// The gateway's private key. Only a cluster whose feeds are still open serves a gateway without one.
+    pub key_file: Option<PathBuf>,
     /// The HTTP address of the metrics and health endpoints. Without it, none is served.
     pub monitoring_address: Option<SocketAddr>,
     /// How robots' datagrams are received and sent.
@@ -68,7 +70,9 @@ impl GatewayConfig {
 
 impl ConfigFile for GatewayConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
-        vec![&mut self.trust_bundle_file]
+        let mut paths = vec![&mut self.trust_bundle_file];
+        paths.extend(&mut self.key_file);
+        paths
     }
 
     fn validate(&self) -> Result<(), String> {

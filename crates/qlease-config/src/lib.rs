@@ -7,6 +7,7 @@ pub mod address;
 pub mod bundle;
 pub mod file;
 pub mod gateway;
+pub mod gateway_key;
 pub mod keys;
 pub mod operator;
 pub mod replica;

@@ -78,6 +78,22 @@ pub enum FeedMessage {
     EpochChange(EpochChange),
     /// The site does not exist yet. The subscription stays and starts when the site is created.
     UnknownSite,
+    /// The connection's key may not read the site. The subscription stays and starts when it may.
+    Refused(FeedRefusal),
+}
+
+/// Why a replica withholds a site's feed. It reveals nothing about the site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum FeedRefusal {
+    #[error(
+        "gateway has no registered key; set key_file, and pass its gateway.pub to `qlease gateway-key add`"
+    )]
+    UnknownKey,
+    #[error("gateway key is withdrawn; generate a new one with `qlease keygen gateway`")]
+    WithdrawnKey,
+    #[error("gateway key is registered for another site; check site and key_file")]
+    WrongSite,
 }
 
 /// The difference between one version of a site and the version before it.

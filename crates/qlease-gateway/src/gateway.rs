@@ -1,6 +1,5 @@
 //! The whole sans-IO core behind one type.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use qlease_config::UdpConfig;
@@ -11,7 +10,7 @@ use crate::catalog::Catalog;
 use crate::responder::Responder;
 use crate::status_table::StatusTable;
 use crate::subscriber::Subscriber;
-use crate::{FeedError, NotReady, Outbox, Outcome};
+use crate::{AddressPair, FeedError, NotReady, Outbox, Outcome};
 
 /// A gateway without sockets or clocks. Equal seeds and inputs give equal outputs.
 ///
@@ -66,13 +65,13 @@ impl Gateway {
     pub fn handle_datagram(
         &mut self,
         now: MonotonicTime,
-        source: SocketAddr,
+        source: impl Into<AddressPair>,
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Outcome {
-        let outcome = self
-            .responder
-            .handle_datagram(now, &self.catalog, source, datagram, outbox);
+        let outcome =
+            self.responder
+                .handle_datagram(now, &self.catalog, source.into(), datagram, outbox);
         for nonce in self.responder.drain_nonces() {
             self.subscriber.queue_nonce(nonce);
         }

@@ -1,6 +1,6 @@
 //! The per-site server from which robots renew their leases.
 //!
-//! A gateway is untrusted and keeps nothing on disk: it can delay a lease but not forge one. Its
+//! A gateway is untrusted and writes nothing to disk: it can delay a lease but not forge one. Its
 //! sans-IO core has three parts, through which data flows in one direction:
 //!
 //! ```text
@@ -10,6 +10,7 @@
 //! [`Gateway`] joins them on one thread, for tests and simulation. [`runtime`] runs one responder
 //! on each UDP thread, so that signature verification never delays a renewal.
 
+mod address_pair;
 mod catalog;
 mod gateway;
 mod outbox;
@@ -18,9 +19,10 @@ pub mod runtime;
 mod status_table;
 mod subscriber;
 
+pub use address_pair::AddressPair;
 pub use catalog::NotReady;
 pub use gateway::Gateway;
 pub use outbox::Outbox;
 pub use responder::Outcome;
-pub use runtime::{RuntimeError, run};
+pub use runtime::{ProbeError, RuntimeError, check_startup, probe_feed, run};
 pub use subscriber::FeedError;

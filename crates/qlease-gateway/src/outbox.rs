@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 
+use crate::AddressPair;
+
 /// Outgoing datagrams, stored back to back.
 ///
 /// A *burst* is a run of datagrams for one destination in which all but the last have
@@ -12,14 +14,14 @@ use qlease_core::radio::DATAGRAM_SIZE_MAX;
 #[derive(Debug, Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
-    bursts: Vec<(SocketAddr, Range<usize>)>,
+    bursts: Vec<(AddressPair, Range<usize>)>,
 }
 
 impl Outbox {
     /// Adds the burst that `write` appends to its argument, and returns the result of `write`.
     pub fn write_burst<T>(
         &mut self,
-        destination: SocketAddr,
+        destination: AddressPair,
         write: impl FnOnce(&mut Vec<u8>) -> T,
     ) -> T {
         let start = self.bytes.len();
@@ -33,10 +35,11 @@ impl Outbox {
     /// Iterates over the single datagrams and their destinations.
     pub fn datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
         self.chunks(1)
+            .map(|(destination, datagram)| (destination.remote, datagram))
     }
 
     /// Iterates over the bursts, divided into parts of at most `datagram_count` datagrams.
-    pub fn chunks(&self, datagram_count: usize) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+    pub fn chunks(&self, datagram_count: usize) -> impl Iterator<Item = (AddressPair, &[u8])> {
         self.bursts.iter().flat_map(move |(destination, range)| {
             self.bytes[range.clone()]
                 .chunks(datagram_count * DATAGRAM_SIZE_MAX)

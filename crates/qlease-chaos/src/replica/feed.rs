@@ -95,7 +95,7 @@ impl Feed {
                 self.epoch = change.next_bundle.epoch;
                 None
             }
-            FeedMessage::Time { .. } | FeedMessage::UnknownSite => None,
+            FeedMessage::Time { .. } | FeedMessage::UnknownSite | FeedMessage::Refused(_) => None,
         }
     }
 

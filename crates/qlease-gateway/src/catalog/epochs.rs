@@ -1,9 +1,10 @@
 //! The chain of epoch changes that robots follow (R11).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use qlease_core::radio::{ObjectId, Selection};
-use qlease_core::{Epoch, ReplicaId};
+use qlease_core::{Epoch, ReplicaId, TrustBundle};
 
 /// Encoded epoch changes by the epoch that they close.
 ///
@@ -11,20 +12,25 @@ use qlease_core::{Epoch, ReplicaId};
 /// replica's copy and serves a random one, so a robot that rejects a copy soon gets a correct one.
 #[derive(Debug)]
 pub(crate) struct EpochHistory {
-    current_epoch: Epoch,
+    current_bundle: Arc<TrustBundle>,
     copies: BTreeMap<Epoch, BTreeMap<ObjectId, Vec<u8>>>,
 }
 
 impl EpochHistory {
-    pub(super) fn new(current_epoch: Epoch) -> Self {
+    pub(super) fn new(configured_bundle: TrustBundle) -> Self {
         Self {
-            current_epoch,
+            current_bundle: Arc::new(configured_bundle),
             copies: BTreeMap::new(),
         }
     }
 
     pub(crate) fn get_current_epoch(&self) -> Epoch {
-        self.current_epoch
+        self.current_bundle.epoch
+    }
+
+    /// Returns the configured bundle, or that of the last epoch change that the subscriber verified.
+    pub(crate) fn get_current_bundle(&self) -> Arc<TrustBundle> {
+        self.current_bundle.clone()
     }
 
     /// Returns the copy that `selection` names, or else one chosen by the random `request_id`.
@@ -44,12 +50,12 @@ impl EpochHistory {
         Some((*object_id, encoded))
     }
 
-    pub(super) fn close_current_epoch(&mut self, encoded: Vec<u8>) {
+    pub(super) fn close_current_epoch(&mut self, next_bundle: TrustBundle, encoded: Vec<u8>) {
         self.copies.insert(
-            self.current_epoch,
+            self.get_current_epoch(),
             BTreeMap::from([(ObjectId::MAX, encoded)]),
         );
-        self.current_epoch = self.current_epoch.next();
+        self.current_bundle = Arc::new(next_bundle);
     }
 
     pub(super) fn insert_copy(

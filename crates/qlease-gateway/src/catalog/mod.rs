@@ -39,8 +39,11 @@ pub(crate) enum Publication {
     },
     /// A batch of nonces that a quorum signed.
     Time(SignedBatch),
-    /// The verified, encoded change that closes the current epoch.
-    EpochChange(Vec<u8>),
+    /// The verified change that closes the current epoch.
+    EpochChange {
+        next_bundle: TrustBundle,
+        encoded: Vec<u8>,
+    },
     /// One replica's copy of a change that precedes the gateway's trust bundle.
     EarlierEpochChange {
         closed_epoch: Epoch,
@@ -87,7 +90,7 @@ impl Catalog {
     pub(crate) fn new(site: SiteId, bundle: &TrustBundle, seed: [u8; 32]) -> Self {
         Self {
             site: Site::new(site),
-            epochs: EpochHistory::new(bundle.epoch),
+            epochs: EpochHistory::new(bundle.clone()),
             timing: bundle.timing,
             time_batch_count: 0,
             current_offer: None,
@@ -111,8 +114,11 @@ impl Catalog {
                 self.time_batches.push_back((now, batch));
                 self.time_batch_count += 1;
             }
-            Publication::EpochChange(encoded) => {
-                self.epochs.close_current_epoch(encoded);
+            Publication::EpochChange {
+                next_bundle,
+                encoded,
+            } => {
+                self.epochs.close_current_epoch(next_bundle, encoded);
                 self.current_offer = None;
                 self.superseded_offers.clear();
                 self.time_batches.clear();

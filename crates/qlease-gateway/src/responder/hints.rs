@@ -3,7 +3,6 @@
 //! A round sends one hint to every subscribed robot. Each removal appears in two consecutive
 //! rounds, which covers a lost datagram or a short roaming gap.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use qlease_core::radio::{GatewayMessage, HINT_INDEX_COUNT_MAX, Hint};
@@ -11,8 +10,8 @@ use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, SiteVersion, codec};
 
 use super::sources::SourceTable;
-use crate::Outbox;
 use crate::catalog::Site;
+use crate::{AddressPair, Outbox};
 
 /// The shortest interval between rounds: longer than a 50 ms roaming gap.
 const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(60);
@@ -36,7 +35,7 @@ pub(super) struct HintSender {
     budget: TokenBucket,
     next_round_time: MonotonicTime,
     datagram: Vec<u8>,
-    remaining_recipients: Vec<SocketAddr>,
+    remaining_recipients: Vec<AddressPair>,
 }
 
 impl HintSender {

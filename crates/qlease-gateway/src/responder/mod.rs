@@ -10,7 +10,6 @@ mod reply;
 mod sources;
 mod time;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -27,9 +26,9 @@ use self::hints::HintSender;
 use self::reply::Reply;
 use self::sources::SourceTable;
 use self::time::TimeService;
-use crate::Outbox;
 use crate::catalog::Catalog;
 use crate::status_table::StatusTable;
+use crate::{AddressPair, Outbox};
 
 /// What a gateway did with one datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +81,7 @@ impl Responder {
         &mut self,
         now: MonotonicTime,
         catalog: &Catalog,
-        address: SocketAddr,
+        address: AddressPair,
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Outcome {
@@ -122,7 +121,7 @@ impl Responder {
         &mut self,
         now: MonotonicTime,
         catalog: &Catalog,
-        destination: SocketAddr,
+        destination: AddressPair,
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
@@ -151,7 +150,7 @@ impl Responder {
                 now,
                 &catalog.site,
                 &query.robot,
-                destination,
+                destination.remote,
             );
         }
         result.map_err(|_| Outcome::Refusal)
@@ -161,7 +160,7 @@ impl Responder {
         &mut self,
         now: MonotonicTime,
         catalog: &Catalog,
-        destination: SocketAddr,
+        destination: AddressPair,
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
@@ -176,7 +175,7 @@ impl Responder {
         if let Some(message) =
             self.status_table
                 .lock()
-                .handle_request(now, &catalog.site, destination, request)
+                .handle_request(now, &catalog.site, destination.remote, request)
         {
             outbox.write_burst(destination, |output| encode_into(&message, output));
         }
@@ -194,14 +193,16 @@ impl Responder {
         cookie: Cookie,
         outbox: &mut Outbox,
     ) -> Result<usize, Outcome> {
-        let cookie_status = self.cookie_key.check_cookie(now, reply.destination, cookie);
+        let cookie_status = self
+            .cookie_key
+            .check_cookie(now, reply.destination.remote, cookie);
         if cookie_status == CookieStatus::Invalid {
             self.send_cookie(now, reply, false, outbox);
             return Err(Outcome::Cookie);
         }
         let source_index = self
             .sources
-            .admit_source(now, reply.destination)
+            .admit_source(now, reply.destination.remote)
             .ok_or(Outcome::RateLimited)?;
         if cookie_status == CookieStatus::Outdated {
             self.send_cookie(now, reply, true, outbox);
@@ -252,7 +253,7 @@ impl Responder {
         is_request_served: bool,
         outbox: &mut Outbox,
     ) {
-        let cookie = self.cookie_key.create_cookie(now, reply.destination);
+        let cookie = self.cookie_key.create_cookie(now, reply.destination.remote);
         reply.send_message(
             &GatewayMessage::Cookie(CookieReply {
                 request_id: reply.request_id,

@@ -1,19 +1,17 @@
 //! Writes the datagrams that answer one request.
 
-use std::net::SocketAddr;
-
 use qlease_core::WallTime;
 use qlease_core::codec::encode_into;
 use qlease_core::radio::{
     GatewayMessage, ObjectId, Refusal, RefusalReason, Selection, Summary, encode_fragments,
 };
 
-use crate::Outbox;
+use crate::{AddressPair, Outbox};
 
 /// The parts of a request that address its reply.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Reply {
-    pub(super) destination: SocketAddr,
+    pub(super) destination: AddressPair,
     pub(super) request_id: u32,
     pub(super) selection: Selection,
 }

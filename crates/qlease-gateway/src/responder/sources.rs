@@ -1,6 +1,6 @@
 //! The state kept for each validated source address: its rate limit and hint subscription.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use hashbrown::DefaultHashBuilder;
@@ -9,6 +9,8 @@ use qlease_core::MonotonicTime;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 use qlease_core::rate_limit::TokenBucket;
 
+use crate::AddressPair;
+
 /// The cost of one reply datagram. 50 a second is four times what a robot needs to download a full
 /// certificate every second.
 const DATAGRAM_COST: Duration = Duration::from_millis(20);
@@ -16,7 +18,7 @@ const DATAGRAM_COST: Duration = Duration::from_millis(20);
 /// The burst allowance of 200 datagrams: time, a lease and several epoch changes, with retries.
 const BURST_CAPACITY: Duration = DATAGRAM_COST.saturating_mul(200);
 
-/// The most sources of one responder (about 64 MB). Beyond it, a new source evicts another.
+/// The most sources of one responder (about 100 MB). Beyond it, a new source evicts another.
 const SOURCE_COUNT_MAX: usize = 1 << 20;
 
 /// The entries examined for eviction at each insertion. Two keep most entries active.
@@ -27,6 +29,8 @@ pub(super) struct Source {
     budget: TokenBucket,
     /// The source gets hints until this time.
     subscribed_until: MonotonicTime,
+    /// The local address of the last renewal, from which hints leave.
+    local_ip: Option<IpAddr>,
 }
 
 impl Source {
@@ -80,10 +84,11 @@ impl SourceTable {
     pub(super) fn subscribe_source(
         &mut self,
         now: MonotonicTime,
-        address: SocketAddr,
+        address: AddressPair,
         duration: Duration,
     ) -> bool {
-        let index = self.find_or_insert_source(now, address);
+        let index = self.find_or_insert_source(now, address.remote);
+        self.sources[index].local_ip = address.local_ip;
         std::mem::replace(&mut self.sources[index].subscribed_until, now + duration) <= now
     }
 
@@ -92,9 +97,12 @@ impl SourceTable {
     }
 
     /// Iterates over the sources that renewed here recently.
-    pub(super) fn subscribers(&self, now: MonotonicTime) -> impl Iterator<Item = SocketAddr> {
+    pub(super) fn subscribers(&self, now: MonotonicTime) -> impl Iterator<Item = AddressPair> {
         self.sources.iter().filter_map(move |(address, source)| {
-            (now < source.subscribed_until).then_some(*address)
+            (now < source.subscribed_until).then_some(AddressPair {
+                remote: *address,
+                local_ip: source.local_ip,
+            })
         })
     }
 
@@ -147,7 +155,7 @@ mod tests {
             let now = MonotonicTime::from_millis(port.into());
             assert!(table.subscribe_source(
                 now,
-                ([127, 0, 0, 1], port).into(),
+                SocketAddr::from(([127, 0, 0, 1], port)).into(),
                 Duration::from_secs(1)
             ));
         }

@@ -50,7 +50,7 @@ impl TimeService {
         outbox: &mut Outbox,
     ) -> Result<(), RefusalReason> {
         if catalog.is_nonce_signed(nonce) {
-            self.waiting.swap_remove(&reply.destination);
+            self.waiting.swap_remove(&reply.destination.remote);
             return send_certificate(catalog, nonce, reply, outbox);
         }
         if now >= self.next_sweep_time {
@@ -58,14 +58,14 @@ impl TimeService {
             self.waiting.retain(|_, request| now < request.deadline);
         }
         let is_full = self.waiting.len() + self.ready.len() >= WAITING_COUNT_MAX;
-        match self.waiting.get_mut(&reply.destination) {
+        match self.waiting.get_mut(&reply.destination.remote) {
             Some(request) if request.nonce == nonce && now < request.deadline => {
                 request.reply = reply
             }
             None if is_full => return Err(RefusalReason::NotReady),
             _ => {
                 self.waiting.insert(
-                    reply.destination,
+                    reply.destination.remote,
                     WaitingRequest {
                         nonce,
                         reply,
@@ -105,7 +105,7 @@ impl TimeService {
             .drain(self.ready.len().saturating_sub(REPLY_BATCH_SIZE)..)
         {
             let initial_byte_count = outbox.get_byte_count();
-            if let Some(index) = sources.admit_source(now, reply.destination)
+            if let Some(index) = sources.admit_source(now, reply.destination.remote)
                 && send_certificate(catalog, nonce, reply, outbox).is_ok()
             {
                 sources

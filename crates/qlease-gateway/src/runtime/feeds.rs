@@ -10,7 +10,7 @@ use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, ReplicaId, TimeNonce};
-use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError, Protocol, ServerKey};
+use qlease_net::{Endpoint, Identity, Link, LinkConfig, LinkEvent, NetError, Protocol, ServerKey};
 use tokio::sync::{mpsc, watch};
 
 use super::Shared;
@@ -63,15 +63,15 @@ struct FeedDriver {
 /// Runs `subscriber` until the future is dropped, which also stops the `workers`.
 pub(super) async fn run_feeds(
     subscriber: Subscriber,
-    addresses: Vec<HostAddress>,
+    endpoints: Vec<Endpoint>,
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
     mut nonces: mpsc::Receiver<TimeNonce>,
 ) -> std::io::Result<()> {
     let (event_sender, mut events) = mpsc::channel(EVENT_COUNT_MAX);
     let replicas = (0..)
-        .zip(&addresses)
-        .map(|(index, address)| spawn_link(ReplicaId(index), address, event_sender.clone()));
+        .zip(endpoints)
+        .map(|(index, endpoint)| spawn_link(ReplicaId(index), endpoint, event_sender.clone()));
     let mut driver = FeedDriver {
         subscriber,
         replicas: replicas.collect(),
@@ -156,19 +156,23 @@ impl FeedDriver {
     }
 }
 
-fn spawn_link(
-    replica: ReplicaId,
-    address: &HostAddress,
-    events: mpsc::Sender<(ReplicaId, FeedEvent)>,
-) -> ReplicaLink {
-    let endpoint = Endpoint {
+pub(super) fn create_endpoint(address: &HostAddress, identity: &Identity) -> Endpoint {
+    Endpoint {
         address: address.to_string(),
         protocol: Protocol::Feed,
         // The subscriber verifies every message. Pinning would add nothing, and would keep a gateway
-        // with an old trust bundle from learning the epoch in which the identity keys changed.
+        // with an old trust bundle from learning the epoch in which the identity keys changed. A false
+        // server cannot pass the gateway's proof on, because that covers the whole handshake.
         server_key: ServerKey::Unverified,
-        identity: None,
-    };
+        identity: Some(identity.clone()),
+    }
+}
+
+fn spawn_link(
+    replica: ReplicaId,
+    endpoint: Endpoint,
+    events: mpsc::Sender<(ReplicaId, FeedEvent)>,
+) -> ReplicaLink {
     let config = LinkConfig {
         endpoint,
         max_frame_bytes: FEED_MESSAGE_SIZE_MAX,

@@ -3,6 +3,8 @@
 mod feeds;
 mod metrics;
 mod operator_keys;
+mod packet_info;
+mod probe;
 mod socket;
 mod status_server;
 mod worker;
@@ -13,7 +15,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use qlease_clock::read_monotonic_time;
-use qlease_config::{ConfigError, GatewayConfig};
+use qlease_config::{ConfigError, GatewayConfig, read_signing_key};
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{SignatureSuite, SigningKey, SiteId, TrustBundle};
 use qlease_monitoring::prometheus_client::registry::Registry;
@@ -23,6 +25,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::metrics::Metrics;
+use self::operator_keys::OperatorKeys;
+pub use self::probe::{ProbeError, probe_feed};
 pub use self::socket::{BatchSocket, bind_sockets, check_buffer_sizes};
 use self::worker::WorkerHandle;
 use crate::NotReady;
@@ -40,7 +44,7 @@ const TASK_THREAD_COUNT: usize = 2;
 /// Why a gateway could not start, or stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum RuntimeError {
-    /// The trust bundle is unusable.
+    /// The trust bundle or the key file is unusable.
     #[error(transparent)]
     Config(#[from] ConfigError),
     /// The UDP socket could not be created.
@@ -56,14 +60,14 @@ pub enum RuntimeError {
 
 /// Runs a gateway until SIGTERM or SIGINT.
 pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
-    let bundle = config.read_trust_bundle()?;
+    let (bundle, identity) = read_files(config)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(TASK_THREAD_COUNT)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
         let shutdown = listen_for_shutdown()?;
-        let mut server = Server::start(config, bundle).await?;
+        let mut server = Server::start(config, bundle, identity).await?;
         tracing::info!(site = config.site, address = %server.local_address, "gateway started");
         tokio::select! {
             () = shutdown => Ok(()),
@@ -73,6 +77,20 @@ pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
     // A blocked name lookup must not delay the exit.
     runtime.shutdown_background();
     result
+}
+
+/// Runs the checks with which [`run`] starts, except binding its ports. Changes nothing.
+pub fn check_startup(config: &GatewayConfig) -> Result<(), RuntimeError> {
+    read_files(config).map(drop)
+}
+
+/// Without `key_file`, the identity is a temporary key, which only open feeds accept.
+fn read_files(config: &GatewayConfig) -> Result<(TrustBundle, Identity), RuntimeError> {
+    let key = match &config.key_file {
+        Some(path) => read_signing_key(path)?,
+        None => SigningKey::generate(SignatureSuite::MlDsa44),
+    };
+    Ok((config.read_trust_bundle()?, Identity::new(&key)?))
 }
 
 /// The state that the threads share.
@@ -101,15 +119,17 @@ struct Server {
 
 impl Server {
     /// Starts a gateway on the current Tokio runtime.
-    async fn start(config: &GatewayConfig, bundle: TrustBundle) -> Result<Self, RuntimeError> {
+    async fn start(
+        config: &GatewayConfig,
+        bundle: TrustBundle,
+        identity: Identity,
+    ) -> Result<Self, RuntimeError> {
         let sockets = bind_sockets(config.listen_address, config.udp.thread_count.max(1))
             .map_err(|error| RuntimeError::Bind(config.listen_address, error))?;
         if let Err(error) = check_buffer_sizes(&sockets[0]) {
             tracing::warn!(%error, "bursts of requests or hints may be dropped");
         }
         let local_address = sockets[0].local_addr()?;
-        // A gateway is untrusted, so it has no lasting key for clients to pin.
-        let identity = Identity::new(&SigningKey::generate(SignatureSuite::MlDsa44))?;
         let listener = Listener::bind(local_address, &identity).await?;
         let (site, seed) = (SiteId::from_name(&config.site), generate_random_bytes());
         let mut registry = Registry::default();
@@ -148,13 +168,15 @@ impl Server {
         tasks.spawn(status_server::serve_status(
             listener,
             shared.clone(),
-            bundle.clone(),
-            config.replica_addresses.clone(),
+            OperatorKeys::new(config.replica_addresses.clone(), identity.clone()),
         ));
-        let addresses = config.replica_addresses.clone();
+        let endpoints = config
+            .replica_addresses
+            .iter()
+            .map(|address| feeds::create_endpoint(address, &identity));
         tasks.spawn(feeds::run_feeds(
             Subscriber::new(site, bundle),
-            addresses,
+            endpoints.collect(),
             shared.clone(),
             workers,
             nonces,

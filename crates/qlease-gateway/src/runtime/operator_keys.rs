@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qlease_config::HostAddress;
 use qlease_core::{Digest, MonotonicTime, TrustBundle, codec};
-use qlease_net::{Endpoint, Protocol, ServerKey, connect};
+use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
 use qlease_registry::limits::OPERATOR_COUNT_MAX;
 use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
 use tokio::sync::Mutex;
@@ -29,14 +29,16 @@ const RESPONSE_SIZE_MAX: usize = OPERATOR_COUNT_MAX * size_of::<Digest>() + 64;
 #[derive(Debug)]
 pub(super) struct OperatorKeys {
     replica_addresses: Vec<HostAddress>,
+    identity: Identity,
     /// Locked during a fetch, so that concurrent requests share its result.
     cache: Mutex<KeyCache>,
 }
 
 impl OperatorKeys {
-    pub(super) fn new(replica_addresses: Vec<HostAddress>) -> Self {
+    pub(super) fn new(replica_addresses: Vec<HostAddress>, identity: Identity) -> Self {
         Self {
             replica_addresses,
+            identity,
             cache: Mutex::default(),
         }
     }
@@ -69,7 +71,7 @@ impl OperatorKeys {
                 address: address.to_string(),
                 protocol: Protocol::Client,
                 server_key: ServerKey::Pinned(keys.identity_key.clone()),
-                identity: None,
+                identity: Some(self.identity.clone()),
             };
             tasks.spawn(tokio::time::timeout(FETCH_TIMEOUT, fetch_answer(endpoint)));
         }

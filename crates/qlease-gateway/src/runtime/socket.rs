@@ -13,7 +13,8 @@ use qlease_config::UdpConfig;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::Outbox;
+use super::packet_info::{PacketInfo, allocate_control_buffer, find_local_ip, request_local_ips};
+use crate::{AddressPair, Outbox};
 
 /// The requested size of each kernel buffer in bytes: one request from each robot of the largest
 /// site. The kernel limits it to `net.core.rmem_max` and `net.core.wmem_max`.
@@ -37,6 +38,7 @@ pub fn bind_sockets(mut address: SocketAddr, socket_count: usize) -> io::Result<
         socket.set_reuse_port(socket_count > 1)?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
+        request_local_ips(&socket, address)?;
         socket.bind(&address.into())?;
         let socket = UdpSocket::from(socket);
         address = socket.local_addr()?;
@@ -71,8 +73,9 @@ pub struct BatchSocket {
     receive_headers: MultiHeaders<SockaddrStorage>,
     receive_buffers: Vec<[u8; RECEIVE_BUFFER_SIZE]>,
     /// The source and size of the datagram in each filled receive buffer.
-    received: Vec<(Option<SocketAddr>, usize)>,
-    send_headers: MultiHeaders<SockaddrStorage>,
+    received: Vec<(Option<AddressPair>, usize)>,
+    /// For messages without and with a source address.
+    send_headers: [MultiHeaders<SockaddrStorage>; 2],
     destinations: Vec<Option<SockaddrStorage>>,
 }
 
@@ -82,19 +85,26 @@ impl BatchSocket {
         let batch_size = config.batch_size.max(1);
         let has_offload = config.segmentation_offload
             && setsockopt(&socket, sockopt::UdpGsoSegment, &(DATAGRAM_SIZE_MAX as i32)).is_ok();
+        let is_ipv6 = socket.local_addr().is_ok_and(|address| address.is_ipv6());
+        let allocate_headers = |has_local_ip: bool| {
+            MultiHeaders::preallocate(
+                batch_size,
+                has_local_ip.then(|| allocate_control_buffer(is_ipv6)),
+            )
+        };
         Self {
             socket,
             segment_count: if has_offload { SEGMENT_COUNT_MAX } else { 1 },
-            receive_headers: MultiHeaders::preallocate(batch_size, None),
+            receive_headers: allocate_headers(true),
             receive_buffers: vec![[0; RECEIVE_BUFFER_SIZE]; batch_size],
             received: Vec::with_capacity(batch_size),
-            send_headers: MultiHeaders::preallocate(batch_size, None),
+            send_headers: [false, true].map(allocate_headers),
             destinations: Vec::new(),
         }
     }
 
     /// Receives up to one batch of the waiting datagrams, with their sources.
-    pub fn receive_batch(&mut self) -> io::Result<impl Iterator<Item = (SocketAddr, &[u8])>> {
+    pub fn receive_batch(&mut self) -> io::Result<impl Iterator<Item = (AddressPair, &[u8])>> {
         self.received.clear();
         let mut slices: Vec<_> = self
             .receive_buffers
@@ -109,8 +119,10 @@ impl BatchSocket {
             None,
         ) {
             Ok(messages) => self.received.extend(messages.map(|message| {
+                let remote = message.address.as_ref().and_then(convert_address);
+                let local_ip = find_local_ip(&message);
                 (
-                    message.address.as_ref().and_then(convert_address),
+                    remote.map(|remote| AddressPair { remote, local_ip }),
                     message.bytes,
                 )
             })),
@@ -124,10 +136,26 @@ impl BatchSocket {
     /// Sends and removes the datagrams in `outbox`, and returns the number of messages that the
     /// kernel refused. Those are lost like any datagram, and do not affect the other messages.
     pub fn send_all(&mut self, outbox: &mut Outbox) -> usize {
+        let mut messages = Vec::with_capacity(self.destinations.capacity());
+        messages.extend(outbox.chunks(self.segment_count));
+        // The messages of one system call share their source address. The sort is stable.
+        messages.sort_by_key(|(destination, _)| destination.local_ip);
+        let error_count = messages
+            .chunk_by(|(left, _), (right, _)| left.local_ip == right.local_ip)
+            .map(|group| self.send_group(group))
+            .sum();
+        outbox.clear();
+        error_count
+    }
+
+    /// Sends `messages`, at least one and all with the same local address, and counts the refused.
+    fn send_group(&mut self, messages: &[(AddressPair, &[u8])]) -> usize {
+        let packet_info = messages[0].0.local_ip.map(PacketInfo::new);
+        let source = packet_info.as_ref().map(PacketInfo::as_control_message);
         self.destinations.clear();
-        let mut slices = Vec::with_capacity(self.destinations.capacity());
-        for (destination, bytes) in outbox.chunks(self.segment_count) {
-            self.destinations.push(Some(destination.into()));
+        let mut slices = Vec::with_capacity(messages.len());
+        for (destination, bytes) in messages {
+            self.destinations.push(Some(destination.remote.into()));
             slices.push([IoSlice::new(bytes)]);
         }
         let (mut index, mut error_count) = (0, 0);
@@ -135,38 +163,43 @@ impl BatchSocket {
             let descriptor = self.socket.as_raw_fd();
             let result = sendmmsg(
                 descriptor,
-                &mut self.send_headers,
+                &mut self.send_headers[usize::from(source.is_some())],
                 &slices[index..],
                 &self.destinations[index..],
-                [],
+                source.as_slice(),
                 MsgFlags::MSG_DONTWAIT,
             );
             match result.map(Iterator::count) {
                 Ok(sent_count) => index += sent_count,
                 Err(error) => {
-                    let destination = self.destinations[index].as_ref().and_then(convert_address);
-                    let is_sent = destination.is_some_and(|destination| {
-                        self.retry_without_offload(error, destination, &slices[index][0])
-                    });
+                    let (destination, bytes) = messages[index];
+                    let is_sent =
+                        self.retry_without_offload(error, source, destination.remote, bytes);
                     error_count += usize::from(!is_sent);
                     index += 1;
                 }
             }
         }
-        outbox.clear();
         error_count
     }
 
     /// Sends a segmented message again as single datagrams. The kernel refuses segmentation on
     /// routes through IPsec, through a device without checksum offload, or with a small MTU.
-    fn retry_without_offload(&self, error: Errno, destination: SocketAddr, bytes: &[u8]) -> bool {
+    fn retry_without_offload(
+        &self,
+        error: Errno,
+        source: Option<ControlMessage<'_>>,
+        destination: SocketAddr,
+        bytes: &[u8],
+    ) -> bool {
         let address = SockaddrStorage::from(destination);
+        let mut controls = vec![ControlMessage::UdpGsoSegments(&0)];
+        controls.extend(source);
         let send_datagram = |datagram| {
-            let no_segmentation = [ControlMessage::UdpGsoSegments(&0)];
             sendmsg(
                 self.socket.as_raw_fd(),
                 &[IoSlice::new(datagram)],
-                &no_segmentation,
+                &controls,
                 MsgFlags::MSG_DONTWAIT,
                 Some(&address),
             )
@@ -219,6 +252,43 @@ mod tests {
         );
     }
 
+    /// A connected socket, like a stateful firewall, accepts datagrams only from its peer's address.
+    #[test]
+    fn wildcard_socket_replies_from_the_address_of_each_request() {
+        const TIMEOUT: Duration = Duration::from_secs(10);
+        let ipv4_hosts = ["127.0.0.2", "127.0.0.1", "127.0.0.3", "127.0.0.2"];
+        let mut cases = vec![("0.0.0.0:0", ipv4_hosts.to_vec())];
+        if UdpSocket::bind("[::1]:0").is_ok() {
+            cases.push(("[::]:0", [&ipv4_hosts[..], &["::1"]].concat()));
+        }
+        for (bind_address, hosts) in cases {
+            let socket = bind_sockets(bind_address.parse().unwrap(), 1)
+                .unwrap()
+                .remove(0);
+            let port = socket.local_addr().unwrap().port();
+            let mut server = BatchSocket::new(socket, &UdpConfig::default());
+            let clients = Vec::from_iter(hosts.iter().map(|&host| {
+                let local_host = if host == "::1" { host } else { "127.0.0.1" };
+                let client = UdpSocket::bind((local_host, 0)).unwrap();
+                client.set_read_timeout(Some(TIMEOUT)).unwrap();
+                client.connect((host, port)).unwrap();
+                client.send(&[0]).unwrap();
+                client
+            }));
+            let (mut outbox, start) = (Outbox::default(), Instant::now());
+            while outbox.chunks(2).count() < clients.len() && start.elapsed() < TIMEOUT {
+                for (source, _) in server.receive_batch().unwrap() {
+                    outbox.write_burst(source, |output| output.extend([0; DATAGRAM_SIZE_MAX + 1]));
+                }
+            }
+            assert_eq!(server.send_all(&mut outbox), 0);
+            for client in clients {
+                let sizes = [0; 2].map(|_| client.recv(&mut [0; RECEIVE_BUFFER_SIZE]).ok());
+                assert_eq!(sizes, [Some(DATAGRAM_SIZE_MAX), Some(1)], "{bind_address}");
+            }
+        }
+    }
+
     #[test]
     fn bursts_arrive_as_datagrams_despite_a_refused_message() {
         for (batch_size, segmentation_offload) in [(1, false), (32, false), (1, true), (32, true)] {
@@ -231,13 +301,15 @@ mod tests {
             let (mut receiver, address) = create_socket(&config);
             let mut outbox = Outbox::default();
             // The kernel refuses destination port 0.
-            outbox.write_burst(SocketAddr::new(address.ip(), 0), |output| output.push(0));
+            outbox.write_burst(SocketAddr::new(address.ip(), 0).into(), |output| {
+                output.push(0)
+            });
             for size in [
                 3,
                 SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX + 7,
                 DATAGRAM_SIZE_MAX,
             ] {
-                outbox.write_burst(address, |output| {
+                outbox.write_burst(address.into(), |output| {
                     output.extend((0..size).map(|index| index as u8))
                 });
             }
@@ -254,7 +326,7 @@ mod tests {
                     receiver
                         .receive_batch()
                         .unwrap()
-                        .map(|(source, bytes)| (source, bytes.to_vec())),
+                        .map(|(source, bytes)| (source.remote, bytes.to_vec())),
                 );
             }
             assert!(

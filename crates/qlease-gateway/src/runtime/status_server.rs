@@ -6,10 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
-use qlease_config::HostAddress;
-use qlease_core::radio::Selection;
 use qlease_core::status::{SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse};
-use qlease_core::{Epoch, EpochChange, TrustBundle, codec};
+use qlease_core::{TrustBundle, codec};
 use qlease_net::{Connection, Listener, NetError, Protocol};
 use tokio::task::JoinSet;
 
@@ -28,7 +26,6 @@ const PREFETCH_DELAY_MAX: Duration = Duration::from_secs(60);
 
 struct StatusServer {
     shared: Arc<Shared>,
-    configured_bundle: TrustBundle,
     operator_keys: OperatorKeys,
 }
 
@@ -36,13 +33,11 @@ struct StatusServer {
 pub(super) async fn serve_status(
     mut listener: Listener,
     shared: Arc<Shared>,
-    configured_bundle: TrustBundle,
-    replica_addresses: Vec<HostAddress>,
+    operator_keys: OperatorKeys,
 ) -> io::Result<()> {
     let server = Arc::new(StatusServer {
         shared,
-        configured_bundle,
-        operator_keys: OperatorKeys::new(replica_addresses),
+        operator_keys,
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().prefetch_operator_keys());
@@ -128,17 +123,7 @@ impl StatusServer {
         }
     }
 
-    /// Returns the bundle of the last epoch change that the subscriber verified (R11).
-    fn get_newest_bundle(&self) -> TrustBundle {
-        let epochs = &self.shared.catalog.read().epochs;
-        let current_epoch = epochs.get_current_epoch();
-        if current_epoch == self.configured_bundle.epoch {
-            return self.configured_bundle.clone();
-        }
-        epochs
-            .find_change(Epoch(current_epoch.0 - 1), Selection::All, 0)
-            .and_then(|(_, bytes)| codec::decode::<EpochChange>(bytes, bytes.len()).ok())
-            .expect("the catalog holds the encoded change that started its epoch")
-            .next_bundle
+    fn get_newest_bundle(&self) -> Arc<TrustBundle> {
+        self.shared.catalog.read().epochs.get_current_bundle()
     }
 }

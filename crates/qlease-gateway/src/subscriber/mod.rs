@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::feed::{FeedMessage, FeedRequest};
+use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest};
 use qlease_core::radio::{OBJECT_SIZE_MAX, ObjectSizeError};
 use qlease_core::{
     Digest, Epoch, EpochChange, MonotonicTime, ReplicaId, SiteId, SiteVersion, TimeNonce,
@@ -61,6 +61,8 @@ pub enum FeedError {
     EpochChangeTooLarge(#[from] ObjectSizeError),
     #[error("replica does not know the site")]
     UnknownSite,
+    #[error(transparent)]
+    Refused(#[from] FeedRefusal),
 }
 
 impl FeedError {
@@ -179,6 +181,7 @@ impl Subscriber {
             }
             FeedMessage::EpochChange(change) => return self.handle_epoch_change(replica, &change),
             FeedMessage::UnknownSite => return Err(FeedError::UnknownSite),
+            FeedMessage::Refused(refusal) => return Err(refusal.into()),
         };
         if attested_hash == self.site_sync.get_header_hash() {
             self.publish_attestations();
@@ -284,8 +287,10 @@ impl Subscriber {
         let next_epoch = change.next_bundle.epoch;
         if next_epoch > self.bundle.epoch {
             self.bundle = change.verify(&self.bundle)?.clone();
-            self.publications
-                .push_back(Publication::EpochChange(codec::encode(change)));
+            self.publications.push_back(Publication::EpochChange {
+                next_bundle: self.bundle.clone(),
+                encoded: codec::encode(change),
+            });
             // R11: nothing that was signed in the closed epoch is served again.
             self.time_batcher.requeue_open_batch();
             self.site_sync.retain_certified_hashes(|_| false);

@@ -2,10 +2,10 @@
 
 use qlease_core::fixtures::create_grant;
 use qlease_core::radio::{
-    FRAGMENT_PAYLOAD_SIZE, GatewayMessage, Hint, RefusalReason, Request, Selection,
+    FRAGMENT_PAYLOAD_SIZE, GatewayMessage, Hint, RefusalReason, Request, RobotMessage, Selection,
 };
-use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion};
-use qlease_gateway::NotReady;
+use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion, codec};
+use qlease_gateway::{AddressPair, NotReady, Outbox};
 
 use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
 
@@ -182,5 +182,28 @@ fn incident_hints_are_coalesced_and_omit_no_removal() {
     for index in (0..40).map(GrantIndex) {
         let hints = messages.iter().filter(|message| matches!(message, GatewayMessage::Hint(hint) if hint.removed.contains(&index)));
         assert_eq!(hints.count(), 2, "grant {index}");
+    }
+}
+
+#[test]
+fn replies_and_hints_leave_from_the_local_address_of_the_last_renewal() {
+    let mut harness = Harness::with_grants();
+    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
+    let request = harness.create_request(TestRobot::new(3).create_query(), Selection::All);
+    let datagram = codec::encode(&RobotMessage::Request(request));
+    let source = AddressPair {
+        remote: harness.address,
+        local_ip: Some([192, 0, 2, 2].into()),
+    };
+    let (mut replies, mut hints) = (Outbox::default(), Outbox::default());
+    harness
+        .gateway
+        .handle_datagram(harness.now, source, &datagram, &mut replies);
+    harness.revoke_grants(5..6);
+    harness.gateway.handle_timeout(harness.now, &mut hints);
+    for outbox in [replies, hints] {
+        let mut destinations = Vec::from_iter(outbox.chunks(1).map(|(destination, _)| destination));
+        destinations.dedup();
+        assert_eq!(destinations, [source]);
     }
 }
