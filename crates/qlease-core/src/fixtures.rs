@@ -1,10 +1,26 @@
 //! Test data: a cluster whose keys follow from a public seed, and a site with grants.
 
+use std::cell::Cell;
+
 use crate::{
     AttestationStatement, Certificate, CertificateEntry, ClosingStatement, ClusterId, Digest,
     Epoch, EpochChange, Grant, GrantIndex, GrantTree, Lease, RemovalSet, ReplicaKeys, RobotId,
     SignatureSuite, SigningKey, SiteHeader, SiteId, Timing, TrustBundle, WallTime, ZoneId,
 };
+
+thread_local! {
+    static VERIFICATION_COUNT: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Returns the number of signatures that this thread has verified since the previous call. A
+/// simulation derives its CPU time from it.
+pub fn take_verification_count() -> u32 {
+    VERIFICATION_COUNT.take()
+}
+
+pub(crate) fn count_verification() {
+    VERIFICATION_COUNT.set(VERIFICATION_COUNT.get().saturating_add(1));
+}
 
 /// A trust bundle with all of its private keys.
 #[derive(Clone, Debug)]

@@ -186,6 +186,8 @@ impl PublicKey {
         statement: &impl Statement,
         signature: &Signature,
     ) -> Result<(), SignatureError> {
+        #[cfg(feature = "fixtures")]
+        crate::fixtures::count_verification();
         if let Some(expected) = self.simulate_signature(statement) {
             return (*signature == expected).then_some(()).ok_or(SignatureError);
         }

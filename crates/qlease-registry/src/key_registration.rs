@@ -75,6 +75,22 @@ impl Registry {
         &self,
         registration: &KeyRegistration,
     ) -> Result<(), RegistrationError> {
+        self.check_key_registration(registration)?;
+        let (replica_id, key) = (registration.replica_id, &registration.attestation_key);
+        let statement = self.create_registration_statement(replica_id, key);
+        self.trust_bundle()
+            .get_replica_keys(replica_id)?
+            .identity_key
+            .verify(&statement, &registration.identity_signature)
+            .and_then(|()| key.verify(&statement, &registration.possession_signature))
+            .map_err(|_| VerifyError::InvalidSignature(replica_id).into())
+    }
+
+    /// Makes every check of [`Self::verify_key_registration`] except those of the signatures.
+    pub fn check_key_registration(
+        &self,
+        registration: &KeyRegistration,
+    ) -> Result<(), RegistrationError> {
         let &KeyRegistration {
             epoch,
             replica_id,
@@ -82,10 +98,7 @@ impl Registry {
             ..
         } = registration;
         let key = &registration.attestation_key;
-        let identity_key = &self
-            .trust_bundle()
-            .get_replica_keys(replica_id)?
-            .identity_key;
+        self.trust_bundle().get_replica_keys(replica_id)?;
         let statement = self.create_registration_statement(replica_id, key);
         if (epoch, registration_index) != (statement.epoch, statement.registration_index) {
             return Err(RegistrationError::OutOfOrder {
@@ -96,10 +109,7 @@ impl Registry {
         if key.suite() != self.trust_bundle().suite || self.configuration.is_replica_key(key) {
             return Err(RegistrationError::InvalidKey);
         }
-        identity_key
-            .verify(&statement, &registration.identity_signature)
-            .and_then(|()| key.verify(&statement, &registration.possession_signature))
-            .map_err(|_| VerifyError::InvalidSignature(replica_id).into())
+        Ok(())
     }
 
     fn create_registration_statement<'a>(

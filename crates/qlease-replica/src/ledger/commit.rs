@@ -113,7 +113,7 @@ impl Ledger {
                     .record_violation(sender, Violation::InvalidBlock, error);
                 break;
             }
-            let nonces = state.execute_block(&committed, &mut batch)?;
+            let nonces = state.execute_block(&committed, &mut batch)?.nonces;
             self.peers.handle_block_nonces(now, &nonces);
             if self.recovery.handle_block_nonces(&nonces) {
                 self.disk.has_votes = true;

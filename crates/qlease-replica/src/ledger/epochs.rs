@@ -133,8 +133,11 @@ impl Epochs {
         let Some(next_bundle) = self.bundles.get(&epoch.next()) else {
             return Ok(None);
         };
-        closing.verify(bundle, next_bundle.compute_hash())?;
         let closings = self.closings.entry(epoch).or_default();
+        if closings.contains_key(&closing.replica) {
+            return Ok(None);
+        }
+        closing.verify(bundle, next_bundle.compute_hash())?;
         closings.insert(closing.replica, closing);
         Ok(
             (closings.len() >= bundle.quorum_size()).then(|| EpochChange {

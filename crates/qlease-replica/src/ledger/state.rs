@@ -12,7 +12,7 @@ use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP, dec
 use crate::ReplicaError;
 use crate::event::CommittedHeader;
 use crate::link::encode_frame;
-use crate::message::{Nonce, Payload};
+use crate::message::Payload;
 use crate::storage::{Storage, StorageError, Table, View, Write};
 
 /// Headers kept per site for restarting gateways: 6.5 s of a site that changes in 40
@@ -108,12 +108,12 @@ impl State {
         })
     }
 
-    /// Executes a verified block that follows the tip, and returns its nonces.
+    /// Executes a verified block that follows the tip, and returns its payload.
     pub(super) fn execute_block(
         &mut self,
         committed: &CommittedBlock,
         batch: &mut Batch,
-    ) -> Result<Vec<Nonce>, ReplicaError> {
+    ) -> Result<Payload, ReplicaError> {
         let block = &committed.block;
         // Correct replicas vote only for payloads that decode.
         let payload = Payload::decode(&block.payload).unwrap_or_default();
@@ -151,7 +151,7 @@ impl State {
                 .writes
                 .push(BUNDLES.create_epoch_write(bundle.epoch, &bundle));
         }
-        Ok(payload.nonces)
+        Ok(payload)
     }
 
     /// Deletes all but the last `retained_count` blocks. The audit table keeps their decisions.
