@@ -86,7 +86,7 @@ pub fn generate_operator_key(directory: &Path) -> Result<PublicKey, ConfigError>
     Ok(file.public_key)
 }
 
-/// Reads a private key that only its owner can access.
+/// Reads a private key whose mode passes [`check_private_access`].
 pub fn read_signing_key(path: &Path) -> Result<SigningKey, ConfigError> {
     let file: PrivateKeyFile = read_toml(path)?;
     check_private_access(path)?;
@@ -114,7 +114,8 @@ pub fn read_replica_keys(path: &Path) -> Result<ReplicaKeys, ConfigError> {
     Ok(read_toml::<ReplicaPublicFile>(path)?.replica)
 }
 
-/// Fails if the group or other users have any access to `path`.
+/// Fails if other users have any access to `path`, or its group more than read access. Secret mounts
+/// give a service its files through the group, with mode 0440 or 0640.
 pub fn check_private_access(path: &Path) -> Result<(), ConfigError> {
     let mode = path
         .metadata()
@@ -122,11 +123,11 @@ pub fn check_private_access(path: &Path) -> Result<(), ConfigError> {
         .permissions()
         .mode()
         & 0o777;
-    if mode & 0o077 != 0 {
+    if mode & 0o037 != 0 {
         return Err(ConfigError::from_message(
             path,
             format!(
-                "private key file has mode {mode:o} and is accessible to other users; run chmod 600 on it"
+                "private key file has mode {mode:o} and is accessible to other users; run chmod 600 on it, or chmod 440 if its group must read it"
             ),
         ));
     }

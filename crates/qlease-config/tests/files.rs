@@ -32,13 +32,17 @@ fn private_key_is_owner_only_and_never_overwritten() {
         public_key
     );
 
-    fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
-    assert!(
+    let read_with_mode = |mode| {
+        fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
         read_signing_key(&path)
-            .unwrap_err()
-            .to_string()
-            .contains("has mode 640")
-    );
+    };
+    for mode in [0o400, 0o440, 0o640] {
+        assert_eq!(read_with_mode(mode).unwrap().get_public_key(), &public_key);
+    }
+    for mode in [0o444, 0o602, 0o604, 0o660] {
+        let error = read_with_mode(mode).unwrap_err().to_string();
+        assert!(error.contains(&format!("has mode {mode:o}")), "{error}");
+    }
 }
 
 #[test]

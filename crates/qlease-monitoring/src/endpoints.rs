@@ -12,6 +12,11 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
+use crate::serve_http;
+
+/// Each scraper and health probe needs one connection.
+const CONNECTION_COUNT_MAX: usize = 64;
+
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Serves `registry` and the health endpoints on the current Tokio runtime, and returns the bound
@@ -43,6 +48,6 @@ pub async fn spawn_monitoring_server(
         )
     })?;
     let bound_address = listener.local_addr()?;
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(serve_http(listener, router, CONNECTION_COUNT_MAX));
     Ok(bound_address)
 }

@@ -9,6 +9,7 @@
 //! * [`FrameWriter::spawn_queue`] adds a bounded queue, so that a slow peer never blocks a sender.
 //! * [`Link`] keeps one outgoing connection open and reconnects it.
 
+mod accept;
 mod connection;
 mod error;
 mod frame;
@@ -17,6 +18,7 @@ mod listener;
 mod queue;
 mod tls;
 
+pub use accept::accept_sockets;
 pub use connection::{Connection, Endpoint, Protocol, ServerKey, connect};
 pub use error::{NetError, SendError};
 pub use frame::{FrameReader, FrameWriter};

@@ -28,6 +28,12 @@ pub enum ReplicaError {
         "attestation_key_file does not hold the attestation key of replica {0} in the trust bundle"
     )]
     WrongAttestationKey(ReplicaId),
+    #[error("{subject} must be readable and writable: {path}: {cause}")]
+    NotWritable {
+        subject: &'static str,
+        path: PathBuf,
+        cause: std::io::Error,
+    },
     #[error("data directory {0} already holds a replica's data and is not overwritten")]
     DataDirectoryInUse(PathBuf),
     #[error(transparent)]

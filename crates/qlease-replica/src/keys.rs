@@ -1,17 +1,21 @@
-//! The private attestation keys of a replica (R11).
+//! The private attestation keys of a replica, and its newest trust bundle (R11).
 //!
 //! They are kept apart from the database, whose freed pages and backups would outlive an erasure,
-//! and so that a replica that loses its data directory can still attest.
+//! and so that a replica that loses its data directory can still attest and still knows its peers.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::fs::{self, File, OpenOptions, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use qlease_config::{ConfigError, read_signing_key, write_signing_key};
-use qlease_core::{Digest, PublicKey, SignatureSuite, SigningKey};
+use qlease_config::{
+    ConfigError, read_signing_key, read_trust_bundle, write_signing_key, write_trust_bundle,
+};
+use qlease_core::{Digest, PublicKey, ReplicaId, SignatureSuite, SigningKey, TrustBundle};
 
-/// Durable storage for the attestation keys of the current and the next epoch.
+/// Durable storage for the attestation keys of the current and the next epoch, and for the newest
+/// certified trust bundle. An operation that fails can be repeated.
 pub trait KeyStore: Send {
     /// Returns all stored keys, in an order that is the same after a restart.
     fn list_keys(&self) -> Vec<SigningKey>;
@@ -19,28 +23,54 @@ pub trait KeyStore: Send {
     fn generate_key(&mut self, suite: SignatureSuite) -> Result<SigningKey, ConfigError>;
     /// Durably erases the private key of `public_key`, if it is stored.
     fn erase_key(&mut self, public_key: &PublicKey) -> Result<(), ConfigError>;
+    /// Returns the stored trust bundle.
+    fn get_bundle(&self) -> Option<TrustBundle>;
+    /// Durably replaces the stored trust bundle.
+    fn store_bundle(&mut self, bundle: &TrustBundle) -> Result<(), ConfigError>;
+
+    /// Returns the stored bundle if it is of a later epoch of the same cluster, or else `installed`.
+    fn select_newest_bundle(&self, installed: &TrustBundle) -> TrustBundle {
+        self.get_bundle()
+            .filter(|stored| stored.cluster == installed.cluster && stored.epoch > installed.epoch)
+            .unwrap_or_else(|| installed.clone())
+    }
+
+    /// Returns the attestation key of `replica` in `bundle`, if it is stored.
+    fn find_key(&self, bundle: &TrustBundle, replica: ReplicaId) -> Option<SigningKey> {
+        let public_key = &bundle.get_replica_keys(replica).ok()?.attestation_key;
+        self.list_keys()
+            .into_iter()
+            .find(|key| key.get_public_key() == public_key)
+    }
 }
 
-/// Keeps the first key in a configured file, and later keys beside it as `FILE.FINGERPRINT`.
+/// Keeps the first key in a configured file, and later keys beside it as `FILE.FINGERPRINT`. The
+/// bundle's file has the extension `newest-bundle.toml` in place of the first key's.
 #[derive(Debug)]
 pub struct FileKeyStore {
     first_key_path: PathBuf,
     keys: Vec<(PathBuf, SigningKey)>,
+    bundle: Option<TrustBundle>,
 }
 
 /// The number of hexadecimal digits of a key's fingerprint in its file name.
 const FINGERPRINT_LENGTH: usize = 16;
 
 impl FileKeyStore {
-    /// Reads `first_key_path`, unless it has been erased, and the keys beside it.
+    /// Reads `first_key_path`, unless it has been erased, and the files beside it. It writes nothing.
     pub fn open(first_key_path: &Path) -> Result<Self, ConfigError> {
         let attach_path = |cause| ConfigError::new(first_key_path, cause);
         let first_key_path = std::path::absolute(first_key_path).map_err(attach_path)?;
         let mut store = Self {
             first_key_path,
             keys: Vec::new(),
+            bundle: None,
         };
-        store.finish_erasure().map_err(attach_path)?;
+        store.bundle = match read_trust_bundle(&store.get_bundle_path()) {
+            Err(error) if error.cause.kind() == ErrorKind::NotFound => None,
+            // Ignoring an unreadable file would trust replaced replicas again.
+            result => Some(result?),
+        };
         for entry in fs::read_dir(store.get_directory()).map_err(attach_path)? {
             let path = entry.map_err(attach_path)?.path();
             let is_later_key = path.with_extension("") == store.first_key_path
@@ -56,14 +86,12 @@ impl FileKeyStore {
         Ok(store)
     }
 
-    /// Returns whether the store holds a key other than the configured first one.
-    pub(crate) fn has_generated_key(&self) -> bool {
-        self.keys
-            .iter()
-            .any(|(path, _)| *path != self.first_key_path)
+    /// Returns whether the store holds the configured first key and no other.
+    pub(crate) fn has_only_first_key(&self) -> bool {
+        matches!(&self.keys[..], [(path, _)] if *path == self.first_key_path)
     }
 
-    fn get_directory(&self) -> &Path {
+    pub(crate) fn get_directory(&self) -> &Path {
         self.first_key_path.parent().unwrap_or(Path::new("/"))
     }
 
@@ -73,17 +101,40 @@ impl FileKeyStore {
         self.first_key_path.with_added_extension("erasing")
     }
 
-    fn finish_erasure(&self) -> io::Result<()> {
-        let path = self.get_erasure_path();
-        if !path.try_exists()? {
-            return Ok(());
-        }
-        File::open(self.get_directory())?.sync_all()?;
-        let mut file = OpenOptions::new().write(true).open(&path)?;
-        file.write_all(&vec![0; file.metadata()?.len() as usize])?;
-        file.sync_all()?;
-        fs::remove_file(path)
+    fn get_bundle_path(&self) -> PathBuf {
+        self.first_key_path.with_extension("newest-bundle.toml")
     }
+
+    /// Completes an erasure that a crash or an error interrupted.
+    pub(crate) fn finish_erasure(&self) -> Result<(), ConfigError> {
+        let path = self.get_erasure_path();
+        let erase_file = || {
+            if !path.try_exists()? {
+                return Ok(());
+            }
+            File::open(self.get_directory())?.sync_all()?;
+            match overwrite_file(&path) {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
+                    ) =>
+                {
+                    tracing::warn!(%error, "the retired attestation key is read-only and is only unlinked; delete the secret that supplied it");
+                }
+                result => result?,
+            }
+            fs::remove_file(&path)
+        };
+        erase_file().map_err(|cause| ConfigError::new(&path, cause))
+    }
+}
+
+fn overwrite_file(path: &Path) -> io::Result<()> {
+    fs::set_permissions(path, Permissions::from_mode(0o600))?;
+    let mut file = OpenOptions::new().write(true).open(path)?;
+    file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+    file.sync_all()
 }
 
 impl KeyStore for FileKeyStore {
@@ -110,10 +161,27 @@ impl KeyStore for FileKeyStore {
         else {
             return Ok(());
         };
-        let (path, _) = self.keys.remove(index);
-        fs::rename(&path, self.get_erasure_path())
-            .and_then(|()| self.finish_erasure())
-            .map_err(|cause| ConfigError::new(&path, cause))
+        // The rename must not replace a key that an earlier failure left at the erasure path.
+        self.finish_erasure()?;
+        let (path, _) = &self.keys[index];
+        if let Err(cause) = fs::rename(path, self.get_erasure_path())
+            && cause.kind() != ErrorKind::NotFound
+        {
+            return Err(ConfigError::new(path, cause));
+        }
+        self.finish_erasure()?;
+        self.keys.remove(index);
+        Ok(())
+    }
+
+    fn get_bundle(&self) -> Option<TrustBundle> {
+        self.bundle.clone()
+    }
+
+    fn store_bundle(&mut self, bundle: &TrustBundle) -> Result<(), ConfigError> {
+        write_trust_bundle(&self.get_bundle_path(), bundle)?;
+        self.bundle = Some(bundle.clone());
+        Ok(())
     }
 }
 
@@ -126,6 +194,7 @@ pub struct MemoryKeyStore(Arc<Mutex<MemoryKeys>>);
 struct MemoryKeys {
     keys: Vec<SigningKey>,
     last_seed: [u8; 32],
+    bundle: Option<TrustBundle>,
 }
 
 impl MemoryKeyStore {
@@ -134,6 +203,7 @@ impl MemoryKeyStore {
         Self(Arc::new(Mutex::new(MemoryKeys {
             last_seed: *first_key.get_seed(),
             keys: vec![first_key],
+            bundle: None,
         })))
     }
 
@@ -159,6 +229,15 @@ impl KeyStore for MemoryKeyStore {
         self.lock_keys()
             .keys
             .retain(|key| key.get_public_key() != public_key);
+        Ok(())
+    }
+
+    fn get_bundle(&self) -> Option<TrustBundle> {
+        self.lock_keys().bundle.clone()
+    }
+
+    fn store_bundle(&mut self, bundle: &TrustBundle) -> Result<(), ConfigError> {
+        self.lock_keys().bundle = Some(bundle.clone());
         Ok(())
     }
 }

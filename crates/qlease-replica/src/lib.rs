@@ -29,5 +29,6 @@ pub use link::{ClientId, ConnectionId, LinkId, Transmit};
 pub use options::ReplicaOptions;
 pub use replica::Replica;
 pub use runtime::{
-    Environment, Router, SystemEnvironment, create_data_directory, run, run_until, run_with,
+    Environment, Router, StartupReport, SystemEnvironment, check_startup, create_data_directory,
+    run, run_until, run_with,
 };

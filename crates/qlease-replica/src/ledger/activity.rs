@@ -24,6 +24,8 @@ pub(super) enum Inactivity {
     ChangingEpoch,
     #[error("the replica's identity key is not in the trust bundle of the current epoch")]
     Replaced,
+    #[error("the replica cannot update its key directory; its log has the cause")]
+    KeyStoreFailure,
 }
 
 impl Ledger {
@@ -48,6 +50,9 @@ impl Ledger {
             Stage::Recovered if self.epochs.find_open_epoch() != log_epoch => {
                 Some(Inactivity::ChangingEpoch)
             }
+            Stage::Recovered if self.key_store_failures.has_update_failed => {
+                Some(Inactivity::KeyStoreFailure)
+            }
             Stage::Recovered => None,
         }
     }
@@ -68,7 +73,7 @@ impl Ledger {
             Arc::new(log.state.registry.trust_bundle().clone()),
         );
         tracing::info!(%height, epoch = %bundle.epoch, "replica is active");
-        let attestation_key = self.find_attestation_key(&bundle);
+        let attestation_key = self.key_store.find_key(&bundle, self.options.id);
         if attestation_key.is_none() {
             tracing::error!(epoch = %bundle.epoch, "the attestation key is missing; the replica votes but does not attest until the next key rotation");
         }

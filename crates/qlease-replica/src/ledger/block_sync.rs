@@ -1,7 +1,7 @@
 //! Chooses when to ask which peer for missing blocks.
 //!
 //! A peer's height is only a claim. While the log does not advance, one more peer is asked after
-//! each short delay, so a peer that lies or is slow costs that delay and not a request timeout.
+//! each short delay, so a Byzantine or slow peer costs that delay and not a request timeout.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -85,7 +85,7 @@ impl BlockSync {
     }
 
     /// Returns whether the log is stuck because more than `fault_count` peers pruned the next block.
-    /// A peer that is not ahead does not count: with f liars, an empty one would complete the number.
+    /// A peer that is not ahead does not count: f Byzantine peers and an empty one would suffice.
     pub(super) fn needs_snapshot(
         &self,
         now: MonotonicTime,

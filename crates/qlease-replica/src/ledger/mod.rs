@@ -12,6 +12,7 @@ mod clients;
 mod commit;
 mod epochs;
 mod evidence;
+mod key_maintenance;
 mod mempool;
 mod peer_messages;
 mod peers;
@@ -37,6 +38,7 @@ use rand_chacha::ChaCha20Rng;
 use self::block_sync::BlockSync;
 use self::epochs::Epochs;
 use self::evidence::{EvidenceLog, Violation};
+use self::key_maintenance::KeyStoreFailures;
 use self::mempool::Mempool;
 use self::peers::Peers;
 use self::records::{DISK_STATUS, DiskStatus, EPOCH_CHANGES};
@@ -61,6 +63,7 @@ pub(crate) struct Ledger {
     options: ReplicaOptions,
     storage: Box<dyn Storage>,
     key_store: Box<dyn KeyStore>,
+    key_store_failures: KeyStoreFailures,
     disk: DiskStatus,
     /// `None` until an empty disk has received a snapshot.
     log: Option<Log>,
@@ -114,11 +117,15 @@ impl Ledger {
         };
         let mut ledger = Self {
             recovery: Recovery::new(&options, Nonce::generate(&mut rng), stage),
-            epochs: Epochs::load(&options.trust_bundle, &*view)?,
+            epochs: Epochs::load(
+                &key_store.select_newest_bundle(&options.trust_bundle),
+                &*view,
+            )?,
             evidence: EvidenceLog::new(metrics.clone()),
             options,
             storage,
             key_store,
+            key_store_failures: KeyStoreFailures::default(),
             disk,
             log: None,
             is_active: false,
@@ -145,6 +152,7 @@ impl Ledger {
         if disk.has_state {
             ledger.load_log()?;
         } else {
+            ledger.update_key_store();
             tracing::warn!(
                 "the data directory holds no state; waiting for a snapshot from the other replicas"
             );
@@ -207,6 +215,9 @@ impl Ledger {
         self.update_download(now);
         if now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
+            if self.key_store_failures.has_update_failed {
+                self.update_key_store();
+            }
             self.broadcast_heartbeat(now);
             self.publish_deadlines(now);
             self.register_next_key()?;

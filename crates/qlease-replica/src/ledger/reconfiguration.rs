@@ -1,12 +1,10 @@
-//! The ledger's part in a change of epoch: key registration, closing and erasure (R11).
+//! The ledger's part in a change of epoch: key registration and closing (R11).
 //!
 //! Every frame that contains a closing leaves through the attester, behind the event that suspends
 //! it. So nobody sees this replica's closing while it can still attest in the closed epoch.
 
 use qlease_core::feed::FeedMessage;
-use qlease_core::{
-    Closing, ClosingStatement, Epoch, EpochChange, ReplicaId, SigningKey, TrustBundle,
-};
+use qlease_core::{Closing, ClosingStatement, Epoch, EpochChange, ReplicaId};
 use qlease_registry::KeyRegistration;
 
 use super::Ledger;
@@ -18,17 +16,6 @@ use crate::link::{LinkId, Transmit, encode_frame};
 use crate::message::PeerMessage;
 
 impl Ledger {
-    pub(super) fn find_attestation_key(&self, bundle: &TrustBundle) -> Option<SigningKey> {
-        let public_key = &bundle
-            .get_replica_keys(self.options.id)
-            .ok()?
-            .attestation_key;
-        self.key_store
-            .list_keys()
-            .into_iter()
-            .find(|key| key.get_public_key() == public_key)
-    }
-
     /// Acts on the durable log having reached `log_epoch`, by a block, a snapshot or a restart.
     ///
     /// A replica that is still recovering closes the previous epoch too. It can never attest that
@@ -36,11 +23,11 @@ impl Ledger {
     pub(super) fn enter_log_epoch(&mut self, log_epoch: Epoch) -> Result<(), ReplicaError> {
         self.suspend_signing();
         self.epochs.load_log_bundles(&*self.storage.open_view()?)?;
-        self.erase_retired_keys()?;
+        self.update_key_store();
         let Some((bundle, next_bundle)) = self.epochs.find_transition(log_epoch) else {
             return Ok(());
         };
-        let Some(key) = self.find_attestation_key(bundle) else {
+        let Some(key) = self.key_store.find_key(bundle, self.options.id) else {
             return Ok(());
         };
         let (id, epoch) = (self.options.id, bundle.epoch);
@@ -120,9 +107,11 @@ impl Ledger {
         {
             return Ok(());
         }
-        let key = match unused_keys.pop() {
-            Some(key) => key,
-            None => self.key_store.generate_key(registry.trust_bundle().suite)?,
+        let Some(key) = unused_keys.pop().or_else(|| {
+            let result = self.key_store.generate_key(registry.trust_bundle().suite);
+            self.key_store_failures.record_generation(result)
+        }) else {
+            return Ok(());
         };
         let entry = self.mempool.key_registrations.entry(id);
         let registration = entry
@@ -173,25 +162,14 @@ impl Ledger {
             .zip(&self.epochs.get_certified_bundle().replicas);
         for (id, (previous_keys, keys)) in previous.replica_ids().zip(members) {
             if previous_keys.identity_key != keys.identity_key {
+                // R6: nothing that a replaced key has sent counts towards recovery.
                 self.peers.remove_peer(id);
+                self.recovery.remove_reply(id);
+                self.download = None;
             }
         }
         self.announce_change(closed_epoch, change);
-        self.erase_retired_keys()
-    }
-
-    /// A key stays until the change that ends its epoch is certified. Until then the closing may
-    /// have to be signed again, after a restart or the loss of the data directory.
-    fn erase_retired_keys(&mut self) -> Result<(), ReplicaError> {
-        let certified_epoch = self.epochs.get_certified_bundle().epoch;
-        for key in self.key_store.list_keys() {
-            let last_epoch = self
-                .epochs
-                .find_last_use(self.options.id, key.get_public_key());
-            if last_epoch.is_some_and(|epoch| epoch < certified_epoch) {
-                self.key_store.erase_key(key.get_public_key())?;
-            }
-        }
+        self.update_key_store();
         Ok(())
     }
 }

@@ -61,16 +61,23 @@ impl Recovery {
         self.replies.clear();
     }
 
+    /// Returns whether `heartbeat` was sent after the start of this session.
+    pub(super) fn is_reply(&self, heartbeat: &Heartbeat) -> bool {
+        heartbeat
+            .echo
+            .is_some_and(|(session, _)| session == self.session)
+    }
+
     pub(super) fn handle_heartbeat(&mut self, peer: ReplicaId, heartbeat: &Heartbeat) {
-        if !heartbeat.is_rejoining
-            && heartbeat
-                .echo
-                .is_some_and(|(session, _)| session == self.session)
-        {
+        if !heartbeat.is_rejoining && self.is_reply(heartbeat) {
             // A correct peer's first height is its lowest. A faulty peer may correct a false one.
             let height = self.replies.entry(peer).or_insert(heartbeat.height);
             *height = heartbeat.height.min(*height);
         }
+    }
+
+    pub(super) fn remove_reply(&mut self, peer: ReplicaId) {
+        self.replies.remove(&peer);
     }
 
     /// Returns whether a block with `nonces` ends [`Stage::Rejoining`].

@@ -38,10 +38,11 @@ impl Ledger {
             });
             self.request_heartbeat();
         }
+        let is_epoch_confirmed = self.is_epoch_confirmed(now);
         let Some(download) = &mut self.download else {
             return;
         };
-        if self.peers.iter_connected(now).count() <= fault_count {
+        if !is_epoch_confirmed {
             // Without enough peers no attempt can succeed, so the timeout must not grow.
             download.restart_timeout(now);
         }
@@ -58,7 +59,9 @@ impl Ledger {
         peer: ReplicaId,
         manifest: SnapshotManifest,
     ) -> Result<(), ReplicaError> {
-        let Some(download) = &mut self.download else {
+        // The peer repeats its manifest at each heartbeat until it is recorded.
+        let is_epoch_confirmed = self.is_epoch_confirmed(now);
+        let Some(download) = self.download.as_mut().filter(|_| is_epoch_confirmed) else {
             return Ok(());
         };
         let (scope, height, chunk_count) = (
@@ -124,6 +127,16 @@ impl Ledger {
         }
         self.request_heartbeat();
         Ok(())
+    }
+
+    /// R6: returns whether 2f peers report in this session that they know no later epoch. Among f + 1
+    /// peers one is correct only if none has been replaced while this replica was down.
+    fn is_epoch_confirmed(&self, now: MonotonicTime) -> bool {
+        let bundle = self.epochs.get_certified_bundle();
+        let confirmations = self.peers.iter_connected(now).filter(|(_, heartbeat)| {
+            self.recovery.is_reply(heartbeat) && heartbeat.open_epoch <= bundle.epoch
+        });
+        confirmations.count() + 1 >= bundle.quorum_size()
     }
 
     fn discard_state(&mut self) -> Result<(), ReplicaError> {

@@ -6,14 +6,14 @@ mod network;
 mod quota;
 mod router;
 mod send_budget;
+mod startup;
 mod workers;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use qlease_config::{ReplicaConfig, read_signing_key};
+use qlease_config::ReplicaConfig;
 use qlease_core::TrustBundle;
-use qlease_core::signing_key::generate_random_bytes;
 use qlease_monitoring::{listen_for_shutdown, spawn_monitoring_server};
 use qlease_net::{Identity, Listener};
 use qlease_registry::Genesis;
@@ -24,12 +24,13 @@ use tokio_util::sync::CancellationToken;
 pub use self::environment::{Environment, SystemEnvironment};
 use self::network::{Dispatcher, Network};
 pub use self::router::Router;
+use self::startup::load_startup_files;
+pub use self::startup::{StartupReport, check_startup};
 use self::workers::{Context, LedgerChannels, run_attester, run_ledger};
 use crate::attester::Attester;
-use crate::keys::FileKeyStore;
 use crate::ledger::Ledger;
 use crate::storage::DiskStorage;
-use crate::{AttestationSchedule, ReplicaError, ReplicaOptions, initialize_storage};
+use crate::{ReplicaError, initialize_storage};
 
 /// Threads for TLS and framing. With the two workers they fill a replica's four cores.
 const NETWORK_THREAD_COUNT: usize = 2;
@@ -72,9 +73,11 @@ pub async fn run_until(
     environment: Arc<dyn Environment>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ReplicaError> {
-    let (options, key_store) = load_keys(config)?;
+    let (options, key_store) = load_startup_files(config)?;
     let storage =
         DiskStorage::open_with_files(&config.data_directory, |path| environment.open_file(path))?;
+    // The lock of the data directory excludes a second process from here on.
+    key_store.finish_erasure()?;
     let identity = Identity::new(&options.identity_key)?;
     let listener = Listener::bind(config.listen_address, &identity).await?;
     let context = Context {
@@ -120,31 +123,6 @@ pub async fn run_until(
     drop(stop_guard);
     context.router.remove_all_routes();
     workers.await
-}
-
-fn load_keys(config: &ReplicaConfig) -> Result<(ReplicaOptions, FileKeyStore), ReplicaError> {
-    let identity_key = read_signing_key(&config.identity_key_file)?;
-    let options = ReplicaOptions {
-        schedule: AttestationSchedule::new(
-            config.attestation.interval_ms,
-            config.attestation.chain_duration_ms,
-        ),
-        ..ReplicaOptions::new(
-            config.id,
-            identity_key,
-            config.read_trust_bundle()?,
-            generate_random_bytes(),
-        )
-    };
-    let expected_key = &options.check_identity()?.attestation_key;
-    let key_store = FileKeyStore::open(&config.attestation_key_file)?;
-    // The first key is erased when its epoch ends (R11), but only after a later one was generated.
-    if !key_store.has_generated_key()
-        && read_signing_key(&config.attestation_key_file)?.get_public_key() != expected_key
-    {
-        return Err(ReplicaError::WrongAttestationKey(config.id));
-    }
-    Ok((options, key_store))
 }
 
 /// Starts both workers. The returned future completes when they have ended.

@@ -3,10 +3,11 @@
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use redb::{BackendError, ReadableDatabase, ReadableTable, TableDefinition};
 
+use super::verified_file::VerifiedFile;
 use super::vote_log::VoteLog;
 use super::{
     Storage, StorageError, StorageFile, Table, View, Visitor, VoteRecords, Write, open_storage_file,
@@ -35,6 +36,11 @@ impl DiskStorage {
     /// Opens the storage in `directory`, creating the directory and empty files if necessary.
     pub fn open(directory: &Path) -> Result<Self, StorageError> {
         Self::open_with_files(directory, open_storage_file)
+    }
+
+    /// Returns the paths of the files that the storage keeps in `directory`.
+    pub(crate) fn list_files(directory: &Path) -> [PathBuf; 2] {
+        [DATABASE_FILE_NAME, VOTE_LOG_FILE_NAME].map(|name| directory.join(name))
     }
 
     /// Like [`Self::open`], with all file access going through the results of `open_file`.
@@ -166,7 +172,9 @@ fn has_local_records(database: &redb::Database) -> Result<bool, redb::Error> {
 fn open_database(file: Box<dyn StorageFile>) -> Result<redb::Database, StorageError> {
     let database = redb::Builder::new()
         .set_cache_size(CACHE_BYTES)
-        .create_with_backend(Backend(file))
+        // Without this, redb trusts every page, and panics or returns wrong records if one is damaged.
+        .set_check_integrity_on_open(true)
+        .create_with_backend(Backend(VerifiedFile::new(file)))
         .map_err(wrap_error)?;
     // Creates the tables, and syncs a commit that a killed process left in the page cache (R2).
     commit_writes(&database, Vec::new()).map_err(wrap_error)?;
@@ -205,11 +213,24 @@ fn get_definition(table: Table) -> TableDefinition<'static, &'static [u8], &'sta
 }
 
 fn wrap_error(error: impl Into<redb::Error>) -> StorageError {
-    StorageError::Database(Box::new(error.into()))
+    let error = error.into();
+    let is_corrupt = match &error {
+        redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
+        redb::Error::Io(cause) => matches!(
+            cause.kind(),
+            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
+        ),
+        _ => false,
+    };
+    if is_corrupt {
+        StorageError::Corrupt(format!("{DATABASE_FILE_NAME}: {error}"))
+    } else {
+        StorageError::Database(Box::new(error))
+    }
 }
 
 #[derive(Debug)]
-struct Backend(Box<dyn StorageFile>);
+struct Backend(VerifiedFile);
 
 impl redb::StorageBackend for Backend {
     fn len(&self) -> Result<u64, BackendError> {

@@ -6,6 +6,7 @@
 mod disk;
 mod file;
 mod memory;
+mod verified_file;
 mod vote_log;
 
 use std::io;

@@ -1,0 +1,88 @@
+//! The accept loop of every TCP server, with its limits on connections and file descriptors.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Delay after a failed `accept`, which usually means that file descriptors are exhausted.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// File descriptors that accepted connections leave for files, name lookups and outgoing connections.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
+
+type Tasks = VecDeque<(IpAddr, AbortOnDropHandle<()>)>;
+
+/// Runs `serve_socket` as a task for each connection, until the returned future is dropped.
+///
+/// Beyond `task_count_max` tasks, or when only the reserved file descriptors are left, the host with
+/// the most tasks loses its oldest. So one host can neither lock the others out nor keep the process
+/// from opening a file. The call raises the process's soft limit on open files to the hard limit.
+pub fn accept_sockets<F: Future<Output = ()> + Send + 'static>(
+    listener: TcpListener,
+    task_count_max: usize,
+    mut serve_socket: impl FnMut(TcpStream, SocketAddr) -> F,
+) -> impl Future<Output = ()> {
+    let first_reserved = raise_file_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    async move {
+        let mut tasks = Tasks::new();
+        let mut has_warned = false;
+        loop {
+            let (socket, peer_address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a TCP connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            tasks.retain(|(_, task)| !task.is_finished());
+            // POSIX allocates the lowest free descriptor, so all lower ones are in use.
+            if socket.as_raw_fd() as u64 >= first_reserved {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(
+                        descriptor_count = first_reserved,
+                        "closing connections for lack of file descriptors; raise the hard limit on open files"
+                    );
+                }
+                evict_task(&mut tasks).await;
+                continue;
+            }
+            if tasks.len() >= task_count_max {
+                evict_task(&mut tasks).await;
+            }
+            let task = tokio::spawn(serve_socket(socket, peer_address));
+            tasks.push_back((peer_address.ip(), AbortOnDropHandle::new(task)));
+        }
+    }
+}
+
+/// Returns the resulting limit. Idle handshakes alone would exhaust the usual 1,024.
+fn raise_file_limit() -> u64 {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Aborts the oldest task of the host that has the most, and waits until its socket is closed.
+async fn evict_task(tasks: &mut Tasks) {
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    for (host, _) in tasks.iter() {
+        *counts.entry(*host).or_default() += 1;
+    }
+    let count_max = counts.values().max();
+    let index = tasks
+        .iter()
+        .position(|(host, _)| counts.get(host) == count_max);
+    if let Some((_, task)) = index.and_then(|index| tasks.remove(index)) {
+        task.abort();
+        task.await.ok();
+    }
+}
