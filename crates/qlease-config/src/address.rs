@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// `HOST:PORT`, where the host is a name or an IP address. A name is resolved at each connection.
+/// `HOST:PORT`, where the host is a name or an IP address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct HostAddress(String);
@@ -18,7 +18,7 @@ pub struct HostAddress(String);
 pub struct AddressError(String);
 
 impl HostAddress {
-    /// Returns the text, which implements `ToSocketAddrs`.
+    /// Returns the text, which `qlease-resolver` resolves.
     pub fn as_str(&self) -> &str {
         &self.0
     }

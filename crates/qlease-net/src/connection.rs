@@ -8,7 +8,8 @@ use std::time::Duration;
 use qlease_core::PublicKey;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use crate::{FrameReader, FrameWriter, Identity, NetError, frame, tls};
@@ -16,6 +17,9 @@ use crate::{FrameReader, FrameWriter, Identity, NetError, frame, tls};
 /// Timeout of one TCP connection attempt. It allows one SYN retransmission; after that a new
 /// attempt is faster than the kernel's exponential backoff.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Delay between the TCP connection attempts to the addresses of one name (RFC 8305, section 5).
+const CONNECT_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Timeout of the TLS handshake, on both sides. It covers hundreds of gateways that reconnect to a
 /// restarted replica at once.
@@ -69,7 +73,7 @@ pub enum ServerKey {
 /// Where and how a client connects.
 #[derive(Clone, Debug)]
 pub struct Endpoint {
-    /// `host:port`, resolved again at each attempt.
+    /// `host:port`, which [`qlease_resolver::resolve_host`] resolves at each attempt.
     pub address: String,
     /// The application protocol.
     pub protocol: Protocol,
@@ -79,16 +83,37 @@ pub struct Endpoint {
     pub identity: Option<Identity>,
 }
 
-/// Opens one connection to `endpoint`.
+/// Opens one connection to `endpoint`, at the first of its addresses that completes a handshake.
 pub async fn connect(endpoint: &Endpoint) -> Result<Connection, NetError> {
     let address = &endpoint.address;
+    let convert_error = |cause| NetError::Connect {
+        address: address.clone(),
+        cause,
+    };
     let connector = TlsConnector::from(Arc::new(tls::create_client_config(endpoint)?));
-    let socket = connect_socket(address)
+    let mut candidates = qlease_resolver::resolve_host(address)
         .await
-        .map_err(|cause| NetError::Connect {
-            address: address.clone(),
-            cause,
-        })?;
+        .map_err(|error| convert_error(io::Error::other(error)))?;
+    let mut handshake_error = None;
+    // Handshakes are sequential, so that a server never sees two connections of one link.
+    loop {
+        let (candidate, socket) = match connect_socket(&candidates).await {
+            Ok(connected) => connected,
+            Err(cause) => return Err(handshake_error.unwrap_or_else(|| convert_error(cause))),
+        };
+        candidates.retain(|&other| other != candidate);
+        match perform_handshake(&connector, address, socket).await {
+            Ok(connection) => return Ok(connection),
+            Err(error) => handshake_error = Some(error),
+        }
+    }
+}
+
+async fn perform_handshake(
+    connector: &TlsConnector,
+    address: &str,
+    socket: TcpStream,
+) -> Result<Connection, NetError> {
     configure_socket(&socket)?;
     let peer_address = socket.peer_addr()?;
     let stream = timeout(
@@ -100,7 +125,7 @@ pub async fn connect(endpoint: &Endpoint) -> Result<Connection, NetError> {
     .map_err(|error| {
         if error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&tls::KEY_MISMATCH) {
             NetError::UnexpectedServerKey {
-                address: address.clone(),
+                address: address.to_owned(),
             }
         } else {
             NetError::Handshake(error)
@@ -175,15 +200,27 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     )
 }
 
-/// Tries each resolved address in turn, each with its own timeout.
-async fn connect_socket(address: &str) -> io::Result<TcpStream> {
-    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "host name has no address");
-    for candidate in tokio::net::lookup_host(address).await? {
-        match timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await {
-            Ok(Ok(socket)) => return Ok(socket),
-            Ok(Err(error)) => last_error = error,
-            Err(elapsed) => last_error = elapsed.into(),
+/// Returns the first of `candidates` that accepts a connection. Attempts overlap, so an address that
+/// drops packets delays the next by only [`CONNECT_ATTEMPT_DELAY`].
+async fn connect_socket(candidates: &[SocketAddr]) -> io::Result<(SocketAddr, TcpStream)> {
+    let mut last_error = io::Error::from(io::ErrorKind::AddrNotAvailable);
+    let (mut remaining, mut attempts) = (candidates.iter(), JoinSet::new());
+    loop {
+        if let Some(&candidate) = remaining.next() {
+            attempts.spawn(async move {
+                Ok((
+                    candidate,
+                    timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await??,
+                ))
+            });
+        }
+        tokio::select! {
+            () = sleep(CONNECT_ATTEMPT_DELAY), if remaining.len() > 0 => {}
+            result = attempts.join_next() => match result.transpose()? {
+                Some(Ok(connected)) => return Ok(connected),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            }
         }
     }
-    Err(last_error)
 }
