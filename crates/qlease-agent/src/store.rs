@@ -116,6 +116,7 @@ impl StateDirectory {
         Ok(entries
             .into_iter()
             .map(|(robot_id, key_hash, secret)| PairKeyRecord {
+                owner_key_hash: own_key_hash,
                 robot_id,
                 key_hash,
                 secret,
@@ -170,6 +171,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let open_state = || StateDirectory::open(directory.path()).unwrap();
         let records = [PairKeyRecord {
+            owner_key_hash: open_state().key.get_key_hash(),
             robot_id: "peer".parse().unwrap(),
             key_hash: Digest([1; 32]),
             secret: [2; 32],

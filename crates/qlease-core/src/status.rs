@@ -13,7 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::datagram::{
-    Report, ReportKey, StatusQuery, StatusReply, StatusRequest, Welcome, is_status_datagram,
+    ObserveOnlyReport, Report, ReportKey, StatusQuery, StatusReply, StatusRequest, Welcome,
+    is_status_datagram,
 };
 use crate::{RobotId, SiteVersion};
 

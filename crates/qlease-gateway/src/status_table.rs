@@ -73,10 +73,16 @@ impl StatusTable {
                 self.open_session(now, site, request_id, &robot, &public_key)
             }
             StatusQuery::Report { report, tag } => {
-                match self.store_report(now, site, source, &report, &tag) {
-                    Some(()) => None,
-                    None => Some(StatusReply::UnknownKey { request_id }),
-                }
+                let is_authentic = |key: &ReportKey| key.verify_tag(&report, &tag);
+                self.store_report(now, site, source, &report, is_authentic)
+                    .is_none()
+                    .then_some(StatusReply::UnknownKey { request_id })
+            }
+            StatusQuery::ObserveOnlyReport { report, tag } => {
+                let is_authentic = |key: &ReportKey| key.verify_tag(&report, &tag);
+                self.store_report(now, site, source, &report.0, is_authentic)
+                    .is_none()
+                    .then_some(StatusReply::UnknownKey { request_id })
             }
             StatusQuery::Locate { robot } => {
                 let entry = site.get_grant(&robot).and(self.entries.get(&robot));
@@ -190,13 +196,13 @@ impl StatusTable {
         site: &Site,
         source: SocketAddr,
         report: &Report,
-        tag: &[u8; 16],
+        is_authentic: impl FnOnce(&ReportKey) -> bool,
     ) -> Option<()> {
         let entry = self.entries.get_mut(&report.robot)?;
         let session = entry.session.as_mut().filter(|session| {
             site.get_grant(&report.robot)
                 .is_none_or(|grant| grant.key_hash == session.key_hash)
-                && session.key.verify_tag(report, tag)
+                && is_authentic(&session.key)
         })?;
         if report.sequence > session.last_sequence {
             session.last_sequence = report.sequence;

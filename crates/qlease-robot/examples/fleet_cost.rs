@@ -133,6 +133,7 @@ impl Fleet {
     fn begin_contact(&mut self, index: usize, peer: usize, duration_ms: u64) {
         let now = MonotonicTime::from_millis(self.now_ms);
         let record = PairKeyRecord {
+            owner_key_hash: self.key_hashes[index],
             robot_id: create_grant(peer as u32).robot,
             key_hash: self.key_hashes[peer],
             secret: Digest::compute("pair secret", &(index.min(peer), index.max(peer))).0,

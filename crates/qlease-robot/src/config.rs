@@ -68,9 +68,14 @@ pub enum ConfigError {
 impl RobotConfig {
     /// Checks the gateway count, the settings and the trust bundle.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        if !(1..=GATEWAY_COUNT_MAX).contains(&self.gateways.len()) {
-            return Err(ConfigError::GatewayCount(self.gateways.len()));
+        if self.gateways.is_empty() {
+            return Err(ConfigError::GatewayCount(0));
         }
+        self.validate_with_pending_gateways()
+    }
+
+    pub(crate) fn validate_with_pending_gateways(&self) -> Result<(), ConfigError> {
+        check_gateway_limit(&self.gateways)?;
         self.settings.validate()?;
         Ok(self.trust_bundle.validate()?)
     }
@@ -87,4 +92,11 @@ impl RobotSettings {
         }
         Ok(())
     }
+}
+
+pub(crate) fn check_gateway_limit(addresses: &[SocketAddr]) -> Result<(), ConfigError> {
+    if addresses.len() > GATEWAY_COUNT_MAX {
+        return Err(ConfigError::GatewayCount(addresses.len()));
+    }
+    Ok(())
 }

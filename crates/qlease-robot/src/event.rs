@@ -16,10 +16,16 @@ const QUEUE_LENGTH_MAX: usize = 4096;
 /// A datagram to send.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transmit {
-    /// A gateway or a peer.
+    /// A gateway or a peer. An IPv4 peer never has an IPv4-mapped IPv6 address here.
     pub destination: SocketAddr,
     /// The UDP payload.
     pub payload: Vec<u8>,
+}
+
+/// Converts an IPv4-mapped IPv6 address, as a dual-stack socket reports it, to the IPv4 address.
+pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
 }
 
 /// A change in the robot's state.

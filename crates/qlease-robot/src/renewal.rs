@@ -23,7 +23,7 @@ use self::clock::{QuorumClock, TimeBound};
 use self::schedule::Schedule;
 use self::verifier::LeaseVerifier;
 use crate::event::Outbox;
-use crate::transfer::{BACKUP_DELAY, Channel, Object, Outcome, Transfer};
+use crate::transfer::{BACKUP_DELAY, Channel, GatewayMapping, Object, Outcome, Transfer};
 use crate::view::CertifiedChange;
 use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig};
 
@@ -101,6 +101,27 @@ impl RenewalClient {
             .links
             .iter()
             .any(|link| canonicalize(link.address) == canonicalize(address))
+    }
+
+    /// Replaces the gateways without interrupting a transfer. Returns `None` if they are the same.
+    pub(crate) fn set_gateways(
+        &mut self,
+        now: MonotonicTime,
+        addresses: &[SocketAddr],
+    ) -> Option<GatewayMapping> {
+        let mapping = self.channel.set_gateways(addresses)?;
+        for transfer in &mut self.transfers {
+            transfer.remap_gateways(now, &mapping);
+        }
+        self.timeout = self.compute_timeout();
+        Some(mapping)
+    }
+
+    /// Returns whether a transfer has exceeded the renewal budget.
+    pub(crate) fn is_delayed(&self, now: MonotonicTime) -> bool {
+        self.transfers
+            .iter()
+            .any(|transfer| now >= transfer.get_start_time() + 2 * BACKUP_DELAY)
     }
 
     /// Returns whether every gateway says that the robot has no grant.

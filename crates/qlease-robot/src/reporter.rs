@@ -9,20 +9,26 @@ use alloc::vec::Vec;
 use core::time::Duration;
 
 use qlease_core::status::{
-    REPORT_INTERVAL, Report, ReportKey, RobotStatus, StatusQuery, StatusReply, StatusRequest,
+    ObserveOnlyReport, REPORT_INTERVAL, Report, ReportKey, RobotStatus, StatusQuery, StatusReply,
+    StatusRequest,
 };
 use qlease_core::{MonotonicTime, RobotId, codec};
 use rand::RngExt;
 
 use crate::event::Outbox;
 use crate::renewal::RenewalClient;
-use crate::transfer::Channel;
+use crate::transfer::{Channel, GatewayMapping};
 use crate::view::SiteView;
 use crate::{ConservativeReason, RobotKey};
 
 /// The window in which a change of mode is reported starts after this delay and has this length. A
 /// fleet that recovers from an outage renews first, and does not report all at once.
 const CHANGE_DELAY: Duration = Duration::from_millis(500);
+
+/// How far the sequence number of an [`ObserveOnlyReport`] is ahead of the [`Report`] that follows
+/// it. A gateway that has accepted one ignores this many further plain reports as replays, so a
+/// lost datagram cannot make the robot appear to enforce its limit.
+const OBSERVE_ONLY_SEQUENCE_OFFSET: u64 = 1000;
 
 #[derive(Clone, Debug)]
 struct Session {
@@ -34,6 +40,7 @@ struct Session {
 pub(crate) struct StatusReporter {
     robot_id: RobotId,
     robot_key: RobotKey,
+    pub(crate) is_observe_only: bool,
     /// By gateway index.
     sessions: Vec<Option<Session>>,
     /// The request ID and gateway index of the latest datagram, until it is answered.
@@ -56,6 +63,7 @@ impl StatusReporter {
         Self {
             robot_id,
             robot_key,
+            is_observe_only: false,
             sessions: vec![None; channel.links.len()],
             pending_request: None,
             next_report_time: now + REPORT_INTERVAL - channel.sample_delay(REPORT_INTERVAL / 2),
@@ -63,6 +71,11 @@ impl StatusReporter {
             is_normal: false,
             mode_start_time: now,
         }
+    }
+
+    pub(crate) fn remap_gateways(&mut self, mapping: &GatewayMapping) {
+        mapping.remap_items(&mut self.sessions, |_| None);
+        self.pending_request = None;
     }
 
     #[inline]
@@ -111,9 +124,16 @@ impl StatusReporter {
                 .as_millis() as u64,
             site_version: view.get_version(),
         };
-        if let Some((gateway_index, query)) = self.create_query(channel.primary_index, status) {
-            let (request_id, link) = (channel.random.random(), &channel.links[gateway_index]);
-            self.pending_request = Some((request_id, gateway_index));
+        let Some(gateway_index) = self.select_gateway(channel.primary_index, reason) else {
+            return;
+        };
+        let (request_id, link) = (channel.random.random(), &channel.links[gateway_index]);
+        self.pending_request = Some((request_id, gateway_index));
+        for query in self
+            .create_queries(gateway_index, status)
+            .into_iter()
+            .flatten()
+        {
             outbox.push_transmit(
                 link.address,
                 codec::encode(&StatusRequest {
@@ -159,35 +179,57 @@ impl StatusReporter {
         self.next_report_time = self.next_report_time.min(now + delay);
     }
 
-    /// Returns the index of the gateway to address, and a report or the hello that precedes it.
-    fn create_query(
-        &mut self,
+    /// Returns the index of the gateway to address.
+    fn select_gateway(
+        &self,
         primary_index: usize,
-        status: RobotStatus,
-    ) -> Option<(usize, StatusQuery)> {
+        reason: Option<ConservativeReason>,
+    ) -> Option<usize> {
         use ConservativeReason::{GatewayUnreachable, KeyMismatch, NoGrant, UnknownSite};
 
-        let gateway_index = match status.conservative_reason {
+        match (reason, self.sessions.get(primary_index)?) {
             // No gateway would answer a hello, but an existing session may still work.
-            Some(GatewayUnreachable | KeyMismatch | NoGrant | UnknownSite)
-                if self.sessions[primary_index].is_none() =>
-            {
-                self.sessions.iter().position(Option::is_some)?
+            (Some(GatewayUnreachable | KeyMismatch | NoGrant | UnknownSite), None) => {
+                self.sessions.iter().position(Option::is_some)
             }
-            _ => primary_index,
-        };
+            _ => Some(primary_index),
+        }
+    }
+
+    /// Returns the reports of `status`, or the hello that precedes them.
+    fn create_queries(
+        &mut self,
+        gateway_index: usize,
+        status: RobotStatus,
+    ) -> [Option<StatusQuery>; 2] {
         let robot = self.robot_id.clone();
         let Some(session) = &mut self.sessions[gateway_index] else {
             let public_key = Box::new(self.robot_key.derive_public_key());
-            return Some((gateway_index, StatusQuery::Hello { robot, public_key }));
+            return [Some(StatusQuery::Hello { robot, public_key }), None];
         };
         session.last_sequence = session.last_sequence.saturating_add(1);
-        let report = Report {
+        let mut report = Report {
             robot,
             sequence: session.last_sequence,
             status,
         };
+        let mut observe_only_query = None;
+        if self.is_observe_only {
+            let observed = ObserveOnlyReport(Report {
+                sequence: report.sequence.saturating_add(OBSERVE_ONLY_SEQUENCE_OFFSET),
+                ..report.clone()
+            });
+            observe_only_query = Some(StatusQuery::ObserveOnlyReport {
+                tag: session.key.compute_tag(&observed),
+                report: observed,
+            });
+            // A gateway that knows only plain reports gets the mode in which the robot really moves.
+            report.status.conservative_reason = None;
+        }
         let tag = session.key.compute_tag(&report);
-        Some((gateway_index, StatusQuery::Report { report, tag }))
+        [
+            observe_only_query,
+            Some(StatusQuery::Report { report, tag }),
+        ]
     }
 }

@@ -9,7 +9,8 @@ use qlease_core::{
     ClockReading, Digest, Grant, Lease, MonotonicTime, RobotId, SiteVersion, TrustBundle,
 };
 
-use crate::event::Outbox;
+use crate::config::check_gateway_limit;
+use crate::event::{Outbox, canonicalize_address};
 use crate::locator::PeerLocator;
 use crate::peer::{PeerContext, PeerSet, is_peer_datagram};
 use crate::renewal::{LeaseChange, RenewalClient};
@@ -49,7 +50,21 @@ impl Robot {
         seed: [u8; 32],
         now: ClockReading,
     ) -> Result<Self, ConfigError> {
-        config.validate()?;
+        if config.gateways.is_empty() {
+            return Err(ConfigError::GatewayCount(0));
+        }
+        Self::with_pending_gateways(config, key, seed, now)
+    }
+
+    /// Does [`Self::new`], but accepts an empty `config.gateways`, for a caller that passes them to
+    /// [`Self::set_gateways`] once their host names resolve.
+    pub fn with_pending_gateways(
+        config: RobotConfig,
+        key: RobotKey,
+        seed: [u8; 32],
+        now: ClockReading,
+    ) -> Result<Self, ConfigError> {
+        config.validate_with_pending_gateways()?;
         let renewal_seed = Digest::compute("qlease/renewal-seed", &seed).0;
         let peer_seed = Digest::compute("qlease/peer-seed", &seed).0;
         let mut renewal = RenewalClient::new(
@@ -72,6 +87,33 @@ impl Robot {
             peers: PeerSet::new(config.robot_id, key, peer_seed),
             settings: config.settings,
         })
+    }
+
+    /// Replaces the gateways, of which there may be none. The lease, the contacts and the state of
+    /// each retained address are kept, so a call with unchanged `addresses` does nothing.
+    pub fn set_gateways(
+        &mut self,
+        now: MonotonicTime,
+        addresses: &[SocketAddr],
+    ) -> Result<(), ConfigError> {
+        check_gateway_limit(addresses)?;
+        if let Some(mapping) = self.renewal.set_gateways(now, addresses) {
+            self.reporter.remap_gateways(&mapping);
+            self.locator = PeerLocator::default();
+        }
+        Ok(())
+    }
+
+    /// Returns whether no gateway has served a request within the renewal budget of 300 ms. That is
+    /// the time to resolve their host names again, because the lease is usually still valid.
+    pub fn is_renewal_delayed(&self, now: MonotonicTime) -> bool {
+        self.renewal.is_delayed(now)
+    }
+
+    /// Sets whether status reports tell operators that the application ignores the speed limit. It
+    /// changes neither the motion mode nor any verdict.
+    pub fn set_observe_only(&mut self, is_observe_only: bool) {
+        self.reporter.is_observe_only = is_observe_only;
     }
 
     /// Returns the motion mode at `now`.
@@ -103,7 +145,7 @@ impl Robot {
     ) -> Result<(), DatagramError> {
         if is_peer_datagram(datagram) {
             let (peers, mut context) = self.borrow_peers(now.monotonic);
-            peers.handle_datagram(&mut context, source, datagram)?;
+            peers.handle_datagram(&mut context, canonicalize_address(source), datagram)?;
             if peers.take_renewal_request() {
                 self.renewal
                     .request_renewal(now.monotonic, &mut self.outbox);

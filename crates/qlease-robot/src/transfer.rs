@@ -15,7 +15,7 @@ use core::time::Duration;
 use qlease_core::radio::{GatewayMessage, Query, RefusalReason};
 use qlease_core::{ChainExtension, MonotonicTime, ReplicaId};
 
-pub(crate) use self::channel::Channel;
+pub(crate) use self::channel::{Channel, GatewayMapping};
 pub(crate) use self::exchange::compute_backoff;
 use self::exchange::{Exchange, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, State};
 use crate::event::Outbox;
@@ -70,6 +70,16 @@ impl Transfer {
             query,
             started_at: now,
             exchanges: exchanges.collect(),
+        }
+    }
+
+    /// Keeps the exchanges with the retained gateways, and probes the new ones at `now`.
+    pub(crate) fn remap_gateways(&mut self, now: MonotonicTime, mapping: &GatewayMapping) {
+        mapping.remap_items(&mut self.exchanges, |index| {
+            Exchange::new(index, State::Standby, now)
+        });
+        for (index, exchange) in self.exchanges.iter_mut().enumerate() {
+            exchange.gateway_index = index;
         }
     }
 

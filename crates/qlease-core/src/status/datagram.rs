@@ -65,6 +65,13 @@ pub enum StatusQuery {
         /// The peer whose address is requested.
         robot: RobotId,
     } = 0x22,
+    /// Delivers the report of a robot that enforces no speed limit. A valid one gets no reply.
+    ObserveOnlyReport {
+        /// The authenticated fields.
+        report: ObserveOnlyReport,
+        /// The result of [`ReportKey::compute_tag`] for `report`.
+        tag: [u8; 16],
+    } = 0x23,
 }
 
 /// A status datagram from a gateway.
@@ -117,6 +124,14 @@ pub struct Report {
 
 impl Statement for Report {
     const DOMAIN: &'static str = "qlease/status-report";
+}
+
+/// The report of an observe-only robot: the status that it would have if it enforced its limit.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ObserveOnlyReport(pub Report);
+
+impl Statement for ObserveOnlyReport {
+    const DOMAIN: &'static str = "qlease/status-observe-only-report";
 }
 
 /// The parameters that come with a report key.

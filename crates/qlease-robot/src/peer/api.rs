@@ -9,6 +9,7 @@ use super::{
     PeerStatistics, Verdict,
 };
 use crate::Robot;
+use crate::event::canonicalize_address;
 
 /// What a robot knows of a trusted peer, for all zones at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +47,7 @@ impl Robot {
         address: SocketAddr,
     ) -> Result<PeerHandle, ContactError> {
         let (peers, mut context) = self.borrow_peers(now);
-        peers.begin_contact(&mut context, robot_id, address)
+        peers.begin_contact(&mut context, robot_id, canonicalize_address(address))
     }
 
     /// Stops sending to the peer. Its pair key and grant stay cached.
@@ -122,6 +123,7 @@ impl Robot {
     pub fn export_pair_keys(&self) -> impl Iterator<Item = PairKeyRecord> {
         self.peers.endpoint.cache.iter().filter_map(|entry| {
             Some(PairKeyRecord {
+                owner_key_hash: self.peers.endpoint.own_key.key.get_key_hash(),
                 robot_id: entry.get_robot_id()?.clone(),
                 key_hash: entry.get_key().peer_key_hash,
                 secret: *entry.get_key().secret,
@@ -130,7 +132,8 @@ impl Robot {
     }
 
     /// Restores a persisted pair key, unless the robot already has one for `record.robot_id`.
-    /// A key that the peer no longer has costs one key exchange.
+    /// A record of another robot key is ignored, because whoever stole that key may have its pair
+    /// keys too. A key that the peer no longer has costs one key exchange.
     pub fn import_pair_key(&mut self, record: &PairKeyRecord) {
         self.peers.import_pair_key(record);
     }

@@ -68,6 +68,8 @@ impl fmt::Debug for RobotKey {
 /// the robot's private key.
 #[derive(Clone, PartialEq, Eq)]
 pub struct PairKeyRecord {
+    /// The key hash of the robot that exported the record. Persist it with the other fields.
+    pub owner_key_hash: Digest,
     /// The peer's ID. It only selects the key to try first; trust still needs a verified grant.
     pub robot_id: RobotId,
     /// The hash of the peer's public key.

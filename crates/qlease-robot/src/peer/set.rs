@@ -190,8 +190,11 @@ impl PeerSet {
 
     pub(super) fn import_pair_key(&mut self, record: &PairKeyRecord) {
         let cache = &mut self.endpoint.cache;
-        let is_own_key = record.key_hash == self.endpoint.own_key.key.get_key_hash();
-        if is_own_key || cache.find_by_robot_id(&record.robot_id).is_some() {
+        let own_key_hash = self.endpoint.own_key.key.get_key_hash();
+        if record.owner_key_hash != own_key_hash
+            || record.key_hash == own_key_hash
+            || cache.find_by_robot_id(&record.robot_id).is_some()
+        {
             return;
         }
         let entry = cache.insert_key(record.to_pair_key());

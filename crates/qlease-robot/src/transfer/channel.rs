@@ -35,19 +35,31 @@ impl Channel {
     /// Creates the links of a valid `config`. A random primary spreads the fleet over the gateways.
     pub(crate) fn new(config: &RobotConfig, seed: [u8; 32]) -> Self {
         let mut random = ChaCha20Rng::from_seed(seed);
-        let links = config.gateways.iter().map(|&address| GatewayLink {
-            address,
-            cookie: Cookie::default(),
-            last_request_id: None,
-            round_trip: None,
-        });
+        let links = config.gateways.iter().copied().map(GatewayLink::new);
         Self {
             site: config.site,
             epoch: config.trust_bundle.epoch,
             links: links.collect(),
-            primary_index: random.random_range(0..config.gateways.len()),
+            primary_index: random.random_range(0..config.gateways.len().max(1)),
             random,
         }
+    }
+
+    /// Replaces the links by those to `addresses`. Returns `None` if they are the same.
+    pub(crate) fn set_gateways(&mut self, addresses: &[SocketAddr]) -> Option<GatewayMapping> {
+        if self.links.iter().map(|link| &link.address).eq(addresses) {
+            return None;
+        }
+        let find_link = |&address| self.links.iter().position(|link| link.address == address);
+        let mapping = GatewayMapping(addresses.iter().map(find_link).collect());
+        mapping.remap_items(&mut self.links, |index| GatewayLink::new(addresses[index]));
+        let primary_index = mapping
+            .0
+            .iter()
+            .position(|&index| index == Some(self.primary_index));
+        self.primary_index =
+            primary_index.unwrap_or_else(|| self.random.random_range(0..addresses.len().max(1)));
+        Some(mapping)
     }
 
     /// Samples a duration uniformly from zero to `maximum`.
@@ -97,6 +109,21 @@ impl Channel {
     }
 }
 
+/// The previous index of each gateway, or `None` for a new one.
+pub(crate) struct GatewayMapping(Vec<Option<usize>>);
+
+impl GatewayMapping {
+    /// Moves the item of each retained gateway to its new index, and creates those of new gateways.
+    pub(crate) fn remap_items<T>(&self, items: &mut Vec<T>, create_item: impl Fn(usize) -> T) {
+        let mut previous_items: Vec<_> = items.drain(..).map(Some).collect();
+        items.extend(self.0.iter().enumerate().map(|(index, previous_index)| {
+            previous_index
+                .and_then(|previous_index| previous_items[previous_index].take())
+                .unwrap_or_else(|| create_item(index))
+        }));
+    }
+}
+
 /// The robot's link to one gateway.
 #[derive(Debug)]
 pub(crate) struct GatewayLink {
@@ -108,6 +135,15 @@ pub(crate) struct GatewayLink {
 }
 
 impl GatewayLink {
+    fn new(address: SocketAddr) -> Self {
+        Self {
+            address,
+            cookie: Cookie::default(),
+            last_request_id: None,
+            round_trip: None,
+        }
+    }
+
     /// Updates the estimate with the gains of RFC 6298.
     pub(super) fn record_round_trip(&mut self, sample: Duration) {
         let sample = sample.min(REPLY_TIMEOUT_MAX);

@@ -53,7 +53,7 @@ pub(super) enum State {
 
 #[derive(Debug)]
 pub(super) struct Exchange {
-    gateway_index: usize,
+    pub(super) gateway_index: usize,
     pub(super) state: State,
     /// When the next request is due.
     pub(super) deadline: MonotonicTime,

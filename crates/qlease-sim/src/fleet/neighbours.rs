@@ -159,6 +159,7 @@ impl Neighbours {
         {
             let entry = context.fleet.directory.get_entry(peer);
             let record = PairKeyRecord {
+                owner_key_hash: context.fleet.directory.get_key_hash(world, profile.index),
                 robot_id: entry.robot_id.clone(),
                 key_hash: context.fleet.directory.get_key_hash(world, peer),
                 secret: world.derive_pair_secret(profile.index, peer),

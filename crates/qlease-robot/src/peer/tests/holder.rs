@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use qlease_core::ZoneId;
+use qlease_core::{ZoneId, codec};
 
 use super::site::{Datagram, Site, ZONE, create_key, get_address, get_id};
+use crate::peer::message::PeerMessage;
 use crate::peer::{CONTACT_COUNT_MAX, ContactError, KEY_PROOF_LIFETIME};
 use crate::{DistrustReason, PairKeyRecord, Verdict};
 
@@ -115,7 +116,10 @@ fn wrong_address_gives_no_trust_until_it_is_corrected() {
 fn pair_key_is_bound_to_both_key_hashes() {
     let mut site = Site::with_trusted_pair(3);
     let stolen = site.robots[1].export_pair_keys().next().unwrap();
-    site.robots[2].import_pair_key(&stolen);
+    site.robots[2].import_pair_key(&PairKeyRecord {
+        owner_key_hash: create_key(2).get_key_hash(),
+        ..stolen
+    });
     site.end_mutual_contact(0, 1);
     site.begin_contact_at(0, 1, 2);
     for _ in 0..200 {
@@ -200,4 +204,30 @@ fn invalid_contacts_are_refused() {
         begin_contact(CONTACT_COUNT_MAX + 1),
         Err(ContactError::TooManyContacts)
     );
+}
+
+#[test]
+fn pair_key_from_before_the_own_key_rotation_gives_no_trust() {
+    let mut site = Site::with_trusted_pair(2);
+    site.end_mutual_contact(0, 1);
+    let [own_record, peer_record] =
+        [0, 1].map(|index| site.robots[index].export_pair_keys().next().unwrap());
+    let key_hash = create_key(99).get_key_hash();
+    site.change_grant(0, |grant| grant.key_hash = key_hash);
+    site.restart_robot(0, create_key(99));
+    site.robots[0].import_pair_key(&own_record);
+
+    // The impersonator has the previous pair secret, but cannot complete a key exchange.
+    site.restart_robot(1, create_key(1));
+    site.robots[1].import_pair_key(&PairKeyRecord {
+        key_hash,
+        ..peer_record
+    });
+    site.is_lost = Box::new(|datagram| {
+        let message = codec::decode(&datagram.payload, usize::MAX);
+        matches!(message, Ok(PeerMessage::ExchangeRequest(_)))
+    });
+    site.begin_contact(0, 1);
+    site.advance_ms(500);
+    site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
 }

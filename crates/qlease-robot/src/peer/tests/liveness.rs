@@ -1,12 +1,13 @@
 //! Trust is reached and kept despite loss and restarts, with bounded traffic and memory.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use qlease_core::Digest;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use super::site::{Datagram, Site, create_key, create_robot, get_id};
+use super::site::{Datagram, Site, create_key, create_robot, get_address, get_id};
 use crate::PairKeyRecord;
 use crate::peer::CACHED_PEER_COUNT_MAX;
 
@@ -164,9 +165,11 @@ fn full_cache_evicts_neither_contacts_nor_recent_peers() {
     site.begin_mutual_contact(0, 2);
     site.advance_ms(100);
     site.end_mutual_contact(0, 2);
+    let owner_key_hash = create_key(0).get_key_hash();
     for index in 10..10 + 2 * CACHED_PEER_COUNT_MAX {
         let key_hash = Digest::compute("test peer", &index);
         site.robots[0].import_pair_key(&PairKeyRecord {
+            owner_key_hash,
             robot_id: get_id(index),
             key_hash,
             secret: key_hash.0,
@@ -198,4 +201,28 @@ fn mutual_contact_without_a_proof_is_not_polled_and_is_trusted_once_it_has_one()
     site.renew_lease(1);
     site.advance_ms(20);
     site.assert_mutual_trust(0, 1);
+}
+
+#[test]
+fn ipv4_mapped_address_identifies_the_same_peer() {
+    for (convert_contact_address, convert_source) in [
+        (get_address as fn(_) -> _, get_mapped_address as fn(_) -> _),
+        (get_mapped_address, get_address),
+    ] {
+        let mut site = Site::new(2);
+        site.get_source_address = convert_source;
+        site.robots[0]
+            .begin_contact(site.now.monotonic, &get_id(1), convert_contact_address(1))
+            .unwrap();
+        site.advance_ms(500);
+        site.assert_trust(0, 1);
+    }
+}
+
+fn get_mapped_address(index: usize) -> SocketAddr {
+    (
+        Ipv4Addr::LOCALHOST.to_ipv6_mapped(),
+        get_address(index).port(),
+    )
+        .into()
 }

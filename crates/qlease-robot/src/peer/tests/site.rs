@@ -35,6 +35,7 @@ pub(super) struct Site {
     /// Every peer datagram that was sent, delivered or not.
     pub(super) sent: Vec<Datagram>,
     pub(super) is_lost: Box<dyn FnMut(&Datagram) -> bool>,
+    pub(super) get_source_address: fn(usize) -> SocketAddr,
     pub(super) lease_duration: Duration,
     pub(super) link_delay: Duration,
     grants: Vec<Grant>,
@@ -60,6 +61,7 @@ impl Site {
                 .collect(),
             sent: Vec::new(),
             is_lost: Box::new(|_| false),
+            get_source_address: get_address,
             lease_duration: Duration::from_secs(3600),
             link_delay: LINK_DELAY,
             grants,
@@ -227,7 +229,11 @@ impl Site {
     pub(super) fn deliver_datagram(&mut self, datagram: &Datagram) -> bool {
         self.robots.get_mut(datagram.receiver).is_some_and(|robot| {
             robot
-                .handle_datagram(self.now, get_address(datagram.sender), &datagram.payload)
+                .handle_datagram(
+                    self.now,
+                    (self.get_source_address)(datagram.sender),
+                    &datagram.payload,
+                )
                 .is_ok()
         })
     }
