@@ -7,7 +7,7 @@ use std::time::Duration;
 use qlease_config::ConfigError;
 use qlease_core::{ReplicaId, RobotId};
 use qlease_net::NetError;
-use qlease_registry::{DecisionDigest, Rejection, ValidationError};
+use qlease_registry::{DecisionDigest, Rejection, RulesVersion, ValidationError};
 
 /// Why a client operation did not succeed.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +33,14 @@ pub enum ClientError {
     LogUnavailable(u64),
     #[error("replicas agree on a result that does not belong to the query")]
     UnexpectedResult,
+    #[error(
+        "this needs rules version {required}, but the cluster applies version {active} until all \
+         its replicas are upgraded; `qlease rules status` shows the progress"
+    )]
+    RulesVersion {
+        active: RulesVersion,
+        required: RulesVersion,
+    },
     #[error("trust bundle has {replica_count} replicas, but there are {address_count} addresses")]
     AddressCount {
         replica_count: usize,

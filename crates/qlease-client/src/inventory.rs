@@ -88,8 +88,12 @@ fn plan_creation(
             zones: sites.find_zones(site_id, &enrolment.zones)?,
             labels: enrolment.labels.clone().unwrap_or_default(),
         });
+        actions.extend(get_removal_action(status));
+    } else if let Some(removal) = get_removal_action(status) {
+        // No other removal applies to an ID that was never enrolled.
+        actions.push(RobotAction::Block);
+        actions.extend((status == RobotStatus::Retired).then_some(removal));
     }
-    actions.extend(get_removal_action(status));
     Ok(create_changes(robot_id, actions))
 }
 

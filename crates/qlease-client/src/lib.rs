@@ -19,6 +19,8 @@ mod log;
 mod read;
 mod read_quorum;
 mod report;
+mod revocations;
+mod rules;
 mod selection;
 mod site_status;
 mod submit;

@@ -129,7 +129,7 @@ impl Client {
         read_result!(self, Query::LogHead, QueryResult::LogHead(head) => head)
     }
 
-    async fn run_query(&self, query: Query) -> Result<QueryResult, ClientError> {
+    pub(crate) async fn run_query(&self, query: Query) -> Result<QueryResult, ClientError> {
         let mut call = self.transport.call_all(Request::Query(query), self.timeout);
         let (mut answers, mut rejections) = <(AnswerCollector, RejectionCollector)>::default();
         loop {

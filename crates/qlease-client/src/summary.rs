@@ -1,7 +1,9 @@
 //! Describes decisions in words: who decided what, when and why.
 
 use qlease_core::{Epoch, Height, WallTime};
-use qlease_registry::{Command, ConfigurationChange, DecisionDigest, LogEntry, RobotAction, Role};
+use qlease_registry::{
+    Command, ConfigurationChange, DecisionDigest, LimitScope, LogEntry, RobotAction, Role,
+};
 use serde::Serialize;
 
 use crate::{EntryResult, SiteDirectory};
@@ -109,6 +111,16 @@ impl SiteDirectory {
                 self.get_site_name(*site_id),
                 format_zones(zone_names),
             ),
+            Command::ResetLimit(LimitScope::Site(site_id)) => (
+                "reset_limit",
+                self.get_site_name(*site_id),
+                "retired keys".into(),
+            ),
+            Command::ResetLimit(LimitScope::Operator(fingerprint)) => (
+                "reset_limit",
+                format!("key {fingerprint}"),
+                "blocked IDs".into(),
+            ),
             Command::Configure { change, .. } => self.describe_configuration_change(change),
         };
         vec![create_entry(entry)]
@@ -149,9 +161,14 @@ impl SiteDirectory {
             | RobotAction::Move { site_id, zones, .. } => describe_placement(*site_id, zones),
             RobotAction::RotateKey { key_hash, .. } => format!("key {key_hash}"),
             RobotAction::SetLabels { labels, .. } => format!("labels {labels}"),
-            RobotAction::Revoke | RobotAction::Reinstate { .. } | RobotAction::Retire => {
-                String::new()
+            RobotAction::LiftRevocation { digest, .. } => {
+                format!("revocation {digest}; the robot stays revoked")
             }
+            RobotAction::Revoke
+            | RobotAction::Block
+            | RobotAction::Release { .. }
+            | RobotAction::Reinstate { .. }
+            | RobotAction::Retire => String::new(),
         }
     }
 
@@ -187,6 +204,11 @@ impl SiteDirectory {
                     format!("identity key {identity}; attestation key {attestation}"),
                 )
             }
+            ConfigurationChange::ActivateRules(version) => (
+                "activate_rules",
+                "cluster".into(),
+                format!("version {version}"),
+            ),
             ConfigurationChange::RotateAttestationKeys => {
                 ("rotate_attestation_keys", "cluster".into(), String::new())
             }

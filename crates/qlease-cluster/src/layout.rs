@@ -7,7 +7,7 @@ use qlease_config::keys::{OPERATOR_KEY_FILE_NAME, generate_operator_key, generat
 use qlease_config::{ConfigError, read_trust_bundle, write_trust_bundle};
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ClusterId, Epoch, TrustBundle};
-use qlease_registry::{Genesis, Operator, Role};
+use qlease_registry::{Genesis, Operator, Role, RulesVersion};
 
 use crate::{ClusterError, ClusterSpec, Node};
 
@@ -119,6 +119,7 @@ impl ClusterLayout {
             },
             operators: vec![administrator],
             approval_threshold: 1,
+            rules_version: RulesVersion::LATEST,
             sites: Vec::new(),
         };
         for index in 0..spec.replica_count {

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::Digest;
 
 use crate::{
-    Command, DecisionRecord, EntryError, Genesis, GenesisError, LogHead, Outcome, Registry,
-    Rejection, SignedDecision,
+    BlockExecutor, Command, DecisionRecord, EntryError, Genesis, GenesisError, LogHead, Outcome,
+    Registry, Rejection, SignedDecision,
 };
 
 /// One applied decision.
@@ -41,6 +41,9 @@ pub enum AuditError {
 impl LogEntry {
     /// Returns the name of the decision's author.
     pub fn get_author_name(&self) -> &str {
+        if self.signed.decision.is_by_replicas() {
+            return "(replicas)";
+        }
         let mut signers = self.signed.approvals.iter().zip(&self.signer_names);
         let author = signers.find(|(approval, _)| approval.signer == self.signed.decision.author);
         author.map_or("", |(_, name)| name)
@@ -108,8 +111,8 @@ impl LogVerifier {
     pub fn add_entry(&mut self, entry: &LogEntry) -> Result<(), AuditError> {
         let record = &entry.record;
         entry.verify_successor(&self.registry.log_head)?;
-        // A log that predates the growth limits may exceed them, and its backup must still restore.
-        self.registry.is_growth_limited = record.outcomes.iter().any(|outcome| {
+        // A log that predates the cluster-wide limits may exceed them, and must still restore.
+        let is_growth_limited = record.outcomes.iter().any(|outcome| {
             matches!(
                 outcome,
                 Outcome::Rejected(
@@ -117,8 +120,19 @@ impl LogVerifier {
                 )
             )
         });
-        let mut block = self.registry.begin_block(record.height);
-        let replayed = block.execute_decision(&entry.signed, record.digest);
+        // The replay knows only the replicas of the genesis state. Their successors' approvals are
+        // authenticated by the receipts of the log's end, like the epochs below.
+        let role = if entry.signed.decision.is_by_replicas()
+            && record.epoch > self.registry.trust_bundle().epoch
+        {
+            self.registry.authorize_decision(&entry.signed)
+        } else {
+            self.registry
+                .authenticate_decision(&entry.signed, record.digest)
+        }
+        .cloned();
+        let mut block = BlockExecutor::new(&mut self.registry, record.height, is_growth_limited);
+        let replayed = role.map(|role| block.execute_decision(&entry.signed, record.digest, &role));
         block.finish();
         let replayed =
             replayed.map_err(|rejection| AuditError::Unauthorized(record.sequence, rejection))?;

@@ -91,8 +91,8 @@ impl Registry {
     }
 
     /// Checks the signers' roles in the current state, without cryptography, and returns the
-    /// author. Permissions that depend on a robot's site are checked entry by entry when applied.
-    pub fn authorize_decision(&self, signed: &SignedDecision) -> Result<&Operator, Rejection> {
+    /// author's. Permissions that depend on a robot's site are checked entry by entry when applied.
+    pub fn authorize_decision(&self, signed: &SignedDecision) -> Result<&Role, Rejection> {
         let decision = &signed.decision;
         let cluster_id = self.trust_bundle().cluster;
         if decision.cluster_id != cluster_id {
@@ -100,6 +100,11 @@ impl Registry {
                 expected: cluster_id,
                 actual: decision.cluster_id,
             });
+        }
+        self.check_rules_version(&decision.command)?;
+        if decision.is_by_replicas() {
+            self.check_replica_count(signed)?;
+            return Ok(&Role::Administrator);
         }
         let author = self.require_operator(&decision.author)?;
         let approval_count = self.count_administrator_approvals(signed)?;
@@ -113,9 +118,10 @@ impl Registry {
         let is_permitted = match &decision.command {
             Command::ChangeRobots(_) => author.role != Role::Viewer,
             Command::AddZones { site_id, .. } => author.role.can_change_site(*site_id),
-            Command::CreateSite(_) | Command::RetireRobotKeys(_) | Command::Configure { .. } => {
-                author.role == Role::Administrator
-            }
+            Command::CreateSite(_)
+            | Command::RetireRobotKeys(_)
+            | Command::Configure { .. }
+            | Command::ResetLimit(_) => author.role == Role::Administrator,
         };
         if !is_permitted {
             return Err(Rejection::NotPermitted(author.name.clone()));
@@ -129,17 +135,19 @@ impl Registry {
                 approval_threshold,
             });
         }
-        Ok(author)
+        Ok(&author.role)
     }
 
     /// Finds the sites in which applying `signed` now would delete a grant or one of its zones
     /// through an entry that only removes trust (R8).
     pub fn find_sites_losing_trust(&self, signed: &SignedDecision) -> BTreeSet<SiteId> {
-        let Ok(author) = self.authorize_decision(signed) else {
+        let Ok(role) = self.authorize_decision(signed) else {
             return BTreeSet::new();
         };
-        let changes = signed.decision.command.get_robot_changes().iter();
+        let changes = signed.decision.command.get_robot_changes();
+        let is_bulk_retirement = self.is_bulk_retirement(changes);
         let site_ids = changes
+            .iter()
             .filter(|change| change.action.only_removes_trust())
             .filter_map(|change| {
                 let enrolment = self.get_robot(&change.robot_id)?.get_active_enrolment()?;
@@ -150,12 +158,13 @@ impl Registry {
                                 .iter()
                                 .any(|zone_id| enrolment.zones.contains(zone_id))
                     }
+                    RobotAction::Retire => !is_bulk_retirement,
                     _ => true,
                 };
                 has_effect.then_some(enrolment.site_id)
             });
         site_ids
-            .filter(|site_id| author.role.can_change_site(*site_id))
+            .filter(|site_id| role.can_change_site(*site_id))
             .collect()
     }
 
@@ -163,18 +172,24 @@ impl Registry {
         &self,
         signed: &SignedDecision,
         digest: DecisionDigest,
-    ) -> Result<&Operator, Rejection> {
+    ) -> Result<&Role, Rejection> {
         signed
             .validate()
             .map_err(|error| Rejection::Invalid(error.to_string()))?;
-        let author = self.authorize_decision(signed)?;
+        let role = self.authorize_decision(signed)?;
+        if signed.decision.is_by_replicas() {
+            for (replica_id, approval) in self.trust_bundle().replica_ids().zip(&signed.approvals) {
+                self.verify_replica_approval(replica_id, approval, digest)?;
+            }
+            return Ok(role);
+        }
         for approval in &signed.approvals {
             let signer = self.require_operator(&approval.signer)?;
             approval
                 .verify(digest, &signer.public_key)
                 .map_err(|_| Rejection::InvalidSignature(signer.name.clone()))?;
         }
-        Ok(author)
+        Ok(role)
     }
 
     /// Returns the operator whose key has `fingerprint`, or why there is none.

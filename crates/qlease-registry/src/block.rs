@@ -10,10 +10,12 @@ use qlease_core::feed::SiteUpdate;
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId, TrustBundle, codec};
 
 use crate::records::StateRecord;
+use crate::robot_change::EntryContext;
+use crate::rules::format_replica_name;
 use crate::{
     Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, KeyRegistration,
-    LogEntry, LogHead, Outcome, RecordChange, RecordSource, Registry, Rejection, RobotChange, Role,
-    SignedDecision, Site, SiteDefinition, StorageError, Table, encode_log_key,
+    LimitScope, LimitUsage, LogEntry, LogHead, Outcome, RecordChange, RecordSource, Registry,
+    RobotChange, Role, SignedDecision, Site, SiteDefinition, StorageError, Table, encode_log_key,
     find_decision_record,
 };
 
@@ -38,6 +40,8 @@ pub struct BlockExecutor<'a> {
     registry: &'a mut Registry,
     pending: PendingChanges,
     effects: BlockEffects,
+    /// Whether the cluster-wide limits of rules version 1 apply.
+    is_growth_limited: bool,
 }
 
 /// The parts of the state that a block has changed so far.
@@ -48,21 +52,29 @@ pub(crate) struct PendingChanges {
     pub(crate) grant_site_ids: BTreeSet<SiteId>,
     definition_site_ids: BTreeSet<SiteId>,
     is_configuration_changed: bool,
+    is_rules_version_changed: bool,
+    pub(crate) revocation_robot_ids: BTreeSet<RobotId>,
+    pub(crate) limit_scopes: BTreeSet<LimitScope>,
 }
 
 impl Registry {
     /// Starts applying the block at `height`.
     pub fn begin_block(&mut self, height: Height) -> BlockExecutor<'_> {
-        self.height = height;
-        BlockExecutor {
-            registry: self,
-            pending: PendingChanges::default(),
-            effects: BlockEffects::default(),
-        }
+        BlockExecutor::new(self, height, true)
     }
 }
 
-impl BlockExecutor<'_> {
+impl<'a> BlockExecutor<'a> {
+    pub(crate) fn new(registry: &'a mut Registry, height: Height, is_growth_limited: bool) -> Self {
+        registry.height = height;
+        Self {
+            registry,
+            pending: PendingChanges::default(),
+            effects: BlockEffects::default(),
+            is_growth_limited,
+        }
+    }
+
     /// Applies `signed`, unless it is unauthorized or was applied before (R5).
     ///
     /// An unauthorized decision leaves no record. Otherwise a faulty proposer could strip an
@@ -80,8 +92,9 @@ impl BlockExecutor<'_> {
             .any(|record| record.digest == digest);
         if !is_in_block
             && find_decision_record(source, &digest)?.is_none()
-            && let Ok(entry) = self.execute_decision(signed, digest)
+            && let Ok(role) = self.registry.authenticate_decision(signed, digest).cloned()
         {
+            let entry = self.execute_decision(signed, digest, &role);
             self.append_log_entry(entry);
         }
         Ok(())
@@ -108,6 +121,7 @@ impl BlockExecutor<'_> {
             registry,
             pending,
             mut effects,
+            ..
         } = self;
         for site_id in &pending.grant_site_ids {
             effects.site_updates.extend(
@@ -132,6 +146,17 @@ impl BlockExecutor<'_> {
                 registry.sites[site_id].header().clone(),
             ));
         }
+        if pending.is_rules_version_changed {
+            add_record(StateRecord::RulesVersion(registry.rules_version));
+        }
+        for scope in pending.limit_scopes {
+            let count = registry.get_limit_usage(scope);
+            add_record(StateRecord::LimitUsage(LimitUsage { scope, count }));
+        }
+        for robot_id in pending.revocation_robot_ids {
+            let revocations = registry.get_revocations(&robot_id);
+            add_record(StateRecord::Revocations(robot_id, revocations));
+        }
         for robot_id in pending.robot_ids {
             let record = registry.robots[&robot_id].clone();
             add_record(StateRecord::Robot(robot_id, record));
@@ -144,23 +169,38 @@ impl BlockExecutor<'_> {
         effects
     }
 
-    /// Verifies and executes `signed`, and returns its log entry without appending it.
+    /// Executes the authenticated decision `signed`, and returns its log entry without appending it.
     pub(crate) fn execute_decision(
         &mut self,
         signed: &SignedDecision,
         digest: DecisionDigest,
-    ) -> Result<LogEntry, Rejection> {
-        let role = self
-            .registry
-            .authenticate_decision(signed, digest)?
-            .role
-            .clone();
-        let signers = signed
-            .approvals
-            .iter()
-            .filter_map(|approval| self.registry.find_operator(&approval.signer));
-        let signer_names = signers.map(|signer| signer.name.clone()).collect();
-        let outcomes = self.execute_command(&signed.decision.command, &role);
+        role: &Role,
+    ) -> LogEntry {
+        let signer_names = if signed.decision.is_by_replicas() {
+            self.registry
+                .trust_bundle()
+                .replica_ids()
+                .map(format_replica_name)
+                .collect()
+        } else {
+            signed
+                .approvals
+                .iter()
+                .filter_map(|approval| self.registry.find_operator(&approval.signer))
+                .map(|signer| signer.name.clone())
+                .collect()
+        };
+        let command = &signed.decision.command;
+        let context = EntryContext {
+            author: signed.decision.author,
+            role,
+            digest,
+            is_bulk_retirement: self
+                .registry
+                .is_bulk_retirement(command.get_robot_changes()),
+            is_growth_limited: self.is_growth_limited,
+        };
+        let outcomes = self.execute_command(command, &context);
         let mut entry = LogEntry {
             previous_log_hash: self.registry.log_head.log_hash,
             signed: signed.clone(),
@@ -175,7 +215,7 @@ impl BlockExecutor<'_> {
             },
         };
         entry.record.log_hash = entry.compute_log_hash();
-        Ok(entry)
+        entry
     }
 
     pub(crate) fn create_site(&mut self, definition: &SiteDefinition) -> Result<(), EntryError> {
@@ -220,9 +260,13 @@ impl BlockExecutor<'_> {
         self.effects.records.push(entry.record);
     }
 
-    fn execute_command(&mut self, command: &Command, role: &Role) -> Vec<Outcome> {
+    fn execute_command(&mut self, command: &Command, context: &EntryContext<'_>) -> Vec<Outcome> {
         let result = match command {
-            Command::ChangeRobots(changes) => return self.change_robots(changes, role),
+            Command::ChangeRobots(changes) => return self.change_robots(changes, context),
+            Command::ResetLimit(scope) => self
+                .registry
+                .reset_limit(*scope, &mut self.pending)
+                .map(|()| 0),
             Command::CreateSite(definition) => self.create_site(definition).map(|()| 0),
             Command::RetireRobotKeys(key_hashes) => {
                 self.retire_robot_keys(key_hashes);
@@ -247,7 +291,11 @@ impl BlockExecutor<'_> {
 
     /// Consecutive entries for one robot expect consecutive versions. If a concurrent removal makes
     /// the first fail, the second would find its version and undo that removal, so it fails too (R5).
-    fn change_robots(&mut self, changes: &[RobotChange], role: &Role) -> Vec<Outcome> {
+    fn change_robots(
+        &mut self,
+        changes: &[RobotChange],
+        context: &EntryContext<'_>,
+    ) -> Vec<Outcome> {
         let mut rejected_ids = BTreeSet::new();
         let mut outcomes = Vec::with_capacity(changes.len());
         for change in changes {
@@ -256,7 +304,7 @@ impl BlockExecutor<'_> {
                     Err(EntryError::EarlierEntryRejected)
                 } else {
                     self.registry
-                        .apply_robot_change(change, role, &mut self.pending)
+                        .apply_robot_change(change, context, &mut self.pending)
                 };
             if result.is_err() {
                 rejected_ids.insert(&change.robot_id);
@@ -292,18 +340,17 @@ impl BlockExecutor<'_> {
         change: &ConfigurationChange,
     ) -> Result<u64, EntryError> {
         let configuration = &mut self.registry.configuration;
-        if expected != configuration.version {
-            return Err(EntryError::VersionConflict {
-                expected,
-                actual: configuration.version,
-            });
-        }
+        configuration.check_version(expected)?;
         if change.changes_epoch() && self.effects.next_trust_bundle.is_some() {
             return Err(EntryError::EpochAlreadyChanged);
         }
         configuration.apply_change(change)?;
         if change.changes_epoch() {
             self.effects.next_trust_bundle = Some(configuration.trust_bundle.clone());
+        }
+        if let ConfigurationChange::ActivateRules(version) = change {
+            self.registry.rules_version = *version;
+            self.pending.is_rules_version_changed = true;
         }
         self.pending.is_configuration_changed = true;
         Ok(configuration.version)

@@ -5,7 +5,7 @@ use qlease_core::codec::read_bounded_vec;
 use qlease_core::{Digest, ReplicaId, ReplicaKeys, RobotId, SiteId, ZoneSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{DECISION_ENTRY_COUNT_MAX, Labels, Operator};
+use crate::{DECISION_ENTRY_COUNT_MAX, DecisionDigest, Labels, LimitScope, Operator, RulesVersion};
 
 /// The content of a decision. Each robot change is one entry; any other command is one entry.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +34,8 @@ pub enum Command {
     /// Prevents any further use of robot keys, such as those that a restored backup had retired. A
     /// robot that holds one of them keeps it. Needs an administrator.
     RetireRobotKeys(Vec<Digest>),
+    /// Sets the usage of a growth limit to zero. Needs an administrator.
+    ResetLimit(LimitScope),
 }
 
 impl Command {
@@ -95,9 +97,10 @@ pub enum RobotAction {
     },
     /// Removes `zones` from those of the robot, if it is in that site.
     RemoveZones { site_id: SiteId, zones: ZoneSet },
-    /// Deletes the robot's grant. An unknown ID is recorded as revoked.
+    /// Deletes the robot's grant. An ID that is neither enrolled nor retired is rejected, except
+    /// under rules version 1, where this is `Block`.
     Revoke,
-    /// Lifts a revocation and restores the robot's zones.
+    /// Lifts every revocation and restores the robot's zones.
     Reinstate { expected_version: u64 },
     /// Replaces the robot's site and zones. A revoked robot stays revoked.
     Move {
@@ -105,7 +108,8 @@ pub enum RobotAction {
         site_id: SiteId,
         zones: ZoneSet,
     },
-    /// Deletes the robot's grant permanently. Its ID and keys cannot be used again.
+    /// Deletes the robot's grant permanently. Its keys cannot be used again, nor can its ID until
+    /// it is released.
     Retire,
     /// Replaces the robot's key. A revoked robot stays revoked.
     RotateKey {
@@ -117,13 +121,22 @@ pub enum RobotAction {
         expected_version: u64,
         labels: Labels,
     },
+    /// Revokes the ID even if it is not enrolled, which prevents its enrolment.
+    Block,
+    /// Lifts the revocation with `digest` from a robot that another one keeps revoked.
+    LiftRevocation {
+        expected_version: u64,
+        digest: DecisionDigest,
+    },
+    /// Lets a retired or blocked ID be enrolled, with an unused key. Needs an administrator.
+    Release { expected_version: u64 },
 }
 
 impl RobotAction {
     /// Returns the precondition, or `None` if the action only removes trust.
     pub fn get_expected_version(&self) -> Option<u64> {
         match self {
-            Self::RemoveZones { .. } | Self::Revoke | Self::Retire => None,
+            Self::RemoveZones { .. } | Self::Revoke | Self::Retire | Self::Block => None,
             Self::Enrol {
                 expected_version, ..
             }
@@ -131,6 +144,10 @@ impl RobotAction {
                 expected_version, ..
             }
             | Self::Reinstate { expected_version }
+            | Self::Release { expected_version }
+            | Self::LiftRevocation {
+                expected_version, ..
+            }
             | Self::Move {
                 expected_version, ..
             }
@@ -155,12 +172,15 @@ impl RobotAction {
             Self::RemoveZones { .. }
             | Self::Revoke
             | Self::Retire
+            | Self::Block
             | Self::Move { .. }
             | Self::RotateKey { .. } => true,
             Self::Enrol { .. }
             | Self::Admit { .. }
             | Self::Reinstate { .. }
-            | Self::SetLabels { .. } => false,
+            | Self::SetLabels { .. }
+            | Self::LiftRevocation { .. }
+            | Self::Release { .. } => false,
         }
     }
 
@@ -176,6 +196,9 @@ impl RobotAction {
             Self::Retire => "retire",
             Self::RotateKey { .. } => "rotate_key",
             Self::SetLabels { .. } => "set_labels",
+            Self::Block => "block",
+            Self::LiftRevocation { .. } => "lift_revocation",
+            Self::Release { .. } => "release",
         }
     }
 }
@@ -198,6 +221,8 @@ pub enum ConfigurationChange {
     },
     /// Starts the next epoch, with the attestation keys that the replicas registered (R11).
     RotateAttestationKeys,
+    /// Applies all later decisions by a newer version of the rules.
+    ActivateRules(RulesVersion),
 }
 
 impl ConfigurationChange {

@@ -35,6 +35,14 @@ impl Configuration {
             .count() as u32
     }
 
+    pub(crate) fn check_version(&self, expected: u64) -> Result<(), EntryError> {
+        let actual = self.version;
+        if expected != actual {
+            return Err(EntryError::VersionConflict { expected, actual });
+        }
+        Ok(())
+    }
+
     /// Applies `change` without a version check. An error leaves the configuration unchanged.
     pub fn apply_change(&mut self, change: &ConfigurationChange) -> Result<(), EntryError> {
         match change {
@@ -50,6 +58,8 @@ impl Configuration {
                 self.start_next_epoch(Some((*replica_id, keys)))?;
             }
             ConfigurationChange::RotateAttestationKeys => self.start_next_epoch(None)?,
+            // The registry holds the version, because clients of every release decode this type.
+            ConfigurationChange::ActivateRules(_) => {}
         }
         self.version += 1;
         Ok(())

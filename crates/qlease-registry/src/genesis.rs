@@ -2,19 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use qlease_core::bundle::BundleError;
+use qlease_core::codec::create_data_error;
 use qlease_core::{Digest, Height, TrustBundle};
 use serde::{Deserialize, Serialize};
 
 use crate::records::StateRecord;
 use crate::{
     BlockEffects, Configuration, ConfigurationChange, EntryError, LogHead, Operator, Registry,
-    SiteDefinition, ValidationError,
+    RulesVersion, SiteDefinition, ValidationError,
 };
 
 /// The initial state, equal on all replicas. Its hash starts the audit log.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// The bundle of the first epoch.
@@ -26,6 +27,43 @@ pub struct Genesis {
     /// Sites that exist from the start.
     #[serde(default)]
     pub sites: Vec<SiteDefinition>,
+    /// The rules that apply from the start.
+    #[serde(default)]
+    pub rules_version: RulesVersion,
+}
+
+/// Precedes a rules version above 1, at the offset where version 1 has its approval threshold, which
+/// is never 0. A genesis state of version 1 thus keeps its encoding and its hash.
+const RULES_VERSION_TAG: u8 = 0;
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        borsh::to_writer(&mut *writer, &(&self.trust_bundle, &self.operators))?;
+        if self.rules_version > RulesVersion::V1 {
+            borsh::to_writer(&mut *writer, &(RULES_VERSION_TAG, self.rules_version))?;
+        }
+        borsh::to_writer(writer, &(self.approval_threshold, &self.sites))
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (trust_bundle, operators, tag) = <(_, _, u8)>::deserialize_reader(reader)?;
+        let (rules_version, approval_threshold) = match tag {
+            RULES_VERSION_TAG => BorshDeserialize::deserialize_reader(reader)?,
+            approval_threshold => (RulesVersion::V1, approval_threshold),
+        };
+        if tag == RULES_VERSION_TAG && rules_version == RulesVersion::V1 {
+            return Err(create_data_error("genesis state is not in canonical form"));
+        }
+        Ok(Self {
+            trust_bundle,
+            operators,
+            approval_threshold,
+            sites: Vec::deserialize_reader(reader)?,
+            rules_version,
+        })
+    }
 }
 
 /// Why a genesis state is invalid.
@@ -88,7 +126,9 @@ impl Registry {
             robots: BTreeMap::new(),
             used_robot_keys: HashSet::new(),
             record_counts: Default::default(),
-            is_growth_limited: true,
+            rules_version: genesis.rules_version,
+            revocations: BTreeMap::new(),
+            limit_usage: BTreeMap::new(),
         };
         let mut block = registry.begin_block(Height(0));
         for definition in &genesis.sites {

@@ -63,6 +63,18 @@ impl Labels {
         self.0.split(';').filter_map(|pair| pair.split_once('='))
     }
 
+    /// Returns these labels with those of `other` added. For a key in both, `other` has the value.
+    pub fn merge(&self, other: &Self) -> Result<Self, LabelError> {
+        Self::from_pairs(self.iter().chain(other.iter()).collect::<BTreeMap<_, _>>())
+    }
+
+    /// Returns these labels without those whose key is in `keys`.
+    pub fn remove_keys(&self, keys: &[impl AsRef<str>]) -> Self {
+        let is_kept = |key: &str| keys.iter().all(|removed| removed.as_ref() != key);
+        Self::from_pairs(self.iter().filter(|(key, _)| is_kept(key)))
+            .expect("a subset of valid labels is valid")
+    }
+
     /// Returns whether there is no label.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -138,6 +150,19 @@ mod tests {
         assert_eq!(labels.to_string(), "model=x=1;vendor=Acme Inc");
         assert!("model=x=1".parse::<Labels>().unwrap().is_subset(&labels));
         assert!(!"model=x".parse::<Labels>().unwrap().is_subset(&labels));
+    }
+
+    #[test]
+    fn merge_and_removal_keep_the_other_labels() {
+        let parse = |text: &str| text.parse::<Labels>().unwrap();
+        let merged = parse("firmware=2.1;model=x2")
+            .merge(&parse("firmware=2.2;hall=b"))
+            .unwrap();
+        assert_eq!(merged, parse("firmware=2.2;hall=b;model=x2"));
+        assert_eq!(
+            merged.remove_keys(&["hall"]),
+            parse("firmware=2.2;model=x2")
+        );
     }
 
     #[test]

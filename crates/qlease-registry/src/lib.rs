@@ -27,8 +27,10 @@ mod query;
 mod receipt;
 mod records;
 mod registry;
+mod revocations;
 mod robot;
 mod robot_change;
+mod rules;
 mod site;
 mod validation;
 
@@ -39,6 +41,7 @@ pub use command::{Command, ConfigurationChange, RobotAction, RobotChange, SiteDe
 pub use configuration::Configuration;
 pub use decision::{Approval, Decision, DecisionDigest, SignedDecision};
 pub use genesis::{Genesis, GenesisError};
+pub use growth::{LimitScope, LimitUsage};
 pub use key_registration::{KeyRegistration, RegistrationError};
 pub use labels::{LabelError, Labels};
 pub use limits::{
@@ -59,6 +62,8 @@ pub use records::{
     find_decision_record, find_log_entry,
 };
 pub use registry::Registry;
+pub use revocations::{Revocation, Revocations};
 pub use robot::{Enrolment, RobotRecord, RobotStatus, UnknownStatusError};
+pub use rules::RulesVersion;
 pub use site::Site;
 pub use validation::{ValidationError, validate_name};

@@ -19,12 +19,19 @@ pub const OPERATOR_COUNT_MAX: usize = 1024;
 pub const ROLE_SITE_COUNT_MAX: usize = 256;
 /// Most sites: several times the 300 of the largest known fleet.
 pub const SITE_COUNT_MAX: usize = 2048;
-/// The number of IDs that are neither enrolled nor retired at which only an administrator can add
-/// another: ten times the largest site.
+/// Under rules version 1, the number of IDs that are neither enrolled nor retired at which only an
+/// administrator can add another.
 pub const UNENROLLED_ID_COUNT_MAX: usize = 100_000;
-/// The number of retired robot keys at which only an administrator can bind a new key: two for each
-/// robot of the largest known fleet.
+/// Under rules version 1, the number of retired robot keys at which only an administrator can bind
+/// a new key.
 pub const RETIRED_KEY_COUNT_MAX: usize = 2_000_000;
+/// The number of keys that site operators have retired in one site at which they can bring no
+/// further key into it: ten for each robot of the largest site.
+pub const SITE_RETIRED_KEY_COUNT_MAX: u64 = 100_000;
+/// Most unenrolled IDs that one site operator can block: the robots of the largest site.
+pub const OPERATOR_BLOCKED_ID_COUNT_MAX: u64 = 10_000;
+/// Most revocations of one robot that can be lifted by digest: 320 bytes for each revoked robot.
+pub const RECORDED_REVOCATION_COUNT_MAX: usize = 8;
 
 /// Largest client request, in bytes: one decision and its envelope.
 pub const REQUEST_SIZE_MAX: usize = DECISION_SIZE_MAX + 1024;

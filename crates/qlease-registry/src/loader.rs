@@ -7,7 +7,8 @@ use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 use crate::growth::RecordCounts;
 use crate::records::{StateRecord, decode_record};
 use crate::{
-    Configuration, Genesis, LogHead, Registry, RobotRecord, Site, SiteDefinition, StorageError,
+    Configuration, Genesis, LimitScope, LogHead, Registry, Revocations, RobotRecord, RulesVersion,
+    Site, SiteDefinition, StorageError,
 };
 
 /// Collects state records. Any order is correct, and key order is fastest.
@@ -20,6 +21,9 @@ pub struct RegistryLoader {
     headers: BTreeMap<SiteId, SiteHeader>,
     robots: Vec<(RobotId, RobotRecord)>,
     used_robot_keys: HashSet<Digest>,
+    rules_version: Option<RulesVersion>,
+    revocations: BTreeMap<RobotId, Revocations>,
+    limit_usage: BTreeMap<LimitScope, u64>,
 }
 
 impl Registry {
@@ -62,6 +66,15 @@ impl RegistryLoader {
             StateRecord::RetiredRobotKey(key_hash) => {
                 self.used_robot_keys.insert(key_hash);
             }
+            StateRecord::RulesVersion(version) => self.rules_version = Some(version),
+            StateRecord::Revocations(robot_id, revocations) => {
+                if revocations != Revocations::default() {
+                    self.revocations.insert(robot_id, revocations);
+                }
+            }
+            StateRecord::LimitUsage(usage) => {
+                self.limit_usage.insert(usage.scope, usage.count);
+            }
         }
         Ok(())
     }
@@ -86,10 +99,12 @@ impl RegistryLoader {
             restore_sites(self.definitions, self.headers, &self.robots)
         })?;
         let (height, log_head) = self.head.ok_or_else(|| create_missing_error("head"))?;
+        let genesis = self
+            .genesis
+            .ok_or_else(|| create_missing_error("genesis"))?;
         Ok(Registry {
-            genesis: self
-                .genesis
-                .ok_or_else(|| create_missing_error("genesis"))?,
+            rules_version: self.rules_version.unwrap_or(genesis.rules_version),
+            genesis,
             height,
             log_head,
             configuration: self
@@ -99,7 +114,8 @@ impl RegistryLoader {
             robots: self.robots.into_iter().collect(),
             used_robot_keys: self.used_robot_keys,
             record_counts,
-            is_growth_limited: true,
+            revocations: self.revocations,
+            limit_usage: self.limit_usage,
         })
     }
 }

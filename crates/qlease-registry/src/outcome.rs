@@ -8,7 +8,8 @@ use serde::Serialize;
 
 use crate::DecisionDigest;
 use crate::limits::{
-    OPERATOR_COUNT_MAX, RETIRED_KEY_COUNT_MAX, SITE_COUNT_MAX, UNENROLLED_ID_COUNT_MAX,
+    OPERATOR_BLOCKED_ID_COUNT_MAX, OPERATOR_COUNT_MAX, RETIRED_KEY_COUNT_MAX, SITE_COUNT_MAX,
+    SITE_RETIRED_KEY_COUNT_MAX, UNENROLLED_ID_COUNT_MAX,
 };
 
 /// The permanent result of a decision, equal on all correct replicas. A receipt signs it (R2).
@@ -62,7 +63,7 @@ pub enum EntryError {
     EarlierEntryRejected,
     #[error("the author's role does not include the site")]
     SiteNotPermitted { site_id: SiteId },
-    #[error("only an administrator can reinstate or retire an ID that is not enrolled")]
+    #[error("only an administrator can reinstate, retire or release an ID that is not enrolled")]
     AdministratorRequired,
     #[error("robot is not enrolled")]
     NotEnrolled,
@@ -74,7 +75,7 @@ pub enum EntryError {
     Revoked,
     #[error("robot is not revoked")]
     NotRevoked,
-    #[error("robot is retired permanently")]
+    #[error("robot is retired; an administrator can release its ID")]
     Retired,
     #[error("key is or was bound to a robot, and cannot be used again")]
     RobotKeyInUse,
@@ -131,4 +132,24 @@ pub enum EntryError {
          bind a new key"
     )]
     TooManyRetiredKeys,
+    #[error(
+        "robot is active, and the decision retires several; revoke it first, or retire it alone"
+    )]
+    ActiveInBulkRetirement,
+    #[error("robot stays revoked: that revocation is not one that can be lifted from it by digest")]
+    UnknownRevocation,
+    #[error("no other revocation covers the robot; reinstate it instead")]
+    LastRevocation,
+    #[error("ID is neither retired nor blocked")]
+    NotReleasable,
+    #[error(
+        "site operators have retired {SITE_RETIRED_KEY_COUNT_MAX} keys in this site; an \
+         administrator can reset the limit with `qlease limit reset --site`"
+    )]
+    SiteKeyLimit { site_id: SiteId },
+    #[error(
+        "the author has blocked {OPERATOR_BLOCKED_ID_COUNT_MAX} IDs; an administrator can reset \
+         the limit with `qlease limit reset --operator`"
+    )]
+    BlockedIdLimit,
 }

@@ -12,8 +12,8 @@ use serde::Serialize;
 
 use crate::limits::PAGE_ROBOT_COUNT_MAX;
 use crate::{
-    Configuration, DecisionDigest, DecisionRecord, Genesis, Labels, LogEntry, RobotAction,
-    RobotRecord, RobotStatus,
+    Configuration, DecisionDigest, DecisionRecord, Genesis, Labels, LimitUsage, LogEntry,
+    Revocations, RobotAction, RobotRecord, RobotStatus, RulesVersion,
 };
 
 /// A read. The result is the [`QueryResult`] variant of the same name.
@@ -52,6 +52,11 @@ pub enum Query {
         /// The last entry.
         last_sequence: u64,
     },
+    /// The revocations that cover each of at most [`PAGE_ROBOT_COUNT_MAX`] IDs. Needs rules
+    /// version 2.
+    Revocations(Vec<RobotId>),
+    /// The growth limits whose usage is not zero. Needs rules version 2.
+    LimitUsage,
 }
 
 /// A result with the state at which a replica computed it.
@@ -84,6 +89,13 @@ pub enum QueryResult {
     Decision(Option<DecisionRecord>),
     LogHead(LogHead),
     LogEntries(Vec<LogEntry>),
+    Revocations(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAGE_ROBOT_COUNT_MAX>")]
+        Vec<Revocations>,
+    ),
+    LimitUsage(Vec<LimitUsage>),
+    /// The result of [`Query::create_rules_version_query`].
+    RulesVersion(RulesVersion),
 }
 
 /// The end of the audit log.

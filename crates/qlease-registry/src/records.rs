@@ -9,8 +9,8 @@ use qlease_core::codec::{self, DecodeError};
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
 use crate::{
-    Configuration, DecisionDigest, DecisionRecord, Genesis, LogEntry, LogHead, RobotRecord,
-    SiteDefinition,
+    Configuration, DecisionDigest, DecisionRecord, Genesis, LimitScope, LimitUsage, LogEntry,
+    LogHead, Revocations, RobotRecord, RulesVersion, SiteDefinition,
 };
 
 /// A key space.
@@ -120,6 +120,11 @@ pub(crate) enum StateRecord {
     Robot(RobotId, RobotRecord),
     /// A key that no robot holds any longer, and that cannot be used again (R5).
     RetiredRobotKey(Digest),
+    /// Absent while the version is that of the genesis state.
+    RulesVersion(RulesVersion),
+    /// Empty once the robot is no longer revoked.
+    Revocations(RobotId, Revocations),
+    LimitUsage(LimitUsage),
 }
 
 impl StateRecord {
@@ -135,6 +140,12 @@ impl StateRecord {
             Self::SiteHeader(header) => join(b"h/", &header.site.0.to_be_bytes()),
             Self::Robot(robot_id, _) => join(b"r/", robot_id.as_str().as_bytes()),
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),
+            Self::RulesVersion(_) => b"rules".to_vec(),
+            Self::Revocations(robot_id, _) => join(b"v/", robot_id.as_str().as_bytes()),
+            Self::LimitUsage(usage) => match usage.scope {
+                LimitScope::Site(site_id) => join(b"ls/", &site_id.0.to_be_bytes()),
+                LimitScope::Operator(fingerprint) => join(b"lo/", &fingerprint.0),
+            },
         }
     }
 }

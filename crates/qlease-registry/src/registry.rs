@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle};
 
 use crate::growth::RecordCounts;
-use crate::{Configuration, Genesis, LogHead, Operator, RobotRecord, Site};
+use crate::{
+    Configuration, Genesis, LimitScope, LogHead, Operator, Revocations, RobotRecord, RulesVersion,
+    Site,
+};
 
 /// The state that the log determines. Its size depends on the fleet, not on the history.
 ///
@@ -22,8 +25,10 @@ pub struct Registry {
     /// Every key that was ever bound to a robot (R5). No result depends on its order.
     pub(crate) used_robot_keys: HashSet<Digest>,
     pub(crate) record_counts: RecordCounts,
-    /// False only while an audit log is replayed.
-    pub(crate) is_growth_limited: bool,
+    pub(crate) rules_version: RulesVersion,
+    /// Holds only revoked robots, and not those that only rules version 1 revoked.
+    pub(crate) revocations: BTreeMap<RobotId, Revocations>,
+    pub(crate) limit_usage: BTreeMap<LimitScope, u64>,
 }
 
 impl Registry {

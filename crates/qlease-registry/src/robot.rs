@@ -44,7 +44,7 @@ pub enum RobotStatus {
     Active,
     /// The robot has no grant until it is reinstated.
     Revoked,
-    /// The robot never has a grant again.
+    /// The robot has no key, and its ID cannot be enrolled until an administrator releases it.
     Retired,
 }
 
@@ -66,6 +66,11 @@ pub struct Enrolment {
 }
 
 impl RobotRecord {
+    /// Returns the robot's site, if it is enrolled.
+    pub fn get_site_id(&self) -> Option<SiteId> {
+        self.enrolment.as_ref().map(|enrolment| enrolment.site_id)
+    }
+
     /// Returns the enrolment if the robot has a grant.
     pub fn get_active_enrolment(&self) -> Option<&Enrolment> {
         self.enrolment

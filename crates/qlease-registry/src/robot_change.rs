@@ -1,31 +1,61 @@
 //! The state transitions of a robot (R5).
 //!
-//! An entry works on a copy of the robot's record, so a rejected entry changes nothing. The one
-//! side effect before the record is stored, index allocation, is the last step that can fail.
+//! An entry works on a copy of the robot's record, so a rejected entry changes nothing. An action
+//! has at most one side effect that can fail, index allocation or lifting a revocation, and it is last.
 
 use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
 
 use crate::block::PendingChanges;
 use crate::{
-    Enrolment, EntryError, Outcome, Registry, RobotAction, RobotChange, RobotRecord, RobotStatus,
-    Role, Site,
+    DecisionDigest, Enrolment, EntryError, Outcome, Registry, Revocation, RobotAction, RobotChange,
+    RobotRecord, RobotStatus, Role, RulesVersion, Site,
 };
 
+/// What the entries of one decision have in common.
+pub(crate) struct EntryContext<'a> {
+    pub(crate) author: Digest,
+    pub(crate) role: &'a Role,
+    pub(crate) digest: DecisionDigest,
+    pub(crate) is_bulk_retirement: bool,
+    pub(crate) is_growth_limited: bool,
+}
+
 impl Registry {
+    /// Returns whether `changes` retire several IDs, in which case they retire no active robot.
+    pub(crate) fn is_bulk_retirement(&self, changes: &[RobotChange]) -> bool {
+        let mut retirements = changes
+            .iter()
+            .filter(|change| change.action == RobotAction::Retire);
+        self.rules_version >= RulesVersion::V2
+            && retirements
+                .next()
+                .is_some_and(|first| retirements.any(|other| other.robot_id != first.robot_id))
+    }
+
     pub(crate) fn apply_robot_change(
         &mut self,
         change: &RobotChange,
-        role: &Role,
+        context: &EntryContext<'_>,
         pending: &mut PendingChanges,
     ) -> Result<Outcome, EntryError> {
         let mut record = self
             .get_robot(&change.robot_id)
             .cloned()
             .unwrap_or_default();
-        check_permission(role, &record, &change.action)?;
-        check_precondition(&record, &change.action)?;
-        self.check_growth(role, &record, &change.action)?;
-        self.apply_action(&mut record, &change.action, role)?;
+        change.action.check_entry(context.role, &record)?;
+        if self.rules_version >= RulesVersion::V2 {
+            check_removal(context, &record, &change.action)?;
+        }
+        self.check_growth(context, &record, &change.action)?;
+        let charged_limit = self.find_charged_limit(context, &record, &change.action);
+        self.apply_action(&mut record, &change.action, context.role)?;
+        if self.rules_version >= RulesVersion::V2 {
+            self.update_revocations(change, record.status, context.digest, pending)?;
+        }
+        if let Some(scope) = charged_limit {
+            *self.limit_usage.entry(scope).or_default() += 1;
+            pending.limit_scopes.insert(scope);
+        }
 
         let previous_sequence = record.last_sequence;
         let version = record.version + 1;
@@ -41,6 +71,35 @@ impl Registry {
             version,
             previous_sequence,
         })
+    }
+
+    /// `status` is the robot's status after `change`. Only `LiftRevocation` can fail.
+    fn update_revocations(
+        &mut self,
+        change: &RobotChange,
+        status: RobotStatus,
+        digest: DecisionDigest,
+        pending: &mut PendingChanges,
+    ) -> Result<(), EntryError> {
+        let robot_id = &change.robot_id;
+        if status == RobotStatus::Revoked {
+            let mut revocations = self.get_revocations(robot_id);
+            let sequence = self.log_head.sequence + 1;
+            match change.action {
+                RobotAction::Revoke | RobotAction::Block => {
+                    revocations.add_revocation(Revocation { sequence, digest })
+                }
+                RobotAction::LiftRevocation { digest, .. } => {
+                    revocations.lift_revocation(digest)?
+                }
+                _ => return Ok(()),
+            }
+            self.revocations.insert(robot_id.clone(), revocations);
+        } else if self.revocations.remove(robot_id).is_none() {
+            return Ok(());
+        }
+        pending.revocation_robot_ids.insert(robot_id.clone());
+        Ok(())
     }
 
     fn apply_action(
@@ -88,8 +147,10 @@ impl Registry {
                         .for_each(|zone_id| enrolment.zones.remove(zone_id));
                 }
             }
-            RobotAction::Revoke if record.status == RobotStatus::Retired => {}
-            RobotAction::Revoke => record.status = RobotStatus::Revoked,
+            RobotAction::Revoke | RobotAction::Block if record.status == RobotStatus::Retired => {}
+            RobotAction::Revoke | RobotAction::Block => record.status = RobotStatus::Revoked,
+            RobotAction::LiftRevocation { .. } => {}
+            RobotAction::Release { .. } => record.status = RobotStatus::Unenrolled,
             RobotAction::Reinstate { .. } if record.enrolment.is_none() => {
                 record.status = RobotStatus::Unenrolled;
             }
@@ -123,7 +184,7 @@ impl Registry {
         record: RobotRecord,
         pending: &mut PendingChanges,
     ) {
-        let site_id = record.enrolment.as_ref().map(|enrolment| enrolment.site_id);
+        let site_id = record.get_site_id();
         let key_hash = record
             .enrolment
             .as_ref()
@@ -187,15 +248,24 @@ impl Registry {
     }
 }
 
-/// A robot belongs to the operators of its site. An ID without a site can be revoked by any
-/// operator, but a site operator must not lift another's revocation or block the ID forever.
+impl RobotAction {
+    /// Checks that `role` may apply the action to `record`, and that its precondition holds.
+    pub fn check_entry(&self, role: &Role, record: &RobotRecord) -> Result<(), EntryError> {
+        check_permission(role, record, self)?;
+        check_precondition(record, self)
+    }
+}
+
+/// A robot belongs to the operators of its site. An ID without a site can be blocked by any
+/// operator, but a site operator must not lift another's revocation or retire the ID.
 fn check_permission(
     role: &Role,
     record: &RobotRecord,
     action: &RobotAction,
 ) -> Result<(), EntryError> {
     let needs_administrator = matches!(action, RobotAction::Reinstate { .. } | RobotAction::Retire)
-        && record.status != RobotStatus::Retired;
+        && record.status != RobotStatus::Retired
+        || matches!(action, RobotAction::Release { .. });
     match &record.enrolment {
         Some(Enrolment { site_id, .. }) if !role.can_change_site(*site_id) => {
             Err(EntryError::SiteNotPermitted { site_id: *site_id })
@@ -207,19 +277,50 @@ fn check_permission(
     }
 }
 
+/// A removal from an ID that no robot has is probably a typing error, so it must not be acknowledged.
+fn check_removal(
+    context: &EntryContext<'_>,
+    record: &RobotRecord,
+    action: &RobotAction,
+) -> Result<(), EntryError> {
+    match (action, record.status) {
+        (
+            RobotAction::Revoke | RobotAction::RemoveZones { .. },
+            RobotStatus::Unenrolled | RobotStatus::Revoked,
+        )
+        | (RobotAction::Retire, RobotStatus::Unenrolled)
+            if record.enrolment.is_none() =>
+        {
+            Err(EntryError::NotEnrolled)
+        }
+        (RobotAction::Retire, RobotStatus::Active) if context.is_bulk_retirement => {
+            Err(EntryError::ActiveInBulkRetirement)
+        }
+        _ => Ok(()),
+    }
+}
+
 fn check_precondition(record: &RobotRecord, action: &RobotAction) -> Result<(), EntryError> {
     let Some(expected) = action.get_expected_version() else {
         return Ok(());
     };
     match (action, record.status) {
-        (_, RobotStatus::Retired) => Err(EntryError::Retired),
+        (RobotAction::Release { .. }, status)
+            if status == RobotStatus::Unenrolled || record.enrolment.is_some() =>
+        {
+            Err(EntryError::NotReleasable)
+        }
+        (_, RobotStatus::Retired) if !matches!(action, RobotAction::Release { .. }) => {
+            Err(EntryError::Retired)
+        }
         (RobotAction::Enrol { .. } | RobotAction::Admit { .. }, RobotStatus::Revoked) => {
             Err(EntryError::Revoked)
         }
         (RobotAction::Enrol { .. }, RobotStatus::Active) => Err(EntryError::AlreadyEnrolled),
-        (RobotAction::Reinstate { .. }, RobotStatus::Active | RobotStatus::Unenrolled) => {
-            Err(EntryError::NotRevoked)
-        }
+        (
+            RobotAction::Reinstate { .. } | RobotAction::LiftRevocation { .. },
+            RobotStatus::Active | RobotStatus::Unenrolled,
+        ) => Err(EntryError::NotRevoked),
         _ if expected != record.version => Err(EntryError::VersionConflict {
             expected,
             actual: record.version,

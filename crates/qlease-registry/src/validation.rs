@@ -79,6 +79,7 @@ impl SignedDecision {
             Command::CreateSite(definition) => definition.validate(),
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
             Command::Configure { change, .. } => change.validate(),
+            Command::ResetLimit(_) => Ok(()),
         }?;
         check_range(
             "decision size in bytes",
@@ -107,7 +108,9 @@ impl ConfigurationChange {
                 APPROVAL_COUNT_MAX,
             ),
             Self::ReplaceReplica { keys, .. } => check_identity_suite(keys.identity_key.suite()),
-            Self::RemoveOperator(_) | Self::RotateAttestationKeys => Ok(()),
+            Self::RemoveOperator(_) | Self::RotateAttestationKeys | Self::ActivateRules(_) => {
+                Ok(())
+            }
         }
     }
 }

@@ -174,6 +174,7 @@ fn create_cluster(directory: &Path, operator_key: &SigningKey) -> (Genesis, Vec<
             role: Role::Administrator,
         }],
         approval_threshold: 1,
+        rules_version: qlease_registry::RulesVersion::LATEST,
         sites: Vec::new(),
     };
     let trust_bundle_file = directory.join("bundle.toml");

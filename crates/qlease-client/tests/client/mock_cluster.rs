@@ -57,6 +57,7 @@ impl MockCluster {
                 role: Role::Administrator,
             }],
             approval_threshold: 1,
+            rules_version: RulesVersion::LATEST,
             sites: vec![SiteDefinition {
                 name: "north".into(),
                 zone_names: vec!["dock".into(), "lift".into()],

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use anyhow::Result;
 use qlease_core::fixtures::TestCluster;
 use qlease_core::{ReplicaId, SigningKey, WallTime};
-use qlease_registry::{Genesis, Operator, Role, SiteDefinition};
+use qlease_registry::{Genesis, Operator, Role, RulesVersion, SiteDefinition};
 use qlease_replica::{AttestationSchedule, ReplicaOptions};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -100,6 +100,7 @@ impl Setup {
                 role: Role::Administrator,
             }],
             approval_threshold: 1,
+            rules_version: RulesVersion::LATEST,
             sites: SITE_NAMES
                 .map(|name| SiteDefinition {
                     name: name.to_owned(),

@@ -11,7 +11,8 @@ use crate::limits::{
 use crate::records::compute_encoded_size;
 use crate::{
     Outcome, Query, QueryAnswer, QueryResult, RecordSource, Registry, Rejection, Response,
-    RobotEvent, RobotFilter, RobotPage, StorageError, find_decision_record, find_log_entry,
+    RobotEvent, RobotFilter, RobotPage, RulesVersion, StorageError, find_decision_record,
+    find_log_entry,
 };
 
 impl Registry {
@@ -29,7 +30,9 @@ impl Registry {
             Query::Genesis => Some(QueryResult::Genesis(self.genesis.clone())),
             Query::Configuration => Some(QueryResult::Configuration(self.configuration.clone())),
             Query::Sites { after } => Some(self.list_sites(*after)),
-            Query::Robots(robot_ids) if robot_ids.len() > PAGE_ROBOT_COUNT_MAX => {
+            Query::Robots(robot_ids) | Query::Revocations(robot_ids)
+                if robot_ids.len() > PAGE_ROBOT_COUNT_MAX =>
+            {
                 let cause = format!(
                     "robot ID count is {}, the limit is {PAGE_ROBOT_COUNT_MAX}",
                     robot_ids.len()
@@ -52,6 +55,17 @@ impl Registry {
                 *limit,
             ))),
             Query::RobotHistory(robot_id) => self.read_robot_history(robot_id, source)?,
+            Query::Revocations(robot_ids) => {
+                let revocations = robot_ids.iter().map(|id| self.get_revocations(id));
+                Some(QueryResult::Revocations(revocations.collect()))
+            }
+            Query::LimitUsage => Some(QueryResult::LimitUsage(self.list_limit_usage())),
+            Query::Decision(_)
+                if self.rules_version > RulesVersion::V1
+                    && *query == Query::create_rules_version_query() =>
+            {
+                Some(QueryResult::RulesVersion(self.rules_version))
+            }
             Query::Decision(digest) => {
                 Some(QueryResult::Decision(find_decision_record(source, digest)?))
             }

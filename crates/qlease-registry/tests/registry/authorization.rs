@@ -1,7 +1,7 @@
 //! Signatures, roles and limits.
 
 use qlease_core::{ClusterId, SiteId};
-use qlease_registry::RobotAction::{Reinstate, Retire, Revoke};
+use qlease_registry::RobotAction::{Block, Reinstate, Retire, Revoke};
 use qlease_registry::*;
 
 use crate::fixture::*;
@@ -108,7 +108,7 @@ fn a_site_operator_changes_only_the_robots_of_its_sites() {
         ("a", create_move(1, "south", 0), not_permitted),
         ("c", create_enrolment("c", "south"), not_permitted),
         ("a", Revoke, Ok(2)),
-        ("c", Revoke, Ok(1)),
+        ("c", Block, Ok(1)),
         (
             "c",
             Reinstate {

@@ -20,8 +20,16 @@ pub(crate) struct Fixture {
 
 impl Fixture {
     pub(crate) fn new() -> Self {
+        Self::with_rules_version(RulesVersion::LATEST)
+    }
+
+    pub(crate) fn with_rules_version(rules_version: RulesVersion) -> Self {
         let cluster = TestCluster::new(1);
-        let (registry, effects) = Registry::create(&create_genesis(&cluster)).unwrap();
+        let genesis = Genesis {
+            rules_version,
+            ..create_genesis(&cluster)
+        };
+        let (registry, effects) = Registry::create(&genesis).unwrap();
         let mut records = MemoryRecords::default();
         records.apply_changes(effects.changes);
         Self {
@@ -185,6 +193,7 @@ pub(crate) fn create_genesis(cluster: &TestCluster) -> Genesis {
             create_operator(VIEWER, Role::Viewer),
         ],
         approval_threshold: 2,
+        rules_version: RulesVersion::LATEST,
         sites: vec![create_site("north"), create_site("south")],
     }
 }

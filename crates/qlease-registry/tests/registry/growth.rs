@@ -9,7 +9,7 @@ use crate::fixture::*;
 
 #[test]
 fn site_operator_adds_no_unenrolled_id_past_the_limit_and_still_revokes_known_ids() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rules_version(RulesVersion::V1);
     fixture.enrol_robot("a", "north");
     let changes = Vec::from_iter((1..UNENROLLED_ID_COUNT_MAX).map(|index| RobotChange {
         robot_id: RobotId::new(&index.to_string()).unwrap(),
@@ -55,7 +55,7 @@ fn site_operator_adds_no_unenrolled_id_past_the_limit_and_still_revokes_known_id
 
 #[test]
 fn site_operator_binds_no_key_past_the_limit_of_retired_keys() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rules_version(RulesVersion::V1);
     fixture.enrol_robot("a", "north");
     let keys = Vec::from_iter((1..RETIRED_KEY_COUNT_MAX as u64).map(|index| {
         let mut key_hash = Digest::ZERO;

@@ -2,7 +2,7 @@
 
 use qlease_core::ZoneId;
 use qlease_registry::EntryError::*;
-use qlease_registry::RobotAction::{Reinstate, Retire, Revoke, RotateKey};
+use qlease_registry::RobotAction::{Block, Reinstate, Retire, Revoke, RotateKey};
 
 use crate::fixture::*;
 
@@ -74,9 +74,9 @@ fn a_second_revocation_blocks_a_delayed_reinstatement() {
 }
 
 #[test]
-fn revoking_an_unknown_id_blocks_its_enrolment() {
+fn blocking_an_unknown_id_prevents_its_enrolment() {
     let mut fixture = Fixture::new();
-    assert_eq!(fixture.apply_action("a", Revoke), Ok(1));
+    assert_eq!(fixture.apply_action("a", Block), Ok(1));
     assert_eq!(
         fixture.apply_action("a", create_enrolment("a", "north")),
         Err(Revoked)

@@ -45,7 +45,7 @@ fn filters_select_by_site_zone_label_status_and_id() {
         &[
             ("b", create_admission(1, "north", 2)),
             ("c", labelling),
-            ("d", RobotAction::Revoke),
+            ("d", RobotAction::Block),
         ],
     );
 
@@ -100,7 +100,7 @@ fn a_listing_continues_past_the_scan_limit() {
     for chunk in ids.chunks(DECISION_ENTRY_COUNT_MAX) {
         let changes: Vec<_> = chunk
             .iter()
-            .map(|id| (id.as_str(), RobotAction::Revoke))
+            .map(|id| (id.as_str(), RobotAction::Block))
             .collect();
         fixture.apply_changes(ADMINISTRATOR, &changes);
     }

@@ -13,7 +13,8 @@ use qlease_core::{
 };
 use qlease_registry::{
     ClientRequest, ClientResponse, Command, Decision, Genesis, Labels, Operator, ReplicaStatus,
-    Request, Response, RobotAction, RobotChange, Role, SignedDecision, SiteDefinition,
+    Request, Response, RobotAction, RobotChange, Role, RulesVersion, SignedDecision,
+    SiteDefinition,
 };
 use qlease_replica::keys::MemoryKeyStore;
 use qlease_replica::message::PeerMessage;
@@ -404,6 +405,7 @@ fn create_genesis(bundle: &TrustBundle, operator_key: &SigningKey) -> Genesis {
             role: Role::Administrator,
         }],
         approval_threshold: 1,
+        rules_version: RulesVersion::LATEST,
         sites: ["north", "south"]
             .map(|name| SiteDefinition {
                 name: name.into(),

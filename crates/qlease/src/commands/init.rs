@@ -11,7 +11,7 @@ use qlease_config::{
 };
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ClusterId, Epoch, Timing, TrustBundle, codec};
-use qlease_registry::{Genesis, Operator, Registry, Role};
+use qlease_registry::{Genesis, Operator, Registry, Role, RulesVersion};
 
 /// Sixteen replicas and several hundred administrators fit.
 const GENESIS_SIZE_MAX: usize = 1 << 20;
@@ -110,6 +110,7 @@ fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
             .map(|argument| read_administrator(argument))
             .collect::<Result<_, _>>()?,
         approval_threshold: arguments.approval_threshold,
+        rules_version: RulesVersion::LATEST,
         sites: Vec::new(),
     })
 }
