@@ -5,7 +5,6 @@ use qlease_core::{RobotId, SiteId};
 use qlease_registry::{DecisionDigest, RobotEvent, RobotStatus};
 use serde::Serialize;
 
-use crate::health::STATUS_TIMEOUT;
 use crate::{
     Client, ClientError, ClusterHealth, RobotView, SiteDirectory, SiteStatus, format_time,
 };
@@ -76,12 +75,13 @@ impl Client {
             .fetch_site_status(
                 gateways.map_or(&[], Vec::as_slice),
                 Some(robot_id),
-                STATUS_TIMEOUT,
+                self.timeout,
             )
             .await;
         let findings = [
             explain_registry_state(&robot, &history),
             explain_attestation(&robot, &health),
+            explain_enforcement(&robot, &site_status),
             explain_report(&robot, &site_status),
         ];
         Ok(Explanation {
@@ -161,6 +161,15 @@ fn explain_attestation(robot: &RobotView, health: &ClusterHealth) -> Option<Find
     })
 }
 
+fn explain_enforcement(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding> {
+    let report = site_status.robots.get(&robot.id)?;
+    report.is_observe_only.then(|| Finding::new(
+        "not_enforcing",
+        format!("The robot is not enforcing: it keeps its full speed without a lease. The report is {} s old.", report.age_ms / 1000),
+        "To slow it without a lease, remove `observe_only` from its agent's configuration.",
+    ))
+}
+
 fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding> {
     if robot.status != RobotStatus::Active {
         return None;
@@ -221,10 +230,15 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
         }
         ConservativeReason::ExpiredOnArrival => "Check the robot's clock.",
     };
+    let (code, mode) = if report.is_observe_only {
+        ("no_lease", "that it has no lease")
+    } else {
+        ("conservative", "conservative mode")
+    };
     Some(Finding::new(
-        "conservative",
+        code,
         format!(
-            "The robot reports conservative mode: {reason}. The report is {} s old.",
+            "The robot reports {mode}: {reason}. The report is {} s old.",
             report.age_ms / 1000
         ),
         next_step,
@@ -241,5 +255,88 @@ fn describe_event(sites: &SiteDirectory, event: RobotEvent) -> HistoryEvent {
         reason: event.reason,
         sequence: event.sequence,
         digest: event.digest,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GatewayStatus, ReportedMode};
+
+    /// Returns the mode and the finding codes of a robot that reported `NoGrant` to one gateway.
+    fn interpret_report(
+        status: RobotStatus,
+        age_ms: u64,
+        is_observe_only: bool,
+        second_gateway_error: Option<&str>,
+    ) -> (ReportedMode, Vec<&'static str>) {
+        let mut robot =
+            SiteDirectory::default().describe_robot(&"a".parse().unwrap(), &Default::default());
+        robot.status = status;
+        let report = ReportedStatus {
+            age_ms,
+            is_observe_only,
+            status: qlease_core::status::RobotStatus {
+                conservative_reason: Some(ConservativeReason::NoGrant),
+                mode_duration_ms: 0,
+                site_version: None,
+            },
+        };
+        let gateways = [None, second_gateway_error].map(|error| GatewayStatus {
+            address: "127.0.0.1:1".parse().unwrap(),
+            site_version: None,
+            error: error.map(String::from),
+        });
+        let site = SiteStatus {
+            gateways: gateways.into(),
+            robots: [(robot.id.clone(), report)].into(),
+        };
+        let findings = [
+            explain_enforcement(&robot, &site),
+            explain_report(&robot, &site),
+        ];
+        (
+            site.get_mode(&robot.id, status),
+            findings
+                .iter()
+                .flatten()
+                .map(|finding| finding.code)
+                .collect(),
+        )
+    }
+
+    #[test]
+    fn observe_only_robot_is_never_called_conservative() {
+        assert_eq!(
+            interpret_report(RobotStatus::Revoked, 0, true, None),
+            (ReportedMode::NotEnforcing, vec!["not_enforcing"])
+        );
+        assert_eq!(
+            interpret_report(RobotStatus::Active, 0, true, None),
+            (
+                ReportedMode::NotEnforcing,
+                vec!["not_enforcing", "no_lease"]
+            )
+        );
+    }
+
+    #[test]
+    fn overdue_report_counts_only_if_every_gateway_answers() {
+        for (age_ms, error, mode, code) in [
+            (20_000, None, ReportedMode::Conservative, "conservative"),
+            (20_000, Some("refused"), ReportedMode::Unknown, "no_gateway"),
+            (
+                5_000,
+                Some("refused"),
+                ReportedMode::Conservative,
+                "conservative",
+            ),
+            (40_000, None, ReportedMode::Silent, "no_report"),
+        ] {
+            assert_eq!(
+                interpret_report(RobotStatus::Active, age_ms, false, error),
+                (mode, vec![code])
+            );
+        }
     }
 }

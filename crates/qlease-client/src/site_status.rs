@@ -11,7 +11,7 @@ use std::time::Duration;
 use qlease_config::HostAddress;
 use qlease_core::status::{
     REPORT_INTERVAL, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest,
-    SiteStatusResponse,
+    SiteStatusResponse, SiteStatusResponseV2,
 };
 use qlease_core::{RobotId, SiteVersion, codec};
 use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
@@ -110,6 +110,7 @@ impl SiteStatus {
     /// Returns the mode of `robot`, whose status in the registry is `status`.
     pub fn get_mode(&self, robot: &RobotId, status: RobotStatus) -> ReportedMode {
         match self.get_current_report(robot) {
+            Some(report) if report.is_observe_only => ReportedMode::NotEnforcing,
             Some(report) if report.status.conservative_reason.is_some() => {
                 ReportedMode::Conservative
             }
@@ -202,12 +203,13 @@ async fn query_gateway(
         server_key: ServerKey::Unverified,
         identity: Some(identity.clone()),
     };
-    let (mut reader, mut writer) = connect(&endpoint)
-        .await?
-        .split(SITE_STATUS_RESPONSE_SIZE_MAX);
+    let connection = connect(&endpoint).await?;
+    let (protocol, size_max) = (connection.get_protocol(), SITE_STATUS_RESPONSE_SIZE_MAX);
+    let (mut reader, mut writer) = connection.split(size_max);
     writer.write_frame(request).await?;
-    Ok(codec::decode(
-        &reader.read_frame().await?,
-        SITE_STATUS_RESPONSE_SIZE_MAX,
-    )?)
+    let frame = reader.read_frame().await?;
+    Ok(match protocol {
+        Protocol::StatusV2 => codec::decode::<SiteStatusResponseV2>(&frame, size_max)?.into(),
+        _ => codec::decode(&frame, size_max)?,
+    })
 }

@@ -29,3 +29,41 @@ impl ReportTracker {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::status::{ConservativeReason, ReportedStatus};
+
+    use super::*;
+
+    #[test]
+    fn earlier_slowdown_does_not_return_when_the_newer_report_is_unavailable() {
+        let (mut tracker, start_time) = (ReportTracker::default(), Instant::now());
+        let mut is_kept = |poll_time_s, age_ms, conservative_reason| {
+            let status = RobotStatus {
+                conservative_reason,
+                mode_duration_ms: 0,
+                site_version: None,
+            };
+            let mut site = SiteStatus::default();
+            site.robots.insert(
+                "a".parse().unwrap(),
+                ReportedStatus {
+                    age_ms,
+                    status,
+                    is_observe_only: false,
+                },
+            );
+            tracker.remove_superseded_reports(
+                &mut site,
+                start_time + Duration::from_secs(poll_time_s),
+            );
+            !site.robots.is_empty()
+        };
+        let reason = Some(ConservativeReason::NoQuorum);
+        assert!(is_kept(0, 1000, None));
+        assert!(is_kept(2, 3050, None));
+        assert!(!is_kept(4, 8000, reason));
+        assert!(is_kept(6, 500, reason));
+    }
+}

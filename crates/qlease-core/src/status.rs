@@ -4,6 +4,7 @@
 //! reaches a replica or changes a lease or a verdict.
 
 mod datagram;
+mod version_2;
 
 use alloc::vec::Vec;
 use core::fmt;
@@ -16,6 +17,7 @@ pub use self::datagram::{
     ObserveOnlyReport, Report, ReportKey, StatusQuery, StatusReply, StatusRequest, Welcome,
     is_status_datagram,
 };
+pub use self::version_2::SiteStatusResponseV2;
 use crate::{RobotId, SiteVersion};
 
 /// The interval between a robot's reports while its motion mode stays the same.
@@ -48,6 +50,8 @@ pub struct ReportedStatus {
     pub age_ms: u64,
     /// The report's content.
     pub status: RobotStatus,
+    /// Whether the robot enforces no speed limit. `status` is then the one that it would have.
+    pub is_observe_only: bool,
 }
 
 impl ReportedStatus {

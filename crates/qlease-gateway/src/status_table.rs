@@ -33,6 +33,7 @@ struct ReceivedReport {
     arrival_time: MonotonicTime,
     source: SocketAddr,
     status: RobotStatus,
+    is_observe_only: bool,
 }
 
 #[derive(Debug, Default)]
@@ -68,21 +69,32 @@ impl StatusTable {
         request: StatusRequest,
     ) -> Option<StatusReply> {
         let request_id = request.request_id;
+        let receive_report = |report: &Report, is_observe_only| ReceivedReport {
+            arrival_time: now,
+            source,
+            status: report.status,
+            is_observe_only,
+        };
         match request.query {
             StatusQuery::Hello { robot, public_key } => {
                 self.open_session(now, site, request_id, &robot, &public_key)
             }
             StatusQuery::Report { report, tag } => {
                 let is_authentic = |key: &ReportKey| key.verify_tag(&report, &tag);
-                self.store_report(now, site, source, &report, is_authentic)
+                self.store_report(site, &report, receive_report(&report, false), is_authentic)
                     .is_none()
                     .then_some(StatusReply::UnknownKey { request_id })
             }
             StatusQuery::ObserveOnlyReport { report, tag } => {
                 let is_authentic = |key: &ReportKey| key.verify_tag(&report, &tag);
-                self.store_report(now, site, source, &report.0, is_authentic)
-                    .is_none()
-                    .then_some(StatusReply::UnknownKey { request_id })
+                self.store_report(
+                    site,
+                    &report.0,
+                    receive_report(&report.0, true),
+                    is_authentic,
+                )
+                .is_none()
+                .then_some(StatusReply::UnknownKey { request_id })
             }
             StatusQuery::Locate { robot } => {
                 let entry = site.get_grant(&robot).and(self.entries.get(&robot));
@@ -128,10 +140,18 @@ impl StatusTable {
             let ReceivedReport {
                 arrival_time,
                 status,
+                is_observe_only,
                 ..
             } = entry.report?;
             let age_ms = now.saturating_duration_since(arrival_time).as_millis() as u64;
-            Some((robot.clone(), ReportedStatus { age_ms, status }))
+            Some((
+                robot.clone(),
+                ReportedStatus {
+                    age_ms,
+                    status,
+                    is_observe_only,
+                },
+            ))
         };
         match robot {
             Some(robot) => self
@@ -192,10 +212,9 @@ impl StatusTable {
     /// can still say why it is slow. A replaced key does not.
     fn store_report(
         &mut self,
-        now: MonotonicTime,
         site: &Site,
-        source: SocketAddr,
         report: &Report,
+        received: ReceivedReport,
         is_authentic: impl FnOnce(&ReportKey) -> bool,
     ) -> Option<()> {
         let entry = self.entries.get_mut(&report.robot)?;
@@ -206,11 +225,7 @@ impl StatusTable {
         })?;
         if report.sequence > session.last_sequence {
             session.last_sequence = report.sequence;
-            entry.report = Some(ReceivedReport {
-                arrival_time: now,
-                source,
-                status: report.status,
-            });
+            entry.report = Some(received);
         }
         Some(())
     }

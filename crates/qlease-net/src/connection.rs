@@ -44,10 +44,28 @@ pub enum Protocol {
     Client,
     /// Operator client to gateway.
     Status,
+    /// The previous version of [`Self::Status`], which a client of that protocol also accepts.
+    StatusV2,
 }
 
 impl Protocol {
-    pub(crate) const ALL: [Self; 4] = [Self::Replica, Self::Feed, Self::Client, Self::Status];
+    pub(crate) const ALL: [Self; 5] = [
+        Self::Replica,
+        Self::Feed,
+        Self::Client,
+        Self::Status,
+        Self::StatusV2,
+    ];
+
+    /// Returns the ALPN identifiers that a client offers, newest first.
+    pub(crate) fn list_offered_alpns(self) -> Vec<Vec<u8>> {
+        let versions = [Some(self), (self == Self::Status).then_some(Self::StatusV2)];
+        versions
+            .into_iter()
+            .flatten()
+            .map(|version| version.as_alpn().to_vec())
+            .collect()
+    }
 
     /// The ALPN identifier. Its suffix is the version of the framing.
     pub(crate) fn as_alpn(self) -> &'static [u8] {
@@ -55,7 +73,8 @@ impl Protocol {
             Self::Replica => b"qlease-replica/1",
             Self::Feed => b"qlease-feed/1",
             Self::Client => b"qlease-client/1",
-            Self::Status => b"qlease-status/2",
+            Self::Status => b"qlease-status/3",
+            Self::StatusV2 => b"qlease-status/2",
         }
     }
 }

@@ -66,7 +66,7 @@ pub(crate) fn create_client_config(endpoint: &Endpoint) -> Result<ClientConfig, 
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(ServerKeyVerifier(endpoint.server_key.clone())))
         .with_client_cert_resolver(Arc::new(ClientKeyResolver(endpoint.identity.clone())));
-    config.alpn_protocols = vec![endpoint.protocol.as_alpn().to_vec()];
+    config.alpn_protocols = endpoint.protocol.list_offered_alpns();
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     Ok(config)

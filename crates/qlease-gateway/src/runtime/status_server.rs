@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
-use qlease_core::status::{SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse};
+use qlease_core::status::{
+    SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse, SiteStatusResponseV2,
+};
 use qlease_core::{TrustBundle, codec};
 use qlease_net::{Connection, Listener, NetError, Protocol};
 use tokio::task::JoinSet;
@@ -80,7 +82,8 @@ impl StatusServer {
         self: Arc<Self>,
         connection: Connection,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
-        if connection.get_protocol() != Protocol::Status {
+        let protocol = connection.get_protocol();
+        if !matches!(protocol, Protocol::Status | Protocol::StatusV2) {
             return Err(NetError::UnknownProtocol.into());
         }
         let is_operator = match connection.get_peer_key() {
@@ -94,7 +97,11 @@ impl StatusServer {
         let request: SiteStatusRequest =
             codec::decode(&reader.read_frame().await?, SITE_STATUS_REQUEST_SIZE_MAX)?;
         let response = self.create_response(&request, is_operator);
-        Ok(writer.write_frame(&codec::encode(&response)).await?)
+        let frame = match protocol {
+            Protocol::StatusV2 => codec::encode(&SiteStatusResponseV2::from(response)),
+            _ => codec::encode(&response),
+        };
+        Ok(writer.write_frame(&frame).await?)
     }
 
     fn create_response(

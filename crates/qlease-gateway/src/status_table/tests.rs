@@ -2,6 +2,7 @@ use ml_kem::ml_kem_512::DecapsulationKey;
 use ml_kem::{Decapsulate, KeyExport};
 use qlease_core::fixtures::create_grant;
 use qlease_core::radio::Cookie;
+use qlease_core::status::ObserveOnlyReport;
 use qlease_core::{Grant, GrantIndex, SiteId};
 
 use super::*;
@@ -132,6 +133,24 @@ impl Fixture {
         };
         addresses.iter().map(SocketAddr::port).collect()
     }
+}
+
+#[test]
+fn latest_report_says_whether_the_robot_is_observe_only() {
+    let mut fixture = Fixture::new();
+    let (key, _) = fixture.open_session(1).unwrap();
+    let get_report = |fixture: &Fixture| fixture.table.list_reports(NOW, None)[0].1;
+    fixture.send_report(1, &key, 1);
+    let report = ObserveOnlyReport(Report {
+        robot: fixture.robot.clone(),
+        sequence: 2,
+        status: get_report(&fixture).status,
+    });
+    let tag = key.compute_tag(&report);
+    fixture.send_query(1, StatusQuery::ObserveOnlyReport { report, tag });
+    assert!(get_report(&fixture).is_observe_only);
+    fixture.send_report(1, &key, 3);
+    assert!(!get_report(&fixture).is_observe_only);
 }
 
 #[test]
