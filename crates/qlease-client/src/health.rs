@@ -1,17 +1,22 @@
-//! The health of the replicas, from their own reports. It is advisory: f of them may lie.
+//! The health of the replicas, from their own reports. It is advisory: f of them may be Byzantine.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{ClusterId, Epoch, Height, ReplicaId, SiteId, TrustBundle};
+use qlease_net::{Endpoint, NetError, Protocol, ServerKey, connect};
 use qlease_registry::{ReplicaStatus, Request, Response};
 use serde::Serialize;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
 use crate::transport::{CallEvent, sanitize_text};
 
-/// How long a server may take to connect and answer before it counts as unreachable.
+/// The least time for which a server is awaited, unless the client's timeout is shorter.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// What the client observed of one replica.
@@ -47,6 +52,8 @@ pub enum ReplicaState {
     Recovering,
     /// It has stopped attesting (R7, R11).
     Stopped,
+    /// It answers, but refuses the client's key, so its state is unknown.
+    Unknown,
     /// It sent no status.
     #[default]
     Unreachable,
@@ -75,39 +82,103 @@ pub struct ClusterHealth {
 
 impl Client {
     /// Asks every replica for its status. Works without a quorum.
+    ///
+    /// Like a read, it waits up to the client's timeout for a quorum. Once a quorum is ready, the
+    /// other replicas get as long again, and at least 1.5 s.
     pub async fn get_cluster_health(&self) -> ClusterHealth {
-        let replica_ids = self.get_trust_bundle().replica_ids();
-        let replicas = join_all(replica_ids.map(|replica_id| self.probe_replica(replica_id))).await;
+        self.collect_health(self.get_trust_bundle().quorum_size())
+            .await
+    }
+
+    /// Like [`Self::get_cluster_health`], but waits up to the client's timeout for every replica.
+    pub async fn probe_all_replicas(&self) -> ClusterHealth {
+        self.collect_health(self.get_trust_bundle().replicas.len())
+            .await
+    }
+
+    async fn collect_health(&self, sufficient_ready_count: usize) -> ClusterHealth {
+        let start_time = Instant::now();
+        let cancellation = watch::Sender::new(());
+        let mut probes: FuturesUnordered<_> = self
+            .get_trust_bundle()
+            .replica_ids()
+            .map(|replica_id| self.probe_replica(replica_id, cancellation.subscribe()))
+            .collect();
+        let (mut replicas, mut ready_count) = (Vec::new(), 0);
+        while ready_count < sufficient_ready_count
+            && let Some(report) = probes.next().await
+        {
+            ready_count += usize::from(report.state == ReplicaState::Ready);
+            replicas.push(report);
+        }
+        let mut remaining = probes.collect::<Vec<_>>();
+        let grace_period = start_time.elapsed().max(STATUS_TIMEOUT);
+        replicas.extend(match timeout(grace_period, &mut remaining).await {
+            Ok(reports) => reports,
+            Err(_) => {
+                cancellation.send_replace(());
+                remaining.await
+            }
+        });
+        replicas.sort_by_key(|report| report.id);
         ClusterHealth::new(&self.get_trust_bundle(), replicas)
     }
 
-    async fn probe_replica(&self, id: ReplicaId) -> ReplicaReport {
-        let address = self.transport.connections[usize::from(id.0)]
-            .address
-            .clone();
-        let report = ReplicaReport {
+    async fn probe_replica(
+        &self,
+        id: ReplicaId,
+        mut cancellation: watch::Receiver<()>,
+    ) -> ReplicaReport {
+        let address = &self.transport.connections[usize::from(id.0)].address;
+        let mut report = ReplicaReport {
             id,
-            address,
+            address: address.clone(),
             ..ReplicaReport::default()
         };
-        let mut call = self.transport.call_replicas(
-            [id],
-            Request::GetStatus,
-            self.timeout.min(STATUS_TIMEOUT),
-        );
-        while let Ok(event) = call.receive_event().await {
-            if let CallEvent::Reply(reply) = event {
-                match reply.response {
-                    Response::Status(status) => {
-                        return report.with_status(status, reply.round_trip);
-                    }
-                    _ => break,
+        let mut call = self
+            .transport
+            .call_replicas([id], Request::GetStatus, self.timeout);
+        let receive_reply = async {
+            loop {
+                if let CallEvent::Reply(reply) = call.receive_event().await.ok()?
+                    && matches!(reply.response, Response::Status(_) | Response::Rejected(_))
+                {
+                    return Some(reply);
                 }
             }
+        };
+        let reply = tokio::select! {
+            reply = receive_reply => reply,
+            () = wait_for_refusal(address) => None,
+            _ = cancellation.changed() => None,
+        };
+        if let Some(reply) = reply {
+            report.round_trip_ms = Some(reply.round_trip.as_micros() as f64 / 1000.0);
+            if let Response::Status(status) = reply.response {
+                return report.with_status(status, reply.round_trip);
+            }
+            report.state = ReplicaState::Unknown;
         }
-        ReplicaReport {
-            problem: Some(call.describe_replica(id)),
-            ..report
+        report.problem = Some(call.describe_replica(id));
+        report
+    }
+}
+
+/// Completes once the host at `address` refuses a connection. That shows that no replica runs there,
+/// whereas any other failure may be caused by a slow link or name server.
+async fn wait_for_refusal(address: &str) {
+    let endpoint = Endpoint {
+        address: address.into(),
+        protocol: Protocol::Client,
+        server_key: ServerKey::Unverified,
+        identity: None,
+    };
+    loop {
+        sleep(STATUS_TIMEOUT).await;
+        if let Err(NetError::Connect { cause, .. }) = connect(&endpoint).await
+            && cause.kind() == ErrorKind::ConnectionRefused
+        {
+            return;
         }
     }
 }
@@ -123,7 +194,6 @@ impl ReplicaReport {
         Self {
             state,
             problem: status.attestation_stop_reason.as_deref().map(sanitize_text),
-            round_trip_ms: Some(round_trip.as_micros() as f64 / 1000.0),
             clock_offset_ms: Some((status.wall_time.0 as f64 - midpoint.0 as f64) / 1000.0),
             status: Some(status),
             ..self
@@ -132,39 +202,88 @@ impl ReplicaReport {
 }
 
 impl ClusterHealth {
+    /// Returns whether more than f replicas, and so a correct one, refuse the client's key. The
+    /// counts and [`Self::has_quorum`] then say nothing about the cluster.
+    pub fn is_key_refused(&self) -> bool {
+        let states = self.replicas.iter().map(|replica| replica.state);
+        states
+            .filter(|state| *state == ReplicaState::Unknown)
+            .count()
+            > self.replicas.len() - self.quorum_size
+    }
+
+    /// Counts the sites that too few replicas attest because a revocation is overdue (R8).
+    pub fn count_stalled_sites(&self) -> usize {
+        let mut overdue_counts = BTreeMap::<_, usize>::new();
+        for status in self.list_ready_statuses() {
+            for site_id in BTreeSet::from_iter(&status.overdue_sites) {
+                *overdue_counts.entry(site_id).or_default() += 1;
+            }
+        }
+        overdue_counts
+            .into_values()
+            .filter(|overdue_count| self.ready_count - overdue_count < self.quorum_size)
+            .count()
+    }
+
+    /// Finds the replicas that answer the client, but to which `replica` has no connection.
+    pub fn find_disconnected_peers(&self, replica: &ReplicaReport) -> Vec<ReplicaId> {
+        let is_disconnected = |other: &&ReplicaReport| {
+            let mut peers = replica.status.iter().flat_map(|status| &status.peers);
+            other.status.is_some()
+                && peers.any(|peer| peer.replica_id == other.id && !peer.is_connected)
+        };
+        let peers = self.replicas.iter().filter(is_disconnected);
+        peers.map(|peer| peer.id).collect()
+    }
+
     /// Counts the replicas that are ready and have no overdue revocation in a site (R8).
     pub(crate) fn count_attesting_replicas(&self, site_id: SiteId) -> usize {
-        let ready = self
-            .replicas
-            .iter()
-            .filter(|replica| replica.state == ReplicaState::Ready);
-        let statuses = ready.filter_map(|replica| replica.status.as_ref());
-        statuses
+        self.list_ready_statuses()
             .filter(|status| !status.overdue_sites.contains(&site_id))
             .count()
     }
 
+    fn list_ready_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.replicas
+            .iter()
+            .filter(|replica| replica.state == ReplicaState::Ready)
+            .filter_map(|replica| replica.status.as_ref())
+    }
+
     /// Returns the median of the replicas' clocks minus the client's, in milliseconds.
     pub fn compute_median_clock_offset_ms(&self) -> Option<f64> {
-        let mut offsets: Vec<_> = self
-            .replicas
-            .iter()
-            .filter_map(|replica| replica.clock_offset_ms)
-            .collect();
-        offsets.sort_by(f64::total_cmp);
-        offsets.get(offsets.len() / 2).copied()
+        self.compute_median(|replica| replica.clock_offset_ms)
+    }
+
+    /// Returns the least and the greatest median clock offset that the round trips allow.
+    pub fn compute_median_clock_bounds_ms(&self) -> Option<(f64, f64)> {
+        let compute_bound = |fraction: f64| {
+            self.compute_median(|replica| {
+                Some(replica.clock_offset_ms? + fraction * replica.round_trip_ms?)
+            })
+        };
+        compute_bound(-0.5).zip(compute_bound(0.5))
     }
 
     /// Finds the replicas whose clock differs from the median by more than the assumed error plus
-    /// the measurement uncertainty, each with that difference in milliseconds.
+    /// the uncertainty of both measurements, each with that difference in milliseconds.
     pub fn find_clock_outliers(&self) -> Vec<(ReplicaId, f64)> {
         let median_ms = self.compute_median_clock_offset_ms();
+        let bounds_ms = self.compute_median_clock_bounds_ms();
         let find_outlier = |replica: &ReplicaReport| {
-            let difference_ms = replica.clock_offset_ms? - median_ms?;
+            let (offset_ms, (lower_ms, upper_ms)) = (replica.clock_offset_ms?, bounds_ms?);
             let limit_ms = REPLICA_CLOCK_ERROR.as_millis() as f64 + replica.round_trip_ms? / 2.0;
-            (difference_ms.abs() > limit_ms).then_some((replica.id, difference_ms))
+            (offset_ms < lower_ms - limit_ms || offset_ms > upper_ms + limit_ms)
+                .then_some((replica.id, offset_ms - median_ms?))
         };
         self.replicas.iter().filter_map(find_outlier).collect()
+    }
+
+    fn compute_median(&self, get_value: impl Fn(&ReplicaReport) -> Option<f64>) -> Option<f64> {
+        let mut values: Vec<_> = self.replicas.iter().filter_map(get_value).collect();
+        values.sort_by(f64::total_cmp);
+        values.get(values.len() / 2).copied()
     }
 
     fn new(bundle: &TrustBundle, mut replicas: Vec<ReplicaReport>) -> Self {
@@ -242,6 +361,35 @@ mod tests {
         });
         assert_eq!(health.height, Some(Height(10)));
         assert!(health.replicas.iter().all(|replica| replica.lag == Some(0)));
+    }
+
+    #[test]
+    fn only_three_overdue_reports_stall_a_site() {
+        for (reporter_count, expected_count) in [(2, 0), (3, 1)] {
+            let health = create_health(|index| ReplicaStatus {
+                overdue_sites: vec![
+                    SiteId::from_name("north");
+                    9 * usize::from(index < reporter_count)
+                ],
+                ..ReplicaStatus::default()
+            });
+            assert_eq!(health.count_stalled_sites(), expected_count);
+        }
+    }
+
+    #[test]
+    fn asymmetric_delay_to_the_majority_makes_no_correct_clock_an_outlier() {
+        let mut health = create_health(|_| ReplicaStatus::default());
+        for replica in &mut health.replicas {
+            let (offset_ms, round_trip_ms) = match replica.id.0 {
+                0 => (2000.0, 1.0),
+                1 | 2 => (0.0, 1.0),
+                _ => (300.0, 600.0),
+            };
+            replica.clock_offset_ms = Some(offset_ms);
+            replica.round_trip_ms = Some(round_trip_ms);
+        }
+        assert_eq!(health.find_clock_outliers(), [(ReplicaId(0), 1700.0)]);
     }
 
     #[test]

@@ -1,14 +1,15 @@
 //! `qlease config`: checks a configuration file and the files that it names, without a connection.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use qlease_agent::{AgentConfig, StateDirectory};
+use qlease_agent::AgentConfig;
+use qlease_client::ClientOptions;
 use qlease_config::{
-    ConfigFile, GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig, read_signing_key,
-    read_toml, read_trust_bundle,
+    ConfigFile, GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig, read_toml,
 };
-use qlease_replica::keys::{FileKeyStore, KeyStore};
+use qlease_core::TrustBundle;
 use serde::Serialize;
 use serde_json::json;
 
@@ -45,53 +46,70 @@ enum ConfigKind {
 /// A configuration whose files are readable and consistent.
 pub enum ValidConfig {
     Operator(OperatorConfig),
-    Replica(ReplicaConfig),
+    /// With the newest bundle that the replica has stored.
+    Replica(ReplicaConfig, TrustBundle),
     Gateway(GatewayConfig),
-    Agent,
+    Agent(AgentConfig),
 }
 
 pub fn run_command(ConfigCommand::Validate(arguments): &ConfigCommand) -> anyhow::Result<()> {
-    arguments.validate_config()?;
+    let (_, warnings) = arguments.validate_config()?;
+    for warning in &warnings {
+        eprintln!("warning: {warning}");
+    }
     let kind = arguments.detect_kind()?;
-    arguments.output.print_result(&json!({ "kind": kind }), || {
-        format!(
-            "{} is a valid {} configuration.",
-            arguments.file.display(),
-            format!("{kind:?}").to_lowercase()
-        )
-    })
+    arguments
+        .output
+        .print_result(&json!({ "kind": kind, "warnings": warnings }), || {
+            format!(
+                "{} is a valid {} configuration.",
+                arguments.file.display(),
+                format!("{kind:?}").to_lowercase()
+            )
+        })
 }
 
 impl ConfigArguments {
-    pub fn validate_config(&self) -> anyhow::Result<ValidConfig> {
+    /// Runs the start-up checks of the configured program. The warnings name faults with which it starts.
+    pub fn validate_config(&self) -> anyhow::Result<(ValidConfig, Vec<String>)> {
         let path = &self.file;
-        Ok(match self.detect_kind()? {
+        let mut warnings = Vec::new();
+        let config = match self.detect_kind()? {
             ConfigKind::Operator => {
                 let config = OperatorConfig::load(path)?;
-                config.read_newest_trust_bundle()?;
-                read_signing_key(&config.key_file)?;
+                ClientOptions::from_config(&config)?;
+                warnings.extend(find_storage_problem(
+                    &config.key_file,
+                    "trust bundles and unacknowledged revocations",
+                ));
                 check_distinct(path, &config.replica_addresses)?;
                 ValidConfig::Operator(config)
             }
             ConfigKind::Replica => {
                 let config = ReplicaConfig::load(path)?;
-                check_replica_keys(&config)?;
+                let startup = qlease_replica::check_startup(&config)?;
+                let key_file = &config.attestation_key_file;
+                if !startup.has_attestation_key {
+                    warnings.push(format!("{} lacks the attestation key, so the replica attests only after `qlease cluster rotate-keys`", key_file.display()));
+                }
+                warnings.extend(find_storage_problem(key_file, "the next attestation key"));
                 check_distinct(path, &config.replica_addresses)?;
-                ValidConfig::Replica(config)
+                ValidConfig::Replica(config, startup.trust_bundle)
             }
             ConfigKind::Gateway => {
                 let config = GatewayConfig::load(path)?;
-                config.read_trust_bundle()?;
+                qlease_gateway::check_startup(&config)?;
                 check_distinct(path, &config.replica_addresses)?;
                 ValidConfig::Gateway(config)
             }
             ConfigKind::Agent => {
                 let config = AgentConfig::load(path)?;
-                read_trust_bundle(&config.trust_bundle_file)?;
-                StateDirectory::read_key(&config.state_directory)?;
-                ValidConfig::Agent
+                qlease_config::read_trust_bundle(&config.trust_bundle_file)?;
+                qlease_agent::StateDirectory::read_key(&config.state_directory)?;
+                ValidConfig::Agent(config)
             }
-        })
+        };
+        Ok((config, warnings))
     }
 
     fn detect_kind(&self) -> anyhow::Result<ConfigKind> {
@@ -118,23 +136,16 @@ impl ConfigArguments {
     }
 }
 
-fn check_replica_keys(config: &ReplicaConfig) -> anyhow::Result<()> {
-    let bundle = config.read_trust_bundle()?;
-    let identity_key = read_signing_key(&config.identity_key_file)?;
-    anyhow::ensure!(
-        bundle.get_replica_keys(config.id)?.identity_key == *identity_key.get_public_key(),
-        "{} is not the identity key of replica {} in {}; check id, or export the current bundle",
-        config.identity_key_file.display(),
-        config.id,
-        config.trust_bundle_file.display()
-    );
-    let path = &config.attestation_key_file;
-    anyhow::ensure!(
-        !FileKeyStore::open(path)?.list_keys().is_empty(),
-        "{}: no attestation key is stored",
+/// Returns a warning unless the directory of `path` accepts new data, which permissions do not show.
+fn find_storage_problem(path: &Path, content: &str) -> Option<String> {
+    let directory = path.with_file_name(".");
+    let error = tempfile::tempfile_in(&directory)
+        .and_then(|mut file| file.write_all(&[0]))
+        .err()?;
+    Some(format!(
+        "cannot store {content} beside {}: {error}",
         path.display()
-    );
-    Ok(())
+    ))
 }
 
 fn check_distinct(path: &Path, addresses: &[HostAddress]) -> anyhow::Result<()> {

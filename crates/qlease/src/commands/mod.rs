@@ -22,8 +22,8 @@ pub enum Command {
     Console(console::ConsoleArguments),
     #[command(flatten)]
     Client(client::ClientCommand),
-    /// Check clocks, round trips, disk, ports and key permissions for a configuration file
-    Doctor(config::ConfigArguments),
+    /// Check the files, host and connections of an operator, replica, gateway or agent
+    Doctor(doctor::DoctorArguments),
     /// Check configuration files
     #[command(subcommand)]
     Config(config::ConfigCommand),

@@ -2,9 +2,12 @@
 
 mod administration;
 mod dev;
+mod diagnosis;
+mod environment;
 mod gateway;
 mod harness;
 mod lease;
 mod offline;
 mod robots;
+mod runbook;
 mod sim;

@@ -1,25 +1,23 @@
 //! `qlease status`: the replicas' own reports.
 
-use qlease_client::{ClusterHealth, ReplicaReport};
+use qlease_client::ClusterHealth;
 
 use super::session::Session;
+use crate::commands::doctor::health::{
+    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_replica_problems,
+};
 use crate::exit_code::CommandError;
-use crate::terminal::{format_count, format_optional, format_table};
+use crate::terminal::{format_optional, format_table};
 
 pub async fn show_status(session: &Session) -> anyhow::Result<()> {
-    let health = session.client.get_cluster_health().await;
+    let health = session.client.probe_all_replicas().await;
+    if health.is_key_refused() {
+        return Err(CommandError::Rejected(KEY_REFUSED_MESSAGE.into()).into());
+    }
     session
         .output
         .print_result(&health, || format_health(&health))?;
-    if !health.has_quorum {
-        let message = format!(
-            "no quorum: {} ready, {} needed; robots slow down and decisions cannot commit",
-            format_count(health.ready_count, "replica"),
-            health.quorum_size
-        );
-        return Err(CommandError::NoQuorum(message).into());
-    }
-    Ok(())
+    Ok(check_availability(&health).map_err(CommandError::NoQuorum)?)
 }
 
 fn format_health(health: &ClusterHealth) -> String {
@@ -44,38 +42,15 @@ fn format_health(health: &ClusterHealth) -> String {
                     .clock_offset_ms
                     .map(|value| format!("{value:+.1} ms")),
             ),
-            format_notes(replica),
+            list_replica_problems(health, replica).join("; "),
         ]
     });
     format!(
-        "Cluster {}, epoch {}, height {}\n{} of {} replicas are ready; {} more may fail.\n\n{}",
+        "Cluster {}, epoch {}, height {}\n{}.\n\n{}",
         health.cluster_id,
         health.epoch,
         format_optional(health.height),
-        health.ready_count,
-        health.replicas.len(),
-        health.tolerable_failure_count,
+        format_margin(health),
         format_table(header, rows)
     )
-}
-
-fn format_notes(replica: &ReplicaReport) -> String {
-    let mut notes = Vec::from_iter(replica.problem.clone());
-    if !replica.accused_by.is_empty() {
-        notes.push(format!(
-            "misbehaviour reported by {}",
-            format_count(replica.accused_by.len(), "replica")
-        ));
-    }
-    if let Some(status) = replica
-        .status
-        .as_ref()
-        .filter(|status| !status.overdue_sites.is_empty())
-    {
-        notes.push(format!(
-            "overdue revocations in {}",
-            format_count(status.overdue_sites.len(), "site")
-        ));
-    }
-    notes.join("; ")
 }

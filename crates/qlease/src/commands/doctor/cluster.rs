@@ -2,22 +2,37 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::future::join_all;
-use qlease_client::{Client, ClientOptions, ClusterHealth, ReplicaState};
-use qlease_config::OperatorConfig;
+use qlease_client::{Client, ClientOptions, ClusterHealth};
+use qlease_config::{HostAddress, OperatorConfig};
 
-use super::host::ROUND_TRIP_MAX;
-use super::{Diagnosis, Severity, create_outcome};
-
-/// Timeout of a gateway's status response, which holds the reports of a whole site.
-const GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
+use super::health::{
+    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_replica_problems,
+};
+use super::host::describe_round_trip;
+use super::{Diagnosis, Outcome, Severity, create_outcome};
 
 pub(super) async fn check_cluster(
     config: &OperatorConfig,
+    timeout: Duration,
     diagnosis: &mut Diagnosis,
 ) -> anyhow::Result<()> {
-    let client = Client::connect(ClientOptions::from_config(config)?)?;
-    let health = client.get_cluster_health().await;
+    let client = Client::connect(ClientOptions::from_config(config)?)?.with_timeout(timeout);
+    let sites = config.gateways.values();
+    let (health, gateway_outcomes) = tokio::join!(
+        client.probe_all_replicas(),
+        join_all(sites.map(|addresses| probe_gateways(&client, addresses, timeout)))
+    );
+    if health.is_key_refused() {
+        diagnosis.add_check(
+            "operator key",
+            Err(KEY_REFUSED_MESSAGE.into()),
+            Severity::Failure,
+            "Ask an administrator to run `qlease operator add`.",
+        );
+        return Ok(());
+    }
     check_replicas(&health, diagnosis);
     check_clocks(
         &health,
@@ -25,57 +40,45 @@ pub(super) async fn check_cluster(
         diagnosis,
     );
     if health.has_quorum {
-        let fingerprint = client.compute_key_fingerprint();
-        let configuration = client
-            .get_configuration()
-            .await
-            .map_err(|error| error.to_string());
-        let outcome = configuration.and_then(|configuration| {
-            let operator = configuration
-                .operators
-                .get(&fingerprint)
-                .ok_or("key is not registered")?;
-            Ok(format!("registered as {}", operator.name))
-        });
+        let outcome = check_registry(&client, config, diagnosis).await;
         diagnosis.add_check(
             "operator key",
-            outcome,
+            outcome.map_err(|error| error.to_string()),
             Severity::Failure,
-            "Ask an administrator to run `qlease operator add`.",
+            "Run `qlease status` and `qlease operator list`.",
         );
     }
-    check_gateways(&client, config, diagnosis).await;
+    for (site, outcomes) in config.gateways.keys().zip(gateway_outcomes) {
+        let is_served = outcomes.iter().any(|(_, is_serving, _)| *is_serving);
+        for (address, _, outcome) in outcomes {
+            diagnosis.add_check(
+                format!("gateway {address}"),
+                outcome.map_err(|problem| format!("site {site}: {problem}")),
+                Severity::from_tolerance(is_served),
+                "Check that the site exists, and run `qlease doctor` on the gateway's host.",
+            );
+        }
+    }
     Ok(())
 }
 
 fn check_replicas(health: &ClusterHealth, diagnosis: &mut Diagnosis) {
-    let details = format!(
-        "{} of {} replicas are ready; {} more may fail",
-        health.ready_count,
-        health.replicas.len(),
-        health.tolerable_failure_count
-    );
-    let severity = if health.has_quorum {
-        Severity::Warning
-    } else {
-        Severity::Failure
-    };
+    let availability = check_availability(health);
+    let severity = Severity::from_tolerance(availability.is_ok());
     diagnosis.add_check(
         "quorum",
-        create_outcome(health.tolerable_failure_count > 0, details),
+        availability.and_then(|()| {
+            create_outcome(health.tolerable_failure_count > 0, format_margin(health))
+        }),
         severity,
-        "Repair or replace the failed replicas.",
+        "Repair the replicas or connections that are named below.",
     );
     for replica in &health.replicas {
-        let outcome = match (replica.state, replica.round_trip_ms) {
-            (ReplicaState::Ready, Some(round_trip_ms)) => create_outcome(
-                round_trip_ms <= ROUND_TRIP_MAX.as_millis() as f64,
-                format!("round trip is {round_trip_ms:.1} ms"),
-            ),
-            _ => Err(replica
-                .problem
-                .clone()
-                .unwrap_or_else(|| "recovering".into())),
+        let problems = list_replica_problems(health, replica);
+        let outcome = if problems.is_empty() {
+            describe_round_trip(replica)
+        } else {
+            Err(problems.join("; "))
         };
         diagnosis.add_check(
             format!("replica {}", replica.id),
@@ -86,8 +89,40 @@ fn check_replicas(health: &ClusterHealth, diagnosis: &mut Diagnosis) {
     }
 }
 
+/// Makes the checks that need a read, and describes the operator.
+async fn check_registry(
+    client: &Client,
+    config: &OperatorConfig,
+    diagnosis: &mut Diagnosis,
+) -> anyhow::Result<String> {
+    let (configuration, sites) = tokio::try_join!(client.get_configuration(), client.list_sites())?;
+    for site in sites {
+        if !config.gateways.contains_key(&site.name) {
+            diagnosis.add_check(
+                format!("site {}", site.name),
+                Err(
+                    "no gateway is configured, so it is unknown whether the site gets leases"
+                        .into(),
+                ),
+                Severity::Warning,
+                "Add the site to [gateways].",
+            );
+        }
+    }
+    let operator = configuration
+        .operators
+        .get(&client.compute_key_fingerprint());
+    Ok(format!(
+        "registered as {}",
+        operator.context("key is not registered")?.name
+    ))
+}
+
 fn check_clocks(health: &ClusterHealth, drift_allowance_ms: u32, diagnosis: &mut Diagnosis) {
-    let Some(median_ms) = health.compute_median_clock_offset_ms() else {
+    let Some((median_ms, (lower_ms, upper_ms))) = health
+        .compute_median_clock_offset_ms()
+        .zip(health.compute_median_clock_bounds_ms())
+    else {
         return;
     };
     let outliers = health.find_clock_outliers().into_iter();
@@ -108,8 +143,12 @@ fn check_clocks(health: &ClusterHealth, drift_allowance_ms: u32, diagnosis: &mut
         "Synchronize the named clocks.",
     );
     let outcome = create_outcome(
-        median_ms.abs() <= f64::from(drift_allowance_ms),
-        format!("{:+.1} ms from the replicas' median", -median_ms),
+        lower_ms.max(-upper_ms) <= f64::from(drift_allowance_ms),
+        format!(
+            "{:+.1} ms from the replicas' median, measured to {:.1} ms",
+            -median_ms,
+            (upper_ms - lower_ms) / 2.0
+        ),
     );
     diagnosis.add_check(
         "local clock",
@@ -119,33 +158,24 @@ fn check_clocks(health: &ClusterHealth, drift_allowance_ms: u32, diagnosis: &mut
     );
 }
 
-async fn check_gateways(client: &Client, config: &OperatorConfig, diagnosis: &mut Diagnosis) {
-    let statuses = config
-        .gateways
-        .values()
-        .map(|addresses| client.fetch_site_status(addresses, None, GATEWAY_TIMEOUT));
-    for (site, status) in config.gateways.keys().zip(join_all(statuses).await) {
-        let is_served = status
-            .gateways
-            .iter()
-            .any(|gateway| gateway.site_version.is_some());
-        let severity = if is_served {
-            Severity::Warning
-        } else {
-            Severity::Failure
+/// Returns each gateway's address, whether it has a fresh certificate, and what it answered.
+async fn probe_gateways(
+    client: &Client,
+    addresses: &[HostAddress],
+    timeout: Duration,
+) -> Vec<(HostAddress, bool, Outcome)> {
+    // The reports of a whole site would not cross a slow link within `timeout`.
+    let robot_id = super::gateway::create_probe_robot_id();
+    let status = client
+        .fetch_site_status(addresses, Some(&robot_id), timeout)
+        .await;
+    let outcomes = status.gateways.into_iter().map(|gateway| {
+        let outcome = match (gateway.error, gateway.site_version) {
+            (Some(error), _) => Err(error),
+            (None, Some(version)) => Ok(format!("serves site version {version}")),
+            (None, None) => Err("no fresh certificate".into()),
         };
-        for gateway in status.gateways {
-            let outcome = match (gateway.error, gateway.site_version) {
-                (Some(error), _) => Err(error),
-                (None, Some(version)) => Ok(format!("serves version {version} of site {site}")),
-                (None, None) => Err(format!("has no fresh certificate of site {site}")),
-            };
-            diagnosis.add_check(
-                format!("gateway {}", gateway.address),
-                outcome,
-                severity,
-                "Check that the site exists, and run `qlease doctor` on the gateway's host.",
-            );
-        }
-    }
+        (gateway.address, gateway.site_version.is_some(), outcome)
+    });
+    outcomes.collect()
 }

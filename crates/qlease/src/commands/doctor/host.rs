@@ -1,191 +1,175 @@
-//! Checks of a server's host. They work before the server starts and while it runs.
+//! The checks that the hosts of replicas, gateways and agents share.
 
-use std::io::{self, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
-use std::path::Path;
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use futures::future::join_all;
-use qlease_config::{GatewayConfig, HostAddress, ReplicaConfig};
-use qlease_gateway::runtime::{bind_sockets, check_buffer_sizes};
+use qlease_client::{Client, ClientOptions, ClusterHealth, ReplicaReport};
+use qlease_config::HostAddress;
+use qlease_core::{SignatureSuite, SigningKey, TrustBundle};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{Diagnosis, Severity, create_outcome};
+use super::{Diagnosis, Outcome, Severity, create_outcome};
 
 /// Half of a round trip adds to the age of every lease, out of a renewal budget of 300 ms.
-pub(super) const ROUND_TRIP_MAX: Duration = Duration::from_millis(150);
-/// A decision waits for four sequential syncs.
-const SYNC_DURATION_MAX: Duration = Duration::from_millis(20);
-const SYNC_SAMPLE_COUNT: usize = 21;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const ROUND_TRIP_MS_MAX: f64 = 150.0;
+/// The most bytes that are read of a response to `/readyz`, which has one line of text.
+const READINESS_RESPONSE_SIZE_MAX: u64 = 4096;
 
-pub(super) async fn check_replica_host(config: &ReplicaConfig, diagnosis: &mut Diagnosis) {
-    check_clock_synchronization(diagnosis);
-    check_data_directory(&config.data_directory, diagnosis);
-    let key_directory = config
-        .attestation_key_file
-        .parent()
-        .unwrap_or(Path::new("."));
-    let outcome = tempfile::tempfile_in(key_directory).map(|_| "writable".into());
-    diagnosis.add_check(
-        "key directory",
-        outcome.map_err(|error| format!("{}: {error}", key_directory.display())),
-        Severity::Failure,
-        "Make it writable; the replica stores its next attestation key there.",
-    );
-    check_tcp_ports(config.listen_address, config.monitoring_address, diagnosis);
-    let peers = config.replica_addresses.iter().enumerate();
-    check_round_trips(
-        peers.filter(|(index, _)| *index != usize::from(config.id.0)),
-        diagnosis,
-    )
-    .await;
-}
-
-pub(super) async fn check_gateway_host(config: &GatewayConfig, diagnosis: &mut Diagnosis) {
-    check_clock_synchronization(diagnosis);
-    let outcome = bind_sockets((Ipv4Addr::LOCALHOST, 0).into(), 1)
-        .and_then(|sockets| check_buffer_sizes(&sockets[0]))
-        .map(|()| "large enough".into());
-    diagnosis.add_check(
-        "socket buffers",
-        outcome.map_err(|error| error.to_string()),
-        Severity::Warning,
-        "Raise the limit with sysctl.",
-    );
-    check_port(
-        "UDP",
-        config.listen_address,
-        UdpSocket::bind(config.listen_address).map(drop),
-        diagnosis,
-    );
-    check_tcp_ports(config.listen_address, config.monitoring_address, diagnosis);
-    check_round_trips(config.replica_addresses.iter().enumerate(), diagnosis).await;
-}
-
-pub(super) fn check_clock_synchronization(diagnosis: &mut Diagnosis) {
-    let output = Command::new("timedatectl")
-        .args(["show", "--property=NTPSynchronized", "--value"])
-        .output();
-    let outcome = match output.as_ref().map(|output| output.stdout.trim_ascii()) {
-        Ok(b"yes") => Ok("synchronized".into()),
-        Ok(b"no") => Err("not synchronized".into()),
-        _ => Err("timedatectl gives no synchronization state".into()),
-    };
+pub(super) async fn check_clock_synchronization(timeout: Duration, diagnosis: &mut Diagnosis) {
+    let query = tokio::task::spawn_blocking(|| {
+        let output = Command::new("timedatectl")
+            .args(["show", "--property=NTPSynchronized", "--value"])
+            .output();
+        match output.as_ref().map(|output| output.stdout.trim_ascii()) {
+            Ok(b"yes") => Ok("synchronized".into()),
+            Ok(b"no") => Err("not synchronized".into()),
+            _ => Err("timedatectl gives no synchronization state".into()),
+        }
+    });
     diagnosis.add_check(
         "clock",
-        outcome,
+        run_with_timeout(timeout, query).await.unwrap_or_else(Err),
         Severity::Warning,
         "Run an NTP client such as chrony.",
     );
 }
 
-fn check_data_directory(data_directory: &Path, diagnosis: &mut Diagnosis) {
-    let directory = data_directory
-        .ancestors()
-        .find(|path| path.exists())
-        .unwrap_or(Path::new("."));
-    match measure_sync_durations(directory) {
-        Ok(durations) => {
-            let (median, maximum) = (
-                durations[SYNC_SAMPLE_COUNT / 2],
-                durations[SYNC_SAMPLE_COUNT - 1],
-            );
-            let details = format!(
-                "median {median:.1?}, maximum {maximum:.1?} in {}",
-                directory.display()
-            );
+/// Returns the result of `operation`, with its error or the expiry of `timeout` as text.
+pub(super) async fn run_with_timeout<T>(
+    timeout: Duration,
+    operation: impl Future<Output = Result<T, impl ToString>>,
+) -> Result<T, String> {
+    tokio::time::timeout(timeout, operation)
+        .await
+        .map_err(|_| format!("no response within {timeout:?}"))?
+        .map_err(|error| error.to_string())
+}
+
+/// The name of each port of a process, with the result of binding it.
+pub(super) struct PortProbe(Vec<(String, io::Result<()>)>);
+
+impl PortProbe {
+    /// Holds all TCP ports at once, as the process does, so that a conflict between them appears.
+    pub(super) fn bind_ports(
+        tcp_addresses: impl IntoIterator<Item = SocketAddr>,
+        udp_address: Option<SocketAddr>,
+    ) -> Self {
+        let mut listeners = Vec::new();
+        let tcp_results = tcp_addresses.into_iter().map(|address| {
+            let result = TcpListener::bind(address).map(|listener| listeners.push(listener));
+            (format!("TCP {address}"), result)
+        });
+        let udp_result = udp_address
+            .map(|address| (format!("UDP {address}"), UdpSocket::bind(address).map(drop)));
+        Self(tcp_results.chain(udp_result).collect())
+    }
+
+    pub(super) fn has_port_in_use(&self) -> bool {
+        let mut errors = self
+            .0
+            .iter()
+            .filter_map(|(_, result)| result.as_ref().err());
+        errors.any(|error| error.kind() == io::ErrorKind::AddrInUse)
+    }
+
+    /// A port in use prevents the start of `program`, unless that `is_running` already.
+    pub(super) fn report_results(self, program: &str, is_running: bool, diagnosis: &mut Diagnosis) {
+        for (name, result) in self.0 {
+            let outcome = match result {
+                Ok(()) => Ok("free".into()),
+                Err(error) if is_running && error.kind() == io::ErrorKind::AddrInUse => {
+                    Ok(format!("in use while the {program} runs"))
+                }
+                Err(error) => Err(error.to_string()),
+            };
             diagnosis.add_check(
-                "fsync",
-                create_outcome(median <= SYNC_DURATION_MAX, details),
-                Severity::Warning,
-                "Use a local solid-state disk.",
-            );
-        }
-        Err(error) => {
-            diagnosis.add_check(
-                "fsync",
-                Err(format!("{}: {error}", directory.display())),
+                name,
+                outcome,
                 Severity::Failure,
-                "Check the directory's owner and free space.",
+                "Choose an address of this host with a port that nothing else uses.",
             );
         }
-    }
-}
-
-/// Returns the sorted durations of synced 4 KiB appends to an unnamed file.
-fn measure_sync_durations(directory: &Path) -> io::Result<[Duration; SYNC_SAMPLE_COUNT]> {
-    let mut file = tempfile::tempfile_in(directory)?;
-    let mut durations = [Duration::ZERO; SYNC_SAMPLE_COUNT];
-    for duration in &mut durations {
-        let start_time = Instant::now();
-        file.write_all(&[0; 4096])?;
-        file.sync_data()?;
-        *duration = start_time.elapsed();
-    }
-    durations.sort_unstable();
-    Ok(durations)
-}
-
-fn check_tcp_ports(
-    listen_address: SocketAddr,
-    monitoring_address: Option<SocketAddr>,
-    diagnosis: &mut Diagnosis,
-) {
-    for address in [listen_address].into_iter().chain(monitoring_address) {
-        check_port(
-            "TCP",
-            address,
-            TcpListener::bind(address).map(drop),
-            diagnosis,
-        );
-    }
-}
-
-fn check_port(
-    protocol: &str,
-    address: SocketAddr,
-    result: io::Result<()>,
-    diagnosis: &mut Diagnosis,
-) {
-    let (severity, remedy) = match &result {
-        Err(error) if error.kind() == io::ErrorKind::AddrInUse => (
-            Severity::Warning,
-            "This is expected only while the server runs.",
-        ),
-        _ => (Severity::Failure, "Choose an address of this host."),
-    };
-    let outcome = result
-        .map(|()| "free".into())
-        .map_err(|error| error.to_string());
-    diagnosis.add_check(format!("{protocol} {address}"), outcome, severity, remedy);
-}
-
-async fn check_round_trips(
-    replicas: impl Iterator<Item = (usize, &HostAddress)>,
-    diagnosis: &mut Diagnosis,
-) {
-    let measurements = replicas.map(|(index, address)| async move {
-        let start_time = Instant::now();
-        let result =
-            tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address.as_str())).await;
-        let duration = start_time.elapsed();
-        let outcome = match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(_) => create_outcome(
-                duration <= ROUND_TRIP_MAX,
-                format!("connected to {address} in {duration:.1?}"),
-            ),
-            Err(error) => Err(format!("cannot connect to {address}: {error}")),
+        let state = if is_running {
+            "answers"
+        } else {
+            "does not run or does not answer"
         };
-        (index, outcome)
-    });
-    for (index, outcome) in join_all(measurements).await {
         diagnosis.add_check(
-            format!("replica {index}"),
-            outcome,
+            "process",
+            create_outcome(is_running, format!("the {program} {state}")),
             Severity::Warning,
-            "Check that it runs, and the route and firewall to it.",
+            "Start its service, or read its log.",
         );
     }
+}
+
+/// Returns the address at which this host reaches a socket that is bound to `listen_address`.
+pub(super) fn get_local_destination(mut listen_address: SocketAddr) -> SocketAddr {
+    if listen_address.ip().is_unspecified() {
+        listen_address.set_ip(match listen_address {
+            SocketAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
+            SocketAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
+        });
+    }
+    listen_address
+}
+
+/// Records what a running server says about itself at `/readyz`.
+pub(super) async fn check_readiness(
+    monitoring_address: SocketAddr,
+    timeout: Duration,
+    diagnosis: &mut Diagnosis,
+) {
+    let request = async {
+        let mut stream = TcpStream::connect(get_local_destination(monitoring_address)).await?;
+        stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").await?;
+        let mut response = String::new();
+        stream
+            .take(READINESS_RESPONSE_SIZE_MAX)
+            .read_to_string(&mut response)
+            .await?;
+        io::Result::Ok(response)
+    };
+    let outcome = run_with_timeout(timeout, request)
+        .await
+        .and_then(|response| {
+            let (header, body) = response
+                .split_once("\r\n\r\n")
+                .ok_or("the response is not HTTP")?;
+            create_outcome(
+                header.split(' ').nth(1) == Some("200"),
+                body.trim().replace(char::is_control, " "),
+            )
+        });
+    diagnosis.add_check(
+        "readiness",
+        outcome,
+        Severity::Warning,
+        "If this lasts, follow the runbook.",
+    );
+}
+
+/// Connects to the replicas as a client does. They refuse its temporary key, but the refusal proves
+/// their identity and measures the round trip without the name lookup and the handshake.
+pub(super) async fn probe_replicas(
+    bundle: TrustBundle,
+    addresses: Vec<HostAddress>,
+    timeout: Duration,
+) -> anyhow::Result<ClusterHealth> {
+    let key = SigningKey::generate(SignatureSuite::MlDsa44);
+    let client = Client::connect(ClientOptions::new(bundle, key, addresses))?;
+    Ok(client.with_timeout(timeout).probe_all_replicas().await)
+}
+
+pub(super) fn describe_round_trip(replica: &ReplicaReport) -> Outcome {
+    let round_trip_ms = replica
+        .round_trip_ms
+        .ok_or_else(|| replica.problem.clone().unwrap_or_default())?;
+    create_outcome(
+        round_trip_ms <= ROUND_TRIP_MS_MAX,
+        format!("round trip to {} is {round_trip_ms:.1} ms", replica.address),
+    )
 }

@@ -1,0 +1,124 @@
+//! Checks of a gateway's host. They work before the gateway starts and while it runs.
+
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use futures::future::join_all;
+use qlease_config::GatewayConfig;
+use qlease_core::signing_key::generate_random_bytes;
+use qlease_core::{RobotId, SiteId, TrustBundle};
+use qlease_gateway::probe_feed;
+use qlease_gateway::runtime::{bind_sockets, check_buffer_sizes};
+use qlease_robot::udp::{FetchError, fetch_lease};
+use qlease_robot::{ConservativeReason, RobotConfig};
+
+use super::host::{
+    PortProbe, check_clock_synchronization, describe_round_trip, get_local_destination,
+    probe_replicas, run_with_timeout,
+};
+use super::{Diagnosis, Severity, create_outcome};
+
+pub(super) async fn check_gateway(
+    config: &GatewayConfig,
+    timeout: Duration,
+    diagnosis: &mut Diagnosis,
+) -> anyhow::Result<()> {
+    check_clock_synchronization(timeout, diagnosis).await;
+    let outcome = bind_sockets(([127, 0, 0, 1], 0).into(), 1)
+        .and_then(|sockets| check_buffer_sizes(&sockets[0]))
+        .map(|()| "large enough".into());
+    diagnosis.add_check(
+        "socket buffers",
+        outcome.map_err(|error| error.to_string()),
+        Severity::Warning,
+        "Raise the limit with sysctl.",
+    );
+    let bundle = config.read_trust_bundle()?;
+    let tcp_addresses = [config.listen_address]
+        .into_iter()
+        .chain(config.monitoring_address);
+    let ports = PortProbe::bind_ports(tcp_addresses, Some(config.listen_address));
+    let is_running = ports.has_port_in_use() && check_service(config, &bundle, timeout, diagnosis)?;
+    ports.report_results("gateway", is_running, diagnosis);
+    check_feeds(config, &bundle, timeout, diagnosis).await
+}
+
+/// Returns an ID for requests whose answer matters only as a sign of the gateway's state.
+pub(super) fn create_probe_robot_id() -> RobotId {
+    "qlease-doctor".parse().expect("the ID is valid")
+}
+
+/// Requests a lease at `listen_address` as a robot does. Returns whether a gateway of the site answered.
+fn check_service(
+    config: &GatewayConfig,
+    bundle: &TrustBundle,
+    timeout: Duration,
+    diagnosis: &mut Diagnosis,
+) -> anyhow::Result<bool> {
+    let address = get_local_destination(config.listen_address);
+    // The port check reports an address that this host does not have.
+    let Ok(socket) = UdpSocket::bind((address.ip(), 0)) else {
+        return Ok(false);
+    };
+    let robot = RobotConfig {
+        robot_id: create_probe_robot_id(),
+        site: SiteId::from_name(&config.site),
+        trust_bundle: bundle.clone().into(),
+        gateways: vec![address],
+        settings: Default::default(),
+    };
+    let outcome = match fetch_lease(&robot, &socket, generate_random_bytes(), timeout) {
+        Ok(_) | Err(FetchError::Unavailable(ConservativeReason::NoGrant)) => {
+            Ok(format!("the gateway serves site {}", config.site))
+        }
+        Err(FetchError::Unavailable(
+            ConservativeReason::Starting
+            | ConservativeReason::GatewayUnreachable
+            | ConservativeReason::UnknownSite,
+        )) => return Ok(false),
+        Err(error) => Err(error.to_string()),
+    };
+    diagnosis.add_check(
+        "leases",
+        outcome,
+        Severity::Failure,
+        "If the feeds work, restart the gateway so that it reads these files.",
+    );
+    Ok(true)
+}
+
+async fn check_feeds(
+    config: &GatewayConfig,
+    bundle: &TrustBundle,
+    timeout: Duration,
+    diagnosis: &mut Diagnosis,
+) -> anyhow::Result<()> {
+    let probes = bundle
+        .replica_ids()
+        .map(|replica_id| run_with_timeout(timeout, probe_feed(config, replica_id)));
+    let (feeds, health) = tokio::join!(
+        join_all(probes),
+        probe_replicas(bundle.clone(), config.replica_addresses.clone(), timeout)
+    );
+    let (feed_count, quorum_size) = (feeds.iter().flatten().count(), bundle.quorum_size());
+    let details = format!(
+        "{feed_count} of {} replicas attest site {}, and a lease needs {quorum_size}",
+        feeds.len(),
+        config.site
+    );
+    diagnosis.add_check(
+        "feeds",
+        create_outcome(feed_count >= quorum_size, details),
+        Severity::Failure,
+        "The causes follow.",
+    );
+    for (replica, feed) in health?.replicas.iter().zip(feeds) {
+        diagnosis.add_check(
+            format!("replica {}", replica.id),
+            feed.and_then(|()| describe_round_trip(replica)),
+            Severity::Warning,
+            "Compare with `qlease status`, and check the site, the keys and the route.",
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! The conclusions that `status` and `doctor` both draw from the replicas' reports.
+
+use qlease_client::{ClusterHealth, ReplicaReport, ReplicaState};
+
+use crate::terminal::format_count;
+
+pub const KEY_REFUSED_MESSAGE: &str =
+    "key_file does not belong to an operator, so the replicas do not report their state";
+
+pub fn format_margin(health: &ClusterHealth) -> String {
+    let (ready_count, replica_count) = (health.ready_count, health.replicas.len());
+    if health.has_quorum {
+        let margin = health.tolerable_failure_count;
+        format!("{ready_count} of {replica_count} replicas are ready; {margin} more may fail")
+    } else {
+        format!("{ready_count} of {replica_count} replicas are known to be ready")
+    }
+}
+
+/// Fails unless a quorum is known to attest every site.
+pub fn check_availability(health: &ClusterHealth) -> Result<(), String> {
+    if !health.has_quorum {
+        let replicas = health.replicas.iter();
+        let unknown_count = replicas.filter(|replica| replica.status.is_none()).count();
+        let condition = if health.ready_count + unknown_count >= health.quorum_size {
+            "unless the fault is in this host's connections or configuration, "
+        } else {
+            ""
+        };
+        return Err(format!(
+            "no quorum: {}, {} needed; {condition}robots slow down and decisions are not acknowledged",
+            format_margin(health),
+            health.quorum_size
+        ));
+    }
+    match health.count_stalled_sites() {
+        0 => Ok(()),
+        site_count => Err(format!(
+            "no quorum for {}: consensus has not committed a revocation in time, so the robots there slow down",
+            format_count(site_count, "site")
+        )),
+    }
+}
+
+pub fn list_replica_problems(health: &ClusterHealth, replica: &ReplicaReport) -> Vec<String> {
+    let mut problems = Vec::from_iter(replica.problem.clone());
+    if problems.is_empty() && replica.state == ReplicaState::Recovering {
+        problems.push("recovering".into());
+    }
+    if !replica.accused_by.is_empty() {
+        let accusers = format_count(replica.accused_by.len(), "replica");
+        problems.push(format!("misbehaviour reported by {accusers}"));
+    }
+    if let Some(status) = &replica.status
+        && !status.overdue_sites.is_empty()
+    {
+        let sites = format_count(status.overdue_sites.len(), "site");
+        problems.push(format!("overdue revocations in {sites}"));
+    }
+    let peers = health.find_disconnected_peers(replica);
+    if !peers.is_empty() {
+        let peers: Vec<_> = peers.iter().map(ToString::to_string).collect();
+        problems.push(format!("no connection to replica {}", peers.join(", ")));
+    }
+    problems
+}
