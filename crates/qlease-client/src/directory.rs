@@ -75,7 +75,7 @@ impl SiteDirectory {
     }
 
     /// Returns the name of a site, or `#ID` if it is unknown.
-    pub(crate) fn get_site_name(&self, site_id: SiteId) -> String {
+    pub fn get_site_name(&self, site_id: SiteId) -> String {
         self.0
             .get(&site_id)
             .map_or_else(|| format!("#{site_id}"), |site| site.name.clone())

@@ -1,17 +1,42 @@
 //! Reads the cluster's rules version and the usage of its growth limits.
 
-use qlease_registry::{LimitUsage, Query, QueryResult, RulesVersion};
+use std::time::Duration;
 
+use futures::future::join_all;
+use qlease_core::ReplicaId;
+use qlease_registry::{LimitUsage, Query, QueryResult, Request, Response, RulesVersion};
+
+use crate::transport::CallEvent;
 use crate::{Client, ClientError};
+
+/// The time after which a replica's supported version counts as unknown.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Returns the active rules version, which never decreases. Check it before sending a command or
     /// query of a later version: a replica of an earlier release closes the connection on one.
     pub async fn get_rules_version(&self) -> Result<RulesVersion, ClientError> {
-        match self.run_query(Query::create_rules_version_query()).await? {
-            QueryResult::Decision(None) => Ok(RulesVersion::V1),
-            QueryResult::RulesVersion(version) => Ok(version),
-            _ => Err(ClientError::UnexpectedResult),
+        let result = self.run_query(Query::create_rules_version_query()).await?;
+        extract_version(&result).ok_or(ClientError::UnexpectedResult)
+    }
+
+    /// Returns the newest rules version that each replica claims to support, if it answers.
+    pub async fn list_supported_rules(&self) -> Vec<Option<RulesVersion>> {
+        let replica_ids = self.get_trust_bundle().replica_ids();
+        join_all(replica_ids.map(|replica_id| self.probe_supported_rules(replica_id))).await
+    }
+
+    async fn probe_supported_rules(&self, replica_id: ReplicaId) -> Option<RulesVersion> {
+        let request = Request::Query(Query::create_supported_rules_query());
+        let mut call =
+            self.transport
+                .call_replicas([replica_id], request, self.timeout.min(PROBE_TIMEOUT));
+        loop {
+            if let CallEvent::Reply(reply) = call.receive_event().await.ok()?
+                && let Response::Answer(answer) = reply.response
+            {
+                return extract_version(&answer.result);
+            }
         }
     }
 
@@ -34,5 +59,13 @@ impl Client {
             QueryResult::LimitUsage(usage) => Ok(usage),
             _ => Err(ClientError::UnexpectedResult),
         }
+    }
+}
+
+fn extract_version(result: &QueryResult) -> Option<RulesVersion> {
+    match result {
+        QueryResult::Decision(None) => Some(RulesVersion::V1),
+        QueryResult::RulesVersion(version) => Some(*version),
+        _ => None,
     }
 }

@@ -149,6 +149,11 @@ impl Query {
     pub fn create_rules_version_query() -> Self {
         Self::Decision(Digest::compute("qlease/rules-version-query", &()))
     }
+
+    /// Creates the query for the newest version that one replica supports, with the same results.
+    pub fn create_supported_rules_query() -> Self {
+        Self::Decision(Digest::compute("qlease/supported-rules-query", &()))
+    }
 }
 
 impl Registry {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 use qlease_consensus::CommittedBlock;
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::{Closing, Digest, Epoch, EpochChange, Height, MonotonicTime, WallTime, codec};
-use qlease_registry::{DecisionDigest, KeyRegistration, SignedDecision};
+use qlease_registry::{Approval, DecisionDigest, KeyRegistration, RulesVersion, SignedDecision};
 use rand::Rng;
 
 use crate::compact_proposal::CompactProposal;
@@ -75,6 +75,8 @@ pub enum PeerMessage {
         /// The decisions that the answer can omit.
         known: Vec<DecisionDigest>,
     },
+    /// The sender's approval of the next rules version. Only for a peer that supports version 2.
+    ActivationApproval(Approval),
 }
 
 /// Reads at most one payload of decisions, which can be 37 times larger in memory.
@@ -86,10 +88,24 @@ fn read_decisions<R: io::Read>(reader: &mut R) -> io::Result<Vec<SignedDecision>
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Nonce(pub [u8; 16]);
 
+/// Starts a nonce whose next byte is the newest rules version of its creator. Replicas that know
+/// only version 1 accept no further field in a heartbeat, and their nonces are entirely random.
+const NONCE_VERSION_PREFIX: [u8; 4] = *b"rule";
+
 impl Nonce {
+    /// Returns whether the creator of the nonce reports support for `version`, and with it for the
+    /// peer messages of that release.
+    pub fn supports_rules(&self, version: RulesVersion) -> bool {
+        let remainder = self.0.strip_prefix(&NONCE_VERSION_PREFIX);
+        remainder.map_or(RulesVersion::V1.into(), |bytes| bytes[0]) >= u8::from(version)
+    }
+
     pub(crate) fn generate(rng: &mut impl Rng) -> Self {
         let mut bytes = [0; 16];
         rng.fill_bytes(&mut bytes);
+        let (prefix, remainder) = bytes.split_at_mut(NONCE_VERSION_PREFIX.len());
+        prefix.copy_from_slice(&NONCE_VERSION_PREFIX);
+        remainder[0] = RulesVersion::LATEST.into();
         Self(bytes)
     }
 }

@@ -66,6 +66,9 @@ impl Registry {
             {
                 Some(QueryResult::RulesVersion(self.rules_version))
             }
+            Query::Decision(_) if *query == Query::create_supported_rules_query() => {
+                Some(QueryResult::RulesVersion(RulesVersion::LATEST))
+            }
             Query::Decision(digest) => {
                 Some(QueryResult::Decision(find_decision_record(source, digest)?))
             }

@@ -150,6 +150,9 @@ impl Ledger {
         let Some(log) = &self.log else {
             return Ok(Some(create_stateless_response()));
         };
+        if let Err(cause) = self.check_activation(now, &signed) {
+            return Ok(Some(Response::Unavailable(cause)));
+        }
         let decision = match log.state.registry.verify_decision(signed) {
             Ok(decision) => decision,
             Err(rejection) => return Ok(Some(Response::Rejected(rejection))),

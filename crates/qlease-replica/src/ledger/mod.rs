@@ -6,6 +6,7 @@
 //! Call [`Ledger::advance`] after a batch of inputs and at [`Ledger::poll_timeout`]. After each call,
 //! drain [`Ledger::poll_event`] and [`Ledger::poll_transmit`]. After an error, drain nothing.
 
+mod activation;
 mod activity;
 mod block_sync;
 mod clients;
@@ -35,6 +36,7 @@ use qlease_core::feed::FeedMessage;
 use qlease_core::{Closing, Epoch, Height, MonotonicTime, SiteId, TrustBundle};
 use rand_chacha::ChaCha20Rng;
 
+use self::activation::Activation;
 use self::block_sync::BlockSync;
 use self::epochs::Epochs;
 use self::evidence::{EvidenceLog, Violation};
@@ -74,6 +76,7 @@ pub(crate) struct Ledger {
     own_closing: Option<(Epoch, Closing)>,
     peers: Peers,
     mempool: Mempool,
+    activation: Activation,
     /// The last proposal that this replica sent, for peers that cannot expand it.
     last_proposal: Option<Message>,
     block_sync: BlockSync,
@@ -132,6 +135,7 @@ impl Ledger {
             own_closing: None,
             peers: Peers::default(),
             mempool: Mempool::default(),
+            activation: Activation::default(),
             last_proposal: None,
             block_sync: BlockSync::default(),
             snapshot_server: SnapshotServer::default(),
@@ -213,6 +217,7 @@ impl Ledger {
                 .hash_next_chunks(now, &*self.storage, &mut self.outbox)?;
         }
         self.update_download(now);
+        self.advance_activation(now);
         if now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
             if self.key_store_failures.has_update_failed {
@@ -260,7 +265,8 @@ impl Ledger {
 
     /// Loads the stored state, at start and after a snapshot.
     fn load_log(&mut self) -> Result<(), ReplicaError> {
-        let state = State::load(&*self.storage.open_view()?)?;
+        let mut state = State::load(&*self.storage.open_view()?)?;
+        state.complete_activation(&mut *self.storage)?;
         let bundle = state.registry.trust_bundle();
         let (epoch, actual, expected) = (
             bundle.epoch,

@@ -78,6 +78,9 @@ impl Ledger {
             }
             PeerMessage::Closing(epoch, closing) => self.handle_closing(peer, epoch, closing)?,
             PeerMessage::EpochChange(change) => self.handle_epoch_change(peer, change)?,
+            PeerMessage::ActivationApproval(approval) => {
+                self.activation.add_approval(peer, approval)
+            }
             // Routed to the attester.
             PeerMessage::ClockProbe { .. } | PeerMessage::ClockReply { .. } => {}
         }
@@ -207,6 +210,7 @@ impl Ledger {
         for signed in decisions.into_iter().take(ANNOUNCEMENT_COUNT_MAX) {
             // A rejection is no evidence: the sender may have verified at another height.
             if !self.is_decision_known(&signed.compute_digest())?
+                && self.check_activation(now, &signed).is_ok()
                 && let Some(log) = &self.log
                 && let Ok(decision) = log.state.registry.verify_decision(signed)
             {

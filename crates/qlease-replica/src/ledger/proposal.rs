@@ -50,11 +50,16 @@ impl Application for PayloadSource<'_> {
     }
 
     fn check_payload(&mut self, payload: &[u8]) -> PayloadVerdict {
-        // Applying a block skips invalid decisions, so every well-formed payload is safe.
-        let Some(payload) = Payload::decode(payload) else {
+        // Applying a block skips invalid decisions, so a payload is safe if all replicas decode it.
+        let is_permitted = |signed| self.registry.is_permitted_in_block(signed);
+        let payload = Payload::decode(payload);
+        let Some(payload) = payload
+            .as_ref()
+            .filter(|payload| payload.decisions.iter().all(is_permitted))
+        else {
             return PayloadVerdict::Invalid;
         };
-        match self.detect_censorship(&payload) {
+        match self.detect_censorship(payload) {
             Ok(false) => PayloadVerdict::Valid,
             Ok(true) => PayloadVerdict::OmitsOverdueWork,
             Err(error) => {

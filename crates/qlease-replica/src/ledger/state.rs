@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use qlease_consensus::{CommittedBlock, Tip, ValidatorSet};
 use qlease_core::feed::{FeedMessage, SNAPSHOT_REMOVAL_COUNT_MAX, SiteSnapshot, SiteUpdate};
-use qlease_core::{Height, SiteHeader, SiteId, codec};
+use qlease_core::{Digest, Height, SiteHeader, SiteId, codec};
 use qlease_registry::{DecisionRecord, Genesis, Registry, RegistryLoader};
 
 use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP, decode_record};
@@ -108,6 +108,29 @@ impl State {
         })
     }
 
+    /// Executes the last block again if a build without its rules version applied it as empty.
+    pub(super) fn complete_activation(
+        &mut self,
+        storage: &mut dyn Storage,
+    ) -> Result<(), ReplicaError> {
+        let view = storage.open_view()?;
+        let Some(committed) = read_blocks(&*view, self.tip.height)?.into_iter().next() else {
+            return Ok(());
+        };
+        let payload = Payload::decode(&committed.block.payload).unwrap_or_default();
+        let mut commands = payload
+            .decisions
+            .iter()
+            .map(|signed| &signed.decision.command);
+        if commands.all(|command| command.get_rules_version() <= self.registry.rules_version()) {
+            return Ok(());
+        }
+        let mut batch = Batch::new(view);
+        self.execute_block(&committed, &mut batch)?;
+        batch.writes.extend(batch.registry_records.into_writes());
+        Ok(storage.commit(batch.writes)?)
+    }
+
     /// Executes a verified block that follows the tip, and returns its payload.
     pub(super) fn execute_block(
         &mut self,
@@ -117,18 +140,28 @@ impl State {
         let block = &committed.block;
         // Correct replicas vote only for payloads that decode.
         let payload = Payload::decode(&block.payload).unwrap_or_default();
+        let rules_version = self.registry.rules_version();
         let mut executor = self.registry.begin_block(block.height);
         payload
             .key_registrations
             .iter()
             .for_each(|registration| executor.apply_key_registration(registration));
-        for decision in &payload.decisions {
+        // An activation goes first, in the state in which the voters found it valid.
+        let mut decisions = Vec::from_iter(&payload.decisions);
+        decisions.sort_by_key(|signed| !signed.decision.command.activates_rules());
+        for decision in decisions {
             executor.apply_decision(decision, &batch.registry_records)?;
         }
         let effects = executor.finish();
+        let mut digest = committed.certificate.block_digest;
+        if self.registry.rules_version() != rules_version {
+            // A replica without the new rules has applied this block as an empty one. It expects
+            // another parent digest, so it rejects every later block and only falls behind.
+            digest = Digest::compute("qlease/activation", &digest);
+        }
         self.tip = Tip {
             height: block.height,
-            digest: committed.certificate.block_digest,
+            digest,
             author: block.author,
         };
         batch.registry_records.add_changes(effects.changes);

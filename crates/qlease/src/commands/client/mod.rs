@@ -6,9 +6,11 @@ mod backup;
 mod cluster;
 mod decision;
 mod lease;
+mod limit;
 mod operator;
 mod report;
 mod robot;
+mod rules;
 mod session;
 mod site;
 mod status;
@@ -33,6 +35,10 @@ pub enum ClientCommand {
     Operator(CommandGroup<operator::OperatorCommand>),
     /// Replace replicas and rotate their keys
     Cluster(CommandGroup<cluster::ClusterCommand>),
+    /// Show and activate the version of the rules after an upgrade
+    Rules(CommandGroup<rules::RulesCommand>),
+    /// Show and reset the limits on retired keys and blocked IDs
+    Limit(CommandGroup<limit::LimitCommand>),
     /// List, export and verify the log of decisions
     Audit(CommandGroup<audit::AuditCommand>),
     /// Create, verify and restore backups
@@ -68,6 +74,12 @@ pub async fn run_command(command: ClientCommand) -> anyhow::Result<()> {
         }
         ClientCommand::Cluster(group) => {
             cluster::run_command(group.command, &group.session.connect()?).await
+        }
+        ClientCommand::Rules(group) => {
+            rules::run_command(group.command, &group.session.connect()?).await
+        }
+        ClientCommand::Limit(group) => {
+            limit::run_command(group.command, &group.session.connect()?).await
         }
         ClientCommand::Lease(group) => lease::run_command(group.command, &group.session).await,
         ClientCommand::Audit(group) => audit::run_command(group.command, &group.session).await,

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use qlease_config::read_public_key;
+use qlease_core::Digest;
 use qlease_registry::{Configuration, ConfigurationChange, Operator, Role};
 use serde_json::json;
 
@@ -80,20 +81,22 @@ pub async fn run_command(command: OperatorCommand, session: &Session) -> anyhow:
                 proposal,
             )
         }
-        OperatorCommand::Remove { name, proposal } => {
-            let found = configuration
-                .operators
-                .iter()
-                .find(|(_, operator)| operator.name == name);
-            let (fingerprint, _) =
-                found.with_context(|| format!("operator {name:?} does not exist"))?;
-            (ConfigurationChange::RemoveOperator(*fingerprint), proposal)
-        }
+        OperatorCommand::Remove { name, proposal } => (
+            ConfigurationChange::RemoveOperator(find_fingerprint(&configuration, &name)?),
+            proposal,
+        ),
         OperatorCommand::SetThreshold { count, proposal } => {
             (ConfigurationChange::SetApprovalThreshold(count), proposal)
         }
     };
     propose_change(change, &configuration, &proposal, session).await
+}
+
+pub fn find_fingerprint(configuration: &Configuration, name: &str) -> anyhow::Result<Digest> {
+    let mut operators = configuration.operators.iter();
+    operators
+        .find_map(|(fingerprint, operator)| (operator.name == name).then_some(*fingerprint))
+        .with_context(|| format!("operator {name:?} does not exist"))
 }
 
 async fn resolve_role(

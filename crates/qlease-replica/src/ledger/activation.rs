@@ -1,0 +1,102 @@
+//! The ledger's part in activating a rules version.
+//!
+//! A replica approves the activation only while every peer reports support for it, so no approval
+//! exists as long as one correct replica runs the previous release. A faulty replica can withhold
+//! its own; administrators then make the decision instead.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_registry::{Approval, RulesVersion, SignedDecision};
+
+use super::Ledger;
+use crate::message::PeerMessage;
+
+/// The time between two broadcasts of an approval, and between two checks of the peers' approvals.
+const APPROVAL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Activation {
+    /// The activation for the current configuration, with this replica's approval.
+    own: Option<SignedDecision>,
+    /// The last approval from each replica, unverified.
+    approvals: BTreeMap<ReplicaId, Approval>,
+    has_unchecked_approval: bool,
+    next_attempt_at: MonotonicTime,
+}
+
+impl Activation {
+    pub(super) fn add_approval(&mut self, replica_id: ReplicaId, approval: Approval) {
+        if self.approvals.get(&replica_id) != Some(&approval) {
+            self.approvals.insert(replica_id, approval);
+            self.has_unchecked_approval = true;
+        }
+    }
+}
+
+impl Ledger {
+    /// Sends this replica's approval, and adds the activation to the mempool once it has them all.
+    pub(super) fn advance_activation(&mut self, now: MonotonicTime) {
+        let replica_count = self.options.trust_bundle.replicas.len();
+        let is_due = self.is_active
+            && now >= self.activation.next_attempt_at
+            && self.count_supporters(now, RulesVersion::LATEST) == replica_count;
+        let Some(log) = self.log.as_ref().filter(|_| is_due) else {
+            return;
+        };
+        let Some(decision) = log.state.registry.create_activation() else {
+            return;
+        };
+        let activation = &mut self.activation;
+        activation.next_attempt_at = now + APPROVAL_INTERVAL;
+        activation.own.take_if(|own| own.decision != decision);
+        let own = activation
+            .own
+            .get_or_insert_with(|| decision.clone().sign(&self.options.identity_key));
+        let approval = own.approvals[0].clone();
+        activation.add_approval(self.options.id, approval.clone());
+        if mem::take(&mut activation.has_unchecked_approval) {
+            let approvals = activation.approvals.values().cloned().collect();
+            if let Ok(verified) = log.state.registry.verify_decision(SignedDecision {
+                decision,
+                approvals,
+            }) {
+                self.mempool.add_decision(now, verified);
+            }
+        }
+        self.broadcast_message(&PeerMessage::ActivationApproval(approval));
+    }
+
+    /// Fails if `signed` is an activation that no quorum could vote for. In the mempool, it would
+    /// invalidate this replica's proposals for the others, and theirs for this replica (R8).
+    pub(super) fn check_activation(
+        &self,
+        now: MonotonicTime,
+        signed: &SignedDecision,
+    ) -> Result<(), String> {
+        let command = &signed.decision.command;
+        if !command.activates_rules() {
+            return Ok(());
+        }
+        let version = command.get_rules_version();
+        let supporter_count = self.count_supporters(now, version);
+        let quorum_size = self.options.trust_bundle.quorum_size();
+        if supporter_count < quorum_size {
+            return Err(format!(
+                "{supporter_count} connected replicas support rules version {version}, expected at \
+                 least {quorum_size}"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Counts this replica and the connected peers that report support for `version`.
+    fn count_supporters(&self, now: MonotonicTime, version: RulesVersion) -> usize {
+        let peers = self.peers.iter_connected(now);
+        1 + peers
+            .filter(|(_, heartbeat)| heartbeat.session.supports_rules(version))
+            .count()
+    }
+}
