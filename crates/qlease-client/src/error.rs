@@ -19,7 +19,13 @@ pub enum ClientError {
         digest: DecisionDigest,
         details: TimeoutDetails,
     },
-    #[error("not submitted, because an earlier decision of the operation timed out")]
+    /// This call wrote the decision to no connection.
+    #[error("decision {digest} was not sent to any replica: {details}")]
+    NotSent {
+        digest: DecisionDigest,
+        details: TimeoutDetails,
+    },
+    #[error("not sent, because an earlier decision of the operation timed out")]
     NotSubmitted,
     #[error("read failed: {0}")]
     NoQuorum(TimeoutDetails),

@@ -148,9 +148,9 @@ impl Client {
                         return Ok(result);
                     }
                 }
-                Response::Rejected(rejection) => {
-                    rejections.add_rejection(reply.replica_id, rejection, call.trust_bundle())?
-                }
+                Response::Rejected(rejection) => rejections
+                    .add_rejection(reply.replica_id, rejection, call.trust_bundle())
+                    .map_err(ClientError::Rejected)?,
                 _ => {}
             }
         }

@@ -1,17 +1,15 @@
 //! Decides when the replicas' responses to one request establish its result.
 //!
-//! A result that f + 1 replicas give is authentic, but it may be stale: two liars can agree with a
-//! correct replica that lags. Any 2f + 1 replicas include a correct one that sent a receipt for each
-//! decision acknowledged before the read began (R3). So the highest of their heights bounds the
-//! height of all those decisions, and a result is current if f + 1 replicas give it at or above that
-//! bound, or if 2f + 1 give it at any height.
+//! A result that f + 1 replicas give is authentic, but it may be stale: two Byzantine replicas can
+//! agree with a correct one that lags. Any 2f + 1 replicas include a correct one that sent a receipt
+//! for each decision acknowledged before the read began (R3). So the highest of their heights bounds
+//! the height of all those decisions, and a result is current if f + 1 replicas give it at or above
+//! that bound, or if 2f + 1 give it at any height.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use qlease_core::{Digest, Height, ReplicaId, TrustBundle};
 use qlease_registry::{QueryAnswer, QueryResult, Rejection};
-
-use crate::ClientError;
 
 /// Answers kept per replica. Under a constantly changing result, the answers of different retries
 /// can match.
@@ -77,10 +75,10 @@ impl RejectionCollector {
         replica_id: ReplicaId,
         rejection: Rejection,
         bundle: &TrustBundle,
-    ) -> Result<(), ClientError> {
+    ) -> Result<(), Rejection> {
         self.0.insert(replica_id, rejection.clone());
         if self.0.values().filter(|other| **other == rejection).count() >= bundle.quorum_size() {
-            return Err(ClientError::Rejected(rejection));
+            return Err(rejection);
         }
         Ok(())
     }
@@ -118,7 +116,7 @@ mod tests {
     }
 
     #[test]
-    fn two_liars_and_two_lagging_replicas_cannot_establish_a_stale_result() {
+    fn two_byzantine_and_two_lagging_replicas_cannot_establish_a_stale_result() {
         let answers = [
             (0, 9, STALE),
             (1, 9, STALE),

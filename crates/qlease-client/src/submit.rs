@@ -1,42 +1,25 @@
-//! Signs and submits decisions, and collects their receipts (R3).
-//!
-//! Every retry sends the same signed decision. The client never signs an entry again with a newer
-//! version, so it cannot carry an admission past a removal (R5).
+//! Signs decisions, and drives each [`Submission`] over the transport.
 
-use std::collections::BTreeSet;
 use std::mem;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::stream::{self, StreamExt};
 use qlease_core::signing_key::generate_random_bytes;
+use qlease_core::{MonotonicTime, TrustBundle};
 use qlease_registry::{
     Acknowledgement, Command, DECISION_ENTRY_COUNT_MAX, DECISION_SIZE_MAX, Decision,
-    DecisionDigest, Query, ReceiptCollector, Rejection, Request, Response, RobotChange,
-    SignedDecision,
+    DecisionDigest, RobotChange, SignedDecision,
 };
-use serde::Serialize;
 
-use crate::read_quorum::RejectionCollector;
-use crate::transport::CallEvent;
-use crate::{Client, ClientError};
+use crate::transport::ChannelEvent;
+use crate::{Client, ClientError, Progress, Submission, SubmissionEvent, SubmissionResult};
 
 /// Most bytes of entries in one batch. The rest of a decision holds the reason and one approval.
 const BATCH_SIZE_MAX: usize = DECISION_SIZE_MAX - 8192;
 /// Most batches of one bulk operation in flight. Each waits out the receipt delay, so this allows
 /// about 100,000 entries a second.
 const CONCURRENT_BATCH_COUNT_MAX: usize = 8;
-
-/// How far a decision has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Progress {
-    /// The client is sending it.
-    Submitted,
-    /// At least one correct replica has it on disk.
-    Committed,
-    /// The client holds a quorum of matching receipts (R3).
-    Acknowledged,
-}
 
 impl Client {
     /// Signs and submits `command`. See [`Self::submit_decision`].
@@ -97,7 +80,7 @@ impl Client {
     /// Submits `signed` and waits for a quorum of receipts. Submitting it again is harmless.
     ///
     /// `Ok` means that the outcomes are final; check each of them. A timeout is
-    /// [`ClientError::OutcomeUnknown`].
+    /// [`ClientError::OutcomeUnknown`], or [`ClientError::NotSent`] if this call reached no replica.
     pub async fn submit_decision(
         &self,
         signed: &SignedDecision,
@@ -123,7 +106,10 @@ impl Client {
             let result = self
                 .submit_with_progress(signed, |progress| on_progress(index, progress))
                 .await;
-            if matches!(result, Err(ClientError::OutcomeUnknown { .. })) {
+            if matches!(
+                result,
+                Err(ClientError::OutcomeUnknown { .. } | ClientError::NotSent { .. })
+            ) {
                 has_timed_out.store(true, Ordering::Relaxed);
             }
             result
@@ -139,8 +125,9 @@ impl Client {
         &self,
         digest: DecisionDigest,
     ) -> Result<Acknowledgement, ClientError> {
-        self.collect_receipts(Request::GetReceipt(digest), digest, |_| true, || ())
-            .await
+        let create_submission =
+            |now, bundle| Submission::from_digest(now, digest, bundle, self.timeout);
+        self.run_submission(digest, create_submission, |_| ()).await
     }
 
     async fn submit_with_progress(
@@ -150,101 +137,70 @@ impl Client {
     ) -> Result<Acknowledgement, ClientError> {
         signed.validate()?;
         let digest = signed.compute_digest();
-        on_progress(Progress::Submitted);
-        if signed.decision.author == self.compute_key_fingerprint() {
-            self.confirm_key(digest).await?;
-        }
-        let request = Request::Submit(signed.clone());
-        let acknowledgement = self
-            .collect_receipts(
-                request,
-                digest,
-                |rejection| rejection.is_final(signed),
-                || on_progress(Progress::Committed),
-            )
-            .await?;
-        on_progress(Progress::Acknowledged);
-        Ok(acknowledgement)
+        let is_key_confirmed = self.is_key_confirmed.load(Ordering::Relaxed)
+            || signed.decision.author != self.compute_key_fingerprint();
+        let create_submission = |now, bundle| {
+            Submission::new(now, signed.clone(), bundle, self.timeout, is_key_confirmed)
+        };
+        self.run_submission(digest, create_submission, on_progress)
+            .await
     }
 
-    /// Holds decisions back until a correct replica knows the key. A faulty replica could otherwise
-    /// keep a refused decision and commit it after the key is added. Needs f + 1 replicas, not a
-    /// quorum, so that a revocation still reaches a cluster that has lost its quorum.
-    async fn confirm_key(&self, digest: DecisionDigest) -> Result<(), ClientError> {
-        if self.is_key_confirmed.load(Ordering::Relaxed) {
-            return Ok(());
-        }
-        let mut call = self
-            .transport
-            .call_all(Request::Query(Query::LogHead), self.timeout);
-        let (mut confirmations, mut rejections) = (BTreeSet::new(), RejectionCollector::default());
-        while confirmations.len() <= call.trust_bundle().fault_count_max() {
-            // An earlier process may have submitted the same decision, so its outcome is unknown.
-            let event = call.receive_event().await;
-            let CallEvent::Reply(reply) =
-                event.map_err(|details| ClientError::OutcomeUnknown { digest, details })?
-            else {
-                (confirmations, rejections) = Default::default();
-                continue;
-            };
-            match reply.response {
-                Response::Answer(_) | Response::Rejected(Rejection::RemovedOperator(_)) => {
-                    confirmations.insert(reply.replica_id);
-                }
-                Response::Rejected(rejection) => {
-                    rejections.add_rejection(reply.replica_id, rejection, call.trust_bundle())?
-                }
-                _ => {}
-            }
-        }
-        self.is_key_confirmed.store(true, Ordering::Relaxed);
-        Ok(())
-    }
-
-    async fn collect_receipts(
+    async fn run_submission(
         &self,
-        request: Request,
         digest: DecisionDigest,
-        is_final: impl Fn(&Rejection) -> bool,
-        on_commit: impl FnOnce(),
+        create_submission: impl FnOnce(MonotonicTime, Arc<TrustBundle>) -> Submission,
+        on_progress: impl Fn(Progress),
     ) -> Result<Acknowledgement, ClientError> {
-        let mut call = self.transport.call_all(request, self.timeout);
-        let mut on_commit = Some(on_commit);
-        let mut committed_replicas = BTreeSet::new();
-        let mut receipts = ReceiptCollector::new(digest);
-        let mut rejections = RejectionCollector::default();
-        loop {
-            let event = call.receive_event().await;
-            let CallEvent::Reply(reply) =
-                event.map_err(|details| ClientError::OutcomeUnknown { digest, details })?
-            else {
-                (receipts, rejections) =
-                    (ReceiptCollector::new(digest), RejectionCollector::default());
-                continue;
-            };
-            let bundle = call.trust_bundle();
-            if matches!(
-                reply.response,
-                Response::Committed(_) | Response::Receipt(_)
-            ) && committed_replicas.insert(reply.replica_id)
-                && committed_replicas.len() > bundle.fault_count_max()
-                && let Some(on_commit) = on_commit.take()
-            {
-                on_commit();
-            }
-            match reply.response {
-                Response::Receipt(receipt) => match receipts.add_receipt(receipt, bundle) {
-                    Ok(Some(acknowledgement)) => return Ok(acknowledgement),
-                    Ok(None) => {}
-                    Err(error) => {
-                        tracing::debug!(replica = %reply.replica_id, %error, "receipt not accepted")
+        let mut channel = self
+            .transport
+            .open_channel(self.get_trust_bundle().replica_ids(), false);
+        let mut now = self.transport.read_time();
+        let mut submission = create_submission(now, Arc::clone(&channel.trust_bundle));
+        let result = 'submission: loop {
+            while let Some(event) = submission.poll_event() {
+                match event {
+                    SubmissionEvent::KeyConfirmed => {
+                        self.is_key_confirmed.store(true, Ordering::Relaxed);
+                        channel.start_request();
                     }
-                },
-                Response::Rejected(rejection) if is_final(&rejection) => {
-                    rejections.add_rejection(reply.replica_id, rejection, bundle)?
+                    SubmissionEvent::Progress(progress) => on_progress(progress),
+                    SubmissionEvent::Finished(result) => break 'submission result,
                 }
-                _ => {}
             }
+            while let Some((replica_id, request)) = submission.poll_transmit(now) {
+                channel.send_request(replica_id, &request);
+            }
+            let event = channel.receive_event(submission.poll_timeout()).await;
+            now = self.transport.read_time();
+            match event {
+                ChannelEvent::Timeout => submission.handle_timeout(now),
+                ChannelEvent::EpochChanged => {
+                    submission.handle_trust_bundle(now, Arc::clone(&channel.trust_bundle))
+                }
+                ChannelEvent::Connected(replica_id) => {
+                    submission.handle_connection(now, replica_id)
+                }
+                ChannelEvent::SendResult(replica_id, is_sent) => {
+                    submission.handle_send_result(now, replica_id, is_sent)
+                }
+                ChannelEvent::Response(replica_id, response) => {
+                    submission.handle_response(now, replica_id, *response)
+                }
+            }
+        };
+        let describe_timeout = || channel.describe_timeout(self.timeout);
+        match result {
+            SubmissionResult::Acknowledged(acknowledgement) => Ok(acknowledgement),
+            SubmissionResult::Refused(rejection) => Err(ClientError::Rejected(rejection)),
+            SubmissionResult::NotSent => Err(ClientError::NotSent {
+                digest,
+                details: describe_timeout(),
+            }),
+            SubmissionResult::OutcomeUnknown => Err(ClientError::OutcomeUnknown {
+                digest,
+                details: describe_timeout(),
+            }),
         }
     }
 }

@@ -1,18 +1,21 @@
 //! Connections to the replicas, request repetition and epoch tracking.
 
 mod call;
+mod channel;
 mod connection;
 mod epoch;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use qlease_core::TrustBundle;
+use qlease_core::{MonotonicTime, TrustBundle};
 use qlease_net::{Identity, NetError};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
-pub(crate) use self::call::{CallEvent, sanitize_text};
+pub(crate) use self::call::CallEvent;
+pub(crate) use self::channel::{ChannelEvent, sanitize_text};
 use self::connection::ReplicaConnection;
 pub(crate) use self::epoch::fetch_epoch_changes;
 use crate::ClientOptions;
@@ -26,6 +29,8 @@ pub(crate) struct Transport {
     /// Notified when a key or a response suggests that there is a newer epoch.
     epoch_hint: Arc<Notify>,
     next_request_id: AtomicU64,
+    /// The origin of [`Self::read_time`].
+    start_time: Instant,
 }
 
 impl Transport {
@@ -46,11 +51,16 @@ impl Transport {
             trust_bundle: watch::Sender::new(Arc::new(options.trust_bundle.clone())),
             epoch_hint: Arc::default(),
             next_request_id: AtomicU64::new(0),
+            start_time: Instant::now(),
         });
         tasks.spawn(epoch::follow_epochs(
             Arc::clone(&transport),
             options.newest_bundle_file.clone(),
         ));
         Ok(transport)
+    }
+
+    pub(crate) fn read_time(&self) -> MonotonicTime {
+        MonotonicTime::ZERO + self.start_time.elapsed()
     }
 }

@@ -39,7 +39,13 @@ pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
         (Some(CommandError::Rejected(_)), _) | (_, Some(ClientError::Rejected(_))) => REJECTED,
         (Some(CommandError::OutcomeUnknown(_)), _)
         | (_, Some(ClientError::OutcomeUnknown { .. })) => OUTCOME_UNKNOWN,
-        (Some(CommandError::NoQuorum(_)), _) | (_, Some(ClientError::NoQuorum(_))) => NO_QUORUM,
+        (Some(CommandError::NoQuorum(_)), _)
+        | (
+            _,
+            Some(
+                ClientError::NoQuorum(_) | ClientError::NotSent { .. } | ClientError::NotSubmitted,
+            ),
+        ) => NO_QUORUM,
         _ => GENERAL_ERROR,
     })
 }

@@ -6,3 +6,4 @@ mod import;
 mod mock_cluster;
 mod quorum;
 mod report;
+mod submission;

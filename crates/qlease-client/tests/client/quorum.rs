@@ -172,6 +172,7 @@ async fn r5_a_reinstatement_fails_if_the_robot_was_revoked_again_after_the_previ
 #[tokio::test]
 async fn after_a_timeout_only_revocations_are_still_submitted() {
     let cluster = MockCluster::start().await;
+    cluster.enrol_robot("a").await;
     cluster.lock_state().behaviours = [Silent; 7];
     let client = cluster.client.with_timeout(SHORT_TIMEOUT);
     let actions = vec![
