@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use crate::distributed::read_fleet_options;
 use crate::error::SimError;
 use crate::fleet::{Fleet, PreparedFleet};
-use crate::metrics::{Counter, Latency, Periods};
+use crate::metrics::{Aggregate, Counter, Latency, Periods};
 use crate::report::Milliseconds;
 use crate::time::{RunClock, RunTime};
 use crate::world::{Eligibility, World};
@@ -26,8 +26,8 @@ pub struct LiveFigures {
     pub renewals_per_s: f64,
     /// Peer checks made.
     pub peer_checks_per_s: f64,
-    /// The 99th percentile of the renewal latency of admitted robots.
-    pub renewal_p99_ms: Milliseconds,
+    /// The 99th percentile of the renewal latency of admitted robots, or `None` without a sample.
+    pub renewal_p99_ms: Option<Milliseconds>,
 }
 
 /// The robots of a scenario, without its duration and its decisions.
@@ -53,7 +53,8 @@ impl LiveFleet {
     }
 
     /// Waits for the next second's figures. The first come one second after the warm-up.
-    pub async fn wait_for_figures(&self) -> LiveFigures {
+    /// Returns `None` if no worker published measurements in time.
+    pub async fn wait_for_figures(&self) -> Option<LiveFigures> {
         let elapsed_s = (self.clock.now() - PUBLISH_DELAY)
             .duration_since(RunTime::ZERO)
             .as_secs();
@@ -64,19 +65,52 @@ impl LiveFleet {
             .fleet
             .take_measurements()
             .sum_sites(None, Periods::WHOLE_RUN);
+        LiveFigures::from_aggregate(&aggregate, self.robot_count)
+    }
+}
+
+impl LiveFigures {
+    fn from_aggregate(aggregate: &Aggregate, robot_count: u32) -> Option<Self> {
+        if aggregate.get_count(Counter::RunningUs) == 0 {
+            return None;
+        }
+        let latencies = aggregate.get_histogram(Latency::Renewal);
         let compute_fleet_rate =
-            |counter| aggregate.compute_robot_rate(counter) * f64::from(self.robot_count);
+            |counter| aggregate.compute_robot_rate(counter) * f64::from(robot_count);
         let normal_count = (compute_fleet_rate(Counter::NormalUs) / 1e6).round() as u32;
-        LiveFigures {
+        Some(Self {
             normal_count,
-            conservative_count: self.robot_count - normal_count,
+            conservative_count: robot_count - normal_count,
             renewals_per_s: compute_fleet_rate(Counter::Renewals),
             peer_checks_per_s: compute_fleet_rate(Counter::PeerChecks),
-            renewal_p99_ms: Milliseconds(
-                aggregate
-                    .get_histogram(Latency::Renewal)
-                    .get_quantile_ms(0.99),
-            ),
-        }
+            renewal_p99_ms: (latencies.count_samples() > 0)
+                .then(|| Milliseconds(latencies.get_quantile_ms(0.99))),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scenario;
+    use crate::metrics::Recorder;
+
+    #[test]
+    fn figures_without_samples_are_absent_instead_of_zero() {
+        let mut recorder = Recorder::new(Periods::new(&Scenario::default()), 0..1);
+        recorder.set_time(RunTime::ZERO);
+        recorder.add_count(0, Counter::RunningUs, 1000);
+        let mut take_figures = || {
+            LiveFigures::from_aggregate(
+                &recorder
+                    .take_measurements()
+                    .sum_sites(None, Periods::WHOLE_RUN),
+                3,
+            )
+        };
+        let figures = take_figures().unwrap();
+        assert_eq!(figures.conservative_count, 3);
+        assert!(figures.renewal_p99_ms.is_none());
+        assert!(take_figures().is_none());
     }
 }

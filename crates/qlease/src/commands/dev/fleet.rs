@@ -4,7 +4,9 @@ use std::io::{self, IsTerminal, Write};
 use std::num::NonZero;
 use std::path::PathBuf;
 
-use qlease_sim::{LiveFleet, World};
+use qlease_sim::{LiveFigures, LiveFleet, World};
+
+use crate::terminal::format_optional;
 
 /// Uses about a tenth of each core.
 const DEFAULT_ROBOTS_PER_CORE: u32 = 125;
@@ -35,17 +37,24 @@ pub async fn run_command(arguments: &FleetArguments) -> anyhow::Result<()> {
     };
     loop {
         let figures = fleet.wait_for_figures().await;
-        write!(
-            output,
-            "normal {}  conservative {}  renewals/s {:.0}  checks/s {:.0}  p99 {}{line_ending}",
-            figures.normal_count,
-            figures.conservative_count,
-            figures.renewals_per_s,
-            figures.peer_checks_per_s,
-            figures.renewal_p99_ms
-        )?;
+        let text = figures.map_or_else(
+            || "figures unknown: the robots are not keeping up".into(),
+            format_figures,
+        );
+        write!(output, "{text}{line_ending}")?;
         output.flush()?;
     }
+}
+
+fn format_figures(figures: LiveFigures) -> String {
+    format!(
+        "normal {}  conservative {}  renewals/s {:.0}  checks/s {:.0}  p99 {}",
+        figures.normal_count,
+        figures.conservative_count,
+        figures.renewals_per_s,
+        figures.peer_checks_per_s,
+        format_optional(figures.renewal_p99_ms)
+    )
 }
 
 pub fn get_default_robot_count() -> u32 {
