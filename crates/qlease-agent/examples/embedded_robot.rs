@@ -3,17 +3,15 @@
 //! Usage: `embedded_robot AGENT_CONFIG PEER_ID ZONE_NUMBER`. It uses the files of `qlease agent init`.
 
 use std::error::Error;
-use std::net::UdpSocket;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_agent::{AgentConfig, StateDirectory};
+use qlease_agent::{AgentConfig, GatewayResolver, StateDirectory, bind_udp_socket, check_startup};
 use qlease_clock::{read_clocks, read_monotonic_time};
-use qlease_config::{ConfigFile, read_trust_bundle, write_trust_bundle};
-use qlease_core::{RobotId, SiteId, ZoneId};
+use qlease_config::ConfigFile;
+use qlease_core::{RobotId, ZoneId};
 use qlease_robot::udp::wait_for_event;
-use qlease_robot::{Event, Robot, RobotConfig};
+use qlease_robot::{Event, Robot};
 
 const CYCLE_DURATION: Duration = Duration::from_millis(100);
 
@@ -24,15 +22,20 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (peer_id, zone) = (RobotId::new(peer_id)?, ZoneId(zone.parse()?));
     let config = AgentConfig::load(Path::new(config_path))?;
-    let socket = UdpSocket::bind(config.listen_address)?;
-    let mut robot = create_robot(&config)?;
+    let socket = bind_udp_socket(config.listen_address)?;
+    let state = StateDirectory::open(&config.state_directory)?;
+    let mut resolver = GatewayResolver::new(&config.gateways, config.listen_address);
+    let mut robot = create_robot(&config, &state)?;
     loop {
+        resolver.update_robot(&mut robot, read_monotonic_time());
         let cycle_end = read_monotonic_time() + CYCLE_DURATION;
         while let Some(event) = wait_for_event(&mut robot, &socket, cycle_end)? {
             match event {
                 // R11: the next start must not return to the previous epoch.
                 Event::EpochChanged(bundle) => {
-                    write_trust_bundle(&config.trust_bundle_file, &bundle)?
+                    if let Err(error) = state.write_trust_bundle(&bundle) {
+                        eprintln!("cannot store epoch {}: {error}", bundle.epoch);
+                    }
                 }
                 Event::PeerLocated { robot_id, address } if robot_id == peer_id => {
                     robot.begin_contact(read_monotonic_time(), &robot_id, address)?;
@@ -51,23 +54,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
 }
 
-fn create_robot(config: &AgentConfig) -> Result<Robot, Box<dyn Error>> {
-    let robot_config = RobotConfig {
-        robot_id: config.robot_id.clone(),
-        site: SiteId::from_name(&config.site),
-        trust_bundle: Arc::new(read_trust_bundle(&config.trust_bundle_file)?),
-        gateways: config
-            .gateways
-            .iter()
-            .map(|gateway| gateway.as_str().parse())
-            .collect::<Result<_, _>>()?,
-        settings: config.robot.clone(),
-    };
+fn create_robot(config: &AgentConfig, state: &StateDirectory) -> Result<Robot, Box<dyn Error>> {
+    let robot_config = check_startup(config)?.create_robot_config(config, Vec::new());
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
-    Ok(Robot::new(
+    Ok(Robot::with_pending_gateways(
         robot_config,
-        StateDirectory::read_key(&config.state_directory)?,
+        state.get_key().clone(),
         seed,
         read_clocks(),
     )?)

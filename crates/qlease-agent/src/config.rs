@@ -16,7 +16,7 @@ pub struct AgentConfig {
     pub robot_id: RobotId,
     /// The name of the robot's site.
     pub site: String,
-    /// The site's gateways. Host names are resolved at start.
+    /// The site's gateways. Host names are resolved periodically, and all their addresses are used.
     pub gateways: Vec<HostAddress>,
     /// The UDP address for gateways and peers.
     pub listen_address: SocketAddr,

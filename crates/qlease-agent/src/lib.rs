@@ -19,12 +19,18 @@
 mod client;
 mod config;
 mod daemon;
+mod gateways;
+mod probe;
 pub mod protocol;
+mod startup;
 mod store;
 mod verifier;
 
 pub use client::{AgentClient, ClientError, Connection};
 pub use config::AgentConfig;
 pub use daemon::{AgentError, run_agent};
+pub use gateways::{GatewayAddressError, GatewayResolver, bind_udp_socket};
+pub use probe::{GatewayProbe, ProbeError, probe_gateways};
+pub use startup::{StartupReport, check_startup};
 pub use store::StateDirectory;
 pub use verifier::{LeaseError, LeaseVerifier};

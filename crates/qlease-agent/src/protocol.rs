@@ -246,6 +246,8 @@ pub struct Status {
     pub slowdown_duration_ms: u64,
     /// Completed key exchanges.
     pub key_exchange_count: u64,
+    /// Why the state directory cannot be written, if it cannot.
+    pub storage_error: Option<String>,
     /// All contacts.
     pub peers: BTreeMap<RobotId, PeerState>,
 }

@@ -1,12 +1,12 @@
 //! The agent's files: its private key, the newest epoch and the pair keys.
 
 use std::fs::{DirBuilder, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use qlease_config::bundle::select_newest_bundle;
-use qlease_config::file::FormatVersion;
+use qlease_config::file::{FormatVersion, check_absent};
 use qlease_config::keys::check_private_access;
 use qlease_config::{
     ConfigError, FileAccess, read_file, read_toml, write_file, write_toml, write_trust_bundle,
@@ -22,6 +22,9 @@ const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
 
 /// Twice the size of a full cache whose robot IDs all have the maximum length.
 const PAIR_KEY_FILE_SIZE_MAX: usize = 256 * 1024;
+
+/// The size of the test write, which is about that of a trust bundle of seven replicas.
+const WRITE_CHECK_SIZE: usize = 64 * 1024;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,31 +46,34 @@ pub struct StateDirectory {
 }
 
 impl StateDirectory {
-    /// Locks the directory at `path`. Creates it and the robot's key if they do not exist.
-    pub fn open(path: &Path) -> Result<Self, ConfigError> {
-        let lock = DirBuilder::new()
+    /// Generates a key in the directory at `path`, which is created if necessary. An existing key is
+    /// never overwritten.
+    pub fn generate_key(path: &Path) -> Result<(), ConfigError> {
+        DirBuilder::new()
             .recursive(true)
             .mode(0o700)
             .create(path)
-            .and_then(|()| File::open(path))
             .map_err(|cause| ConfigError::new(path, cause))?;
+        let key_path = path.join(KEY_FILE_NAME);
+        check_absent(&key_path)?;
+        let file = KeyFile {
+            format_version: FormatVersion,
+            robot_secret_seed: generate_seed(),
+        };
+        write_toml(&key_path, &file, FileAccess::Private)
+    }
+
+    /// Locks the directory at `path`, which must hold a key. A new key would not be enrolled, and
+    /// would hide that `path` is wrong or not mounted.
+    pub fn open(path: &Path) -> Result<Self, ConfigError> {
+        let key = Self::read_key(path)?;
+        let lock = File::open(path).map_err(|cause| ConfigError::new(path, cause))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => {
                 ConfigError::from_message(path, "another agent uses this state directory")
             }
             TryLockError::Error(cause) => ConfigError::new(path, cause),
         })?;
-        let key = match allow_absent(Self::read_key(path))? {
-            Some(key) => key,
-            None => {
-                let file = KeyFile {
-                    format_version: FormatVersion,
-                    robot_secret_seed: generate_seed(),
-                };
-                write_toml(&path.join(KEY_FILE_NAME), &file, FileAccess::Private)?;
-                RobotKey::from_seed(&file.robot_secret_seed)
-            }
-        };
         Ok(Self {
             path: path.to_owned(),
             key,
@@ -78,24 +84,41 @@ impl StateDirectory {
     /// Reads the key in the state directory at `path`, which a running agent may have locked.
     pub fn read_key(path: &Path) -> Result<RobotKey, ConfigError> {
         let key_path = path.join(KEY_FILE_NAME);
-        let file: KeyFile = read_toml(&key_path)?;
+        let file: KeyFile = allow_absent(read_toml(&key_path))?.ok_or_else(|| {
+            let message = "state_directory has no key; move the enrolled key here, or generate one \
+                           with `qlease agent keygen` and enrol it";
+            ConfigError::new(&key_path, io::Error::new(ErrorKind::NotFound, message))
+        })?;
         check_private_access(&key_path)?;
         Ok(RobotKey::from_seed(&file.robot_secret_seed))
     }
 
-    pub(crate) fn get_key(&self) -> &RobotKey {
+    /// Returns the robot's key.
+    pub fn get_key(&self) -> &RobotKey {
         &self.key
+    }
+
+    pub(crate) fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Fails if the directory at `path` is read-only or full. The test file has no name.
+    pub(crate) fn check_write_access(path: &Path) -> Result<(), ConfigError> {
+        tempfile::tempfile_in(path)
+            .and_then(|mut file| file.write_all(&vec![0; WRITE_CHECK_SIZE]))
+            .map_err(|cause| ConfigError::new(path, cause))
     }
 
     /// Returns the stored bundle if its epoch is newer than that of `installed` (R11).
     pub(crate) fn select_trust_bundle(
-        &self,
+        path: &Path,
         installed: TrustBundle,
     ) -> Result<TrustBundle, ConfigError> {
-        select_newest_bundle(&self.path.join(EPOCH_FILE_NAME), installed)
+        select_newest_bundle(&path.join(EPOCH_FILE_NAME), installed)
     }
 
-    pub(crate) fn write_trust_bundle(&self, bundle: &TrustBundle) -> Result<(), ConfigError> {
+    /// Stores the bundle of a new epoch (R11).
+    pub fn write_trust_bundle(&self, bundle: &TrustBundle) -> Result<(), ConfigError> {
         write_trust_bundle(&self.path.join(EPOCH_FILE_NAME), bundle)
     }
 
@@ -158,9 +181,43 @@ mod tests {
 
     use super::*;
 
+    fn create_directory() -> tempfile::TempDir {
+        let directory = tempfile::tempdir().unwrap();
+        StateDirectory::generate_key(directory.path()).unwrap();
+        directory
+    }
+
+    #[test]
+    fn pair_key_file_of_format_version_1_loads() {
+        let directory = create_directory();
+        let state = StateDirectory::open(directory.path()).unwrap();
+        let owner_key_hash = state.key.get_key_hash();
+        let fields: [&[u8]; _] = [
+            &[1],
+            &owner_key_hash.0,
+            &[1, 0, 0, 0],
+            b"\x04peer",
+            &[1; 32],
+            &[2; 32],
+        ];
+        write_file(
+            &directory.path().join("pair-keys.bin"),
+            &fields.concat(),
+            FileAccess::Private,
+        )
+        .unwrap();
+        let expected = PairKeyRecord {
+            owner_key_hash,
+            robot_id: "peer".parse().unwrap(),
+            key_hash: Digest([1; 32]),
+            secret: [2; 32],
+        };
+        assert_eq!(state.read_pair_keys().unwrap(), [expected]);
+    }
+
     #[test]
     fn second_agent_is_refused() {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = create_directory();
         let _state = StateDirectory::open(directory.path()).unwrap();
         let error = StateDirectory::open(directory.path()).unwrap_err();
         assert!(error.to_string().contains("another agent"), "{error}");
@@ -168,7 +225,7 @@ mod tests {
 
     #[test]
     fn pair_keys_persist_until_the_robot_key_changes() {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = create_directory();
         let open_state = || StateDirectory::open(directory.path()).unwrap();
         let records = [PairKeyRecord {
             owner_key_hash: open_state().key.get_key_hash(),
@@ -179,12 +236,13 @@ mod tests {
         open_state().write_pair_keys(&records).unwrap();
         assert_eq!(open_state().read_pair_keys().unwrap(), records);
         fs::remove_file(directory.path().join(KEY_FILE_NAME)).unwrap();
+        StateDirectory::generate_key(directory.path()).unwrap();
         assert_eq!(open_state().read_pair_keys().unwrap(), []);
     }
 
     #[test]
     fn r11_agent_never_returns_to_an_older_epoch() {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = create_directory();
         let state = StateDirectory::open(directory.path()).unwrap();
         let mut cluster = TestCluster::new(1);
         let (first, second, third) = (
@@ -193,9 +251,15 @@ mod tests {
             cluster.advance_epoch().next_bundle,
         );
         state.write_trust_bundle(&second).unwrap();
-        assert_eq!(state.select_trust_bundle(first.clone()).unwrap(), second);
-        assert_eq!(state.select_trust_bundle(third.clone()).unwrap(), third);
+        assert_eq!(
+            StateDirectory::select_trust_bundle(directory.path(), first.clone()).unwrap(),
+            second
+        );
+        assert_eq!(
+            StateDirectory::select_trust_bundle(directory.path(), third.clone()).unwrap(),
+            third
+        );
         fs::write(directory.path().join(EPOCH_FILE_NAME), "").unwrap();
-        assert!(state.select_trust_bundle(first).is_err());
+        assert!(StateDirectory::select_trust_bundle(directory.path(), first).is_err());
     }
 }

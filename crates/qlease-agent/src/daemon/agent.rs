@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use qlease_core::{ClockReading, MonotonicTime, TrustBundle};
+use qlease_core::{ClockReading, MonotonicTime};
 use qlease_robot::peer::{ContactError, MessageAuthenticator, MessageError};
 use qlease_robot::{Event, Robot, Transmit, Verdict};
 use tokio::sync::{Notify, watch};
@@ -21,6 +21,8 @@ pub(super) struct SharedAgent {
     pub(super) greeting: Greeting,
     /// Wakes the UDP task, which sends the first datagrams and publishes the new state.
     pub(super) contacts_changed: Notify,
+    /// Wakes the storage task.
+    pub(super) epoch_changed: Notify,
     agent: Mutex<Agent>,
 }
 
@@ -41,7 +43,9 @@ impl SharedAgent {
                 time: None,
             },
             contacts_changed: Notify::new(),
+            epoch_changed: Notify::new(),
             agent: Mutex::new(Agent {
+                storage_error: None,
                 robot,
                 state,
                 contacts: Contacts::default(),
@@ -154,6 +158,7 @@ pub(super) struct Agent {
     pub(super) robot: Robot,
     /// The whole state, from which each subscriber derives its own updates.
     pub(super) state: watch::Sender<Arc<Update>>,
+    pub(super) storage_error: Option<String>,
     contacts: Contacts,
     reporter: MotionReporter,
 }
@@ -161,7 +166,7 @@ pub(super) struct Agent {
 /// The I/O that one call of [`Agent::advance_time`] asks for.
 pub(super) struct Outputs {
     pub(super) transmits: Vec<Transmit>,
-    pub(super) new_bundle: Option<Arc<TrustBundle>>,
+    pub(super) has_new_epoch: bool,
     pub(super) timeout: MonotonicTime,
 }
 
@@ -170,10 +175,10 @@ impl Agent {
     pub(super) fn advance_time(&mut self, clocks: ClockReading) -> Outputs {
         let now = clocks.monotonic;
         self.robot.handle_timeout(clocks);
-        let mut new_bundle = None;
+        let mut has_new_epoch = false;
         while let Some(event) = self.robot.poll_event() {
             match event {
-                Event::EpochChanged(bundle) => new_bundle = Some(bundle),
+                Event::EpochChanged(_) => has_new_epoch = true,
                 Event::PeerLocated { robot_id, address } => {
                     self.contacts
                         .handle_address(&mut self.robot, now, &robot_id, address)
@@ -199,7 +204,7 @@ impl Agent {
         }
         Outputs {
             transmits: std::iter::from_fn(|| self.robot.poll_transmit()).collect(),
-            new_bundle,
+            has_new_epoch,
             timeout,
         }
     }
@@ -232,6 +237,7 @@ impl Agent {
             slowdown_count: self.reporter.slowdown_count,
             slowdown_duration_ms: self.reporter.slowdown_duration.as_millis() as u64,
             key_exchange_count: self.robot.get_peer_statistics().key_exchange_count,
+            storage_error: self.storage_error.clone(),
             peers,
         }
     }

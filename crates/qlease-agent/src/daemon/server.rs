@@ -45,6 +45,7 @@ impl Server {
         {
             fs::remove_file(path)?;
         }
+        path.parent().map(fs::create_dir_all).transpose()?;
         let socket = UnixSocket::new_stream()?;
         socket.bind(path)?;
         fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;

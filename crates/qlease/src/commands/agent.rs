@@ -1,5 +1,6 @@
 //! `qlease agent`: sets up, runs and inspects the daemon of one robot.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -29,7 +30,9 @@ pub struct AgentArguments {
 #[derive(clap::Subcommand)]
 enum AgentCommand {
     /// Write DIR/agent.toml, generate the robot's key and print its enrolment record
-    Init(InitArguments),
+    Init(Box<InitArguments>),
+    /// Generate a key in a state directory that has none, and print its enrolment record
+    Keygen(ConfigArgument),
     /// Print the enrolment record
     Enrolment(ConfigArgument),
     /// Run the agent until SIGTERM or SIGINT
@@ -52,6 +55,12 @@ struct InitArguments {
     /// Directory for the configuration, the key and the socket
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
+    /// Directory for the key and the other state, relative to --dir
+    #[arg(long = "state-dir", value_name = "DIR", default_value = "state")]
+    state_directory: PathBuf,
+    /// Unix socket for applications, relative to --dir
+    #[arg(long = "socket", value_name = "PATH", default_value = "agent.sock")]
+    socket_path: PathBuf,
     /// The robot's site
     #[arg(long)]
     site: String,
@@ -80,7 +89,11 @@ struct InitArguments {
 pub fn run_command(arguments: AgentArguments) -> anyhow::Result<()> {
     let output = arguments.output;
     match arguments.command {
-        AgentCommand::Init(arguments) => print_enrolment(&create_directory(arguments)?, output),
+        AgentCommand::Init(arguments) => print_enrolment(&create_directory(*arguments)?, output),
+        AgentCommand::Keygen(argument) => {
+            StateDirectory::generate_key(&AgentConfig::load(&argument.config)?.state_directory)?;
+            print_enrolment(&argument.config, output)
+        }
         AgentCommand::Enrolment(argument) => print_enrolment(&argument.config, output),
         AgentCommand::Run(argument) => run_daemon(AgentConfig::load(&argument.config)?),
         AgentCommand::Status(argument) => {
@@ -105,9 +118,9 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
         site: arguments.site,
         gateways,
         listen_address: arguments.listen_address,
-        socket_path: "agent.sock".into(),
+        socket_path: arguments.socket_path,
         trust_bundle_file: "trust-bundle.toml".into(),
-        state_directory: "state".into(),
+        state_directory: arguments.state_directory,
         observe_only: arguments.observe_only,
         robot: Default::default(),
     };
@@ -116,7 +129,11 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
     let config_path = directory.join(CONFIG_FILE_NAME);
     check_absent(&config_path)?;
     write_trust_bundle(&directory.join(&config.trust_bundle_file), &trust_bundle)?;
-    StateDirectory::open(&directory.join(&config.state_directory))?;
+    match StateDirectory::generate_key(&directory.join(&config.state_directory)) {
+        // The existing key may be enrolled.
+        Err(error) if error.cause.kind() == ErrorKind::AlreadyExists => {}
+        result => result?,
+    }
     write_toml(&config_path, &config, FileAccess::Public)?;
     Ok(config_path)
 }
@@ -161,7 +178,7 @@ fn format_status(status: &Status) -> String {
         |zones: &[ZoneId]| format!("{:?}", zones.iter().map(|zone| zone.0).collect::<Vec<_>>());
     let mode = match status.motion.speed_limit_m_s {
         Some(limit) => format!("conservative, {limit} m/s"),
-        None if status.observe_only => "normal, observe-only".to_owned(),
+        None if status.observe_only => "not enforcing (observe-only)".to_owned(),
         None => "normal".to_owned(),
     };
     let lease = match status.motion.reason {
@@ -181,6 +198,10 @@ fn format_status(status: &Status) -> String {
             ),
         ),
     ];
+    let storage_row = status
+        .storage_error
+        .as_ref()
+        .map(|error| ["storage".to_owned(), format!("cannot write {error}")]);
     let peer_rows = status.peers.iter().map(|(robot_id, peer)| {
         let verdict = match peer.valid_until_us.as_micros() {
             0 => format!("untrusted: {}", peer.reason),
@@ -192,6 +213,7 @@ fn format_status(status: &Status) -> String {
         ["FIELD", "VALUE"],
         rows.map(|(name, value)| [name.to_owned(), value])
             .into_iter()
+            .chain(storage_row)
             .chain(peer_rows),
     )
 }

@@ -1,9 +1,10 @@
 //! `qlease lease`: fetches a robot's self-contained lease, and verifies one offline.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
+use qlease_agent::{GatewayResolver, bind_udp_socket};
 use qlease_client::{Client, format_time};
 use qlease_clock::read_clocks;
 use qlease_config::{FileAccess, HostAddress, read_file, read_trust_bundle, write_file};
@@ -14,7 +15,7 @@ use qlease_core::{
 };
 use qlease_registry::RobotStatus;
 use qlease_robot::udp::{FetchError, fetch_lease};
-use qlease_robot::{ConservativeReason, GATEWAY_COUNT_MAX, RobotConfig, RobotSettings};
+use qlease_robot::{ConservativeReason, RobotConfig, RobotSettings};
 use serde::Serialize;
 
 use super::session::SessionArguments;
@@ -101,7 +102,7 @@ async fn fetch_lease_file(
     let addresses = addresses.with_context(|| {
         format!("the operator configuration has no gateways for site {site_name:?}")
     })?;
-    let (socket, gateways) = open_socket(addresses)?;
+    let (socket, gateways) = open_socket(addresses).await?;
     let config = RobotConfig {
         robot_id: robot_id.clone(),
         site: SiteId::from_name(&site_name),
@@ -191,22 +192,11 @@ async fn find_site_name(client: &Client, robot_id: &RobotId) -> anyhow::Result<S
     site_name.with_context(|| format!("no lease for robot {robot_id}: it is {}", record.status))
 }
 
-/// Resolves `addresses`, of which one must succeed, and opens a socket. IPv4 is preferred.
-fn open_socket(addresses: &[HostAddress]) -> anyhow::Result<(UdpSocket, Vec<SocketAddr>)> {
-    let resolved = addresses
-        .iter()
-        .filter_map(|address| address.as_str().to_socket_addrs().ok())
-        .flatten();
-    let (ipv4_gateways, ipv6_gateways): (Vec<_>, Vec<_>) = resolved.partition(SocketAddr::is_ipv4);
-    let (socket, mut gateways) = if ipv4_gateways.is_empty() {
-        ensure!(
-            !ipv6_gateways.is_empty(),
-            "cannot resolve any gateway address of {addresses:?}"
-        );
-        (UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)), ipv6_gateways)
-    } else {
-        (UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)), ipv4_gateways)
-    };
-    gateways.truncate(GATEWAY_COUNT_MAX);
-    Ok((socket.context("cannot open a UDP socket")?, gateways))
+/// Opens a socket for every IP version of the host, and resolves `addresses` for it.
+async fn open_socket(addresses: &[HostAddress]) -> anyhow::Result<(UdpSocket, Vec<SocketAddr>)> {
+    let socket = bind_udp_socket((Ipv6Addr::UNSPECIFIED, 0).into())
+        .or_else(|_| bind_udp_socket((Ipv4Addr::UNSPECIFIED, 0).into()))
+        .context("cannot open a UDP socket")?;
+    let resolver = GatewayResolver::new(addresses, socket.local_addr()?);
+    Ok((socket, resolver.resolve_addresses().await?))
 }

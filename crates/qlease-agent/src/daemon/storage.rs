@@ -1,0 +1,112 @@
+//! Stores the newest epoch and the pair keys. A slow, full or read-only disk never delays a renewal.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qlease_config::ConfigError;
+use qlease_core::TrustBundle;
+use qlease_robot::PairKeyRecord;
+
+use super::agent::SharedAgent;
+use crate::StateDirectory;
+
+/// How often changed pair keys are written. A crash costs one key exchange for each newer key, and
+/// a shorter interval wears flash storage.
+const PAIR_KEY_WRITE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The interval between attempts while writes fail.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) struct StateWriter {
+    directory: StateDirectory,
+    stored: Snapshot,
+}
+
+struct Snapshot {
+    trust_bundle: Arc<TrustBundle>,
+    pair_keys: Vec<PairKeyRecord>,
+}
+
+impl StateWriter {
+    /// Creates the writer for an `agent` whose state was just read from `directory`.
+    pub(super) fn new(
+        agent: &SharedAgent,
+        directory: StateDirectory,
+        error: Option<ConfigError>,
+    ) -> Self {
+        record_error(agent, error);
+        Self {
+            directory,
+            stored: create_snapshot(agent),
+        }
+    }
+
+    /// Writes changes after each epoch change, periodically, and when `shutdown` completes.
+    pub(super) async fn persist_state(
+        mut self,
+        agent: &SharedAgent,
+        shutdown: impl Future<Output = ()>,
+    ) {
+        let mut shutdown = pin!(shutdown);
+        let mut is_running = true;
+        while is_running {
+            let has_failed = agent.lock().storage_error.is_some();
+            let interval = if has_failed {
+                RETRY_INTERVAL
+            } else {
+                PAIR_KEY_WRITE_INTERVAL
+            };
+            tokio::select! {
+                () = &mut shutdown => is_running = false,
+                () = agent.epoch_changed.notified() => {}
+                () = tokio::time::sleep(interval) => {}
+            }
+            let current = create_snapshot(agent);
+            let task = tokio::task::spawn_blocking(move || {
+                (self.write_changes(current, has_failed), self)
+            });
+            let result;
+            (result, self) = task.await.expect("writing a file does not panic");
+            record_error(agent, result.err());
+        }
+    }
+
+    fn write_changes(&mut self, current: Snapshot, has_failed: bool) -> Result<(), ConfigError> {
+        if current.trust_bundle.epoch != self.stored.trust_bundle.epoch {
+            self.directory.write_trust_bundle(&current.trust_bundle)?;
+            tracing::info!(epoch = %current.trust_bundle.epoch, "stored a new epoch");
+            self.stored.trust_bundle = current.trust_bundle;
+        }
+        if current.pair_keys != self.stored.pair_keys {
+            self.directory.write_pair_keys(&current.pair_keys)?;
+            self.stored.pair_keys = current.pair_keys;
+        }
+        if has_failed {
+            StateDirectory::check_write_access(self.directory.get_path())?;
+        }
+        Ok(())
+    }
+}
+
+fn create_snapshot(agent: &SharedAgent) -> Snapshot {
+    let robot = &agent.lock().robot;
+    Snapshot {
+        trust_bundle: Arc::clone(robot.get_trust_bundle()),
+        pair_keys: robot.export_pair_keys().collect(),
+    }
+}
+
+/// Publishes `error` in the status, and logs the start and the end of a failure.
+fn record_error(agent: &SharedAgent, error: Option<ConfigError>) {
+    let storage_error = &mut agent.lock().storage_error;
+    match (&storage_error, &error) {
+        (None, Some(error)) => tracing::warn!(
+            %error,
+            "cannot write to state_directory, so a restart loses new epochs and pair keys"
+        ),
+        (Some(_), None) => tracing::info!("state_directory is writable again"),
+        _ => {}
+    }
+    *storage_error = error.map(|error| error.to_string());
+}

@@ -1,0 +1,90 @@
+//! Requests the robot's lease from each gateway, with the resolver and renewal code of the agent.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::future::join_all;
+use qlease_config::HostAddress;
+use qlease_core::{Digest, Lease};
+use qlease_robot::udp::{FetchError, fetch_lease};
+
+use crate::store::generate_seed;
+use crate::{
+    AgentConfig, AgentError, GatewayAddressError, GatewayResolver, StartupReport, bind_udp_socket,
+    check_startup,
+};
+
+/// The answer from one address of a gateway.
+#[derive(Debug)]
+pub struct GatewayProbe {
+    /// The configured gateway.
+    pub gateway: HostAddress,
+    /// The address that was asked, or `None` if the gateway has no usable one.
+    pub address: Option<SocketAddr>,
+    /// The verified lease for the robot's key.
+    pub result: Result<Lease, ProbeError>,
+}
+
+/// Why the agent would get no lease from an address.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant and fields")]
+pub enum ProbeError {
+    #[error(transparent)]
+    Address(#[from] GatewayAddressError),
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    #[error(
+        "robot is enrolled with key hash {enrolled}, but its key in state_directory has the hash {actual}"
+    )]
+    KeyMismatch { enrolled: Digest, actual: Digest },
+}
+
+/// Asks all addresses of all gateways concurrently, each for at most `timeout` after its name has
+/// resolved. It uses free ports and sends no status report, so the agent may be running.
+pub async fn probe_gateways(
+    config: &AgentConfig,
+    timeout: Duration,
+) -> Result<Vec<GatewayProbe>, AgentError> {
+    let report = check_startup(config)?;
+    let probes = config
+        .gateways
+        .iter()
+        .map(|gateway| probe_gateway(config, &report, gateway, timeout));
+    Ok(join_all(probes).await.into_iter().flatten().collect())
+}
+
+async fn probe_gateway(
+    config: &AgentConfig,
+    report: &StartupReport,
+    gateway: &HostAddress,
+    timeout: Duration,
+) -> Vec<GatewayProbe> {
+    let create_probe = |address, result| GatewayProbe {
+        gateway: gateway.clone(),
+        address,
+        result,
+    };
+    let resolver = GatewayResolver::new(&config.gateways, config.listen_address);
+    let addresses = match resolver.resolve_gateway(gateway).await {
+        Ok(addresses) => addresses,
+        Err(error) => return vec![create_probe(None, Err(error.into()))],
+    };
+    let (mut local_address, actual) = (config.listen_address, report.key_hash);
+    local_address.set_port(0);
+    let probes = addresses.into_iter().map(|address| async move {
+        let robot_config = report.create_robot_config(config, vec![address]);
+        let task = tokio::task::spawn_blocking(move || {
+            let socket = bind_udp_socket(local_address).map_err(FetchError::Socket)?;
+            let (lease, _) = fetch_lease(&robot_config, &socket, generate_seed(), timeout)?;
+            match lease.grant.key_hash {
+                enrolled if enrolled != actual => Err(ProbeError::KeyMismatch { enrolled, actual }),
+                _ => Ok(lease),
+            }
+        });
+        create_probe(
+            Some(address),
+            task.await.expect("fetch_lease does not panic"),
+        )
+    });
+    join_all(probes).await
+}

@@ -1,0 +1,72 @@
+//! Runs an agent in a temporary directory.
+
+use std::net::UdpSocket;
+use std::os::unix::net::UnixStream;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use qlease_agent::{AgentClient, AgentConfig, StateDirectory, run_agent};
+use qlease_core::fixtures::TestCluster;
+use qlease_robot::RobotSettings;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub(crate) struct Fixture {
+    pub(crate) config: AgentConfig,
+    _gateway: UdpSocket,
+    _directory: TempDir,
+}
+
+impl Fixture {
+    pub(crate) fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let gateway = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let config = AgentConfig {
+            robot_id: "own".parse().unwrap(),
+            site: "north".to_owned(),
+            gateways: vec![gateway.local_addr().unwrap().into()],
+            listen_address: "127.0.0.1:0".parse().unwrap(),
+            socket_path: directory.path().join("agent.sock"),
+            trust_bundle_file: directory.path().join("bundle.toml"),
+            state_directory: directory.path().to_owned(),
+            observe_only: false,
+            robot: RobotSettings {
+                conservative_speed_m_s: 0.2,
+                ..RobotSettings::default()
+            },
+        };
+        qlease_config::write_trust_bundle(&config.trust_bundle_file, &TestCluster::new(1).bundle)
+            .unwrap();
+        StateDirectory::generate_key(&config.state_directory).unwrap();
+        Self {
+            config,
+            _gateway: gateway,
+            _directory: directory,
+        }
+    }
+
+    /// The agent runs until the returned runtime is dropped.
+    pub(crate) fn start_agent(&self) -> Runtime {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        runtime.spawn(run_agent(self.config.clone(), std::future::pending()));
+        wait_until(|| UnixStream::connect(&self.config.socket_path).is_ok());
+        runtime
+    }
+
+    pub(crate) fn connect_client(&self) -> AgentClient {
+        AgentClient::connect(&self.config.socket_path).unwrap()
+    }
+}
+
+#[track_caller]
+pub(crate) fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !condition() {
+        assert!(Instant::now() < deadline, "condition is false after 30 s");
+        thread::sleep(Duration::from_millis(5));
+    }
+}

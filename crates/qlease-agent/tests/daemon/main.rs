@@ -1,0 +1,6 @@
+//! An agent whose gateways never answer.
+
+mod fixture;
+mod gateways;
+mod socket;
+mod startup;
