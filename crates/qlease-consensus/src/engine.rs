@@ -89,6 +89,13 @@ impl Consensus {
         self.inbox.push(sender, message);
     }
 
+    /// Reports that a peer may have lost messages, which resets the rebroadcast interval.
+    pub fn handle_reconnection(&mut self) {
+        if let Some(instance) = &mut self.instance {
+            instance.reset_backoff();
+        }
+    }
+
     /// Handles queued messages, expired timers and pending work.
     ///
     /// After an error the output of the call is discarded, and every later call fails too.

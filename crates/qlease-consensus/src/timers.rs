@@ -7,10 +7,17 @@ use qlease_core::MonotonicTime;
 
 use crate::Step;
 
+/// How often the interval between repetitions doubles: to 2 s with the default timeouts.
+const DOUBLING_COUNT_MAX: u32 = 3;
+
+/// The rounds in which step timeouts grow geometrically, to 17 times their base value. Later growth
+/// is linear, or after a long stall one silent proposer would cost as long as the stall itself.
+const GEOMETRIC_GROWTH_COUNT_MAX: u32 = 7;
+
 /// Base timeouts. They affect only speed, and replicas may use different values.
 ///
 /// The defaults suit round trips of up to 100 ms. Step timeouts keep their base value for the first
-/// f rounds, which faulty proposers alone can waste, and then grow by half of it in each round.
+/// f rounds, which faulty proposers alone can waste, and then grow in each round without limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timeouts {
     /// The wait for a proposal once there is work. It covers forwarding the work to the proposer,
@@ -18,7 +25,7 @@ pub struct Timeouts {
     pub propose: Duration,
     /// The wait for further votes after a quorum of votes that disagree.
     pub vote: Duration,
-    /// The interval at which the votes of an undecided round are sent again.
+    /// The first interval after which the votes of an undecided round are sent again.
     pub rebroadcast: Duration,
 }
 
@@ -29,6 +36,13 @@ impl Default for Timeouts {
             vote: Duration::from_millis(100),
             rebroadcast: Duration::from_millis(250),
         }
+    }
+}
+
+impl Timeouts {
+    /// Returns the interval that follows a message's first `repetition_count` repetitions.
+    pub fn compute_rebroadcast_interval(&self, repetition_count: u32) -> Duration {
+        self.rebroadcast * (1 << repetition_count.min(DOUBLING_COUNT_MAX))
     }
 }
 
@@ -44,6 +58,7 @@ pub(crate) enum Timer {
 pub(crate) struct TimerTable {
     /// `None` for a timer that is scheduled but not started.
     deadlines: BTreeMap<Timer, Option<MonotonicTime>>,
+    rebroadcast_count: u32,
 }
 
 impl TimerTable {
@@ -56,7 +71,19 @@ impl TimerTable {
     }
 
     pub(crate) fn clear(&mut self) {
-        self.deadlines.clear();
+        *self = Self::default();
+    }
+
+    /// Schedules the rebroadcast that follows an expired one, with a longer interval.
+    pub(crate) fn schedule_next_rebroadcast(&mut self) {
+        self.rebroadcast_count = self.rebroadcast_count.saturating_add(1);
+        self.schedule(Timer::Rebroadcast);
+    }
+
+    pub(crate) fn reset_backoff(&mut self) {
+        if std::mem::take(&mut self.rebroadcast_count) > 0 {
+            self.schedule(Timer::Rebroadcast);
+        }
     }
 
     /// Stops every timer, and leaves it scheduled.
@@ -73,12 +100,16 @@ impl TimerTable {
         timeouts: &Timeouts,
         growth_count: u32,
     ) {
-        let scale_timeout = |base: Duration| base + base / 2 * growth_count;
+        let geometric_count = growth_count.min(GEOMETRIC_GROWTH_COUNT_MAX);
+        let scale_timeout = |base: Duration| {
+            base * 3u32.pow(geometric_count) / 2u32.pow(geometric_count)
+                + base / 2 * (growth_count - geometric_count)
+        };
         for (timer, deadline) in &mut self.deadlines {
             let duration = match timer {
                 Timer::Step(Step::Propose) => scale_timeout(timeouts.propose),
                 Timer::Step(_) => scale_timeout(timeouts.vote),
-                Timer::Rebroadcast => timeouts.rebroadcast,
+                Timer::Rebroadcast => timeouts.compute_rebroadcast_interval(self.rebroadcast_count),
             };
             deadline.get_or_insert(now + duration);
         }

@@ -30,6 +30,8 @@ pub struct Behaviour {
     /// The probability that a receiver gets an empty block instead of a proposal, or a nil vote.
     /// At 1 this is censorship, and below 1 it is equivocation.
     pub equivocation_probability: f64,
+    /// Proposes only empty blocks, and otherwise votes correctly, which keeps it the proposer.
+    pub proposes_empty_blocks: bool,
     /// Signs each receipt at commit, without the delay of R2.
     pub acknowledges_early: bool,
     /// Attests whatever a lagging replica attests, with an expiry an hour ahead.
@@ -96,6 +98,11 @@ impl Adversary {
                     sent_at,
                     time: time - TIME_LIE,
                 }
+            }
+            PeerMessage::Consensus(message @ Message::Proposal { .. })
+                if self.behaviour.proposes_empty_blocks =>
+            {
+                PeerMessage::Consensus(create_conflicting_message(sender, message)?)
             }
             PeerMessage::Consensus(message)
                 if self

@@ -13,6 +13,8 @@ pub enum Fault {
     Restart(Node),
     /// Freezes the process. Its clocks keep running and its inputs queue up.
     Pause(Node, Duration),
+    /// Changes the CPU time that each replica needs to verify one signature.
+    SetVerificationTime(Duration),
     /// Separates these nodes from all others, replacing the previous partition.
     Partition(Vec<Node>),
     /// Separates two nodes from each other only.
@@ -23,6 +25,9 @@ pub enum Fault {
     HealNetwork,
     /// Changes delay and loss.
     SetConditions(Conditions),
+    /// The operator of [`Operation::AddSiteOperator`](crate::Operation::AddSiteOperator) submits
+    /// this many revocations for which it has no permission.
+    FloodDecisions(u64),
     /// Changes what the Byzantine replicas do.
     SetBehaviour(Behaviour),
     /// Steps the wall clock to this many milliseconds from true time.

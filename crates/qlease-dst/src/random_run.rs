@@ -204,6 +204,7 @@ impl Generator {
             signs_stale_state: self.rng.random(),
             lies_about_time: self.rng.random(),
             understates_height: self.rng.random(),
+            proposes_empty_blocks: false,
         })]
     }
 

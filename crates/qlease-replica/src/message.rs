@@ -131,7 +131,7 @@ pub struct Heartbeat {
     pub echo: Option<(Nonce, ProgressMark)>,
     /// The snapshot that the sender needs, if any.
     pub snapshot_request: Option<SnapshotRequest>,
-    /// Decisions that have been pending at the sender for a while, revocations first.
+    /// Decisions that have been pending at the sender for a while: the oldest of each author.
     pub pending: Vec<DecisionDigest>,
 }
 

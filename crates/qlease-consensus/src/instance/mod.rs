@@ -114,6 +114,10 @@ impl Instance {
             .map(|(deadline, _)| deadline)
     }
 
+    pub(crate) fn reset_backoff(&mut self) {
+        self.host.timers.reset_backoff();
+    }
+
     pub(crate) fn handle_message(
         &mut self,
         sender: ReplicaId,
@@ -355,7 +359,7 @@ impl Instance {
             .filter(|signed| signed.statement.claim.step() != Step::Propose);
         let messages: Vec<_> = own_votes.cloned().map(Message::Vote).collect();
         self.host.output.messages.extend(messages);
-        self.host.timers.schedule(Timer::Rebroadcast);
+        self.host.timers.schedule_next_rebroadcast();
         Ok(())
     }
 

@@ -7,13 +7,12 @@ use std::time::Duration;
 use anyhow::Result;
 use qlease_checker::{self as checker, Action};
 use qlease_core::{
-    Digest, MonotonicTime, ReplicaId, ReplicaKeys, SigningKey, TrustBundle, WallTime, ZoneId,
-    ZoneSet,
+    MonotonicTime, ReplicaId, ReplicaKeys, SigningKey, TrustBundle, WallTime, ZoneId, ZoneSet,
 };
 use qlease_registry::{
-    ClientRequest, ClientResponse, Command, ConfigurationChange, Decision, Labels, Outcome, Query,
-    QueryAnswer, QueryResult, Receipt, ReceiptCollector, Request, Response, RobotAction,
-    RobotChange, RobotRecord, SignedDecision,
+    ClientRequest, ClientResponse, Command, ConfigurationChange, Decision, Labels, Operator,
+    Outcome, Query, QueryAnswer, QueryResult, Receipt, ReceiptCollector, Request, Response,
+    RobotAction, RobotChange, RobotRecord, Role, SignedDecision,
 };
 
 use super::robot::create_robot_key;
@@ -22,8 +21,8 @@ use crate::Node;
 use crate::node::{ROBOT_COUNT, ROBOT_SITES, ZONE_COUNT, to_robot_id, to_site_id};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// The request ID of everything except decisions.
-const READ_REQUEST_ID: u64 = 0;
+/// The request ID of everything except tracked decisions.
+const UNTRACKED_REQUEST_ID: u64 = 0;
 
 /// A decision that the operator submits.
 #[derive(Clone, Debug)]
@@ -36,6 +35,8 @@ pub enum Operation {
     RotateKeys,
     /// Starts an epoch in which [`Node::REPLACEMENT`] has this replica ID.
     ReplaceReplica(u8),
+    /// Adds an operator of site 1, the author of [`Fault::FloodDecisions`](crate::Fault::FloodDecisions).
+    AddSiteOperator,
 }
 
 struct PendingDecision {
@@ -49,6 +50,8 @@ pub(crate) struct OperatorProcess {
     pub(crate) bundle: TrustBundle,
     replicas: BTreeSet<Node>,
     pending: BTreeMap<u64, PendingDecision>,
+    /// Decisions that the next timeout sends once, without waiting for their receipts.
+    flood: Vec<SignedDecision>,
     pub(crate) decision_count: u64,
     /// The history of [`Operation::ChangeRobot`], by request ID.
     pub(crate) records: BTreeMap<u64, checker::DecisionRecord>,
@@ -67,6 +70,7 @@ impl OperatorProcess {
             bundle,
             replicas: BTreeSet::new(),
             pending: BTreeMap::new(),
+            flood: Vec::new(),
             decision_count: 0,
             records: BTreeMap::new(),
             configuration_version: 0,
@@ -95,14 +99,8 @@ impl OperatorProcess {
     /// Queues `operation`, which the next timeout sends.
     pub(crate) fn submit_operation(&mut self, now: WallTime, operation: Operation) {
         self.decision_count += 1;
-        let decision = Decision {
-            cluster_id: self.bundle.cluster,
-            request_id: u128::from(self.decision_count).to_le_bytes(),
-            created_at: now,
-            author: self.compute_key_hash(),
-            reason: "simulation".to_owned(),
-            command: self.create_command(&operation),
-        };
+        let command = self.create_command(&operation);
+        let decision = self.create_decision(now, &self.key, self.decision_count, command);
         if let Operation::ChangeRobot(robot, action) = operation {
             let record = checker::DecisionRecord {
                 decision_id: self.decision_count,
@@ -128,8 +126,37 @@ impl OperatorProcess {
         self.next_retry_time = MonotonicTime::ZERO;
     }
 
-    pub(crate) fn compute_key_hash(&self) -> Digest {
-        self.key.get_public_key().compute_fingerprint()
+    /// Queues revocations of a robot of site 0 by the operator of site 1, who may not change it.
+    pub(crate) fn queue_flood(&mut self, now: WallTime, decision_count: u64) {
+        let key = self.create_site_operator_key();
+        let command = self.create_command(&Operation::ChangeRobot(0, Action::Revoke));
+        self.flood = (0..decision_count)
+            .map(|index| {
+                self.create_decision(now, &key, index, command.clone())
+                    .sign(&key)
+            })
+            .collect();
+    }
+
+    fn create_site_operator_key(&self) -> SigningKey {
+        SigningKey::from_seed(self.bundle.suite, [1; 32])
+    }
+
+    fn create_decision(
+        &self,
+        now: WallTime,
+        key: &SigningKey,
+        index: u64,
+        command: Command,
+    ) -> Decision {
+        Decision {
+            cluster_id: self.bundle.cluster,
+            request_id: u128::from(index).to_le_bytes(),
+            created_at: now,
+            author: key.get_public_key().compute_fingerprint(),
+            reason: "simulation".to_owned(),
+            command,
+        }
     }
 
     fn list_acknowledged(&self, robot: u8) -> impl Iterator<Item = (u64, &Action)> {
@@ -162,6 +189,11 @@ impl OperatorProcess {
                 }]);
             }
             Operation::RotateKeys => ConfigurationChange::RotateAttestationKeys,
+            Operation::AddSiteOperator => ConfigurationChange::AddOperator(Operator {
+                name: "site-operator".to_owned(),
+                public_key: self.create_site_operator_key().get_public_key().clone(),
+                role: Role::SiteOperator(vec![to_site_id(1)]),
+            }),
             Operation::ReplaceReplica(index) => ConfigurationChange::ReplaceReplica {
                 replica_id: ReplicaId(*index),
                 keys: self.replacement_keys.clone(),
@@ -184,7 +216,10 @@ impl OperatorProcess {
             .pending
             .iter()
             .map(|(id, pending)| (*id, Request::Submit(pending.signed.clone())));
-        for (id, request) in submissions.chain(reads.map(|request| (READ_REQUEST_ID, request))) {
+        let untracked = self.flood.iter().cloned().map(Request::Submit).chain(reads);
+        for (id, request) in
+            submissions.chain(untracked.map(|request| (UNTRACKED_REQUEST_ID, request)))
+        {
             let frame = encode_frame(&ClientRequest { id, request });
             context
                 .messages
@@ -272,6 +307,7 @@ impl Process for OperatorProcess {
             Input::Timeout => {
                 self.next_retry_time = context.clocks.monotonic + RETRY_INTERVAL;
                 self.send_requests(context, &Vec::from_iter(self.replicas.iter().copied()));
+                self.flood.clear();
             }
             Input::Start { .. } | Input::Datagram(..) => {}
         }

@@ -22,6 +22,7 @@ impl Simulation {
             Fault::Pause(node, duration) => {
                 self.get_machine(node).resume_time = self.now + duration
             }
+            Fault::SetVerificationTime(duration) => self.verification_time = duration,
             Fault::Partition(nodes) => self.network.partition = nodes.into_iter().collect(),
             Fault::CutLink(first, second) => self
                 .network
@@ -34,6 +35,10 @@ impl Simulation {
                 self.lagging_replicas.clear();
             }
             Fault::SetConditions(conditions) => self.network.conditions = conditions,
+            Fault::FloodDecisions(decision_count) => {
+                self.operator.queue_flood(self.now, decision_count);
+                self.run_step(Node::Operator, Input::Timeout)?;
+            }
             Fault::SetBehaviour(behaviour) => self.adversary.behaviour = behaviour,
             Fault::SetClockOffset(node, offset_ms) => {
                 self.get_machine(node).clock_offset_ms = offset_ms

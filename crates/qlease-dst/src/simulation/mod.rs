@@ -12,6 +12,7 @@ use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use qlease_core::WallTime;
 use qlease_core::feed::FeedMessage;
+use qlease_core::fixtures::take_verification_count;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::setup::Setup;
@@ -31,6 +32,8 @@ use crate::{Node, Operation, Recording};
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 /// More steps than this without time advancing mean that a core spins on an expired timeout.
 const STEPS_PER_INSTANT_MAX: u64 = 100_000;
+/// The CPU time in which a healthy replica verifies one signature. Other work takes no time.
+const VERIFICATION_TIME: Duration = Duration::from_micros(50);
 
 /// A cluster, its gateways, a small fleet and an operator, in virtual time.
 pub struct Simulation {
@@ -48,6 +51,7 @@ pub struct Simulation {
     observer: Observer,
     /// The targets of [`Fault::HideCommits`](crate::Fault::HideCommits).
     lagging_replicas: BTreeSet<Node>,
+    verification_time: Duration,
     has_replacement: bool,
     /// Whether a replica lost its disk or may be replaced, and so needs five others to rejoin.
     has_lost_votes: bool,
@@ -157,7 +161,9 @@ impl Simulation {
             Node::Observer(_) => unreachable!("an observer has no machine"),
         };
         self.step_count += 1;
+        take_verification_count();
         let result = process.run_step(&mut context, input);
+        let end_time = self.now + self.verification_time * take_verification_count();
         let deadline = match (result.map(|()| process.poll_timeout()), node) {
             (Err(_), Node::Replica(index))
                 if self.replicas[usize::from(index)].has_lost_power() =>
@@ -168,6 +174,9 @@ impl Simulation {
             (result, _) => result.with_context(|| format!("{node:?} stopped at {time:?}"))?,
         };
         self.get_machine(node).set_deadline(deadline);
+        if matches!(node, Node::Replica(_)) {
+            self.get_machine(node).resume_time = end_time;
+        }
         for (receiver, message) in context.messages {
             // Lengths, not contents: ML-DSA signatures differ between runs.
             (self.now.0, node, receiver, message.len()).hash(&mut self.trace_hasher);
@@ -182,6 +191,7 @@ impl Simulation {
         Ok(())
     }
 
+    /// The frame leaves when the step that created it ends.
     fn route_replica_frame(&mut self, index: u8, receiver: Node, frame: Bytes) {
         let (sender, replica) = (Node::Replica(index), &self.replicas[usize::from(index)]);
         match receiver {
@@ -206,11 +216,12 @@ impl Simulation {
             }
             _ => {}
         }
+        let send_time = self.machines[&sender].resume_time;
         if !self.setup.byzantine_replicas.contains(&index) {
-            return self.network.send_frame(self.now, sender, receiver, frame);
+            return self.network.send_frame(send_time, sender, receiver, frame);
         }
         for frame in self.adversary.rewrite_frame(replica, receiver, frame) {
-            self.network.send_frame(self.now, sender, receiver, frame);
+            self.network.send_frame(send_time, sender, receiver, frame);
         }
     }
 }

@@ -12,7 +12,7 @@ use qlease_replica::{AttestationSchedule, ReplicaOptions};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::Simulation;
+use super::{Simulation, VERIFICATION_TIME};
 use crate::adversary::Adversary;
 use crate::machine::Machine;
 use crate::network::Network;
@@ -141,6 +141,7 @@ impl Simulation {
             adversary: Adversary::new(ChaCha8Rng::from_rng(&mut rng)),
             observer: Observer::default(),
             lagging_replicas: BTreeSet::new(),
+            verification_time: VERIFICATION_TIME,
             has_replacement: false,
             has_lost_votes: false,
             next_maintenance_time: START_TIME,

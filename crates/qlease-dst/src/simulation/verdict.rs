@@ -9,7 +9,7 @@ use qlease_checker::{Action, CheckParameters, Filter, FinalState, History, check
 use qlease_registry::{RobotRecord, RobotStatus};
 use rand::RngExt;
 
-use super::Simulation;
+use super::{Simulation, VERIFICATION_TIME};
 use crate::node::{ROBOT_COUNT, to_site_index};
 use crate::{Behaviour, Conditions, Fault, Node, Operation};
 
@@ -124,6 +124,7 @@ impl Simulation {
 
     fn run_liveness_phase(&mut self) -> Result<()> {
         self.inject_fault(Fault::HealNetwork)?;
+        self.inject_fault(Fault::SetVerificationTime(VERIFICATION_TIME))?;
         self.inject_fault(Fault::SetConditions(Conditions::default()))?;
         for node in Vec::from_iter(self.machines.keys().copied()) {
             let machine = self.get_machine(node);

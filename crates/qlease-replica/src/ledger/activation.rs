@@ -59,12 +59,13 @@ impl Ledger {
         activation.add_approval(self.options.id, approval.clone());
         if mem::take(&mut activation.has_unchecked_approval) {
             let approvals = activation.approvals.values().cloned().collect();
-            if let Ok(verified) = log.state.registry.verify_decision(SignedDecision {
+            let signed = SignedDecision {
                 decision,
                 approvals,
-            }) {
-                self.mempool.add_decision(now, verified);
-            }
+            };
+            self.mempool
+                .add_decision(now, &log.state.registry, signed)
+                .ok();
         }
         self.broadcast_message(&PeerMessage::ActivationApproval(approval));
     }

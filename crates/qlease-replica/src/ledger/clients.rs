@@ -153,12 +153,10 @@ impl Ledger {
         if let Err(cause) = self.check_activation(now, &signed) {
             return Ok(Some(Response::Unavailable(cause)));
         }
-        let decision = match log.state.registry.verify_decision(signed) {
-            Ok(decision) => decision,
+        let is_added = match self.mempool.add_decision(now, &log.state.registry, signed) {
+            Ok(has_room) => has_room && self.mempool.add_requester(&digest, requester),
             Err(rejection) => return Ok(Some(Response::Rejected(rejection))),
         };
-        let is_added = self.mempool.add_decision(now, decision)
-            && self.mempool.add_requester(&digest, requester);
         Ok((!is_added).then(|| Response::Unavailable("too many decisions are pending".into())))
     }
 

@@ -1,20 +1,23 @@
 //! Takes blocks from consensus and from peers to durable storage, then tells the attester.
 
+use std::collections::BTreeSet;
 use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_consensus::CommittedBlock;
 use qlease_core::{Height, MonotonicTime, ReplicaId};
-use qlease_registry::{DecisionRecord, Response};
+use qlease_registry::{DecisionRecord, Response, SignedDecision};
 
 use super::Ledger;
+use super::block_space::{Demand, Usage};
 use super::evidence::Violation;
 use super::proposal::PayloadSource;
 use super::records::DISK_STATUS;
 use super::state::Batch;
 use crate::ReplicaError;
 use crate::event::{CommittedHeader, LedgerEvent};
+use crate::message::Payload;
 
 /// The shortest time from one commit to the next proposal. On a fast network a burst would
 /// otherwise get a block, and a site header for every robot to download, for each decision or two.
@@ -38,9 +41,11 @@ impl Ledger {
         self.next_block_at.take_if(|time| *time <= now);
         let mut source = PayloadSource {
             now,
+            height: log.state.tip.next_height(),
             is_paced: self.next_block_at.is_some(),
             mempool: &self.mempool,
             nonces: self.peers.list_pending_nonces(),
+            objection_times: &mut self.objection_times,
             registry: &log.state.registry,
             storage: &*self.storage,
             failure: None,
@@ -113,7 +118,14 @@ impl Ledger {
                     .record_violation(sender, Violation::InvalidBlock, error);
                 break;
             }
-            let nonces = state.execute_block(&committed, &mut batch)?.nonces;
+            let first_record_index = batch.decisions.len();
+            let Payload {
+                decisions, nonces, ..
+            } = state.execute_block(&committed, &mut batch)?;
+            let usage = compute_usage(&decisions, &batch.decisions[first_record_index..]);
+            self.mempool
+                .block_space
+                .record_block(state.tip.height, usage);
             self.peers.handle_block_nonces(now, &nonces);
             if self.recovery.handle_block_nonces(&nonces) {
                 self.disk.has_votes = true;
@@ -144,6 +156,9 @@ impl Ledger {
             height,
             decision_count: batch.decisions.len(),
         });
+        self.mempool
+            .deadlines
+            .record_commit(batch.versions.iter().map(|version| version.site));
         self.publish_commit(height, batch.versions);
 
         self.start_next_height(now, batch.decisions)?;
@@ -183,6 +198,18 @@ impl Ledger {
         self.has_immediate_work = true;
         Ok(())
     }
+}
+
+/// Counts only the `decisions` that applied, so a forged one uses none of its alleged author's share.
+fn compute_usage(decisions: &[SignedDecision], applied: &[DecisionRecord]) -> Usage {
+    let mut digests = BTreeSet::from_iter(applied.iter().map(|record| record.digest));
+    decisions
+        .iter()
+        .filter(|signed| {
+            decisions.len() == applied.len() || digests.remove(&signed.compute_digest())
+        })
+        .map(Demand::from_decision)
+        .collect()
 }
 
 fn compute_block_interval(changed_site_count: usize) -> Duration {

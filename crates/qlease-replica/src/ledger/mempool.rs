@@ -2,108 +2,120 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use qlease_core::{Digest, MonotonicTime, ReplicaId, SiteId};
+use qlease_core::{Height, MonotonicTime, ReplicaId};
 use qlease_registry::{
-    Command, ConfigurationChange, DecisionDigest, KeyRegistration, Registry, Rejection,
-    SignedDecision, VerifiedDecision,
+    DecisionDigest, KeyRegistration, Registry, Rejection, SignedDecision, VerifiedDecision,
 };
 
-use crate::event::{REVOCATION_DEADLINE, Requester};
-use crate::message::{PAYLOAD_DECISION_COUNT_MAX, PAYLOAD_SIZE_MAX};
+use super::block_space::{BlockSpace, Demand, Priority, QueueId};
+use super::deadlines::DeadlineTracker;
+use crate::event::Requester;
 
-/// The total weight of each [`Priority`]: 8,192 small decisions or 32 of the largest size. The
+/// The total size of each [`Priority`]: 8,192 small decisions or 32 of the largest size. The
 /// limits are separate, so bulk enrolment cannot keep a revocation out. One author gets half of what
 /// is free, so a compromised key cannot keep out other operators, or its own removal.
-const CLASS_WEIGHT_MAX: usize = 32 << 20;
+const CLASS_SIZE_MAX: usize = 32 << 20;
 
 /// Requests remembered per decision. Beyond it the oldest is forgotten, and its client retries.
 const REQUESTER_COUNT_MAX: usize = 16;
 
-/// The order in which decisions are proposed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Priority {
-    RemovesTrust,
-    Other,
-}
-
-impl Priority {
-    pub(super) fn from_decision(signed: &SignedDecision) -> Self {
-        let command = &signed.decision.command;
-        let removes_operator = matches!(
-            command,
-            Command::Configure {
-                change: ConfigurationChange::RemoveOperator(_),
-                ..
-            }
-        );
-        if command.removes_trust() || removes_operator {
-            Self::RemovesTrust
-        } else {
-            Self::Other
-        }
-    }
-}
-
-/// Returns the encoded size of `signed`, rounded up so that one limit on the sum of weights
-/// enforces both the size and the count limit of a payload.
-pub(super) fn compute_weight(signed: &SignedDecision) -> usize {
-    borsh::object_length(signed)
-        .unwrap_or(PAYLOAD_SIZE_MAX)
-        .max(PAYLOAD_SIZE_MAX / PAYLOAD_DECISION_COUNT_MAX)
-}
-
 #[derive(Debug)]
 pub(super) struct PendingDecision {
     pub(super) decision: VerifiedDecision,
-    pub(super) priority: Priority,
-    pub(super) weight: usize,
+    pub(super) demand: Demand,
     pub(super) received_at: MonotonicTime,
     arrival_index: u64,
     requesters: VecDeque<Requester>,
 }
 
+#[derive(Debug)]
+pub(super) struct PendingRegistration {
+    pub(super) registration: KeyRegistration,
+    /// Since when some registration of the replica has been pending.
+    pub(super) received_at: MonotonicTime,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    /// By arrival index.
+    digests: BTreeMap<u64, DecisionDigest>,
+    size: usize,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Mempool {
     decisions: BTreeMap<DecisionDigest, PendingDecision>,
-    order: BTreeMap<(Priority, u64), DecisionDigest>,
+    /// No queue is empty.
+    queues: BTreeMap<QueueId, Queue>,
     arrival_count: u64,
     /// Indexed by [`Priority`].
-    class_weights: [usize; 2],
-    /// Each author's part of `class_weights`. Only operators get an entry.
-    author_weights: BTreeMap<(Digest, Priority), usize>,
-    pub(super) key_registrations: BTreeMap<ReplicaId, KeyRegistration>,
+    class_sizes: [usize; 2],
+    pub(super) key_registrations: BTreeMap<ReplicaId, PendingRegistration>,
+    pub(super) block_space: BlockSpace,
+    pub(super) deadlines: DeadlineTracker,
 }
 
 impl Mempool {
-    /// Adds `decision` unless it is present, or returns false if its author has no room left.
-    pub(super) fn add_decision(&mut self, now: MonotonicTime, decision: VerifiedDecision) -> bool {
+    /// Verifies and adds `signed`, unless it is pending. Returns false, without verifying a
+    /// signature, if its author has no room left.
+    pub(super) fn add_decision(
+        &mut self,
+        now: MonotonicTime,
+        registry: &Registry,
+        signed: SignedDecision,
+    ) -> Result<bool, Rejection> {
+        let demand = Demand::from_decision(&signed);
+        let class_size = &mut self.class_sizes[demand.queue.priority as usize];
+        let queue_size = self.queues.get(&demand.queue).map_or(0, |queue| queue.size);
+        if *class_size + queue_size + demand.size > CLASS_SIZE_MAX {
+            return Ok(false);
+        }
+        let decision = registry.verify_decision(signed)?;
         let digest = decision.digest();
         if self.decisions.contains_key(&digest) {
-            return true;
+            return Ok(true);
         }
-        let (priority, weight) = (
-            Priority::from_decision(decision.signed()),
-            compute_weight(decision.signed()),
-        );
-        let author = decision.signed().decision.author;
-        let author_weight = self.author_weights.entry((author, priority)).or_default();
-        if self.class_weights[priority as usize] + *author_weight + weight > CLASS_WEIGHT_MAX {
-            return false;
-        }
-        *author_weight += weight;
-        self.class_weights[priority as usize] += weight;
+        *class_size += demand.size;
         self.arrival_count += 1;
-        self.order.insert((priority, self.arrival_count), digest);
+        let queue = self.queues.entry(demand.queue).or_default();
+        queue.size += demand.size;
+        queue.digests.insert(self.arrival_count, digest);
+        if demand.queue.priority == Priority::RemovesTrust {
+            self.deadlines
+                .add_decision(now, self.arrival_count, decision.clone(), registry);
+        }
         let pending = PendingDecision {
             decision,
-            priority,
-            weight,
+            demand,
             received_at: now,
             arrival_index: self.arrival_count,
             requesters: VecDeque::new(),
         };
         self.decisions.insert(digest, pending);
-        true
+        Ok(true)
+    }
+
+    /// Adds `registration` if it is valid. One whose key is already pending is not verified again.
+    pub(super) fn add_key_registration(
+        &mut self,
+        now: MonotonicTime,
+        registry: &Registry,
+        registration: KeyRegistration,
+    ) {
+        let pending = self.key_registrations.get(&registration.replica_id);
+        let is_repeated = pending.is_some_and(|pending| {
+            pending.registration.attestation_key == registration.attestation_key
+        });
+        if !is_repeated && registry.verify_key_registration(&registration).is_ok() {
+            let received_at = pending.map_or(now, |pending| pending.received_at);
+            self.key_registrations.insert(
+                registration.replica_id,
+                PendingRegistration {
+                    registration,
+                    received_at,
+                },
+            );
+        }
     }
 
     /// Remembers `requester` until the decision commits, or returns false if it is not pending.
@@ -124,13 +136,19 @@ impl Mempool {
         let Some(pending) = self.decisions.remove(digest) else {
             return VecDeque::new();
         };
-        self.order
-            .remove(&(pending.priority, pending.arrival_index));
-        self.class_weights[pending.priority as usize] -= pending.weight;
-        let author = pending.decision.signed().decision.author;
-        self.author_weights
-            .entry((author, pending.priority))
-            .and_modify(|weight| *weight -= pending.weight);
+        let Demand {
+            queue: id, size, ..
+        } = pending.demand;
+        self.class_sizes[id.priority as usize] -= size;
+        self.deadlines
+            .remove_decision(id.author, pending.arrival_index);
+        if let Some(queue) = self.queues.get_mut(&id) {
+            queue.size -= size;
+            queue.digests.remove(&pending.arrival_index);
+            if queue.digests.is_empty() {
+                self.queues.remove(&id);
+            }
+        }
         pending.requesters
     }
 
@@ -139,8 +157,11 @@ impl Mempool {
         &mut self,
         registry: &Registry,
     ) -> Vec<(Requester, Rejection)> {
-        self.key_registrations
-            .retain(|_, registration| registry.verify_key_registration(registration).is_ok());
+        self.key_registrations.retain(|_, pending| {
+            registry
+                .check_key_registration(&pending.registration)
+                .is_ok()
+        });
         let decisions = self.decisions.iter();
         let rejected: Vec<_> = decisions
             .filter_map(|(digest, pending)| {
@@ -163,31 +184,43 @@ impl Mempool {
         failures
     }
 
-    /// R8: returns, for each site, when its oldest effective revocation becomes overdue.
-    pub(super) fn compute_site_deadlines(
-        &self,
-        registry: &Registry,
-    ) -> BTreeMap<SiteId, MonotonicTime> {
-        let mut deadlines = BTreeMap::new();
-        for pending in self
-            .iter_decisions()
-            .take_while(|pending| pending.priority == Priority::RemovesTrust)
-        {
-            for site in registry.find_sites_losing_trust(pending.decision.signed()) {
-                deadlines
-                    .entry(site)
-                    .or_insert(pending.received_at + REVOCATION_DEADLINE);
-            }
-        }
-        deadlines
-    }
-
     pub(super) fn get_decision(&self, digest: &DecisionDigest) -> Option<&PendingDecision> {
         self.decisions.get(digest)
     }
 
-    /// Iterates by priority, then by arrival.
+    /// Iterates in no meaningful order.
     pub(super) fn iter_decisions(&self) -> impl ExactSizeIterator<Item = &PendingDecision> {
-        self.order.values().map(|digest| &self.decisions[digest])
+        self.decisions.values()
+    }
+
+    /// Iterates over the oldest decision of each queue, then over the second oldest, and so on.
+    pub(super) fn interleave_queues(&self) -> impl Iterator<Item = &PendingDecision> {
+        let mut queues =
+            VecDeque::from_iter(self.queues.values().map(|queue| queue.digests.values()));
+        std::iter::from_fn(move || {
+            let mut digests = queues.pop_front()?;
+            let pending = &self.decisions[digests.next()?];
+            if digests.len() > 0 {
+                queues.push_back(digests);
+            }
+            Some(pending)
+        })
+    }
+
+    /// Copies the `candidates` that belong in the block at `height`, by priority and then by arrival.
+    pub(super) fn select_decisions<'a>(
+        &self,
+        height: Height,
+        candidates: impl Iterator<Item = &'a PendingDecision>,
+    ) -> Vec<SignedDecision> {
+        let mut candidates = Vec::from_iter(candidates);
+        candidates
+            .sort_unstable_by_key(|pending| (pending.demand.queue.priority, pending.arrival_index));
+        let demands = Vec::from_iter(candidates.iter().map(|pending| pending.demand));
+        let indexes = self.block_space.select_entries(height, &demands);
+        indexes
+            .into_iter()
+            .map(|index| candidates[index].decision.signed().clone())
+            .collect()
     }
 }

@@ -8,9 +8,12 @@
 
 mod activation;
 mod activity;
+mod backoff;
+mod block_space;
 mod block_sync;
 mod clients;
 mod commit;
+mod deadlines;
 mod epochs;
 mod evidence;
 mod key_maintenance;
@@ -22,6 +25,7 @@ mod proposal_transfer;
 mod reconfiguration;
 mod records;
 mod recovery;
+mod sessions;
 mod snapshot;
 mod state;
 mod transfer;
@@ -33,10 +37,11 @@ use std::time::Duration;
 
 use qlease_consensus::{CommittedBlock, Message};
 use qlease_core::feed::FeedMessage;
-use qlease_core::{Closing, Epoch, Height, MonotonicTime, SiteId, TrustBundle};
+use qlease_core::{Closing, Epoch, Height, MonotonicTime, ReplicaId, SiteId, TrustBundle};
 use rand_chacha::ChaCha20Rng;
 
 use self::activation::Activation;
+use self::backoff::PeerBackoff;
 use self::block_sync::BlockSync;
 use self::epochs::Epochs;
 use self::evidence::{EvidenceLog, Violation};
@@ -75,8 +80,11 @@ pub(crate) struct Ledger {
     epochs: Epochs,
     own_closing: Option<(Epoch, Closing)>,
     peers: Peers,
+    backoffs: BTreeMap<ReplicaId, PeerBackoff>,
     mempool: Mempool,
     activation: Activation,
+    /// When this replica last began to vote against proposals that omit each replica's entries.
+    objection_times: BTreeMap<ReplicaId, MonotonicTime>,
     /// The last proposal that this replica sent, for peers that cannot expand it.
     last_proposal: Option<Message>,
     block_sync: BlockSync,
@@ -134,8 +142,10 @@ impl Ledger {
             is_active: false,
             own_closing: None,
             peers: Peers::default(),
+            backoffs: BTreeMap::new(),
             mempool: Mempool::default(),
             activation: Activation::default(),
+            objection_times: BTreeMap::new(),
             last_proposal: None,
             block_sync: BlockSync::default(),
             snapshot_server: SnapshotServer::default(),
@@ -170,7 +180,10 @@ impl Ledger {
         input: LedgerInput,
     ) -> Result<(), ReplicaError> {
         match input {
-            LedgerInput::PeerConnected(peer) => self.send_heartbeat(now, [peer]),
+            LedgerInput::PeerConnected(peer) => {
+                self.reset_backoff(peer);
+                self.send_heartbeat(now, [peer]);
+            }
             LedgerInput::Peer(peer, message) => self.handle_peer_message(now, peer, message)?,
             LedgerInput::MalformedFrame(peer, error) => {
                 self.evidence
@@ -225,7 +238,7 @@ impl Ledger {
             }
             self.broadcast_heartbeat(now);
             self.publish_deadlines(now);
-            self.register_next_key()?;
+            self.register_next_key(now)?;
         }
         self.update_metrics(now);
         Ok(())
@@ -325,7 +338,10 @@ impl Ledger {
     /// R8: a new deadline is [`REVOCATION_DEADLINE`] away, so the heartbeat interval is often enough.
     fn publish_deadlines(&mut self, now: MonotonicTime) {
         let Some(log) = &self.log else { return };
-        let by_site = self.mempool.compute_site_deadlines(&log.state.registry);
+        let by_site = self
+            .mempool
+            .deadlines
+            .compute_site_deadlines(&log.state.registry);
         self.events.push_back(LedgerEvent::Deadlines(Deadlines {
             all_sites: now + REVOCATION_DEADLINE,
             by_site,

@@ -7,9 +7,8 @@ use qlease_registry::{DecisionDigest, SignedDecision, find_decision_record};
 
 use super::Ledger;
 use super::evidence::Violation;
-use super::peers::SessionChange;
-use super::proposal::select_decisions;
 use super::records::RegistryRecords;
+use super::sessions::SessionChange;
 use super::state::read_blocks;
 use crate::ReplicaError;
 use crate::link::{LinkId, encode_frame};
@@ -47,8 +46,11 @@ impl Ledger {
                     .iter()
                     .take(ANNOUNCEMENT_COUNT_MAX)
                     .filter_map(|digest| self.mempool.get_decision(digest));
+                let decisions = self
+                    .mempool
+                    .select_decisions(self.get_height().next(), pending);
                 self.outbox
-                    .send_message(link, &PeerMessage::Decisions(select_decisions(pending)));
+                    .send_message(link, &PeerMessage::Decisions(decisions));
             }
             PeerMessage::Decisions(decisions) => self.add_forwarded_decisions(now, decisions)?,
             PeerMessage::GetBlocks { first_height } => {
@@ -74,7 +76,10 @@ impl Ledger {
             }
             PeerMessage::Chunk(chunk) => self.handle_chunk(now, chunk)?,
             PeerMessage::KeyRegistration(registration) => {
-                self.handle_key_registration(registration)
+                if let Some(log) = &self.log {
+                    self.mempool
+                        .add_key_registration(now, &log.state.registry, registration);
+                }
             }
             PeerMessage::Closing(epoch, closing) => self.handle_closing(peer, epoch, closing)?,
             PeerMessage::EpochChange(change) => self.handle_epoch_change(peer, change)?,
@@ -113,7 +118,7 @@ impl Ledger {
     ) {
         let announced = self
             .mempool
-            .iter_decisions()
+            .interleave_queues()
             .take(ANNOUNCEMENT_COUNT_MAX)
             .filter(|pending| pending.received_at + ANNOUNCEMENT_AGE <= now);
         let log = self.log.as_ref();
@@ -160,7 +165,7 @@ impl Ledger {
             ))?;
         }
         self.recovery.handle_heartbeat(peer, &heartbeat);
-        self.send_epoch_proofs(peer, heartbeat.open_epoch);
+        let peer_position = (heartbeat.open_epoch, heartbeat.height);
         let request = heartbeat
             .snapshot_request
             .filter(|request| match request.scope {
@@ -169,9 +174,23 @@ impl Ledger {
             });
         self.snapshot_server
             .handle_request(now, peer, request, &mut self.outbox);
-        self.request_unknown_decisions(peer, std::mem::take(&mut heartbeat.pending))?;
+        let announced = std::mem::take(&mut heartbeat.pending);
+        self.update_peer(now, peer, heartbeat);
+        let own_position = (self.epochs.find_open_epoch(), self.get_height());
+        let backoff = &mut self.backoffs.entry(peer).or_default().epoch_proofs;
+        if backoff.poll_key(now, &self.options.timeouts, [own_position, peer_position]) {
+            self.send_epoch_proofs(peer, peer_position.0);
+        }
+        self.request_unknown_decisions(now, peer, announced)
+    }
+
+    fn update_peer(&mut self, now: MonotonicTime, peer: ReplicaId, heartbeat: Heartbeat) {
+        let was_connected = self.peers.iter_connected(now).any(|(id, _)| id == peer);
         let change = self.peers.handle_heartbeat(now, peer, heartbeat);
-        if change == SessionChange::Resumed {
+        if !was_connected || change == SessionChange::Started {
+            self.reset_backoff(peer);
+        }
+        if change == SessionChange::Duplicated {
             self.evidence.record_violation(
                 peer,
                 Violation::DuplicateProcess,
@@ -181,11 +200,19 @@ impl Ledger {
         if change != SessionChange::Unchanged {
             self.send_heartbeat(now, [peer]);
         }
-        Ok(())
+    }
+
+    /// Repeats messages at the shortest interval again, because `peer` may have lost them.
+    pub(super) fn reset_backoff(&mut self, peer: ReplicaId) {
+        self.backoffs.remove(&peer);
+        if let Some(log) = &mut self.log {
+            log.voter.consensus.handle_reconnection();
+        }
     }
 
     fn request_unknown_decisions(
         &mut self,
+        now: MonotonicTime,
         peer: ReplicaId,
         announced: Vec<DecisionDigest>,
     ) -> Result<(), ReplicaError> {
@@ -195,6 +222,8 @@ impl Ledger {
                 unknown.push(digest);
             }
         }
+        let backoff = &mut self.backoffs.entry(peer).or_default().decision_requests;
+        let unknown = backoff.poll_keys(now, &self.options.timeouts, unknown);
         if !unknown.is_empty() {
             self.outbox
                 .send_message(LinkId::Replica(peer), &PeerMessage::GetDecisions(unknown));
@@ -212,9 +241,10 @@ impl Ledger {
             if !self.is_decision_known(&signed.compute_digest())?
                 && self.check_activation(now, &signed).is_ok()
                 && let Some(log) = &self.log
-                && let Ok(decision) = log.state.registry.verify_decision(signed)
             {
-                self.mempool.add_decision(now, decision);
+                self.mempool
+                    .add_decision(now, &log.state.registry, signed)
+                    .ok();
             }
         }
         Ok(())

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use qlease_core::{MonotonicTime, ReplicaId};
 
+use super::sessions::{SessionChange, SessionHistory};
 use crate::message::{Heartbeat, Nonce, ProgressMark};
 
 /// A peer counts as disconnected after this long without a heartbeat, which is six intervals.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The shortest time between two blocks that one peer's nonces cause.
 const NONCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,19 +19,17 @@ pub(super) struct Peer {
     pub(super) heartbeat: Heartbeat,
     received_at: MonotonicTime,
     highest_mark: ProgressMark,
-    previous_session: Option<Nonce>,
-    /// The nonce that the peer needs in a block, until a block contains it.
-    pending_nonce: Option<Nonce>,
+    sessions: SessionHistory,
+    /// Since when the peer has requested nonces without a block containing one.
+    nonce_requested_at: Option<MonotonicTime>,
     committed_nonce: Option<(Nonce, MonotonicTime)>,
 }
 
-/// How a heartbeat's session relates to the earlier ones of its sender.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum SessionChange {
-    Unchanged,
-    Started,
-    /// An earlier session is still sending, which suggests two processes with one identity key.
-    Resumed,
+/// A nonce that a peer needs in a block.
+pub(super) struct PendingNonce {
+    pub(super) replica_id: ReplicaId,
+    pub(super) nonce: Nonce,
+    pub(super) requested_at: MonotonicTime,
 }
 
 #[derive(Debug, Default)]
@@ -43,37 +42,25 @@ impl Peers {
         id: ReplicaId,
         heartbeat: Heartbeat,
     ) -> SessionChange {
-        let (change, previous_session) = match self.0.get(&id) {
-            None => (SessionChange::Started, None),
-            Some(peer) if peer.heartbeat.session == heartbeat.session => {
-                (SessionChange::Unchanged, peer.previous_session)
-            }
-            Some(peer) if peer.previous_session == Some(heartbeat.session) => {
-                (SessionChange::Resumed, Some(peer.heartbeat.session))
-            }
-            Some(peer) => (SessionChange::Started, Some(peer.heartbeat.session)),
-        };
-        let highest_mark = self.0.get(&id).map_or(heartbeat.progress, |peer| {
-            peer.highest_mark.max(heartbeat.progress)
+        let peer = self.0.entry(id).or_insert_with(|| Peer {
+            heartbeat: heartbeat.clone(),
+            received_at: now,
+            highest_mark: heartbeat.progress,
+            sessions: SessionHistory::default(),
+            nonce_requested_at: None,
+            committed_nonce: None,
         });
-        let committed_nonce = self.0.get(&id).and_then(|peer| peer.committed_nonce);
-        let pending_nonce = heartbeat.get_requested_nonce().filter(|nonce| {
-            committed_nonce.is_none_or(|(committed, committed_at)| {
-                committed != *nonce && now >= committed_at + NONCE_INTERVAL
-            })
+        let is_nonce_pending = heartbeat.get_requested_nonce().is_some_and(|nonce| {
+            peer.committed_nonce
+                .is_none_or(|(committed, committed_at)| {
+                    committed != nonce && now >= committed_at + NONCE_INTERVAL
+                })
         });
-        self.0.insert(
-            id,
-            Peer {
-                heartbeat,
-                received_at: now,
-                highest_mark,
-                previous_session,
-                pending_nonce,
-                committed_nonce,
-            },
-        );
-        change
+        peer.nonce_requested_at = is_nonce_pending.then(|| peer.nonce_requested_at.unwrap_or(now));
+        peer.highest_mark = peer.highest_mark.max(heartbeat.progress);
+        peer.received_at = now;
+        peer.heartbeat = heartbeat;
+        peer.sessions.record_session(now, peer.heartbeat.session)
     }
 
     pub(super) fn handle_block_nonces(&mut self, now: MonotonicTime, nonces: &[Nonce]) {
@@ -83,7 +70,7 @@ impl Peers {
                 .get_requested_nonce()
                 .filter(|nonce| nonces.contains(nonce))
             {
-                peer.pending_nonce = None;
+                peer.nonce_requested_at = None;
                 peer.committed_nonce = Some((nonce, now));
             }
         }
@@ -100,11 +87,15 @@ impl Peers {
             .map(|peer| (peer.heartbeat.session, peer.highest_mark))
     }
 
-    pub(super) fn list_pending_nonces(&self) -> Vec<Nonce> {
-        self.0
-            .values()
-            .filter_map(|peer| peer.pending_nonce)
-            .collect()
+    pub(super) fn list_pending_nonces(&self) -> Vec<PendingNonce> {
+        let nonces = self.0.iter().filter_map(|(id, peer)| {
+            Some(PendingNonce {
+                replica_id: *id,
+                nonce: peer.heartbeat.get_requested_nonce()?,
+                requested_at: peer.nonce_requested_at?,
+            })
+        });
+        nonces.collect()
     }
 
     /// Iterates over the last heartbeats of the peers that are connected at `now`.

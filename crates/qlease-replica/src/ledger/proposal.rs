@@ -1,32 +1,41 @@
 //! Builds payloads, and detects proposers that censor (R8).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qlease_consensus::{Application, PayloadVerdict};
-use qlease_core::{MonotonicTime, codec};
+use qlease_core::{Height, MonotonicTime, ReplicaId, codec};
 use qlease_registry::{DecisionDigest, Registry, SignedDecision, find_decision_record};
 
-use super::mempool::{Mempool, PendingDecision, Priority, compute_weight};
+use super::block_space::Demand;
+use super::mempool::Mempool;
+use super::peers::PendingNonce;
 use super::records::RegistryRecords;
 use crate::ReplicaError;
-use crate::message::{Nonce, PAYLOAD_SIZE_MAX, Payload};
+use crate::message::Payload;
 use crate::storage::Storage;
 
-/// The weight of the decisions in one payload. The remainder fits every replica's key registration.
-const DECISION_WEIGHT_MAX: usize = PAYLOAD_SIZE_MAX - (128 << 10);
-
-/// A correct proposer knows a decision that has been pending here for this long: clients send to
-/// all replicas, and otherwise a heartbeat announces it and the proposer fetches it.
+/// A correct proposer knows an entry that has been pending here for this long: its source sends it
+/// to all replicas, and otherwise a heartbeat announces the decision and the proposer fetches it.
 const OVERDUE_AGE: Duration = Duration::from_millis(600);
+
+/// Nobody forwards a replica's nonce or key registration, so a Byzantine replica can withhold its own
+/// from correct proposers to have them replaced. A voter therefore objects on behalf of one replica
+/// only for this long, which covers two proposals, in each [`OBJECTION_INTERVAL`].
+const OBJECTION_DURATION: Duration = Duration::from_secs(1);
+const OBJECTION_INTERVAL: Duration = Duration::from_secs(8);
 
 /// The mempool as consensus sees it during one step.
 pub(super) struct PayloadSource<'a> {
     pub(super) now: MonotonicTime,
+    /// The height being decided.
+    pub(super) height: Height,
     /// Whether the last block is too recent for this replica to start the next.
     pub(super) is_paced: bool,
     pub(super) mempool: &'a Mempool,
-    pub(super) nonces: Vec<Nonce>,
+    pub(super) nonces: Vec<PendingNonce>,
+    /// When the last [`OBJECTION_DURATION`] of each replica began.
+    pub(super) objection_times: &'a mut BTreeMap<ReplicaId, MonotonicTime>,
     pub(super) registry: &'a Registry,
     pub(super) storage: &'a dyn Storage,
     /// A storage failure during [`Application::check_payload`], which cannot return it.
@@ -43,9 +52,16 @@ impl Application for PayloadSource<'_> {
 
     fn build_payload(&mut self) -> Vec<u8> {
         codec::encode(&Payload {
-            decisions: select_decisions(self.mempool.iter_decisions()),
-            key_registrations: self.mempool.key_registrations.values().cloned().collect(),
-            nonces: self.nonces.clone(),
+            decisions: self
+                .mempool
+                .select_decisions(self.height, self.mempool.iter_decisions()),
+            key_registrations: self
+                .mempool
+                .key_registrations
+                .values()
+                .map(|pending| pending.registration.clone())
+                .collect(),
+            nonces: self.nonces.iter().map(|pending| pending.nonce).collect(),
         })
     }
 
@@ -59,9 +75,9 @@ impl Application for PayloadSource<'_> {
         else {
             return PayloadVerdict::Invalid;
         };
-        match self.detect_censorship(payload) {
-            Ok(false) => PayloadVerdict::Valid,
-            Ok(true) => PayloadVerdict::OmitsOverdueWork,
+        match self.detect_omitted_decision(payload) {
+            Ok(false) if !self.detect_omitted_replica_entry(payload) => PayloadVerdict::Valid,
+            Ok(_) => PayloadVerdict::OmitsOverdueWork,
             Err(error) => {
                 self.failure = Some(error);
                 PayloadVerdict::Invalid
@@ -71,33 +87,68 @@ impl Application for PayloadSource<'_> {
 }
 
 impl PayloadSource<'_> {
-    /// Returns whether `payload` leaves out an overdue decision for which it has room. Only
-    /// decisions that will apply count, so padding and corrupted copies excuse nothing.
-    fn detect_censorship(&self, payload: &Payload) -> Result<bool, ReplicaError> {
-        let mut overdue = self
-            .mempool
-            .iter_decisions()
-            .filter(|pending| pending.received_at + OVERDUE_AGE <= self.now)
-            .peekable();
-        if overdue.peek().is_none() {
+    /// Returns whether `payload` leaves out an overdue decision whose author is entitled to the room.
+    /// Only decisions that will apply count, so padding and corrupted copies excuse nothing.
+    fn detect_omitted_decision(&self, payload: &Payload) -> Result<bool, ReplicaError> {
+        let decisions = self.mempool.iter_decisions();
+        let mut omitted = BTreeMap::from_iter(
+            decisions
+                .filter(|pending| self.is_overdue(pending.received_at))
+                .map(|pending| (pending.decision.digest(), pending.demand)),
+        );
+        if omitted.is_empty() {
             return Ok(false);
         }
         let records = RegistryRecords::new(self.storage.open_view()?);
-        let mut included = BTreeSet::new();
-        let mut class_weights = [0; 2];
+        let mut included = BTreeMap::new();
         for signed in &payload.decisions {
             let digest = signed.compute_digest();
-            if self.is_applicable(signed, &digest, &records)? && included.insert(digest) {
-                class_weights[Priority::from_decision(signed) as usize] += compute_weight(signed);
+            if !included.contains_key(&digest) && self.is_applicable(signed, &digest, &records)? {
+                included.insert(digest, Demand::from_decision(signed));
+                omitted.remove(&digest);
+            }
+            if omitted.is_empty() {
+                return Ok(false);
             }
         }
-        // A correct proposer skips a decision only if it does not fit beside those of its own and
-        // higher priority, in whatever order they reached the proposer.
-        Ok(overdue.any(|pending| {
-            let used_weight: usize = class_weights[..=pending.priority as usize].iter().sum();
-            used_weight + pending.weight <= DECISION_WEIGHT_MAX
-                && !included.contains(&pending.decision.digest())
-        }))
+        let (space, usage) = (&self.mempool.block_space, included.into_values().collect());
+        Ok(omitted
+            .into_values()
+            .any(|demand| !space.is_omission_justified(self.height, &usage, demand)))
+    }
+
+    /// Returns whether to object that `payload` lacks an overdue nonce or key registration (R6, R11).
+    fn detect_omitted_replica_entry(&mut self, payload: &Payload) -> bool {
+        let nonces = self.nonces.iter().filter(|pending| {
+            self.is_overdue(pending.requested_at) && !payload.nonces.contains(&pending.nonce)
+        });
+        let registrations = self
+            .mempool
+            .key_registrations
+            .iter()
+            .filter(|(id, pending)| {
+                // A replica that restarts signs its registration again, so the proposer's copy may differ.
+                self.is_overdue(pending.received_at)
+                    && !payload.key_registrations.iter().any(|included| {
+                        *included == pending.registration
+                            || (included.replica_id == **id
+                                && self.registry.verify_key_registration(included).is_ok())
+                    })
+            });
+        let replica_ids = nonces
+            .map(|pending| pending.replica_id)
+            .chain(registrations.map(|(id, _)| *id));
+        Vec::from_iter(replica_ids).into_iter().any(|id| {
+            let start_time = self.objection_times.entry(id).or_insert(self.now);
+            if self.now >= *start_time + OBJECTION_INTERVAL {
+                *start_time = self.now;
+            }
+            self.now < *start_time + OBJECTION_DURATION
+        })
+    }
+
+    fn is_overdue(&self, received_at: MonotonicTime) -> bool {
+        received_at + OVERDUE_AGE <= self.now
     }
 
     fn is_applicable(
@@ -116,16 +167,4 @@ impl PayloadSource<'_> {
         Ok(find_decision_record(records, digest)?.is_none()
             && self.registry.verify_decision(signed.clone()).is_ok())
     }
-}
-
-/// Copies, in order, each of `candidates` that still fits into one payload.
-pub(super) fn select_decisions<'a>(
-    candidates: impl Iterator<Item = &'a PendingDecision>,
-) -> Vec<SignedDecision> {
-    let mut free_weight = DECISION_WEIGHT_MAX;
-    let selected = candidates.filter_map(|pending| {
-        free_weight = free_weight.checked_sub(pending.weight)?;
-        Some(pending.decision.signed().clone())
-    });
-    selected.collect()
 }

@@ -4,11 +4,12 @@
 //! it. So nobody sees this replica's closing while it can still attest in the closed epoch.
 
 use qlease_core::feed::FeedMessage;
-use qlease_core::{Closing, ClosingStatement, Epoch, EpochChange, ReplicaId};
+use qlease_core::{Closing, ClosingStatement, Epoch, EpochChange, MonotonicTime, ReplicaId};
 use qlease_registry::KeyRegistration;
 
 use super::Ledger;
 use super::evidence::Violation;
+use super::mempool::PendingRegistration;
 use super::records::EPOCH_CHANGES;
 use crate::ReplicaError;
 use crate::event::LedgerEvent;
@@ -90,7 +91,7 @@ impl Ledger {
     }
 
     /// Offers this replica's key for the next epoch to all replicas until the log contains it.
-    pub(super) fn register_next_key(&mut self) -> Result<(), ReplicaError> {
+    pub(super) fn register_next_key(&mut self, now: MonotonicTime) -> Result<(), ReplicaError> {
         let Some(log) = self.log.as_ref().filter(|_| self.is_active) else {
             return Ok(());
         };
@@ -114,26 +115,19 @@ impl Ledger {
             return Ok(());
         };
         let entry = self.mempool.key_registrations.entry(id);
-        let registration = entry
-            .or_insert_with(|| {
-                KeyRegistration::sign(registry, id, &self.options.identity_key, &key)
-            })
-            .clone();
-        self.broadcast_message(&PeerMessage::KeyRegistration(registration));
+        let PendingRegistration { registration, .. } =
+            entry.or_insert_with(|| PendingRegistration {
+                registration: KeyRegistration::sign(registry, id, &self.options.identity_key, &key),
+                received_at: now,
+            });
+        let backoff_key = (registration.epoch, registration.registration_index);
+        let frame = encode_frame(&PeerMessage::KeyRegistration(registration.clone()));
+        let peers = self.list_peer_ids().filter(|peer| {
+            let backoff = &mut self.backoffs.entry(*peer).or_default().key_registrations;
+            backoff.poll_key(now, &self.options.timeouts, backoff_key)
+        });
+        self.outbox.send_frame(peers.map(LinkId::Replica), &frame);
         Ok(())
-    }
-
-    pub(super) fn handle_key_registration(&mut self, registration: KeyRegistration) {
-        if self.log.as_ref().is_some_and(|log| {
-            log.state
-                .registry
-                .verify_key_registration(&registration)
-                .is_ok()
-        }) {
-            self.mempool
-                .key_registrations
-                .insert(registration.replica_id, registration);
-        }
     }
 
     pub(super) fn announce_change(&mut self, closed_epoch: Epoch, change: EpochChange) {

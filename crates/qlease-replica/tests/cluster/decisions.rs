@@ -12,7 +12,7 @@ use crate::harness::{ALL, Cluster, create_revocation, create_site_enrolment};
 const RECEIPT_DELAY: Duration = Duration::from_millis(700);
 
 /// Adds a second operator as the first configuration change, and returns its key.
-fn add_operator(cluster: &mut Cluster, role: Role) -> SigningKey {
+pub(crate) fn add_operator(cluster: &mut Cluster, role: Role) -> SigningKey {
     let key = SigningKey::from_seed(SignatureSuite::default(), [1; 32]);
     let change = ConfigurationChange::AddOperator(Operator {
         name: "second".into(),

@@ -4,5 +4,6 @@ mod attestation;
 mod compact_proposals;
 mod decisions;
 mod harness;
+mod overload;
 mod reconfiguration;
 mod recovery;

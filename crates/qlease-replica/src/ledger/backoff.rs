@@ -1,0 +1,55 @@
+//! Spaces the repetitions of messages that have had no effect yet, so that they do not add to the
+//! overload that delays their effect.
+
+use std::collections::BTreeMap;
+
+use qlease_consensus::Timeouts;
+use qlease_core::{Epoch, Height, MonotonicTime};
+use qlease_registry::DecisionDigest;
+
+/// The messages that this replica repeats to one peer. A reconnection resets all of them.
+#[derive(Default)]
+pub(super) struct PeerBackoff {
+    pub(super) decision_requests: Backoff<DecisionDigest>,
+    /// By epoch and registration index.
+    pub(super) key_registrations: Backoff<(Epoch, u64)>,
+    /// By the open epoch and height of both replicas, which decide what is sent and what is usable.
+    pub(super) epoch_proofs: Backoff<[(Epoch, Height); 2]>,
+}
+
+/// For each message, when it is due again and how often it has been sent.
+pub(super) struct Backoff<K>(BTreeMap<K, (MonotonicTime, u32)>);
+
+impl<K> Default for Backoff<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Copy + Ord> Backoff<K> {
+    /// Returns those of `keys` whose message is to be sent at `now`, and forgets all other keys.
+    pub(super) fn poll_keys(
+        &mut self,
+        now: MonotonicTime,
+        timeouts: &Timeouts,
+        mut keys: Vec<K>,
+    ) -> Vec<K> {
+        let previous = std::mem::take(&mut self.0);
+        keys.retain(|key| {
+            let (mut due_at, mut send_count) = previous.get(key).copied().unwrap_or((now, 0));
+            let is_due = due_at <= now;
+            if is_due {
+                due_at = now + timeouts.compute_rebroadcast_interval(send_count);
+                send_count = send_count.saturating_add(1);
+            }
+            self.0.insert(*key, (due_at, send_count));
+            is_due
+        });
+        keys
+    }
+
+    /// Returns whether the message of `key` is to be sent at `now`, and forgets all other keys.
+    pub(super) fn poll_key(&mut self, now: MonotonicTime, timeouts: &Timeouts, key: K) -> bool {
+        !self.poll_keys(now, timeouts, vec![key]).is_empty()
+    }
+}
