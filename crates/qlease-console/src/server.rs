@@ -9,6 +9,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use qlease_client::{Client, ClientOptions};
 use qlease_config::OperatorConfig;
+use qlease_monitoring::serve_http;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -19,6 +20,9 @@ use crate::assets::get_asset;
 use crate::monitor::{Monitor, POLL_INTERVAL};
 use crate::registry_cache::{RegistryCache, follow_registry};
 use crate::{AccessToken, ConsoleError};
+
+/// Allows for a script that sends an incident's revocations at once, each on its own connection.
+const CONNECTION_COUNT_MAX: usize = 2048;
 
 /// A running console. Dropping it stops it.
 #[derive(Debug)]
@@ -57,11 +61,7 @@ impl Console {
             .layer(from_fn(require_local_origin));
 
         tasks.spawn(monitor.poll_cluster(snapshot_sender));
-        tasks.spawn(async {
-            axum::serve(listener, router)
-                .await
-                .expect("axum retries failed accepts and never returns")
-        });
+        tasks.spawn(serve_http(listener, router, CONNECTION_COUNT_MAX));
         Ok(Self {
             address,
             token,

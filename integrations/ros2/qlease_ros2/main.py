@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import math
 import os
+import signal
 import sys
 import time
 from pathlib import Path
@@ -26,6 +27,7 @@ DOMAIN_ID_MAX = 232
 
 
 def main() -> None:
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
     arguments = parse_arguments()
     try:
         client = qlease.Client(arguments.agent_socket)

@@ -25,6 +25,7 @@ define_scenario_tests!(
     maintenance,
     partitions,
     proposer_failures,
+    replaced_peers,
     replica_clocks,
     robot_clocks,
     two_liars,

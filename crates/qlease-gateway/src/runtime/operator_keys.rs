@@ -2,6 +2,8 @@
 //!
 //! The gateway asks at start and on status requests. A key counts if f + 1 replicas list it, so
 //! faulty replicas can add no reader, and a quorum of answers always includes that many correct ones.
+//! The configured bundle may name replaced replicas, so until a quorum has certified the site, a key
+//! needs a quorum too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -54,8 +56,10 @@ impl OperatorKeys {
     }
 
     /// Fetches the keys unless some are known, and returns whether some are known afterwards.
+    /// Requires that a quorum of `bundle` has certified the site since the gateway started.
     pub(super) async fn fill_empty_cache(&self, bundle: &TrustBundle) -> bool {
         let mut cache = self.cache.lock().await;
+        cache.is_epoch_confirmed = true;
         if cache.keys.is_empty() {
             let answers = self.fetch_answers(bundle).await;
             cache.record_answers(qlease_clock::read_monotonic_time(), bundle, &answers);
@@ -106,6 +110,7 @@ async fn fetch_answer(endpoint: Endpoint) -> Option<BTreeSet<Digest>> {
 struct KeyCache {
     keys: BTreeSet<Digest>,
     fetched_at: Option<MonotonicTime>,
+    is_epoch_confirmed: bool,
 }
 
 impl KeyCache {
@@ -133,7 +138,12 @@ impl KeyCache {
         for fingerprint in answers.iter().flatten() {
             *counts.entry(*fingerprint).or_default() += 1;
         }
-        counts.retain(|_, count| *count > bundle.fault_count_max());
+        let required_count = if self.is_epoch_confirmed {
+            bundle.fault_count_max() + 1
+        } else {
+            bundle.quorum_size()
+        };
+        counts.retain(|_, count| *count >= required_count);
         self.keys.extend(counts.into_keys());
     }
 }
@@ -148,8 +158,19 @@ mod tests {
     const OTHER: Digest = Digest([2; 32]);
 
     #[test]
+    fn r11_key_needs_a_quorum_while_the_bundle_may_name_replaced_replicas() {
+        let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
+        for (answer_count, expected) in [(3, false), (4, false), (5, true)] {
+            let answers = vec![BTreeSet::from([OTHER]); answer_count];
+            cache.record_answers(MonotonicTime::ZERO, &bundle, &answers);
+            assert_eq!(cache.keys.contains(&OTHER), expected);
+        }
+    }
+
+    #[test]
     fn two_faulty_replicas_change_no_key_and_only_a_quorum_removes_one() {
         let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
+        cache.is_epoch_confirmed = true;
         for (listed_keys, expected) in [
             (&[OTHER, OTHER, OPERATOR, OPERATOR, OPERATOR][..], OPERATOR),
             (&[OTHER, OTHER, OPERATOR, OPERATOR], OPERATOR),
@@ -168,6 +189,7 @@ mod tests {
         let cache = KeyCache {
             keys: [OPERATOR].into(),
             fetched_at: Some(start),
+            is_epoch_confirmed: true,
         };
         assert!(!cache.is_fetch_due(start, &OTHER));
         assert!(cache.is_fetch_due(start + FETCH_INTERVAL_MIN, &OTHER));

@@ -7,6 +7,7 @@ mod environment;
 mod gateway;
 mod harness;
 mod lease;
+mod local_faults;
 mod offline;
 mod robots;
 mod runbook;
