@@ -11,6 +11,7 @@ use qlease_core::{Digest, SigningKey, TrustBundle};
 use tokio::task::JoinSet;
 
 use crate::ClientError;
+use crate::pending::PendingStore;
 use crate::transport::Transport;
 
 /// The default timeout of one decision or read. It covers two faulty proposers in a row (3 s) and a
@@ -32,6 +33,8 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// Where the client writes the trust bundle after an epoch change (R11).
     pub newest_bundle_file: Option<PathBuf>,
+    /// Where [`Client::sign_change`] keeps removals of trust until their result is final.
+    pub pending_directory: Option<PathBuf>,
 }
 
 impl ClientOptions {
@@ -48,6 +51,7 @@ impl ClientOptions {
             gateways: BTreeMap::new(),
             timeout: DEFAULT_TIMEOUT,
             newest_bundle_file: None,
+            pending_directory: None,
         }
     }
 
@@ -61,6 +65,7 @@ impl ClientOptions {
         Ok(Self {
             gateways: config.gateways.clone(),
             newest_bundle_file: Some(config.get_newest_bundle_file()),
+            pending_directory: Some(config.key_file.with_extension("pending")),
             ..options
         })
     }
@@ -76,6 +81,7 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// Set once a correct replica has shown that the key is or was an operator's.
     pub(crate) is_key_confirmed: Arc<AtomicBool>,
+    pub(crate) pending_store: Option<Arc<PendingStore>>,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -98,6 +104,10 @@ impl Client {
             gateways: Arc::new(options.gateways),
             timeout: options.timeout,
             is_key_confirmed: Arc::default(),
+            pending_store: options
+                .pending_directory
+                .map(PendingStore::new)
+                .map(Arc::new),
             _tasks: Arc::new(tasks),
         })
     }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use qlease_config::ConfigError;
 use qlease_core::{ReplicaId, RobotId};
 use qlease_net::NetError;
-use qlease_registry::{DecisionDigest, Rejection, RulesVersion, ValidationError};
+use qlease_registry::{DecisionDigest, LabelError, Rejection, RulesVersion, ValidationError};
+
+use crate::RevocationSummary;
 
 /// Why a client operation did not succeed.
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +60,17 @@ pub enum ClientError {
     Net(#[from] NetError),
 }
 
+impl ClientError {
+    /// Converts the error of an attempt that sent nothing, if an earlier one may have sent the decision.
+    #[must_use]
+    pub fn assume_earlier_send(self) -> Self {
+        match self {
+            Self::NotSent { digest, details } => Self::OutcomeUnknown { digest, details },
+            error => error,
+        }
+    }
+}
+
 /// Why a selector or an operation does not fit the cluster's state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes its variant and fields")]
@@ -70,6 +83,29 @@ pub enum InputError {
     ZoneWithoutSite,
     #[error("robot {0} is not enrolled")]
     NotEnrolled(RobotId),
+    #[error("no robots are selected; give IDs or a condition such as a site or a status")]
+    EmptySelector,
+    #[error("the list of IDs has no robot ID")]
+    NoIds,
+    #[error("{0}")]
+    InvalidId(String),
+    #[error("no robot matches the selection")]
+    NoMatch,
+    #[error(
+        "the selection mixes several revocations; choose one with --revoked-by DIGEST, or lift all with --all-revocations{}",
+        .0.iter().map(|revocation| format!("\n  {revocation}")).collect::<String>()
+    )]
+    MixedRevocations(Vec<RevocationSummary>),
+    #[error(
+        "retiring active robots in bulk is refused (active robot count: {active_count}); revoke them first, or retire one at a time by ID"
+    )]
+    BulkRetirement { active_count: usize },
+    #[error(
+        "labels {0:?} are ambiguous; separate labels with semicolons, or put a value that contains \"=\" in double quotes"
+    )]
+    AmbiguousLabels(String),
+    #[error(transparent)]
+    Label(#[from] LabelError),
 }
 
 /// The state of each replica when a request timed out.

@@ -2,20 +2,23 @@
 //!
 //! A [`Client`] signs decisions locally, sends them to all replicas, and reports success only with
 //! a quorum of matching receipts (R3). Its reads are authentic, and reflect every decision that was
-//! acknowledged before they began, even if f replicas lie. It follows epoch changes (R11).
+//! acknowledged before they began, even if f replicas are Byzantine. It follows epoch changes (R11).
 //!
-//! A bulk change has three steps: [`Client::select_robots`] gives the preview,
-//! [`Selection::plan_changes`] binds the changes to the versions in that preview (R5), and
-//! [`Client::apply_changes`] submits them.
+//! A bulk change has three steps: [`Client::plan_change`] gives the preview and binds the entries to
+//! its versions (R5), [`Client::sign_change`] signs them, and [`Client::submit_change`] submits them.
 
 pub mod archive;
+mod change;
 mod client;
 mod directory;
 mod error;
 mod explain;
 mod health;
+mod input;
 pub mod inventory;
 mod log;
+mod pending;
+mod plan;
 mod read;
 mod read_quorum;
 mod report;
@@ -29,14 +32,20 @@ mod submit;
 mod summary;
 mod transport;
 
+pub use change::SignedChange;
 pub use client::{Client, ClientOptions, DEFAULT_TIMEOUT};
 pub use directory::{RobotView, SiteDirectory};
 pub use error::{ClientError, InputError, TimeoutDetails};
 pub use explain::{Explanation, Finding, HistoryEvent};
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
+pub use input::{parse_labels, split_robot_ids};
 pub use log::{DecisionState, DecisionStatus};
-pub use report::{ChangeReport, DecisionReport, EntryReport, EntryResult};
+pub use pending::read_decision_file;
+pub use plan::{
+    ChangePlan, CorrectedId, PlanOptions, RevocationSummary, UnappliedCause, UnappliedId,
+};
+pub use report::{ChangeReport, ChangeState, DecisionReport, EntryReport, EntryResult};
 pub use selection::{RobotOperation, RobotViewPage, Selection, Selector};
 pub use site_status::{GatewayStatus, ModeCounts, ReportedMode, SiteStatus};
 pub use submission::{Progress, Submission, SubmissionEvent, SubmissionResult};
-pub use summary::{DecisionSummary, EntrySummary, format_time};
+pub use summary::{DecisionResult, DecisionSummary, EntrySummary, format_time};

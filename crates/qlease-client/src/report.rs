@@ -1,31 +1,63 @@
-//! Submits robot changes and reports the result of each.
+//! The result of a bulk change and of each of its entries.
 
 use std::fmt;
 
 use qlease_core::RobotId;
-use qlease_registry::{Acknowledgement, DecisionDigest, Outcome, RobotChange, SignedDecision};
+use qlease_registry::{DecisionDigest, Outcome, RobotChange};
 use serde::Serialize;
 
-use crate::{Client, ClientError, Progress, format_time};
+use crate::{CorrectedId, UnappliedId};
 
 /// The result of a bulk change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ChangeReport {
+    /// The result as a whole.
+    pub state: ChangeState,
     /// The number of acknowledged entries (R3).
     pub applied_count: usize,
     /// The number of entries that changed nothing.
     pub rejected_count: usize,
     /// The number of entries whose outcome is unknown.
     pub unknown_count: usize,
+    /// The number of entries that reached no replica.
+    pub not_sent_count: usize,
     /// The time after which no honest robot grants the trust that the acknowledged entries removed
     /// (P3), if their actions can remove any.
     pub effective_at: Option<String>,
-    /// The IDs that were unknown until this change removed trust from them. They may be misspelt.
+    /// The selected IDs for which the change has no entry, or none that does what was asked.
+    pub not_applied: Vec<UnappliedId>,
+    /// The IDs that selected a robot with another spelling.
+    pub corrected_ids: Vec<CorrectedId>,
+    /// The IDs of `not_applied` with which no robot is enrolled.
     pub unknown_ids: Vec<RobotId>,
     /// The decisions that held the entries.
     pub decisions: Vec<DecisionReport>,
     /// The entries in order.
     pub entries: Vec<EntryReport>,
+}
+
+/// The result of a change as a whole. Only `Acknowledged` is success.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeState {
+    /// A quorum signed that the change was applied to every selected ID (R3).
+    Acknowledged,
+    /// The change was not applied to at least one ID. It was applied to the others.
+    Rejected,
+    /// Every decision was refused, and none can commit.
+    Refused,
+    /// At least one decision reached no replica, and the results of the others are final.
+    #[default]
+    NotSent,
+    /// At least one decision may have been applied, or may be applied later (R3).
+    OutcomeUnknown,
+}
+
+impl ChangeState {
+    /// Returns whether submitting the change again can change the state.
+    pub fn is_pending(self) -> bool {
+        matches!(self, Self::NotSent | Self::OutcomeUnknown)
+    }
 }
 
 /// The result of one decision of a bulk change.
@@ -37,6 +69,10 @@ pub struct DecisionReport {
     pub sequence: Option<u64>,
     /// Why it was not acknowledged.
     pub error: Option<String>,
+    /// The file from which it can be sent again, until its result is final.
+    pub pending_file: Option<String>,
+    /// Why that file could not be written.
+    pub storage_error: Option<String>,
 }
 
 /// The result of one entry.
@@ -67,6 +103,8 @@ pub enum EntryResult {
     },
     /// The entry may have taken effect, or may do so later (R3).
     Unknown,
+    /// The entry reached no replica.
+    NotSent,
 }
 
 impl From<&Outcome> for EntryResult {
@@ -86,66 +124,26 @@ impl fmt::Display for EntryResult {
             Self::Applied { .. } => formatter.write_str("applied"),
             Self::Rejected { error } => write!(formatter, "rejected: {error}"),
             Self::Unknown => formatter.write_str("unknown"),
+            Self::NotSent => formatter.write_str("not sent"),
         }
-    }
-}
-
-impl Client {
-    /// Signs and submits `changes` in batches, and calls `on_progress` for each step of each batch.
-    pub async fn apply_changes(
-        &self,
-        changes: Vec<RobotChange>,
-        reason: &str,
-        on_progress: impl Fn(&SignedDecision, Progress) + Sync,
-    ) -> ChangeReport {
-        let decisions = self.sign_robot_changes(changes, reason);
-        let results = self
-            .submit_decisions(&decisions, |index, progress| {
-                on_progress(&decisions[index], progress)
-            })
-            .await;
-        let effective_at =
-            qlease_clock::read_wall_time() + self.get_trust_bundle().timing.revocation_bound();
-        let mut report = ChangeReport::default();
-        for (signed, result) in decisions.iter().zip(&results) {
-            report.decisions.push(DecisionReport {
-                digest: signed.compute_digest(),
-                sequence: result
-                    .as_ref()
-                    .ok()
-                    .map(|acknowledgement| acknowledgement.record.sequence),
-                error: result.as_ref().err().map(ClientError::to_string),
-            });
-            for (index, change) in signed
-                .decision
-                .command
-                .get_robot_changes()
-                .iter()
-                .enumerate()
-            {
-                let result = get_entry_result(result, index);
-                if matches!(result, EntryResult::Applied { .. }) && change.action.can_remove_trust()
-                {
-                    report
-                        .effective_at
-                        .get_or_insert_with(|| format_time(effective_at));
-                }
-                report.add_entry(change, result);
-            }
-        }
-        report
     }
 }
 
 impl ChangeReport {
-    fn add_entry(&mut self, change: &RobotChange, result: EntryResult) {
+    pub(crate) fn add_entry(
+        &mut self,
+        change: &RobotChange,
+        result: EntryResult,
+        effective_at: &str,
+    ) {
         match result {
             EntryResult::Applied { .. } => self.applied_count += 1,
             EntryResult::Rejected { .. } => self.rejected_count += 1,
             EntryResult::Unknown => self.unknown_count += 1,
+            EntryResult::NotSent => self.not_sent_count += 1,
         }
-        if result == (EntryResult::Applied { version: 1 }) && change.action.only_removes_trust() {
-            self.unknown_ids.push(change.robot_id.clone());
+        if matches!(result, EntryResult::Applied { .. }) && change.action.can_remove_trust() {
+            self.effective_at.get_or_insert_with(|| effective_at.into());
         }
         self.entries.push(EntryReport {
             id: change.robot_id.clone(),
@@ -153,18 +151,19 @@ impl ChangeReport {
             result,
         });
     }
-}
 
-fn get_entry_result(result: &Result<Acknowledgement, ClientError>, index: usize) -> EntryResult {
-    match result {
-        Ok(acknowledgement) => acknowledgement
-            .record
-            .outcomes
-            .get(index)
-            .map_or(EntryResult::Unknown, EntryResult::from),
-        Err(ClientError::OutcomeUnknown { .. }) => EntryResult::Unknown,
-        Err(error) => EntryResult::Rejected {
-            error: error.to_string(),
-        },
+    /// `is_refused` says that no decision has another result than a refusal.
+    pub(crate) fn update_state(&mut self, is_refused: bool) {
+        self.state = if self.unknown_count > 0 {
+            ChangeState::OutcomeUnknown
+        } else if self.not_sent_count > 0 {
+            ChangeState::NotSent
+        } else if self.rejected_count > 0 && is_refused {
+            ChangeState::Refused
+        } else if self.rejected_count > 0 || !self.not_applied.is_empty() {
+            ChangeState::Rejected
+        } else {
+            ChangeState::Acknowledged
+        };
     }
 }

@@ -1,29 +1,38 @@
-//! Selects robots by ID, site, zone and label, and plans one operation on all of them.
+//! Selects robots by ID, site, zone, label and revocation, and defines the operations on them.
 
 use std::collections::BTreeSet;
 
-use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
-use qlease_registry::{Labels, RobotAction, RobotChange, RobotFilter, RobotRecord, RobotStatus};
+use qlease_core::{Digest, RobotId, ZoneSet};
+use qlease_registry::{
+    DecisionDigest, Labels, RobotAction, RobotChange, RobotFilter, RobotRecord, RobotStatus,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, ClientError, InputError, RobotView, SiteDirectory};
+use crate::input::deserialize_labels;
+use crate::{
+    Client, ClientError, InputError, RobotView, SiteDirectory, UnappliedCause, UnappliedId,
+    split_robot_ids,
+};
 
 /// Conditions that a robot must meet, all of them. The default value selects every robot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Selector {
-    /// IDs, of which the robot has one. Unknown IDs are selected too, so that they can be revoked.
-    pub ids: Vec<RobotId>,
+    /// IDs, of which the robot has one. Each element is text that [`split_robot_ids`] splits.
+    pub ids: Vec<String>,
     /// The name of the robot's site.
     pub site: Option<String>,
     /// Zones of `site`, of which the robot has at least one.
     pub zones: Vec<String>,
     /// Labels that the robot has.
+    #[serde(deserialize_with = "deserialize_labels")]
     pub labels: Labels,
     /// The robot's status.
     pub status: Option<RobotStatus>,
     /// A substring of the robot's ID, in any letter case.
     pub search: String,
+    /// Revocations, of which at least one covers the robot.
+    pub revoked_by: Vec<DecisionDigest>,
 }
 
 /// The robots that a [`Selector`] matched, at the versions that were read.
@@ -49,14 +58,34 @@ pub struct RobotViewPage {
 #[serde(tag = "action", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "`RobotAction` describes each variant")]
 pub enum RobotOperation {
-    Admit { zones: Vec<String> },
-    RemoveZones { zones: Vec<String> },
+    Admit {
+        zones: Vec<String>,
+    },
+    RemoveZones {
+        zones: Vec<String>,
+    },
     Revoke,
     Reinstate,
-    Move { site: String, zones: Vec<String> },
+    Move {
+        site: String,
+        zones: Vec<String>,
+    },
     Retire,
-    RotateKey { key_hash: Digest },
-    SetLabels { labels: Labels },
+    RotateKey {
+        key_hash: Digest,
+    },
+    SetLabels {
+        #[serde(deserialize_with = "deserialize_labels")]
+        labels: Labels,
+    },
+    /// Sets `labels`, removes the keys in `remove`, and keeps the robot's other labels.
+    UpdateLabels {
+        #[serde(default, deserialize_with = "deserialize_labels")]
+        labels: Labels,
+        #[serde(default)]
+        remove: Vec<String>,
+    },
+    Release,
 }
 
 impl Client {
@@ -87,36 +116,61 @@ impl Client {
     ) -> Result<(Selection, Option<RobotId>), ClientError> {
         let sites = self.get_site_directory().await?;
         let filter = selector.create_filter(&sites)?;
-        if selector.ids.is_empty() {
+        let (robots, next_cursor) = if selector.ids.is_empty() {
             let page = self.get_robot_page(&filter, cursor, limit).await?;
-            return Ok((
-                Selection {
-                    sites,
-                    robots: page.robots,
-                },
-                page.next_cursor,
-            ));
-        }
-        let robot_ids: BTreeSet<_> = selector
-            .ids
-            .iter()
-            .filter(|id| Some(*id) > cursor.as_ref())
-            .collect();
-        let robot_ids: Vec<_> = robot_ids.into_iter().cloned().collect();
+            (page.robots, page.next_cursor)
+        } else {
+            let (mut robot_ids, invalid_ids) = selector.parse_ids()?;
+            if let Some(invalid) = invalid_ids.into_iter().next() {
+                return Err(InputError::InvalidId(invalid.message).into());
+            }
+            robot_ids.retain(|id| Some(id) > cursor.as_ref());
+            let mut robots = self.get_robots_with_ids(robot_ids).await?;
+            let is_match = filter.create_predicate();
+            robots.retain(|(id, record)| is_match(id, record));
+            let next_cursor = (robots.len() > limit).then(|| robots[limit - 1].0.clone());
+            robots.truncate(limit);
+            (robots, next_cursor)
+        };
+        let robots = self
+            .filter_by_revocation(robots, &selector.revoked_by)
+            .await?;
+        Ok((Selection { sites, robots }, next_cursor))
+    }
+
+    /// Pairs each of `robot_ids` with its record, which is the default value for an unknown ID.
+    pub(crate) async fn get_robots_with_ids(
+        &self,
+        robot_ids: Vec<RobotId>,
+    ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
         let records = self
             .get_robots(&robot_ids)
             .await?
             .into_iter()
             .map(Option::unwrap_or_default);
-        let is_match = filter.create_predicate();
-        let mut robots: Vec<_> = robot_ids
+        Ok(robot_ids.into_iter().zip(records).collect())
+    }
+
+    /// Returns the `robots` that one of the revocations with `digests` covers, or all if there is none.
+    pub(crate) async fn filter_by_revocation(
+        &self,
+        robots: Vec<(RobotId, RobotRecord)>,
+        digests: &[DecisionDigest],
+    ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
+        if digests.is_empty() {
+            return Ok(robots);
+        }
+        let robot_revocations = self.get_revocations(&robots).await?;
+        let covered = robots
             .into_iter()
-            .zip(records)
-            .filter(|(id, record)| is_match(id, record))
-            .collect();
-        let next_cursor = (robots.len() > limit).then(|| robots[limit - 1].0.clone());
-        robots.truncate(limit);
-        Ok((Selection { sites, robots }, next_cursor))
+            .zip(robot_revocations)
+            .filter(|(_, revocations)| {
+                revocations
+                    .recorded
+                    .iter()
+                    .any(|revocation| digests.contains(&revocation.digest))
+            });
+        Ok(covered.map(|(robot, _)| robot).collect())
     }
 }
 
@@ -126,7 +180,41 @@ impl Selector {
         *self == Self::default()
     }
 
-    fn create_filter(&self, sites: &SiteDirectory) -> Result<RobotFilter, InputError> {
+    pub(crate) fn has_only_ids(&self) -> bool {
+        Self {
+            ids: Vec::new(),
+            ..self.clone()
+        }
+        .is_unconditional()
+    }
+
+    /// Returns the valid IDs in order and without duplicates, and the invalid ones. Text without any
+    /// ID is an error, because ignoring it would widen the selection.
+    pub(crate) fn parse_ids(&self) -> Result<(Vec<RobotId>, Vec<UnappliedId>), InputError> {
+        let words: BTreeSet<_> = self
+            .ids
+            .iter()
+            .flat_map(|text| split_robot_ids(text))
+            .collect();
+        if words.is_empty() {
+            return Err(InputError::NoIds);
+        }
+        let (mut robot_ids, mut invalid_ids) = (Vec::new(), Vec::new());
+        for word in words {
+            match RobotId::new(&word) {
+                Ok(robot_id) => robot_ids.push(robot_id),
+                Err(error) => invalid_ids.push(UnappliedId {
+                    id: word,
+                    cause: UnappliedCause::Invalid,
+                    message: error.to_string(),
+                    suggestions: Vec::new(),
+                }),
+            }
+        }
+        Ok((robot_ids, invalid_ids))
+    }
+
+    pub(crate) fn create_filter(&self, sites: &SiteDirectory) -> Result<RobotFilter, InputError> {
         let (site_id, zones) = match &self.site {
             Some(name) => {
                 let site_id = sites.find_site(name)?.id;
@@ -139,7 +227,9 @@ impl Selector {
             site_id,
             zones,
             labels: self.labels.clone(),
-            status: self.status,
+            status: self
+                .status
+                .or((!self.revoked_by.is_empty()).then_some(RobotStatus::Revoked)),
             id_substring: self.search.clone(),
         })
     }
@@ -160,55 +250,66 @@ impl Selection {
         let plan_change = |(robot_id, record): &(RobotId, RobotRecord)| {
             Ok(RobotChange {
                 robot_id: robot_id.clone(),
-                action: self.plan_action(operation, robot_id, record)?,
+                action: operation.plan_action(&self.sites, robot_id, record)?,
             })
         };
         self.robots.iter().map(plan_change).collect()
     }
+}
 
-    fn plan_action(
+impl RobotOperation {
+    /// An action that adds trust expects the version in `record`, so it fails if the robot has changed
+    /// since the preview (R5).
+    pub(crate) fn plan_action(
         &self,
-        operation: &RobotOperation,
+        sites: &SiteDirectory,
         robot_id: &RobotId,
         record: &RobotRecord,
     ) -> Result<RobotAction, InputError> {
         let expected_version = record.version;
-        let get_site_id = || -> Result<SiteId, InputError> {
-            let site_id = record.enrolment.as_ref().map(|enrolment| enrolment.site_id);
-            site_id.ok_or_else(|| InputError::NotEnrolled(robot_id.clone()))
+        let get_enrolment = || {
+            record
+                .enrolment
+                .as_ref()
+                .ok_or_else(|| InputError::NotEnrolled(robot_id.clone()))
         };
-        Ok(match operation {
-            RobotOperation::Admit { zones } => {
-                let site_id = get_site_id()?;
+        Ok(match self {
+            Self::Admit { zones } => {
+                let site_id = get_enrolment()?.site_id;
                 RobotAction::Admit {
                     site_id,
                     expected_version,
-                    zones: self.sites.find_zones(site_id, zones)?,
+                    zones: sites.find_zones(site_id, zones)?,
                 }
             }
-            RobotOperation::RemoveZones { zones } => {
-                let site_id = get_site_id()?;
+            Self::RemoveZones { zones } => {
+                let site_id = get_enrolment()?.site_id;
                 RobotAction::RemoveZones {
                     site_id,
-                    zones: self.sites.find_zones(site_id, zones)?,
+                    zones: sites.find_zones(site_id, zones)?,
                 }
             }
-            RobotOperation::Revoke => RobotAction::Revoke,
-            RobotOperation::Reinstate => RobotAction::Reinstate { expected_version },
-            RobotOperation::Move { site, zones } => {
-                let site_id = self.sites.find_site(site)?.id;
+            Self::Revoke => RobotAction::Revoke,
+            Self::Reinstate => RobotAction::Reinstate { expected_version },
+            Self::Move { site, zones } => {
+                let site_id = sites.find_site(site)?.id;
                 RobotAction::Move {
                     expected_version,
                     site_id,
-                    zones: self.sites.find_zones(site_id, zones)?,
+                    zones: sites.find_zones(site_id, zones)?,
                 }
             }
-            RobotOperation::Retire => RobotAction::Retire,
-            RobotOperation::RotateKey { key_hash } => RobotAction::RotateKey {
+            Self::Retire => RobotAction::Retire,
+            Self::Release => RobotAction::Release { expected_version },
+            Self::RotateKey { key_hash } => RobotAction::RotateKey {
                 expected_version,
                 key_hash: *key_hash,
             },
-            RobotOperation::SetLabels { labels } => RobotAction::SetLabels {
+            Self::UpdateLabels { labels, remove } => RobotAction::SetLabels {
+                expected_version,
+                labels: get_enrolment()?.labels.remove_keys(remove).merge(labels)?,
+            },
+            Self::SetLabels { labels } => RobotAction::SetLabels {
                 expected_version,
                 labels: labels.clone(),
             },

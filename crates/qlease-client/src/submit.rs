@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::stream::{self, StreamExt};
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{MonotonicTime, TrustBundle};
+use qlease_core::{MonotonicTime, TrustBundle, WallTime};
 use qlease_registry::{
     Acknowledgement, Command, DECISION_ENTRY_COUNT_MAX, DECISION_SIZE_MAX, Decision,
     DecisionDigest, RobotChange, SignedDecision,
@@ -49,10 +49,19 @@ impl Client {
 
     /// Creates a new decision with this operator's approval.
     pub fn sign_decision(&self, command: Command, reason: &str) -> SignedDecision {
+        self.sign_decision_at(command, reason, qlease_clock::read_wall_time())
+    }
+
+    fn sign_decision_at(
+        &self,
+        command: Command,
+        reason: &str,
+        created_at: WallTime,
+    ) -> SignedDecision {
         let decision = Decision {
             cluster_id: self.get_trust_bundle().cluster,
             request_id: generate_random_bytes(),
-            created_at: qlease_clock::read_wall_time(),
+            created_at,
             author: self.compute_key_fingerprint(),
             reason: reason.into(),
             command,
@@ -65,15 +74,16 @@ impl Client {
         signed.add_approval(&self.signing_key);
     }
 
-    /// Signs `changes` as few decisions. Adjacent changes of one robot stay in one decision.
+    /// Signs `changes` as few decisions with one time. Adjacent changes of a robot share a decision.
     pub fn sign_robot_changes(
         &self,
         changes: Vec<RobotChange>,
         reason: &str,
     ) -> Vec<SignedDecision> {
+        let created_at = qlease_clock::read_wall_time();
         let batches = split_into_batches(&changes).into_iter();
         batches
-            .map(|batch| self.sign_decision(Command::ChangeRobots(batch), reason))
+            .map(|batch| self.sign_decision_at(Command::ChangeRobots(batch), reason, created_at))
             .collect()
     }
 
@@ -137,13 +147,33 @@ impl Client {
     ) -> Result<Acknowledgement, ClientError> {
         signed.validate()?;
         let digest = signed.compute_digest();
+        match self
+            .require_rules_version(signed.decision.command.get_rules_version())
+            .await
+        {
+            Err(ClientError::NoQuorum(details)) => {
+                return Err(ClientError::NotSent { digest, details });
+            }
+            result => result?,
+        }
+        let set_failure = |message: Option<&str>| {
+            if let Some(store) = &self.pending_store {
+                store.set_failure(digest, message);
+            }
+        };
+        set_failure(None);
         let is_key_confirmed = self.is_key_confirmed.load(Ordering::Relaxed)
             || signed.decision.author != self.compute_key_fingerprint();
         let create_submission = |now, bundle| {
             Submission::new(now, signed.clone(), bundle, self.timeout, is_key_confirmed)
         };
-        self.run_submission(digest, create_submission, on_progress)
-            .await
+        let result = self
+            .run_submission(digest, create_submission, on_progress)
+            .await;
+        if let Err(error @ ClientError::Rejected(_)) = &result {
+            set_failure(Some(&error.to_string()));
+        }
+        result
     }
 
     async fn run_submission(

@@ -27,8 +27,26 @@ pub struct DecisionSummary {
     pub approved_by: Vec<String>,
     /// The author's reason.
     pub reason: String,
+    /// Whether its entries took effect.
+    pub result: DecisionResult,
+    /// The number of entries that took effect.
+    pub applied_count: usize,
+    /// The number of entries that changed nothing.
+    pub rejected_count: usize,
     /// What was decided.
     pub entries: Vec<EntrySummary>,
+}
+
+/// Whether the entries of a committed decision took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DecisionResult {
+    /// All of them did.
+    Applied,
+    /// Some of them did.
+    PartlyApplied,
+    /// None did.
+    Rejected,
 }
 
 /// One entry of a decision.
@@ -61,7 +79,20 @@ impl SiteDirectory {
         for (summary, outcome) in entries.iter_mut().zip(&record.outcomes) {
             summary.result = outcome.into();
         }
+        let applied_count = record
+            .outcomes
+            .iter()
+            .filter(|outcome| outcome.is_applied())
+            .count();
+        let rejected_count = record.outcomes.len() - applied_count;
         DecisionSummary {
+            result: match (applied_count, rejected_count) {
+                (_, 0) => DecisionResult::Applied,
+                (0, _) => DecisionResult::Rejected,
+                _ => DecisionResult::PartlyApplied,
+            },
+            applied_count,
+            rejected_count,
             sequence: record.sequence,
             digest: record.digest,
             epoch: record.epoch,

@@ -4,7 +4,8 @@
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
-use qlease_client::inventory::{parse_inventory, parse_robot_ids};
+use qlease_client::inventory::parse_inventory;
+use qlease_client::{parse_labels, split_robot_ids};
 use qlease_config::{GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig};
 use qlease_core::{Digest, PublicKey, RobotId, SignatureSuite, Timing, TrustBundle};
 use qlease_dst::Setup;
@@ -27,11 +28,13 @@ bursts = [{ at_s = 5.0, duration_s = 5.0, count = 5, site = "north" }]
 "#;
 
 pub(crate) fn check_text(input: &[u8]) -> bool {
-    let is_csv = parse_inventory(input).is_ok() | parse_robot_ids(input).is_ok();
+    let is_csv = parse_inventory(input).is_ok();
     let Ok(text) = str::from_utf8(input) else {
         return is_csv;
     };
     is_csv
+        | !split_robot_ids(text).is_empty()
+        | parse_labels(text).is_ok()
         | check_round_trip::<RobotId>(text)
         | check_round_trip::<Digest>(text)
         | check_round_trip::<PublicKey>(text)

@@ -2,8 +2,8 @@
 
 use std::process::ExitCode;
 
-use qlease_client::ClientError;
 use qlease_client::archive::ArchiveError;
+use qlease_client::{ClientError, InputError};
 
 /// A failure that a script handles differently from a general error (exit code 1).
 #[derive(Debug, thiserror::Error)]
@@ -11,7 +11,7 @@ pub enum CommandError {
     /// The arguments do not make a complete command.
     #[error("{0}")]
     Usage(String),
-    /// The cluster refused at least one entry.
+    /// The change was not applied to at least one ID or entry.
     #[error("{0}")]
     Rejected(String),
     /// At least one entry may or may not be applied (R3).
@@ -35,7 +35,14 @@ pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
         _ => error.downcast_ref(),
     };
     ExitCode::from(match (error.downcast_ref(), client_error) {
-        (Some(CommandError::Usage(_)), _) => USAGE,
+        (Some(CommandError::Usage(_)), _)
+        | (_, Some(ClientError::Input(InputError::EmptySelector))) => USAGE,
+        (
+            _,
+            Some(ClientError::Input(
+                InputError::MixedRevocations(_) | InputError::BulkRetirement { .. },
+            )),
+        ) => REJECTED,
         (Some(CommandError::Rejected(_)), _) | (_, Some(ClientError::Rejected(_))) => REJECTED,
         (Some(CommandError::OutcomeUnknown(_)), _)
         | (_, Some(ClientError::OutcomeUnknown { .. })) => OUTCOME_UNKNOWN,

@@ -32,7 +32,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            terminal::print_note(format_args!("error: {error:#}"));
             exit_code::get_exit_code(&error)
         }
     }

@@ -1,6 +1,9 @@
 //! Results on standard output; notes, progress and questions on standard error.
 //!
 //! Reasons and replica reports are untrusted text, so control characters are always escaped.
+//!
+//! Only a command whose purpose is its output fails on an output error. For any other, such an error
+//! changes neither the effect nor the exit code.
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, IsTerminal, Write};
@@ -36,6 +39,30 @@ impl OutputFormat {
             writeln!(output)
         })
     }
+
+    /// Does [`Self::print_result`] for a command that has had an effect. An output error is a warning.
+    pub fn print_outcome(self, value: &impl Serialize, format_text: impl FnOnce() -> String) {
+        if let Err(error) = self.print_result(value, format_text) {
+            print_note(format_args!(
+                "warning: cannot write to standard output: {error}"
+            ));
+        }
+    }
+}
+
+/// Prints the outcome of a command that has only text output.
+pub fn print_message(message: impl Display) {
+    OutputFormat::Text.print_outcome(&(), || message.to_string());
+}
+
+/// Prints one line on standard error.
+pub fn print_note(note: impl Display) {
+    write_standard_error(&format!("{note}\n"));
+}
+
+fn write_standard_error(text: &str) {
+    // There is no other stream on which to report an error.
+    let _ = io::stderr().write_all(text.as_bytes());
 }
 
 /// Writes to standard output. A reader that stops early, such as `head`, is not an error.
@@ -80,7 +107,7 @@ pub fn print_notes(prefix: &str, items: &[impl Display]) {
         .map(|item| escape_text(&format!("{prefix}: {item}")));
     let lines: Vec<_> = lines.collect();
     if !lines.is_empty() {
-        eprintln!("{}{}", lines.join("\n"), format_remainder(items.len()));
+        print_note(lines.join("\n") + &format_remainder(items.len()));
     }
 }
 
@@ -135,9 +162,9 @@ impl Confirmation {
         if self.is_confirmed {
             return Ok(());
         }
-        eprint!("{} [y/N] ", format_question());
+        write_standard_error(&format!("{} [y/N] ", format_question()));
         if !io::stdin().is_terminal() {
-            eprintln!();
+            print_note("");
             return Err(CommandError::Usage(
                 "standard input is not a terminal; pass --yes to confirm".into(),
             )

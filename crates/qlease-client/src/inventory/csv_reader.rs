@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use csv::StringRecord;
-use qlease_core::id::RobotIdError;
 use qlease_core::{Digest, RobotId};
-use qlease_registry::{Labels, RobotStatus};
+use qlease_registry::RobotStatus;
 use unicode_normalization::UnicodeNormalization;
 
 use super::{Inventory, InventoryRow, NamedEnrolment, RowError};
+use crate::input::{parse_labels, remove_invisible_characters};
 
 /// Largest file in bytes: 1,000,000 rows of about 250 bytes.
 pub const CSV_SIZE_MAX: u64 = 256 << 20;
@@ -33,10 +33,6 @@ pub enum CsvError {
     MissingColumn { line: u64, column: &'static str },
     #[error("line {line}: header has the column {column:?} twice")]
     DuplicateColumn { line: u64, column: &'static str },
-    #[error("line {line}: {cause}")]
-    InvalidId { line: u64, cause: RobotIdError },
-    #[error("file has no robot ID")]
-    NoIds,
     #[error(transparent)]
     Syntax(#[from] csv::Error),
 }
@@ -68,25 +64,61 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
     Ok(inventory)
 }
 
-/// Parses a file with one robot ID on each line, and at least one.
-pub fn parse_robot_ids(bytes: &[u8]) -> Result<Vec<RobotId>, CsvError> {
-    let text = decode_text(bytes)?;
-    let lines = (1..)
-        .zip(text.lines().map(str::trim))
-        .filter(|(_, text)| !text.is_empty());
-    let robot_ids = lines.map(|(line, text)| {
-        text.parse()
-            .map_err(|cause| CsvError::InvalidId { line, cause })
-    });
-    let robot_ids: Vec<_> = robot_ids.collect::<Result<_, _>>()?;
-    if robot_ids.is_empty() {
-        return Err(CsvError::NoIds);
-    }
-    Ok(robot_ids)
+/// Returns the ID column of a table, or `None` if `text` has no such header with a row below it.
+///
+/// A row above the header or without an ID is returned whole, because it may hold IDs too.
+pub(crate) fn read_id_column(text: &str) -> Option<Vec<String>> {
+    let is_id_name = |name: &str| {
+        Column::from_name(name) == Some(Column::Id)
+            || ["robot", "target"]
+                .iter()
+                .any(|other| name.eq_ignore_ascii_case(other))
+    };
+    DELIMITERS.into_iter().find_map(|delimiter| {
+        let read_rows = || {
+            read_records(text, delimiter)
+                .flatten()
+                .map(|(_, record)| record)
+        };
+        let (header_index, header) = read_rows()
+            .take(PREAMBLE_ROW_COUNT_MAX)
+            .enumerate()
+            .find(|(_, record)| record.len() > 1 && record.iter().any(is_id_name))?;
+        let id_indexes: Vec<_> = (0..header.len())
+            .filter(|&index| is_id_name(&header[index]))
+            .collect();
+        let join_cells = |record: &StringRecord| {
+            record
+                .iter()
+                .collect::<Vec<_>>()
+                .join(" ")
+                .trim()
+                .to_owned()
+        };
+        let [id_index] = id_indexes[..] else {
+            return Some(vec![join_cells(&header)]);
+        };
+        read_rows().nth(header_index + 1)?;
+        let is_content = |record: &StringRecord| {
+            *record != header
+                && record.as_slice().contains(char::is_alphanumeric)
+                && !record.as_slice().starts_with("sep=")
+        };
+        let rows = read_rows()
+            .enumerate()
+            .filter(|(_, record)| is_content(record));
+        let cells = rows.map(|(row_index, record)| match record.get(id_index) {
+            Some(cell) if row_index > header_index && !cell.is_empty() => {
+                cell.trim_matches(['\'', '"', '`']).into()
+            }
+            _ => join_cells(&record),
+        });
+        Some(cells.collect())
+    })
 }
 
 /// Returns the text in composed Unicode form, with line feeds as the only line ending.
-fn decode_text(bytes: &[u8]) -> Result<String, CsvError> {
+pub fn decode_text(bytes: &[u8]) -> Result<String, CsvError> {
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
     if is_malformed {
         return Err(CsvError::UnknownEncoding);
@@ -277,7 +309,10 @@ impl Header {
                 .map(String::from)
                 .collect(),
             labels: has_labels
-                .then(|| self.parse_cell::<Labels>(record, Column::Labels))
+                .then(|| {
+                    parse_labels(self.get_cell(record, Column::Labels))
+                        .map_err(|error| format!("column labels: {error}"))
+                })
                 .transpose()?,
         })
     }
@@ -287,7 +322,8 @@ impl Header {
         record: &StringRecord,
         column: Column,
     ) -> Result<T, String> {
-        self.get_cell(record, column)
+        remove_invisible_characters(self.get_cell(record, column))
+            .trim()
             .parse()
             .map_err(|error| format!("column {}: {error}", column.get_name()))
     }

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use crate::input::format_labels;
 use crate::{DecisionSummary, RobotView};
 
 /// Writes `robots` in the form that [`parse_inventory`](super::parse_inventory) reads.
@@ -16,7 +17,7 @@ pub fn write_inventory_csv(output: impl Write, robots: &[RobotView]) -> io::Resu
                 .key_hash
                 .map(|key_hash| key_hash.to_string())
                 .unwrap_or_default(),
-            robot.labels.to_string(),
+            format_labels(&robot.labels),
             robot.status.to_string(),
         ]
     });

@@ -17,7 +17,7 @@ use crate::{InputError, SiteDirectory};
 pub enum ExistingRobots {
     /// Report the row as an error.
     Reject,
-    /// Apply the row's site, zones, labels, and a revoked or retired status.
+    /// Apply the row's site, zones, labels, and a revoked status.
     Update,
 }
 
@@ -53,6 +53,8 @@ enum Conflict {
     StateDiffers,
     #[error("robot is active and cannot become unenrolled; use `qlease robot revoke` or `retire`")]
     UnenrolledRow,
+    #[error("robot is active, and an import retires no active robot; use `qlease robot retire`")]
+    RetiredRow,
 }
 
 /// Plans the import of `inventory`. `records` holds the current record of each row's robot.
@@ -101,6 +103,9 @@ impl ImportPlan {
         let (changes, counter) = if let Some(enrolment) = record.get_active_enrolment() {
             if row.status == RobotStatus::Unenrolled {
                 return Err(Conflict::UnenrolledRow);
+            }
+            if row.status == RobotStatus::Retired {
+                return Err(Conflict::RetiredRow);
             }
             let mut actions = match &row.enrolment {
                 Some(target) => plan_update(enrolment, record.version, target, sites)?,

@@ -1,7 +1,7 @@
 //! CSV as spreadsheets save it, and exports that spreadsheets open.
 
 use qlease_client::inventory::*;
-use qlease_client::{DecisionSummary, EntryResult, EntrySummary, RobotView};
+use qlease_client::{DecisionResult, DecisionSummary, EntryResult, EntrySummary, RobotView};
 use qlease_registry::RobotStatus;
 
 use crate::mock_cluster::hash_key;
@@ -87,11 +87,6 @@ fn an_unreadable_file_is_reported_with_its_cause() {
         parse_inventory(b"id,site\na,S\xfcd"),
         Err(CsvError::UnknownEncoding)
     ));
-    assert!(matches!(parse_robot_ids(b"\r\n"), Err(CsvError::NoIds)));
-    assert!(matches!(
-        parse_robot_ids(b"a\n\nb c\n"),
-        Err(CsvError::InvalidId { line: 3, .. })
-    ));
 }
 
 #[test]
@@ -124,6 +119,9 @@ fn an_exported_reason_is_not_a_formula() {
         author: "ana".into(),
         approved_by: Vec::new(),
         reason: "\t=HYPERLINK(\"x\")".into(),
+        result: DecisionResult::Applied,
+        applied_count: 1,
+        rejected_count: 0,
         entries: vec![EntrySummary {
             action: "revoke",
             target: "a".into(),

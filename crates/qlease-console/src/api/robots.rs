@@ -132,7 +132,7 @@ async fn search_among_robots(
     }
     let mut robots = Vec::new();
     for chunk in ids.chunks(PAGE_SIZE_MAX) {
-        selector.ids = chunk.iter().copied().cloned().collect();
+        selector.ids = chunk.iter().map(ToString::to_string).collect();
         robots.extend(
             state
                 .client

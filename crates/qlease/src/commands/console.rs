@@ -6,6 +6,8 @@ use qlease_config::{ConfigFile, OperatorConfig};
 use qlease_console::{AccessToken, Console};
 use qlease_monitoring::listen_for_shutdown;
 
+use crate::terminal::print_message;
+
 #[derive(clap::Args)]
 pub struct ConsoleArguments {
     /// The operator's configuration file
@@ -29,12 +31,12 @@ pub async fn run_command(arguments: &ConsoleArguments) -> anyhow::Result<()> {
     };
     let console = Console::start(&config, arguments.port, token).await?;
     match &arguments.token_file {
-        Some(path) => println!(
+        Some(path) => print_message(format_args!(
             "Console: http://{}/#token=TOKEN, with the token in {}",
             console.get_address(),
             path.display()
-        ),
-        None => println!("Console: {}", console.get_url()),
+        )),
+        None => print_message(format_args!("Console: {}", console.get_url())),
     }
     shutdown.await;
     Ok(())

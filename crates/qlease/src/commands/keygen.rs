@@ -10,6 +10,8 @@ use qlease_config::keys::{
 use qlease_core::SignatureSuite;
 use qlease_registry::validate_name;
 
+use crate::terminal::print_message;
+
 #[derive(clap::Subcommand)]
 pub enum KeygenCommand {
     /// Write identity.key, attestation.key and replica.pub
@@ -67,10 +69,10 @@ pub fn run_command(command: KeygenCommand) -> anyhow::Result<()> {
             output_directory.join(OPERATOR_PUBLIC_FILE_NAME),
         ),
     };
-    println!(
+    print_message(format_args!(
         "Wrote {} with fingerprint {}",
         public_key_file.display(),
         public_key.compute_fingerprint()
-    );
+    ));
     Ok(())
 }

@@ -28,7 +28,7 @@ fn operator_changes_need_the_threshold_but_one_operator_can_revoke() {
         cluster.run_for_json("decision submit proposal");
     };
     apply_proposal(addition);
-    let revocation = "robot revoke a --reason test --yes --config eva.toml";
+    let revocation = "robot revoke a --block-unknown --reason test --yes --config eva.toml";
     cluster.run_for_json(revocation);
     apply_proposal("operator remove eva");
     cluster

@@ -30,7 +30,7 @@ fn a_robot_passes_through_its_life_cycle() {
     cluster.run_for_json("robot retire a --reason \u{1b}[2Jsold --yes");
     cluster
         .run_command("robot reinstate a --reason test --yes")
-        .assert_failure(3, "retired permanently");
+        .assert_failure(3, "robot is retired");
     for arguments in ["robot explain a", "audit list"] {
         let text = cluster.run_command(arguments).assert_success().stdout;
         assert!(
@@ -52,7 +52,11 @@ fn a_bulk_revocation_needs_a_selector_and_a_confirmation() {
         ("--site north --ids-from empty.txt --yes", 1, "no robot ID"),
         ("--site nroth --yes", 1, "site \"nroth\" does not exist"),
         ("--site north --zone lift --yes", 1, "no robot matches"),
-        ("r0 --label parity=1 --yes", 1, "excludes this ID: r0"),
+        (
+            "r0 --label parity=1 --yes",
+            3,
+            "r0: another condition excludes",
+        ),
     ] {
         cluster
             .run_command(&format!("robot revoke --reason test {arguments}"))
@@ -62,10 +66,7 @@ fn a_bulk_revocation_needs_a_selector_and_a_confirmation() {
     assert_eq!(cluster.list_ids("--status revoked"), "");
 
     cluster.run_for_json("robot revoke --site north --label parity=1 --reason test --yes");
-    assert_eq!(
-        cluster.run_for_json("robot revoke r9 --reason test --yes")["unknown_ids"],
-        json!(["r9"])
-    );
+    cluster.run_for_json("robot revoke r9 --block-unknown --reason test --yes");
     assert_eq!(cluster.list_ids("--status revoked"), "r1 r3 r9");
     cluster.run_for_json("robot export --out export.csv");
     assert_eq!(

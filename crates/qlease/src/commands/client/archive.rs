@@ -69,7 +69,7 @@ pub fn print_archive(archive: &VerifiedArchive, output: OutputFormat) -> anyhow:
         "site_count": registry.sites().len(),
         "robot_count": registry.robots().len(),
     });
-    output.print_result(&summary, || {
+    output.print_outcome(&summary, || {
         format!(
             "Verified {} of cluster {}, with {} and {}.\nLast decision: {last_decision_at}\nLog hash:      {}",
             format_count(head.sequence as usize, "decision"),
@@ -78,7 +78,8 @@ pub fn print_archive(archive: &VerifiedArchive, output: OutputFormat) -> anyhow:
             format_count(registry.robots().len(), "robot"),
             head.log_hash
         )
-    })
+    });
+    Ok(())
 }
 
 fn read_archive(path: &Path, bundle: &TrustBundle) -> anyhow::Result<VerifiedArchive> {

@@ -1,7 +1,7 @@
 //! `qlease audit`.
 
 use qlease_client::inventory::write_audit_csv;
-use qlease_client::{DecisionSummary, EntryResult};
+use qlease_client::{DecisionResult, DecisionSummary};
 
 use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
 use super::session::{Session, SessionArguments};
@@ -58,15 +58,17 @@ pub fn format_decisions(decisions: &[DecisionSummary]) -> String {
         actions.dedup();
         let (target, result) = match &decision.entries[..] {
             [entry] => (entry.target.clone(), entry.result.to_string()),
-            entries => {
-                let applied = entries
-                    .iter()
-                    .filter(|entry| matches!(entry.result, EntryResult::Applied { .. }));
-                (
-                    format_count(entries.len(), "change"),
-                    format!("{} applied", applied.count()),
-                )
-            }
+            entries => (
+                format_count(entries.len(), "change"),
+                match decision.result {
+                    DecisionResult::Applied => format!("{} applied", decision.applied_count),
+                    DecisionResult::PartlyApplied => format!(
+                        "{} applied, {} rejected",
+                        decision.applied_count, decision.rejected_count
+                    ),
+                    DecisionResult::Rejected => format!("{} rejected", decision.rejected_count),
+                },
+            ),
         };
         [
             decision.sequence.to_string(),

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
 use super::report::{check_report, check_results};
 use super::session::{Session, SessionArguments};
-use crate::terminal::{Confirmation, format_count};
+use crate::terminal::{Confirmation, format_count, print_note};
 
 #[derive(clap::Subcommand)]
 pub enum BackupCommand {
@@ -67,7 +67,9 @@ async fn restore_backup(
         .map(check_absent)
         .transpose()?;
     let backup_time = format_time(archive.last_entry.signed.decision.created_at);
-    eprintln!("warning: the backup ends at {backup_time} and lacks any later revocation");
+    print_note(format_args!(
+        "warning: the backup ends at {backup_time} and lacks any later revocation"
+    ));
     arguments.confirmation.require_confirmation(|| {
         format!(
             "Restore {} and {}?",
@@ -123,7 +125,7 @@ async fn restore_robots(
     } else {
         ActiveRobots::Revoked
     };
-    let mut plan = plan_robot_restore(
+    let plan = plan_robot_restore(
         backup,
         records,
         &session.client.get_site_directory().await?,
@@ -137,10 +139,19 @@ async fn restore_robots(
             .collect();
         write_file(path, lines.concat().as_bytes(), FileAccess::Public)?;
     }
-    let report = session
-        .apply_changes(std::mem::take(&mut plan.changes), reason)
+    // Separate decisions, so that confirming the restored robots lifts no revocation of the backup.
+    let (unconfirmed_changes, changes) = plan
+        .changes
+        .into_iter()
+        .partition(|change| plan.unconfirmed_ids.binary_search(&change.robot_id).is_ok());
+    let report = session.apply_changes(changes, reason).await;
+    let unconfirmed_report = session
+        .apply_changes(
+            unconfirmed_changes,
+            &format!("{reason}; revoked until confirmed"),
+        )
         .await;
-    check_report(&report)?;
+    check_report(&report).and(check_report(&unconfirmed_report))?;
     let unconfirmed_count = plan.unconfirmed_ids.len();
     let summary = json!({
         "active_count": plan.active_count,
@@ -148,11 +159,12 @@ async fn restore_robots(
         "removed_count": plan.removed_count,
         "existing_count": plan.existing_count,
     });
-    session.output.print_result(&summary, || {
+    session.output.print_outcome(&summary, || {
         format!(
             "Restored robots: {} active, {unconfirmed_count} revoked until confirmed, {} revoked or retired \
              as before, {} already known.\nOperators are not restored; add them with `qlease operator add`.",
             plan.active_count, plan.removed_count, plan.existing_count
         )
-    })
+    });
+    Ok(())
 }

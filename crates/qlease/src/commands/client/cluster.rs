@@ -54,14 +54,15 @@ pub async fn run_command(command: ClusterCommand, session: &Session) -> anyhow::
             let bundle = &configuration.trust_bundle;
             write_trust_bundle(&output_file, bundle)?;
             let (epoch, hash) = (bundle.epoch, bundle.compute_hash());
-            return session
+            session
                 .output
-                .print_result(&json!({ "epoch": epoch, "hash": hash }), || {
+                .print_outcome(&json!({ "epoch": epoch, "hash": hash }), || {
                     format!(
                         "Wrote {}: epoch {epoch}, hash {hash}",
                         output_file.display()
                     )
                 });
+            return Ok(());
         }
     };
     propose_change(change, &configuration, &proposal, session).await

@@ -2,16 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use qlease_client::{DecisionState, DecisionStatus, format_time};
-use qlease_config::{FileAccess, read_file, write_file};
+use qlease_client::{ClientError, DecisionState, DecisionStatus, format_time, read_decision_file};
+use qlease_config::{FileAccess, write_file};
 use qlease_core::codec;
 use qlease_registry::{
-    Command, Configuration, ConfigurationChange, DecisionDigest, REQUEST_SIZE_MAX, SignedDecision,
+    Command, Configuration, ConfigurationChange, DecisionDigest, SignedDecision,
 };
 use serde_json::json;
 
 use super::audit::format_decisions;
+use super::pending::{list_pending_decisions, resend_pending_decisions};
 use super::report::check_results;
 use super::session::{DecisionArguments, Session};
 use crate::exit_code::CommandError;
@@ -23,6 +23,14 @@ pub enum DecisionCommand {
     Status {
         /// The digest that the submitting command printed
         digest: DecisionDigest,
+    },
+    /// List your removals of trust that are kept on disk because they are not acknowledged
+    Pending,
+    /// Send the pending decisions again; sending one twice is harmless
+    Resend {
+        /// Only these decisions [default: all]
+        #[arg(value_name = "DIGEST")]
+        digests: Vec<DecisionDigest>,
     },
     /// Show a proposal file and add your signature to it
     Approve {
@@ -54,7 +62,7 @@ pub async fn run_command(command: DecisionCommand, session: &Session) -> anyhow:
             let status = session.client.get_decision_status(digest).await?;
             session
                 .output
-                .print_result(&status, || format_status(&status))?;
+                .print_outcome(&status, || format_status(&status, session));
             match status.state {
                 DecisionState::Acknowledged => Ok(check_results(&status.results)?),
                 _ => {
@@ -62,6 +70,8 @@ pub async fn run_command(command: DecisionCommand, session: &Session) -> anyhow:
                 }
             }
         }
+        DecisionCommand::Pending => list_pending_decisions(session),
+        DecisionCommand::Resend { digests } => resend_pending_decisions(&digests, session).await,
         DecisionCommand::Approve { file, confirmation } => {
             let mut signed = read_proposal(&file, session)?;
             let configuration = session.client.get_configuration().await?;
@@ -71,9 +81,14 @@ pub async fn run_command(command: DecisionCommand, session: &Session) -> anyhow:
             write_proposal(&file, &signed, &configuration, session)
         }
         DecisionCommand::Submit { file } => {
-            session
+            let result = session
                 .submit_decision(&read_proposal(&file, session)?)
-                .await
+                .await;
+            // Any holder of the file may have submitted it before.
+            result.map_err(|error| match error.downcast::<ClientError>() {
+                Ok(error) => error.assume_earlier_send().into(),
+                Err(error) => error,
+            })
         }
     }
 }
@@ -112,9 +127,7 @@ pub async fn propose_change(
 }
 
 fn read_proposal(path: &Path, session: &Session) -> anyhow::Result<SignedDecision> {
-    let signed: SignedDecision =
-        codec::decode(&read_file(path, REQUEST_SIZE_MAX as u64)?, REQUEST_SIZE_MAX)
-            .with_context(|| format!("{} is not a proposal file", path.display()))?;
+    let signed = read_decision_file(path)?;
     let (actual, expected) = (
         signed.decision.cluster_id,
         session.client.get_trust_bundle().cluster,
@@ -139,7 +152,7 @@ fn write_proposal(
     write_file(path, &codec::encode(signed), FileAccess::Public)?;
     let (approval_count, threshold) = (signed.approvals.len(), configuration.approval_threshold);
     let summary = json!({ "digest": signed.compute_digest(), "approval_count": approval_count, "approval_threshold": threshold });
-    session.output.print_result(&summary, || {
+    session.output.print_outcome(&summary, || {
         let path = path.display();
         let next_step = if approval_count < usize::from(threshold) {
             "Another administrator runs `qlease decision approve"
@@ -147,7 +160,8 @@ fn write_proposal(
             "Run `qlease decision submit"
         };
         format!("{path} has {approval_count} of {threshold} approvals. {next_step} {path}`.")
-    })
+    });
+    Ok(())
 }
 
 async fn describe_proposal(
@@ -186,10 +200,10 @@ async fn describe_proposal(
     ))
 }
 
-fn format_status(status: &DecisionStatus) -> String {
+fn format_status(status: &DecisionStatus, session: &Session) -> String {
     let state = match status.state {
         DecisionState::NotCommitted => {
-            "The decision is not in the log. A replica that holds it can still commit it."
+            return escape_text(&session.client.describe_uncommitted_decision(status.digest));
         }
         DecisionState::Committed => "The decision is committed, but no quorum of receipts arrived.",
         DecisionState::Acknowledged => "The decision is committed, with a quorum of receipts.",

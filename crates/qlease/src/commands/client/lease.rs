@@ -75,7 +75,7 @@ pub async fn run_command(command: LeaseCommand, session: &SessionArguments) -> a
         LeaseCommand::Fetch(arguments) => fetch_lease_file(arguments, session).await?,
         LeaseCommand::Verify(arguments) => verify_lease_file(&arguments, session)?,
     };
-    session.output.print_result(&report, || {
+    session.output.print_outcome(&report, || {
         format!(
             "Lease of {} is valid for {} ms: site version {}, epoch {}, {} signatures, expiry {}",
             report.robot_id,
@@ -85,7 +85,8 @@ pub async fn run_command(command: LeaseCommand, session: &SessionArguments) -> a
             report.signers.len(),
             report.expires_at
         )
-    })
+    });
+    Ok(())
 }
 
 async fn fetch_lease_file(

@@ -8,6 +8,7 @@ mod decision;
 mod lease;
 mod limit;
 mod operator;
+mod pending;
 mod report;
 mod robot;
 mod rules;
@@ -53,8 +54,18 @@ pub struct CommandGroup<T: clap::Subcommand> {
     session: SessionArguments,
 }
 
-#[tokio::main(worker_threads = 4)]
-pub async fn run_command(command: ClientCommand) -> anyhow::Result<()> {
+pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(dispatch_command(command));
+    // Dropping the runtime would wait for a blocked name lookup.
+    runtime.shutdown_background();
+    result
+}
+
+async fn dispatch_command(command: ClientCommand) -> anyhow::Result<()> {
     match command {
         ClientCommand::Status(session) => status::show_status(&session.connect()?).await,
         ClientCommand::Site(group) => {

@@ -1,9 +1,9 @@
 //! Converts the results of a submission to text and to an exit code.
 
-use qlease_client::{ChangeReport, EntryResult};
+use qlease_client::{ChangeReport, ChangeState, CorrectedId, EntryResult, UnappliedId};
 
 use crate::exit_code::CommandError;
-use crate::terminal::{format_count, print_notes};
+use crate::terminal::{escape_text, format_count, print_note, print_notes};
 
 pub fn format_report(report: &ChangeReport) -> String {
     let mut text = format!(
@@ -11,46 +11,79 @@ pub fn format_report(report: &ChangeReport) -> String {
         report.applied_count,
         format_count(report.entries.len(), "change")
     );
+    if !report.not_applied.is_empty() {
+        text += &format!(
+            " Not applied to {}.",
+            format_count(report.not_applied.len(), "ID")
+        );
+    }
     if let Some(effective_at) = &report.effective_at {
         text += &format!(" The removed trust ends on every robot by {effective_at}.");
     }
     text
 }
 
-/// Prints the warnings and errors of `report`, and fails unless every entry is acknowledged.
+/// Names every ID that the change misses, however many there are.
+pub fn print_selection_notes(corrected_ids: &[CorrectedId], not_applied: &[UnappliedId]) {
+    print_notes("note", corrected_ids);
+    for unapplied in not_applied {
+        print_note(escape_text(&format!("not applied: {unapplied}")));
+    }
+}
+
+/// Prints the warnings and errors of `report`, and fails unless the change applies to every ID.
 pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
-    print_notes(
-        "warning: check the spelling of this ID, which is not enrolled",
-        &report.unknown_ids,
-    );
-    let rejections = report
-        .entries
+    print_selection_notes(&report.corrected_ids, &report.not_applied);
+    let errors: Vec<_> = report
+        .decisions
         .iter()
-        .filter_map(|entry| match &entry.result {
-            EntryResult::Rejected { error } => {
-                Some(format!("{} {}: {error}", entry.action, entry.id))
-            }
-            _ => None,
-        });
-    print_notes("rejected", &rejections.collect::<Vec<_>>());
-    if report.unknown_count > 0 {
-        let errors = report
-            .decisions
-            .iter()
-            .filter_map(|decision| decision.error.as_ref());
-        print_notes("note", &errors.collect::<Vec<_>>());
-        return Err(CommandError::OutcomeUnknown(format!(
+        .filter_map(|decision| decision.error.as_ref())
+        .collect();
+    print_notes("note", &errors);
+    for entry in &report.entries {
+        if let EntryResult::Rejected { error } = &entry.result
+            && report.state != ChangeState::Refused
+        {
+            print_note(escape_text(&format!(
+                "rejected: {} {}: {error}",
+                entry.action, entry.id
+            )));
+        }
+    }
+    for decision in report
+        .decisions
+        .iter()
+        .filter(|_| report.state.is_pending())
+    {
+        if let Some(path) = &decision.pending_file {
+            print_note(format_args!(
+                "note: the decision is kept in {path}; send it again with `qlease decision resend`"
+            ));
+        }
+        if let Some(error) = &decision.storage_error {
+            print_note(format_args!(
+                "warning: cannot keep the decision on disk, so repeat the command: {error}"
+            ));
+        }
+    }
+    match report.state {
+        ChangeState::Acknowledged => Ok(()),
+        ChangeState::Rejected => Err(CommandError::Rejected(format!(
+            "{} not applied",
+            format_count(report.rejected_count + report.not_applied.len(), "change")
+        ))),
+        ChangeState::Refused => Err(CommandError::Rejected(
+            "the change was refused and cannot commit".into(),
+        )),
+        ChangeState::NotSent => Err(CommandError::NoQuorum(format!(
+            "{} not sent to any replica",
+            format_count(report.not_sent_count, "change")
+        ))),
+        ChangeState::OutcomeUnknown => Err(CommandError::OutcomeUnknown(format!(
             "outcome of {} is unknown; resolve it with `qlease decision status DIGEST`",
             format_count(report.unknown_count, "change")
-        )));
+        ))),
     }
-    if report.rejected_count > 0 {
-        return Err(CommandError::Rejected(format!(
-            "cluster rejected {}",
-            format_count(report.rejected_count, "change")
-        )));
-    }
-    Ok(())
 }
 
 /// Fails with the first rejection among `results`.

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use qlease_client::{ChangeReport, Client, ClientOptions, DEFAULT_TIMEOUT, EntryResult, Progress};
+use qlease_client::{
+    ChangeReport, Client, ClientOptions, DEFAULT_TIMEOUT, EntryResult, Progress, SignedChange,
+};
 use qlease_config::{ConfigFile, OperatorConfig};
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{RobotChange, SignedDecision};
@@ -11,7 +13,7 @@ use serde_json::json;
 
 use super::report::{check_report, check_results, format_report};
 use crate::exit_code::CommandError;
-use crate::terminal::{Confirmation, OutputFormat, create_progress_bar};
+use crate::terminal::{Confirmation, OutputFormat, create_progress_bar, print_note};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection and output")]
@@ -81,12 +83,12 @@ pub struct Session {
 impl Session {
     /// Submits `signed` and prints its result. Fails unless every entry is acknowledged (R3).
     pub async fn submit_decision(&self, signed: &SignedDecision) -> anyhow::Result<()> {
-        eprintln!("Submitted decision {}", signed.compute_digest());
+        print_note(format_args!("Sending decision {}", signed.compute_digest()));
         let record = self.client.submit_decision(signed).await?.record;
         let results: Vec<_> = record.outcomes.iter().map(EntryResult::from).collect();
         let summary = json!({ "digest": record.digest, "sequence": record.sequence, "epoch": record.epoch, "results": results });
         let outcome = check_results(&results);
-        self.output.print_result(&summary, || {
+        self.output.print_outcome(&summary, || {
             let verb = if outcome.is_ok() {
                 "Acknowledged"
             } else {
@@ -96,37 +98,43 @@ impl Session {
                 "{verb} at log sequence {} in epoch {}.",
                 record.sequence, record.epoch
             )
-        })?;
+        });
         Ok(outcome?)
     }
 
-    /// Submits `changes`. Each digest is printed first, so that an interrupted command can be resolved.
+    /// Signs and submits `changes`.
     pub async fn apply_changes(&self, changes: Vec<RobotChange>, reason: &str) -> ChangeReport {
-        let progress_bar = create_progress_bar(changes.len(), "changes");
-        let show_progress = |signed: &SignedDecision, progress| match progress {
-            Progress::Submitted => {
-                progress_bar.suspend(|| eprintln!("Submitted decision {}", signed.compute_digest()))
-            }
-            Progress::Committed => {
-                progress_bar.inc(signed.decision.command.get_robot_changes().len() as u64)
-            }
-            Progress::Acknowledged => {}
-        };
-        self.client
-            .apply_changes(changes, reason, show_progress)
+        let plan = self.client.plan_entries(changes).await;
+        self.send_change(self.client.sign_change(plan, reason))
             .await
     }
 
-    /// Submits `changes` and prints the report. Fails unless every entry is acknowledged (R3).
-    pub async fn submit_changes(
-        &self,
-        changes: Vec<RobotChange>,
-        reason: &str,
-    ) -> anyhow::Result<()> {
-        let report = self.apply_changes(changes, reason).await;
-        self.output
-            .print_result(&report, || format_report(&report))?;
-        Ok(check_report(&report)?)
+    /// Submits `change`. Each digest is printed first, so that an interrupted command can be resolved.
+    pub async fn send_change(&self, mut change: SignedChange) -> ChangeReport {
+        let count_entries =
+            |signed: &SignedDecision| signed.decision.command.get_robot_changes().len();
+        for signed in &change.decisions {
+            print_note(format_args!("Sending decision {}", signed.compute_digest()));
+        }
+        let progress_bar =
+            create_progress_bar(change.decisions.iter().map(count_entries).sum(), "changes");
+        let show_progress = |signed: &SignedDecision, progress| match progress {
+            Progress::Submitted => progress_bar.suspend(|| {
+                print_note(format_args!(
+                    "Submitted decision {}",
+                    signed.compute_digest()
+                ))
+            }),
+            Progress::Committed => progress_bar.inc(count_entries(signed) as u64),
+            Progress::Acknowledged => {}
+        };
+        self.client.submit_change(&mut change, show_progress).await
+    }
+
+    /// Prints `report`. Fails unless the change is acknowledged for every ID (R3).
+    pub fn print_report(&self, report: &ChangeReport) -> anyhow::Result<()> {
+        self.output.print_outcome(report, || format_report(report));
+        Ok(check_report(report)?)
     }
 }
 

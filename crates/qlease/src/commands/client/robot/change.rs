@@ -1,16 +1,15 @@
 //! The robot commands that apply one operation to selected robots.
 
-use std::collections::BTreeSet;
-
-use qlease_client::{RobotOperation, Selector};
+use qlease_client::{ChangePlan, PlanOptions, RobotOperation};
 use qlease_core::{Digest, RobotId};
-use qlease_registry::{Labels, RobotAction, RobotChange};
+use qlease_registry::Labels;
 
 use super::inspect::{ROBOT_HEADER, format_robot};
 use super::selector::{SelectorArguments, merge_labels, parse_label};
+use crate::commands::client::report::print_selection_notes;
 use crate::commands::client::session::{DecisionArguments, Session};
 use crate::exit_code::CommandError;
-use crate::terminal::{format_count, format_preview, print_notes};
+use crate::terminal::{format_count, format_preview, print_note, print_notes};
 
 #[derive(clap::Subcommand)]
 pub enum ChangeCommand {
@@ -42,10 +41,22 @@ pub enum ChangeCommand {
     },
     /// Revoke robots: peers stop trusting them, and they slow down but do not stop
     #[command(mut_arg("reason", |argument| argument.required(true)))]
-    Revoke(TargetArguments),
-    /// Lift the revocation of robots and restore their zones
+    Revoke {
+        /// Also accept IDs that are not enrolled, and block their enrolment
+        #[arg(long = "block-unknown")]
+        block_unknown_ids: bool,
+        #[command(flatten)]
+        targets: TargetArguments,
+    },
+    /// Lift one revocation of robots and restore their zones
     #[command(mut_arg("reason", |argument| argument.required(true)))]
-    Reinstate(TargetArguments),
+    Reinstate {
+        /// Lift every revocation of the selected robots, even if they have different causes
+        #[arg(long = "all-revocations")]
+        lift_all_revocations: bool,
+        #[command(flatten)]
+        targets: TargetArguments,
+    },
     /// Move robots to a site and replace their zones
     Move {
         /// The new site
@@ -62,16 +73,28 @@ pub enum ChangeCommand {
         #[command(flatten)]
         targets: TargetArguments,
     },
-    /// Retire robots permanently; their IDs and keys cannot be used again
+    /// Retire revoked robots, or one active robot; their keys cannot be used again
     #[command(mut_arg("reason", |argument| argument.required(true)))]
     Retire(TargetArguments),
-    /// Replace all labels of robots
+    /// Let retired or blocked IDs be enrolled again, with new keys; needs an administrator
+    #[command(mut_arg("reason", |argument| argument.required(true)))]
+    Release(TargetArguments),
+    /// Set or remove labels of robots, and keep their other labels
+    #[command(group = clap::ArgGroup::new("label_changes").required(true).multiple(true))]
     Label {
-        /// A new label; repeat for several
-        #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_label, required_unless_present = "clear")]
+        /// A label to add or change; repeat for several
+        #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_label, group = "label_changes")]
         new_labels: Vec<Labels>,
-        /// Remove all labels
-        #[arg(long, conflicts_with = "new_labels")]
+        /// The keys of labels to remove, separated by commas
+        #[arg(long = "remove", value_name = "KEY", value_delimiter = ',', value_parser = parse_label_key, group = "label_changes")]
+        removed_keys: Vec<String>,
+        /// Remove all labels except those of --set
+        #[arg(
+            long,
+            visible_alias = "replace",
+            conflicts_with = "removed_keys",
+            group = "label_changes"
+        )]
         clear: bool,
         #[command(flatten)]
         targets: TargetArguments,
@@ -100,6 +123,22 @@ pub struct TargetArguments {
 }
 
 pub async fn change_robots(command: ChangeCommand, session: &Session) -> anyhow::Result<()> {
+    let options = PlanOptions {
+        block_unknown_ids: matches!(
+            command,
+            ChangeCommand::Revoke {
+                block_unknown_ids: true,
+                ..
+            }
+        ),
+        lift_all_revocations: matches!(
+            command,
+            ChangeCommand::Reinstate {
+                lift_all_revocations: true,
+                ..
+            }
+        ),
+    };
     let (
         verb,
         operation,
@@ -109,63 +148,65 @@ pub async fn change_robots(command: ChangeCommand, session: &Session) -> anyhow:
             selector,
         },
     ) = command.into_parts()?;
-    let selector = selector.into_selector()?;
-    if selector.is_unconditional() {
-        return Err(CommandError::Usage(
-            "no robots are selected; pass IDs or an option such as --site".into(),
-        )
-        .into());
-    }
-    if operation == RobotOperation::Revoke
-        && decision.confirmation.is_confirmed
-        && !dry_run
-        && let Some(changes) = plan_revocation_without_read(&selector)
-    {
-        return session.submit_changes(changes, decision.get_reason()).await;
-    }
-
-    let selection = session.client.select_robots(&selector).await?;
-    let is_excluded = |robot_id: &&RobotId| {
-        selection
-            .robots
-            .binary_search_by(|(id, _)| id.cmp(robot_id))
-            .is_err()
-    };
-    let excluded_ids: Vec<_> = selector.ids.iter().filter(is_excluded).collect();
-    print_notes("warning: another condition excludes this ID", &excluded_ids);
-    anyhow::ensure!(
-        !selection.robots.is_empty(),
-        "no robot matches the selection"
-    );
-    let changes = selection.plan_changes(&operation)?;
-    let robots = selection.describe_robots();
-    let preview = format_preview(ROBOT_HEADER, robots.iter().map(format_robot));
-    let robot_count = format_count(robots.len(), "robot");
+    let plan = session
+        .client
+        .plan_change(&selector.into_selector()?, &operation, options)
+        .await?;
+    print_notes("revocation to lift", &plan.revocations);
     if dry_run {
-        return session.output.print_result(&robots, || {
-            format!("{preview}\nSelected {robot_count}. Nothing was submitted.")
-        });
+        return print_plan(&plan, session);
     }
-    decision
-        .confirmation
-        .require_confirmation(|| format!("{preview}\n{verb} {robot_count}?"))?;
-    session.submit_changes(changes, decision.get_reason()).await
+    if !plan.is_verified {
+        print_note(
+            "warning: no quorum confirms the IDs; they are checked after the acknowledgement",
+        );
+    }
+    if !plan.changes.is_empty() {
+        decision.confirmation.require_confirmation(|| {
+            print_selection_notes(&plan.corrected_ids, &plan.not_applied);
+            format_plan(&plan, verb) + "?"
+        })?;
+    }
+    let change = session.client.sign_change(plan, decision.get_reason());
+    session.print_report(&session.send_change(change).await)
 }
 
-/// A read needs a quorum. Without one, a revocation by ID still reaches the remaining replicas,
-/// which then stop attesting the site (R8) and commit it first when the quorum returns.
-fn plan_revocation_without_read(selector: &Selector) -> Option<Vec<RobotChange>> {
-    let has_only_ids = Selector {
-        ids: Vec::new(),
-        ..selector.clone()
+/// Fails as the change would, as far as the plan shows.
+fn print_plan(plan: &ChangePlan, session: &Session) -> anyhow::Result<()> {
+    if !plan.is_verified {
+        return Err(CommandError::NoQuorum("no quorum confirms the IDs".into()).into());
     }
-    .is_unconditional();
-    let robot_ids: BTreeSet<_> = selector.ids.iter().cloned().collect();
-    let changes = robot_ids.into_iter().map(|robot_id| RobotChange {
-        robot_id,
-        action: RobotAction::Revoke,
-    });
-    has_only_ids.then(|| changes.collect())
+    session.output.print_result(&plan.robots, || {
+        format_plan(plan, "Selected") + ". Nothing was submitted."
+    })?;
+    print_selection_notes(&plan.corrected_ids, &plan.not_applied);
+    if !plan.not_applied.is_empty() {
+        let id_count = format_count(plan.not_applied.len(), "ID");
+        return Err(
+            CommandError::Rejected(format!("the change would not apply to {id_count}")).into(),
+        );
+    }
+    Ok(())
+}
+
+fn format_plan(plan: &ChangePlan, verb: &str) -> String {
+    let (preview, robot_count) = if plan.is_verified {
+        (
+            format_preview(ROBOT_HEADER, plan.robots.iter().map(format_robot)),
+            plan.robots.len(),
+        )
+    } else {
+        let rows = plan
+            .changes
+            .iter()
+            .map(|change| [change.robot_id.to_string()]);
+        (format_preview(["ID"], rows), plan.changes.len())
+    };
+    format!("{preview}\n{verb} {}", format_count(robot_count, "robot"))
+}
+
+fn parse_label_key(text: &str) -> Result<String, qlease_registry::LabelError> {
+    Labels::from_pairs([(text, "value")]).map(|_| text.trim().into())
 }
 
 impl ChangeCommand {
@@ -190,8 +231,8 @@ impl ChangeCommand {
                 },
                 targets,
             ),
-            Self::Revoke(targets) => ("Revoke", RobotOperation::Revoke, targets),
-            Self::Reinstate(targets) => ("Reinstate", RobotOperation::Reinstate, targets),
+            Self::Revoke { targets, .. } => ("Revoke", RobotOperation::Revoke, targets),
+            Self::Reinstate { targets, .. } => ("Reinstate", RobotOperation::Reinstate, targets),
             Self::Move {
                 new_site,
                 new_zones,
@@ -205,6 +246,20 @@ impl ChangeCommand {
                 targets,
             ),
             Self::Retire(targets) => ("Permanently retire", RobotOperation::Retire, targets),
+            Self::Release(targets) => ("Release the IDs of", RobotOperation::Release, targets),
+            Self::Label {
+                new_labels,
+                removed_keys,
+                clear: false,
+                targets,
+            } => (
+                "Change the labels of",
+                RobotOperation::UpdateLabels {
+                    labels: merge_labels(&new_labels)?,
+                    remove: removed_keys,
+                },
+                targets,
+            ),
             Self::Label {
                 new_labels,
                 targets,
@@ -222,7 +277,7 @@ impl ChangeCommand {
                 decision,
             } => {
                 let selector = SelectorArguments {
-                    ids: vec![id],
+                    ids: vec![id.to_string()],
                     ..SelectorArguments::default()
                 };
                 (

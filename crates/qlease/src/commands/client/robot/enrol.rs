@@ -1,6 +1,5 @@
 //! `qlease robot enrol`.
 
-use qlease_client::{Selection, Selector};
 use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotAction, RobotChange};
 
@@ -33,14 +32,13 @@ pub struct EnrolArguments {
 }
 
 pub async fn enrol_robot(arguments: EnrolArguments, session: &Session) -> anyhow::Result<()> {
-    let selector = Selector {
-        ids: vec![arguments.id.clone()],
-        ..Selector::default()
-    };
-    let Selection { sites, robots } = session.client.select_robots(&selector).await?;
+    let (sites, record) = tokio::try_join!(
+        session.client.get_site_directory(),
+        session.client.get_robot(&arguments.id)
+    )?;
     let site_id = sites.find_site(&arguments.site)?.id;
     let action = RobotAction::Enrol {
-        expected_version: robots.first().map_or(0, |(_, record)| record.version),
+        expected_version: record.version,
         key_hash: arguments.key_hash,
         site_id,
         zones: sites.find_zones(site_id, &arguments.zones)?,
@@ -50,7 +48,8 @@ pub async fn enrol_robot(arguments: EnrolArguments, session: &Session) -> anyhow
         robot_id: arguments.id,
         action,
     };
-    session
-        .submit_changes(vec![change], arguments.decision.get_reason())
-        .await
+    let report = session
+        .apply_changes(vec![change], arguments.decision.get_reason())
+        .await;
+    session.print_report(&report)
 }

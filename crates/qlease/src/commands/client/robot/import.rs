@@ -65,13 +65,18 @@ pub async fn import_robots(arguments: &ImportArguments, session: &Session) -> an
         );
     }
     let result = ImportResult { plan, report };
-    session.output.print_result(&result, || {
+    let format_text = || {
         let outcome = result
             .report
             .as_ref()
             .map_or_else(|| "Nothing was submitted.".into(), format_report);
         format!("{summary}\n{outcome}")
-    })?;
+    };
+    if arguments.dry_run {
+        session.output.print_result(&result, format_text)?;
+    } else {
+        session.output.print_outcome(&result, format_text);
+    }
     let error_count = result.plan.errors.len();
     anyhow::ensure!(
         error_count == 0,

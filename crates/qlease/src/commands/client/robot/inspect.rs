@@ -44,13 +44,14 @@ pub async fn export_robots(
     write_file(path, &bytes, FileAccess::Public)?;
     session
         .output
-        .print_result(&json!({ "robot_count": robots.len() }), || {
+        .print_outcome(&json!({ "robot_count": robots.len() }), || {
             format!(
                 "Wrote {} to {}",
                 format_count(robots.len(), "robot"),
                 path.display()
             )
-        })
+        });
+    Ok(())
 }
 
 pub async fn explain_robot(robot_id: &RobotId, session: &Session) -> anyhow::Result<()> {

@@ -3,11 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use qlease_client::Selector;
-use qlease_client::inventory::{CSV_SIZE_MAX, parse_robot_ids};
+use qlease_client::inventory::{CSV_SIZE_MAX, decode_text};
+use qlease_client::{InputError, Selector, parse_labels, split_robot_ids};
 use qlease_config::read_file;
-use qlease_core::RobotId;
-use qlease_registry::{LabelError, Labels, RobotStatus};
+use qlease_registry::{DecisionDigest, LabelError, Labels, RobotStatus};
 
 /// A robot must meet every given condition. An empty value, as from an unset shell variable, is an
 /// error, because ignoring it would widen the selection.
@@ -16,8 +15,8 @@ use qlease_registry::{LabelError, Labels, RobotStatus};
 pub struct SelectorArguments {
     /// Only these robots
     #[arg(value_name = "ID")]
-    pub ids: Vec<RobotId>,
-    /// Only the robots in FILE, which has one ID on each line
+    pub ids: Vec<String>,
+    /// Only the robots in FILE: a list of IDs, or the output of `robot list` or `robot export`
     #[arg(long = "ids-from", value_name = "FILE")]
     pub id_file: Option<PathBuf>,
     /// Only robots of this site
@@ -40,16 +39,24 @@ pub struct SelectorArguments {
     /// Only robots whose ID contains TEXT
     #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub search: Option<String>,
+    /// Only robots that this revocation covers; `reinstate` then lifts no other. Repeat for several
+    #[arg(long, value_name = "DIGEST", value_delimiter = ',')]
+    pub revoked_by: Vec<DecisionDigest>,
 }
 
 impl SelectorArguments {
     pub fn into_selector(self) -> anyhow::Result<Selector> {
-        let mut ids = self.ids;
+        // The shell has split a pasted list such as `a, b and c` into arguments.
+        let mut ids = Vec::from_iter((!self.ids.is_empty()).then(|| self.ids.join(" ")));
         if let Some(path) = &self.id_file {
-            ids.extend(
-                parse_robot_ids(&read_file(path, CSV_SIZE_MAX)?)
-                    .with_context(|| path.display().to_string())?,
+            let text = decode_text(&read_file(path, CSV_SIZE_MAX)?)
+                .with_context(|| path.display().to_string())?;
+            anyhow::ensure!(
+                !split_robot_ids(&text).is_empty(),
+                "{}: file has no robot ID",
+                path.display()
             );
+            ids.push(text);
         }
         Ok(Selector {
             ids,
@@ -58,14 +65,17 @@ impl SelectorArguments {
             labels: merge_labels(&self.labels)?,
             status: self.status,
             search: self.search.unwrap_or_default(),
+            revoked_by: self.revoked_by,
         })
     }
 }
 
-pub fn parse_label(text: &str) -> Result<Labels, LabelError> {
-    Labels::from_pairs([text
-        .split_once('=')
-        .ok_or_else(|| LabelError::MissingValue(text.into()))?])
+pub fn parse_label(text: &str) -> Result<Labels, InputError> {
+    let labels = parse_labels(text)?;
+    if labels.is_empty() {
+        return Err(LabelError::MissingValue(text.into()).into());
+    }
+    Ok(labels)
 }
 
 pub fn merge_labels(labels: &[Labels]) -> Result<Labels, LabelError> {

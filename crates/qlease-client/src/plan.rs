@@ -1,0 +1,346 @@
+//! Plans a change of selected robots, for the command line, the console and the API.
+//!
+//! Every ID that the operator gives ends in [`ChangePlan::robots`] or in [`ChangePlan::not_applied`],
+//! and an ID that cannot be applied never holds back the others.
+
+mod identification;
+mod reinstatement;
+
+use std::fmt;
+use std::time::Duration;
+
+use qlease_core::RobotId;
+use qlease_registry::{RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion};
+use serde::Serialize;
+
+use self::identification::Lookup;
+pub use self::reinstatement::RevocationSummary;
+use crate::{
+    Client, ClientError, InputError, RobotOperation, RobotView, Selection, Selector, SiteDirectory,
+};
+
+/// The longest time for which a revocation by ID waits for one read. Without a quorum it still
+/// reaches the remaining replicas, which stop attesting the site (R8) and commit it when they can.
+const REVOCATION_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The exceptions that an operator must ask for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PlanOptions {
+    /// A revocation blocks the enrolment of IDs that no robot has.
+    pub block_unknown_ids: bool,
+    /// A reinstatement lifts all revocations of the selected robots, even if there are several.
+    pub lift_all_revocations: bool,
+}
+
+/// The preview of a change. It fixes the robots and their versions (R5).
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ChangePlan {
+    /// The robots that change as asked, in ID order. Empty unless `is_verified`.
+    pub robots: Vec<RobotView>,
+    /// The IDs that do not.
+    pub not_applied: Vec<UnappliedId>,
+    /// The IDs that select a robot with another spelling.
+    pub corrected_ids: Vec<CorrectedId>,
+    /// The revocations that a reinstatement lifts.
+    pub revocations: Vec<RevocationSummary>,
+    /// Whether a quorum confirmed the IDs. Otherwise they are checked after the acknowledgement.
+    pub is_verified: bool,
+    /// The entries to sign. There may be none.
+    #[serde(skip)]
+    pub changes: Vec<RobotChange>,
+    /// The options with which the plan was made.
+    #[serde(skip)]
+    pub options: PlanOptions,
+}
+
+/// An ID to which the change does not apply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct UnappliedId {
+    /// The ID, or the text that was given as one.
+    pub id: String,
+    /// The kind of cause.
+    pub cause: UnappliedCause,
+    /// The cause in words.
+    pub message: String,
+    /// The enrolled IDs that are closest to an unknown or invalid one, closest first.
+    pub suggestions: Vec<RobotId>,
+}
+
+/// Why a change does not apply to an ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnappliedCause {
+    /// The text is not a robot ID.
+    Invalid,
+    /// No robot is enrolled with the ID.
+    Unknown,
+    /// Another condition of the selector excludes the robot.
+    Excluded,
+    /// Another revocation keeps the robot revoked.
+    OtherRevocation,
+    /// The cluster would reject the entry.
+    Ineligible,
+}
+
+/// An ID that matches exactly one robot except for letter case and surrounding punctuation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CorrectedId {
+    /// The operator's spelling.
+    pub given: String,
+    /// The selected robot.
+    pub id: RobotId,
+}
+
+impl fmt::Display for UnappliedId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.id, self.message)?;
+        if !self.suggestions.is_empty() {
+            let suggestions: Vec<_> = self.suggestions.iter().map(RobotId::as_str).collect();
+            write!(formatter, "; closest matches: {}", suggestions.join(", "))?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for CorrectedId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} selects {}", self.given, self.id)
+    }
+}
+
+impl Client {
+    /// Plans `operation` on the robots that `selector` matches. Only a revocation whose selector has
+    /// nothing but IDs succeeds without a quorum.
+    pub async fn plan_change(
+        &self,
+        selector: &Selector,
+        operation: &RobotOperation,
+        options: PlanOptions,
+    ) -> Result<ChangePlan, ClientError> {
+        if selector.is_unconditional() {
+            return Err(InputError::EmptySelector.into());
+        }
+        if *operation != RobotOperation::Revoke || !selector.has_only_ids() {
+            return self
+                .plan_verified_change(selector, operation, options)
+                .await;
+        }
+        let client = self.with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT));
+        match client
+            .plan_verified_change(selector, operation, options)
+            .await
+        {
+            Err(ClientError::NoQuorum(_)) => {
+                let (robot_ids, not_applied) = selector.parse_ids()?;
+                let changes = robot_ids.into_iter().map(|robot_id| RobotChange {
+                    robot_id,
+                    action: RobotAction::Revoke,
+                });
+                Ok(ChangePlan {
+                    changes: changes.collect(),
+                    not_applied,
+                    options,
+                    ..ChangePlan::default()
+                })
+            }
+            result => result,
+        }
+    }
+
+    /// Creates the plan of `changes` that the caller has checked, such as those of an import.
+    pub async fn plan_entries(&self, mut changes: Vec<RobotChange>) -> ChangePlan {
+        self.adapt_to_rules_version(&mut changes).await;
+        ChangePlan {
+            changes,
+            is_verified: true,
+            ..ChangePlan::default()
+        }
+    }
+
+    pub(crate) async fn plan_verified_change(
+        &self,
+        selector: &Selector,
+        operation: &RobotOperation,
+        options: PlanOptions,
+    ) -> Result<ChangePlan, ClientError> {
+        let mut plan = ChangePlan {
+            is_verified: true,
+            options,
+            ..ChangePlan::default()
+        };
+        let (Selection { sites, mut robots }, role) = tokio::try_join!(
+            self.select_targets(selector, operation, &mut plan),
+            self.get_preview_role(operation)
+        )?;
+        match operation {
+            RobotOperation::Reinstate => {
+                if selector.ids.is_empty() {
+                    robots.retain(|(_, record)| record.status == RobotStatus::Revoked);
+                }
+                robots = self.plan_reinstatement(robots, selector, &mut plan).await?;
+            }
+            RobotOperation::Retire => check_retirement(&robots, selector)?,
+            RobotOperation::Release => self.require_rules_version(RulesVersion::V2).await?,
+            _ => {}
+        }
+        if robots.is_empty() && plan.not_applied.is_empty() {
+            return Err(InputError::NoMatch.into());
+        }
+        plan.add_changes(&sites, &robots, operation, &role)?;
+        self.adapt_to_rules_version(&mut plan.changes).await;
+        Ok(plan)
+    }
+
+    /// Selects the robots, and adds each given ID that selects none to `plan`.
+    async fn select_targets(
+        &self,
+        selector: &Selector,
+        operation: &RobotOperation,
+        plan: &mut ChangePlan,
+    ) -> Result<Selection, ClientError> {
+        if selector.ids.is_empty() {
+            return self.select_robots(selector).await;
+        }
+        let lookup = Lookup {
+            accepts_unknown_ids: plan.options.block_unknown_ids
+                && *operation == RobotOperation::Revoke,
+            accepts_blocked_ids: matches!(
+                operation,
+                RobotOperation::Reinstate | RobotOperation::Retire | RobotOperation::Release
+            ),
+        };
+        let (sites, mut robots) = tokio::try_join!(
+            self.get_site_directory(),
+            self.identify_robots(selector, lookup, plan)
+        )?;
+        let given_robots = robots.clone();
+        let filter = selector.create_filter(&sites)?;
+        let is_match = filter.create_predicate();
+        robots.retain(|(robot_id, record)| is_match(robot_id, record));
+        let robots = self
+            .filter_by_revocation(robots, &selector.revoked_by)
+            .await?;
+        for (robot_id, record) in given_robots {
+            if robots
+                .binary_search_by(|(id, _)| id.cmp(&robot_id))
+                .is_err()
+            {
+                let location = record
+                    .get_site_id()
+                    .map(|site_id| format!(" in site {}", sites.get_site_name(site_id)));
+                let message = format!(
+                    "another condition excludes this robot, which is {}{}",
+                    record.status,
+                    location.unwrap_or_default()
+                );
+                plan.add_unapplied_id(&robot_id, UnappliedCause::Excluded, message);
+            }
+        }
+        Ok(Selection { sites, robots })
+    }
+
+    /// Under rules version 1, `Revoke` blocks an ID and `Block` does not exist. If the version cannot
+    /// be read, the submission reports that.
+    async fn adapt_to_rules_version(&self, changes: &mut [RobotChange]) {
+        let blocks: Vec<_> = changes
+            .iter_mut()
+            .filter(|change| change.action == RobotAction::Block)
+            .collect();
+        if !blocks.is_empty() && matches!(self.get_rules_version().await, Ok(RulesVersion::V1)) {
+            for change in blocks {
+                change.action = RobotAction::Revoke;
+            }
+        }
+    }
+
+    /// Returns the role against which entries are previewed. A revocation does not wait for this read
+    /// of up to 2 MB, and leaves the check to the cluster.
+    async fn get_preview_role(&self, operation: &RobotOperation) -> Result<Role, ClientError> {
+        if *operation == RobotOperation::Revoke {
+            return Ok(Role::Administrator);
+        }
+        let mut operators = self.get_configuration().await?.operators;
+        let operator = operators.remove(&self.compute_key_fingerprint());
+        Ok(operator.ok_or(ClientError::UnexpectedResult)?.role)
+    }
+}
+
+impl ChangePlan {
+    fn add_changes(
+        &mut self,
+        sites: &SiteDirectory,
+        robots: &[(RobotId, RobotRecord)],
+        operation: &RobotOperation,
+        role: &Role,
+    ) -> Result<(), InputError> {
+        let actions: Vec<_> = robots
+            .iter()
+            .map(|(robot_id, record)| operation.plan_action(sites, robot_id, record))
+            .collect();
+        // An error that all robots share, such as an unknown zone, is an error of the operation.
+        if let Some(first @ Err(error)) = actions.first()
+            && !matches!(error, InputError::NotEnrolled(_))
+            && actions.iter().all(|action| action == first)
+        {
+            return Err(error.clone());
+        }
+        for ((robot_id, record), action) in robots.iter().zip(actions) {
+            let action = action
+                .map_err(|error| error.to_string())
+                .and_then(|action| {
+                    action
+                        .check_entry(role, record)
+                        .map_err(|error| error.to_string())?;
+                    Ok(action)
+                });
+            match action {
+                Ok(mut action) => {
+                    if self.options.block_unknown_ids
+                        && action == RobotAction::Revoke
+                        && record.enrolment.is_none()
+                    {
+                        action = RobotAction::Block;
+                    }
+                    self.changes.push(RobotChange {
+                        robot_id: robot_id.clone(),
+                        action,
+                    });
+                    self.robots.push(sites.describe_robot(robot_id, record));
+                }
+                Err(message) => {
+                    self.add_unapplied_id(robot_id, UnappliedCause::Ineligible, message)
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn add_unapplied_id(
+        &mut self,
+        robot_id: &RobotId,
+        cause: UnappliedCause,
+        message: String,
+    ) {
+        self.not_applied.push(UnappliedId {
+            id: robot_id.to_string(),
+            cause,
+            message,
+            suggestions: Vec::new(),
+        });
+    }
+}
+
+/// A retired key can never be used again, so an active robot is retired only alone and by its ID.
+fn check_retirement(
+    robots: &[(RobotId, RobotRecord)],
+    selector: &Selector,
+) -> Result<(), InputError> {
+    let active_count = robots
+        .iter()
+        .filter(|(_, record)| record.status == RobotStatus::Active)
+        .count();
+    if active_count > 0 && (robots.len() > 1 || selector.ids.is_empty()) {
+        return Err(InputError::BulkRetirement { active_count });
+    }
+    Ok(())
+}

@@ -1,0 +1,220 @@
+//! Finds the robot that each given ID means, and the closest matches of the IDs that mean none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qlease_core::RobotId;
+use qlease_registry::{EntryError, RobotFilter, RobotRecord, RobotStatus};
+
+use super::{ChangePlan, CorrectedId, REVOCATION_READ_TIMEOUT, UnappliedCause};
+use crate::{Client, ClientError, Selector};
+
+/// Most robots that one read of a search returns: two of the largest sites.
+const SEARCH_ROBOT_COUNT_MAX: usize = 20_000;
+/// Most unknown IDs that are searched for one by one. For more, one search of all is cheaper.
+const SEPARATE_SEARCH_COUNT_MAX: usize = 8;
+/// Most edit distances that one plan computes, which take about 0.2 s.
+const COMPARISON_COUNT_MAX: usize = 1_000_000;
+const SUGGESTION_COUNT_MAX: usize = 3;
+
+/// Which IDs without a robot an operation applies to.
+#[derive(Clone, Copy)]
+pub(super) struct Lookup {
+    pub(super) accepts_unknown_ids: bool,
+    pub(super) accepts_blocked_ids: bool,
+}
+
+/// Robots by the result of [`normalize_id`].
+type Candidates = BTreeMap<String, BTreeMap<RobotId, RobotRecord>>;
+
+impl Lookup {
+    fn is_known(self, record: &RobotRecord) -> bool {
+        match record.status {
+            RobotStatus::Active | RobotStatus::Retired => true,
+            RobotStatus::Revoked => record.enrolment.is_some() || self.accepts_blocked_ids,
+            RobotStatus::Unenrolled => false,
+        }
+    }
+}
+
+impl Client {
+    /// Returns the robots that the IDs of `selector` mean, in ID order. Adds all other IDs to `plan`.
+    pub(super) async fn identify_robots(
+        &self,
+        selector: &Selector,
+        lookup: Lookup,
+        plan: &mut ChangePlan,
+    ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
+        let robot_ids;
+        (robot_ids, plan.not_applied) = selector.parse_ids()?;
+        let (mut robots, unknown_robots): (BTreeMap<_, _>, BTreeMap<_, _>) = self
+            .get_robots_with_ids(robot_ids)
+            .await?
+            .into_iter()
+            .partition(|(_, record)| lookup.is_known(record));
+        if unknown_robots.is_empty() && plan.not_applied.is_empty() {
+            return Ok(robots.into_iter().collect());
+        }
+
+        let keys = unknown_robots
+            .keys()
+            .map(|robot_id| normalize_id(robot_id.as_str()))
+            .collect();
+        let mut candidates = Candidates::new();
+        let search = self.search_candidates(keys, lookup, &mut candidates);
+        // The search of a large fleet must not hold back the robots that are identified.
+        let is_search_complete = if robots.is_empty() || lookup.accepts_unknown_ids {
+            search.await.map(|()| true)?
+        } else {
+            matches!(
+                tokio::time::timeout(REVOCATION_READ_TIMEOUT, search).await,
+                Ok(Ok(()))
+            )
+        };
+        for (given_id, record) in unknown_robots {
+            let matches = candidates.get(&normalize_id(given_id.as_str()));
+            if let Some((id, record)) = matches
+                .filter(|matches| matches.len() == 1)
+                .and_then(BTreeMap::first_key_value)
+            {
+                robots.insert(id.clone(), record.clone());
+                plan.corrected_ids.push(CorrectedId {
+                    given: given_id.to_string(),
+                    id: id.clone(),
+                });
+            } else if lookup.accepts_unknown_ids {
+                robots.insert(given_id, record);
+            } else {
+                let mut message = EntryError::NotEnrolled.to_string();
+                if record.status == RobotStatus::Revoked {
+                    message += ", and a revocation blocks this ID";
+                }
+                if !is_search_complete {
+                    message += "; the search for other spellings timed out";
+                }
+                plan.add_unapplied_id(&given_id, UnappliedCause::Unknown, message);
+            }
+        }
+        let suggested_id_count = COMPARISON_COUNT_MAX.div_ceil(candidates.len().max(1));
+        for unapplied in plan.not_applied.iter_mut().take(suggested_id_count) {
+            unapplied.suggestions = find_closest_ids(&normalize_id(&unapplied.id), &candidates);
+        }
+        Ok(robots.into_iter().collect())
+    }
+
+    /// Adds the robots that may resemble one of `keys` to `candidates`, as it reads them.
+    async fn search_candidates(
+        &self,
+        keys: BTreeSet<String>,
+        lookup: Lookup,
+        candidates: &mut Candidates,
+    ) -> Result<(), ClientError> {
+        if self
+            .read_candidates("", None, lookup, candidates)
+            .await?
+            .is_none()
+        {
+            return Ok(());
+        }
+        let keys: Vec<&str> = keys.iter().map(String::as_str).collect();
+        let substrings = match keys[..] {
+            [first, .., last] if keys.len() > SEPARATE_SEARCH_COUNT_MAX => {
+                vec![find_common_prefix(first, last)]
+            }
+            _ => keys.clone(),
+        };
+        for substring in substrings {
+            let mut cursor = self
+                .read_candidates(substring, None, lookup, candidates)
+                .await?;
+            while cursor.is_some() {
+                cursor = self
+                    .read_candidates(substring, cursor, lookup, candidates)
+                    .await?;
+            }
+        }
+        // One mistyped character leaves one half of an ID intact.
+        for key in keys.into_iter().take(SEPARATE_SEARCH_COUNT_MAX) {
+            if !candidates.contains_key(key) {
+                let (first_half, second_half) = key.split_at(key.len() / 2);
+                self.read_candidates(second_half, None, lookup, candidates)
+                    .await?;
+                self.read_candidates(first_half, None, lookup, candidates)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds one page of the robots whose ID contains `substring`, and returns the next cursor.
+    async fn read_candidates(
+        &self,
+        substring: &str,
+        cursor: Option<RobotId>,
+        lookup: Lookup,
+        candidates: &mut Candidates,
+    ) -> Result<Option<RobotId>, ClientError> {
+        let filter = RobotFilter {
+            id_substring: substring.into(),
+            ..RobotFilter::default()
+        };
+        let page = self
+            .get_robot_page(&filter, cursor, SEARCH_ROBOT_COUNT_MAX)
+            .await?;
+        for (robot_id, record) in page.robots {
+            if lookup.is_known(&record) {
+                candidates
+                    .entry(normalize_id(robot_id.as_str()))
+                    .or_default()
+                    .insert(robot_id, record);
+            }
+        }
+        Ok(page.next_cursor)
+    }
+}
+
+/// Removes letter case, and the punctuation that a sentence or a list puts around an ID.
+fn normalize_id(text: &str) -> String {
+    text.trim_matches(['.', ':', '-', '_']).to_ascii_lowercase()
+}
+
+fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
+    let pairs = left.bytes().zip(right.bytes());
+    &left[..pairs.take_while(|(left, right)| left == right).count()]
+}
+
+/// Ranks by edit distance, and first the IDs that differ only in characters that look alike.
+fn find_closest_ids(key: &str, candidates: &Candidates) -> Vec<RobotId> {
+    let fold_byte = |byte| match byte {
+        b'o' => b'0',
+        b'i' | b'l' => b'1',
+        b'_' => b'-',
+        _ => byte,
+    };
+    let distance_max = key.len().div_ceil(3).min(4);
+    let mut matches = Vec::new();
+    for (candidate, robots) in candidates {
+        let length_difference = candidate.len().abs_diff(key.len());
+        let distance = if candidate
+            .bytes()
+            .map(fold_byte)
+            .eq(key.bytes().map(fold_byte))
+        {
+            0
+        } else if !key.is_empty() && candidate.ends_with(key) {
+            length_difference.min(distance_max)
+        } else if length_difference <= distance_max {
+            strsim::osa_distance(candidate, key)
+        } else {
+            continue;
+        };
+        if distance <= distance_max {
+            matches.extend(robots.keys().map(|robot_id| (distance, robot_id)));
+        }
+    }
+    matches.sort_by_key(|(distance, _)| *distance);
+    matches.truncate(SUGGESTION_COUNT_MAX);
+    matches
+        .into_iter()
+        .map(|(_, robot_id)| robot_id.clone())
+        .collect()
+}

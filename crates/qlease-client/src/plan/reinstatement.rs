@@ -1,0 +1,167 @@
+//! Decides which revocations a reinstatement lifts, so that ending one never ends another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use qlease_core::RobotId;
+use qlease_registry::{
+    DecisionDigest, Revocation, RobotAction, RobotChange, RobotRecord, RulesVersion,
+};
+use serde::Serialize;
+
+use super::{ChangePlan, UnappliedCause};
+use crate::log::LogReader;
+use crate::{Client, ClientError, InputError, Selector, format_time};
+
+/// Most revocations that a plan or an error describes. A restore of 1,000,000 robots takes fewer.
+const DESCRIBED_REVOCATION_COUNT_MAX: usize = 512;
+const CONCURRENT_READ_COUNT_MAX: usize = 4;
+
+/// A decision that revoked selected robots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RevocationSummary {
+    /// The decision's digest.
+    pub digest: DecisionDigest,
+    /// Its audit log sequence.
+    pub sequence: u64,
+    /// The author's clock reading, in RFC 3339 form.
+    pub created_at: String,
+    /// The author's name.
+    pub author: String,
+    /// The author's reason.
+    pub reason: String,
+    /// The number of selected robots that it covers.
+    pub robot_count: usize,
+}
+
+impl fmt::Display for RevocationSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            digest,
+            created_at,
+            author,
+            reason,
+            robot_count,
+            ..
+        } = self;
+        write!(
+            formatter,
+            "{digest} by {author} at {created_at}, reason {reason:?}, robot count {robot_count}"
+        )
+    }
+}
+
+impl Client {
+    /// Returns the `robots` that no other revocation covers, and adds the others to `plan`.
+    pub(super) async fn plan_reinstatement(
+        &self,
+        robots: Vec<(RobotId, RobotRecord)>,
+        selector: &Selector,
+        plan: &mut ChangePlan,
+    ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
+        let robot_revocations = self.get_revocations(&robots).await?;
+        let is_lifted = |revocation: &&Revocation| {
+            selector.revoked_by.is_empty() || selector.revoked_by.contains(&revocation.digest)
+        };
+        let mut robot_counts = BTreeMap::new();
+        for revocations in &robot_revocations {
+            for revocation in revocations.recorded.iter().filter(is_lifted) {
+                *robot_counts.entry(*revocation).or_default() += 1;
+            }
+        }
+        let undescribed_count = robot_counts
+            .len()
+            .saturating_sub(DESCRIBED_REVOCATION_COUNT_MAX)
+            + robot_revocations
+                .iter()
+                .filter(|revocations| revocations.has_unrecorded)
+                .count();
+        plan.revocations = self.describe_revocations(robot_counts).await?;
+
+        if plan.options.lift_all_revocations {
+            return Ok(robots);
+        }
+        if selector.revoked_by.is_empty() {
+            // The decisions into which one large change is split share their time, author and reason.
+            let changes: BTreeSet<_> = plan
+                .revocations
+                .iter()
+                .map(|summary| (&summary.created_at, &summary.author, &summary.reason))
+                .collect();
+            if changes.len() + undescribed_count > 1 {
+                return Err(InputError::MixedRevocations(plan.revocations.clone()).into());
+            }
+            return Ok(robots);
+        }
+
+        let can_record_lift = self.get_rules_version().await? >= RulesVersion::V2;
+        let mut reinstated_robots = Vec::new();
+        for ((robot_id, record), revocations) in robots.into_iter().zip(robot_revocations) {
+            let (lifted, others): (Vec<&Revocation>, Vec<_>) =
+                revocations.recorded.iter().partition(is_lifted);
+            let mut names: Vec<_> = others
+                .iter()
+                .map(|other| format!("decision {}", other.digest))
+                .collect();
+            if names.is_empty() && revocations.has_unrecorded {
+                names.push(
+                    "decisions that can only be lifted together; pass --all-revocations".into(),
+                );
+            }
+            if names.is_empty() {
+                reinstated_robots.push((robot_id, record));
+                continue;
+            }
+            plan.add_unapplied_id(
+                &robot_id,
+                UnappliedCause::OtherRevocation,
+                format!("robot stays revoked by {}", names.join(" and ")),
+            );
+            if can_record_lift {
+                plan.changes.extend((record.version..).zip(lifted).map(
+                    |(expected_version, revocation)| RobotChange {
+                        robot_id: robot_id.clone(),
+                        action: RobotAction::LiftRevocation {
+                            expected_version,
+                            digest: revocation.digest,
+                        },
+                    },
+                ));
+            }
+        }
+        Ok(reinstated_robots)
+    }
+
+    /// Describes the newest revocations, newest first.
+    async fn describe_revocations(
+        &self,
+        robot_counts: BTreeMap<Revocation, usize>,
+    ) -> Result<Vec<RevocationSummary>, ClientError> {
+        let newest = robot_counts
+            .into_iter()
+            .rev()
+            .take(DESCRIBED_REVOCATION_COUNT_MAX);
+        let reads = stream::iter(newest).map(
+            |(Revocation { sequence, digest }, robot_count)| async move {
+                let page = LogReader::new(self, sequence, sequence).read_page().await?;
+                let entry = page
+                    .unwrap_or_default()
+                    .pop()
+                    .ok_or(ClientError::LogUnavailable(sequence))?;
+                Ok(RevocationSummary {
+                    digest,
+                    sequence,
+                    created_at: format_time(entry.signed.decision.created_at),
+                    author: entry.get_author_name().into(),
+                    reason: entry.signed.decision.reason,
+                    robot_count,
+                })
+            },
+        );
+        reads
+            .buffered(CONCURRENT_READ_COUNT_MAX)
+            .try_collect()
+            .await
+    }
+}

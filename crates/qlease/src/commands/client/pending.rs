@@ -1,0 +1,95 @@
+//! `qlease decision pending` and `qlease decision resend`.
+
+use futures::stream::{self, StreamExt};
+use qlease_client::{SignedChange, format_time};
+use qlease_registry::DecisionDigest;
+use serde_json::json;
+
+use super::report::{check_report, format_report};
+use super::session::Session;
+use crate::exit_code::CommandError;
+use crate::terminal::{format_count, format_table, print_note};
+
+const CONCURRENT_DECISION_COUNT_MAX: usize = 32;
+
+pub fn list_pending_decisions(session: &Session) -> anyhow::Result<()> {
+    let (changes, load_result) = load_changes(session);
+    let (mut values, mut rows) = (Vec::new(), Vec::new());
+    for signed in changes.iter().flat_map(|change| &change.decisions) {
+        let (digest, reason) = (signed.compute_digest(), &signed.decision.reason);
+        let created_at = format_time(signed.decision.created_at);
+        let entries = signed.decision.command.get_robot_changes();
+        let action = entries[0].action.get_name();
+        let robot_ids: Vec<_> = entries.iter().map(|entry| &entry.robot_id).collect();
+        let target = match robot_ids[..] {
+            [robot_id] => robot_id.to_string(),
+            _ => format_count(robot_ids.len(), "robot"),
+        };
+        values.push(json!({ "digest": digest, "created_at": created_at, "action": action, "ids": robot_ids, "reason": reason }));
+        rows.push([
+            digest.to_string(),
+            created_at,
+            action.into(),
+            target,
+            reason.clone(),
+        ]);
+    }
+    session.output.print_result(&values, || {
+        format_table(["DIGEST", "TIME", "ACTION", "TARGET", "REASON"], rows)
+    })?;
+    load_result
+}
+
+pub async fn resend_pending_decisions(
+    digests: &[DecisionDigest],
+    session: &Session,
+) -> anyhow::Result<()> {
+    let (mut changes, load_result) = load_changes(session);
+    let compute_digest = |change: &SignedChange| change.decisions[0].compute_digest();
+    changes.retain(|change| digests.is_empty() || digests.contains(&compute_digest(change)));
+    let pending_digests: Vec<_> = changes.iter().map(compute_digest).collect();
+    let submissions = stream::iter(changes).map(|change| session.send_change(change));
+    let reports: Vec<_> = submissions
+        .buffered(CONCURRENT_DECISION_COUNT_MAX)
+        .collect()
+        .await;
+    session
+        .output
+        .print_outcome(&reports, || match reports[..] {
+            [] => "No decision is pending.".into(),
+            _ => reports
+                .iter()
+                .map(format_report)
+                .collect::<Vec<_>>()
+                .join("\n"),
+        });
+    let errors = reports
+        .iter()
+        .filter_map(|report| check_report(report).err());
+    if let Some(error) = errors.max_by_key(|error| matches!(error, CommandError::OutcomeUnknown(_)))
+    {
+        return Err(error.into());
+    }
+    if let Some(digest) = digests
+        .iter()
+        .find(|digest| !pending_digests.contains(digest))
+    {
+        anyhow::bail!("decision {digest} is not pending; see `qlease decision status {digest}`");
+    }
+    load_result
+}
+
+/// An unreadable file must not hold back the other decisions, so its error is returned beside them.
+fn load_changes(session: &Session) -> (Vec<SignedChange>, anyhow::Result<()>) {
+    let (mut changes, mut load_result) = (Vec::new(), Ok(()));
+    for result in session.client.load_pending_changes() {
+        match result {
+            Ok(change) => changes.push(change),
+            Err(error) => {
+                print_note(format_args!("warning: {error}"));
+                load_result = Err(anyhow::anyhow!("a pending decision cannot be read"));
+            }
+        }
+    }
+    (changes, load_result)
+}
