@@ -40,6 +40,7 @@ pub(crate) enum Behaviour {
     AcknowledgeEarly,
     Equivocate,
     CensorRevocations,
+    CensorRecovery,
     ForgeDecisions,
     ReplayDecisions,
     FalseHistory,

@@ -65,6 +65,7 @@ pub(crate) enum ChaosKind {
     FillHistory {
         decision_count: u32,
     },
+    DecisionFlood {},
     RotateKeys {},
     Replace {},
 }
@@ -227,6 +228,7 @@ impl ChaosKind {
             Self::SlowCpu { .. } => vec!["paused_ms"],
             Self::ReplicaClock { .. } => vec!["false_clock_readings"],
             Self::DuplicateProcess {} => vec!["duplicate_processes"],
+            Self::DecisionFlood {} => vec!["rejected_decisions"],
             Self::Partition(_) => vec!["blocked_bytes"],
             Self::ConflictingDecisions { .. } => {
                 vec!["acknowledged_decisions", "rejected_decisions"]

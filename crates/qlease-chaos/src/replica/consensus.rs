@@ -124,6 +124,12 @@ fn alter_own_block(
             .decisions
             .retain(|decision| !removes_trust(decision));
     }
+    if payload.nonces.len() + payload.key_registrations.len() > 0
+        && behaviours.begin_action(Behaviour::CensorRecovery)
+    {
+        payload.nonces.clear();
+        payload.key_registrations.clear();
+    }
     payload.decisions.extend(false_decisions);
     Arc::new(Block {
         payload: codec::encode(&payload),

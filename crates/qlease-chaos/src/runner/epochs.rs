@@ -41,7 +41,7 @@ impl FaultRun<'_> {
         self.restart_replicas().await
     }
 
-    async fn change_configuration(&self, change: ConfigurationChange) -> Result<()> {
+    pub(super) async fn change_configuration(&self, change: ConfigurationChange) -> Result<()> {
         let client = self
             .context
             .operator
@@ -58,7 +58,7 @@ impl FaultRun<'_> {
             )
             .await?;
         if let [Outcome::Rejected(cause)] = acknowledgement.record.outcomes[..] {
-            bail!("the cluster rejected the change of epoch: {cause}");
+            bail!("the cluster rejected the configuration change: {cause}");
         }
         self.evidence.add_count("acknowledged_decisions", 1);
         Ok(())

@@ -1,6 +1,7 @@
 //! Runs this binary's faults as an extension of the simulator.
 
 mod controller;
+mod decision_flood;
 mod decisions;
 mod epochs;
 mod partition;
@@ -199,6 +200,7 @@ impl<'a> FaultRun<'a> {
             ChaosKind::CompromisedRobots(settings) => self.compromise_robots(settings).await?,
             ChaosKind::ConflictingDecisions { robots } => self.submit_conflicts(robots).await,
             ChaosKind::FillHistory { decision_count } => self.fill_history(*decision_count).await,
+            ChaosKind::DecisionFlood {} => self.flood_decisions().await?,
             ChaosKind::RotateKeys {} => self.rotate_keys().await?,
             ChaosKind::Replace {} => self.replace_replicas().await?,
         }

@@ -85,6 +85,7 @@ impl ChaosFault<'_> {
             | ChaosKind::Partition(_)
             | ChaosKind::ConflictingDecisions { .. }
             | ChaosKind::FillHistory { .. }
+            | ChaosKind::DecisionFlood {}
             | ChaosKind::RotateKeys {} => {
                 ensure!(
                     replicas.is_empty() && *proposers == 0,
