@@ -6,6 +6,7 @@ use std::path::Path;
 
 use qlease_replica::storage::{DiskStorage, Storage, StorageError, Table, Write};
 
+const FILE_NAMES: [&str; 2] = ["state.redb", "state.checksums"];
 const PAGE_BYTES: usize = 4096;
 
 type Records = Vec<(Vec<u8>, Vec<u8>)>;
@@ -43,12 +44,14 @@ fn assert_remedy(error: &StorageError) {
 }
 
 #[test]
-fn damage_to_any_page_is_reported_at_start_or_changes_no_record() {
+fn damage_to_any_page_is_reported_or_changes_no_record() {
     let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("state.redb");
+    let [path, checksum_path] = FILE_NAMES.map(|name| directory.path().join(name));
+    let read_files = || [&path, &checksum_path].map(|path| fs::read(path).unwrap());
     let (storage, expected) = create_storage(directory.path(), 100);
-    let crashed_contents = fs::read(&path).unwrap();
+    let crashed_files = read_files();
     drop(storage);
+    let files_without_checksums = [fs::read(&path).unwrap(), Vec::new()];
     let damages: [fn(&mut Vec<u8>, usize); 4] = [
         |bytes, offset| bytes[offset..][..PAGE_BYTES].fill(0xa5),
         |bytes, offset| bytes[offset + 13] ^= 0x40,
@@ -56,13 +59,14 @@ fn damage_to_any_page_is_reported_at_start_or_changes_no_record() {
         |bytes, offset| bytes.truncate(offset + 100),
     ];
     let mut error_count = 0;
-    for contents in [crashed_contents, fs::read(&path).unwrap()] {
+    for [contents, checksums] in [crashed_files, read_files(), files_without_checksums] {
         let pages = contents.chunks(PAGE_BYTES).enumerate();
         for (index, _) in pages.filter(|(_, page)| page.iter().any(|byte| *byte != 0)) {
             for damage in damages {
                 let mut damaged = contents.clone();
                 damage(&mut damaged, index * PAGE_BYTES);
                 fs::write(&path, damaged).unwrap();
+                fs::write(&checksum_path, &checksums).unwrap();
                 match DiskStorage::open(directory.path()).and_then(|storage| read_records(&storage))
                 {
                     Ok(actual) => assert!(actual == expected, "wrong records for page {index}"),
@@ -74,7 +78,23 @@ fn damage_to_any_page_is_reported_at_start_or_changes_no_record() {
             }
         }
     }
-    assert!(error_count > 80, "error_count is {error_count}");
+    assert!(error_count > 120, "error_count is {error_count}");
+}
+
+#[test]
+fn stale_damaged_or_missing_checksums_are_rebuilt() {
+    let directory = tempfile::tempdir().unwrap();
+    let [_, checksum_path] = FILE_NAMES.map(|name| directory.path().join(name));
+    create_storage(directory.path(), 50);
+    let stale = fs::read(&checksum_path).unwrap();
+    let (_, expected) = create_storage(directory.path(), 100);
+    let mut damaged = fs::read(&checksum_path).unwrap();
+    damaged[12..].fill(0xa5);
+    for checksums in [damaged, stale, Vec::new()] {
+        fs::write(&checksum_path, checksums).unwrap();
+        let storage = DiskStorage::open(directory.path()).unwrap();
+        assert!(read_records(&storage).unwrap() == expected);
+    }
 }
 
 #[test]

@@ -23,6 +23,7 @@ define_scenario_tests!(
     liars_then_restart,
     lying_gateways,
     maintenance,
+    missed_replacements,
     partitions,
     proposer_failures,
     replaced_peers,

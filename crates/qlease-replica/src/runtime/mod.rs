@@ -2,6 +2,7 @@
 
 mod admission;
 mod environment;
+mod epoch_fetch;
 mod network;
 mod quota;
 mod router;
@@ -116,6 +117,7 @@ pub async fn run_until(
         dispatcher,
     };
     tokio::select! {
+        () = network.fetch_missed_epochs(bundle.clone()) => {}
         () = network.serve_connections(listener, bundle) => {}
         () = context.stop.cancelled() => {}
         () = shutdown => {}

@@ -4,6 +4,7 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use redb::{BackendError, ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -14,6 +15,7 @@ use super::{
 };
 
 const DATABASE_FILE_NAME: &str = "state.redb";
+const CHECKSUM_FILE_NAME: &str = "state.checksums";
 const VOTE_LOG_FILE_NAME: &str = "votes.log";
 
 /// Size of redb's page cache. The registry keeps the state in memory, so the cache only has to
@@ -39,8 +41,9 @@ impl DiskStorage {
     }
 
     /// Returns the paths of the files that the storage keeps in `directory`.
-    pub(crate) fn list_files(directory: &Path) -> [PathBuf; 2] {
-        [DATABASE_FILE_NAME, VOTE_LOG_FILE_NAME].map(|name| directory.join(name))
+    pub(crate) fn list_files(directory: &Path) -> [PathBuf; 3] {
+        [DATABASE_FILE_NAME, CHECKSUM_FILE_NAME, VOTE_LOG_FILE_NAME]
+            .map(|name| directory.join(name))
     }
 
     /// Like [`Self::open`], with all file access going through the results of `open_file`.
@@ -51,7 +54,12 @@ impl DiskStorage {
         let directory_lock = lock_directory(directory)?;
         let path = directory.join(DATABASE_FILE_NAME);
         let file = open_file(&path).and_then(discard_unfinished_database);
-        let database = open_database(file.map_err(StorageError::with_path(&path))?)?;
+        let file = file.map_err(StorageError::with_path(&path))?;
+        let path = directory.join(CHECKSUM_FILE_NAME);
+        let file =
+            open_file(&path).and_then(|checksum_file| VerifiedFile::open(file, checksum_file));
+        let database =
+            open_database(file.map_err(StorageError::with_path(&path))?).map_err(wrap_error)?;
         let path = directory.join(VOTE_LOG_FILE_NAME);
         let file = open_file(&path).map_err(StorageError::with_path(&path))?;
         // R6: the vote log is created before the first record, so a new one here means lost votes.
@@ -169,15 +177,29 @@ fn has_local_records(database: &redb::Database) -> Result<bool, redb::Error> {
     Ok(table.first()?.is_some())
 }
 
-fn open_database(file: Box<dyn StorageFile>) -> Result<redb::Database, StorageError> {
+fn open_database(file: VerifiedFile) -> Result<redb::Database, redb::Error> {
+    let file = Arc::new(file);
+    if file.has_complete_checksums() {
+        match open_verified_file(&file) {
+            Err(error) if is_corruption(&error) => file.discard_checksums()?,
+            result => return result,
+        }
+    }
+    tracing::info!(
+        byte_count = file.get_length()?,
+        "verifying the whole database"
+    );
+    open_verified_file(&file)
+}
+
+fn open_verified_file(file: &Arc<VerifiedFile>) -> Result<redb::Database, redb::Error> {
     let database = redb::Builder::new()
         .set_cache_size(CACHE_BYTES)
-        // Without this, redb trusts every page, and panics or returns wrong records if one is damaged.
-        .set_check_integrity_on_open(true)
-        .create_with_backend(Backend(VerifiedFile::new(file)))
-        .map_err(wrap_error)?;
+        .set_check_integrity_on_open(!file.has_complete_checksums())
+        .create_with_backend(Backend(file.clone()))?;
+    file.mark_checksums_complete()?;
     // Creates the tables, and syncs a commit that a killed process left in the page cache (R2).
-    commit_writes(&database, Vec::new()).map_err(wrap_error)?;
+    commit_writes(&database, Vec::new())?;
     Ok(database)
 }
 
@@ -212,17 +234,20 @@ fn get_definition(table: Table) -> TableDefinition<'static, &'static [u8], &'sta
     })
 }
 
-fn wrap_error(error: impl Into<redb::Error>) -> StorageError {
-    let error = error.into();
-    let is_corrupt = match &error {
+fn is_corruption(error: &redb::Error) -> bool {
+    match error {
         redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
         redb::Error::Io(cause) => matches!(
             cause.kind(),
             io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
         ),
         _ => false,
-    };
-    if is_corrupt {
+    }
+}
+
+fn wrap_error(error: impl Into<redb::Error>) -> StorageError {
+    let error = error.into();
+    if is_corruption(&error) {
         StorageError::Corrupt(format!("{DATABASE_FILE_NAME}: {error}"))
     } else {
         StorageError::Database(Box::new(error))
@@ -230,7 +255,7 @@ fn wrap_error(error: impl Into<redb::Error>) -> StorageError {
 }
 
 #[derive(Debug)]
-struct Backend(VerifiedFile);
+struct Backend(Arc<VerifiedFile>);
 
 impl redb::StorageBackend for Backend {
     fn len(&self) -> Result<u64, BackendError> {

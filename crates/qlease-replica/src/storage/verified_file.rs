@@ -1,33 +1,100 @@
-//! Detects pages of the database that change on disk while the replica runs.
+//! Verifies each page of the database when it is read, against checksums in a second file.
 //!
-//! redb verifies its checksums only when it opens a file. That pass reads every page in use, so a
-//! CRC-32 of each page as it was first read or last written covers all later reads. The checksums
-//! stay in memory, 2 MB for each GB of the file, and the file's format is unchanged.
+//! redb verifies its own checksums only in a scan of the whole database, which takes too long for
+//! every start. See `journal/database-damage.md`.
+//!
+//! ```text
+//! checksum file = magic (4) | synced header's CRC (4) | latest header's CRC (4) | page CRC (4)*
+//! ```
+//!
+//! The checksums are *complete* if they cover every page in use, which the header CRCs attest. Each
+//! commit changes the database's header, so neither CRC matches once anything else has written the
+//! database. The caller then has redb scan it, and the reads of that scan record new checksums.
+//!
+//! The checksum file is synced before the database, and redb refers to a page only after it has
+//! synced it. So after a crash, each page in use matches its checksum.
 
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use super::StorageFile;
 
-/// redb reads and writes whole pages of this size, except for its header.
+/// Identifies the format; the last byte is its version.
+const MAGIC: [u8; 4] = *b"QPC\x01";
+/// The magic and both header CRCs.
+const PREFIX_BYTES: usize = 12;
+/// redb reads and writes whole pages of this size, except for its header in the first page.
 const PAGE_BYTES: usize = 4096;
+
+/// A little-endian CRC-32.
+type Checksum = [u8; 4];
+
+/// The entry of a page that has no checksum yet.
+const UNKNOWN: Checksum = [0; 4];
 
 #[derive(Debug)]
 pub(super) struct VerifiedFile {
+    database: Box<dyn StorageFile>,
+    /// The lock is held during I/O, so that a page and its checksum change together.
+    checksums: Mutex<Checksums>,
+}
+
+#[derive(Debug)]
+struct Checksums {
     file: Box<dyn StorageFile>,
-    /// By page index. The lock is held during I/O, so that a page and its checksum change together.
-    checksums: Mutex<Vec<Option<u32>>>,
+    /// The checksum of the database's header at the last sync, or `None` while incomplete.
+    synced_header: Option<Checksum>,
 }
 
 impl VerifiedFile {
-    pub(super) fn new(file: Box<dyn StorageFile>) -> Self {
-        Self {
-            file,
-            checksums: Mutex::default(),
+    pub(super) fn open(
+        database: Box<dyn StorageFile>,
+        checksum_file: Box<dyn StorageFile>,
+    ) -> io::Result<Self> {
+        let expected_length = compute_entry_offset(database.get_length()?);
+        let header = compute_header_checksum(&*database)?;
+        let mut prefix = [UNKNOWN; 3];
+        if checksum_file.get_length()? >= expected_length {
+            checksum_file.read_bytes(0, prefix.as_flattened_mut())?;
         }
+        let is_complete = prefix[0] == MAGIC && prefix[1..].contains(&header);
+        let file = Self {
+            database,
+            checksums: Mutex::new(Checksums {
+                file: checksum_file,
+                synced_header: Some(header),
+            }),
+        };
+        if !is_complete {
+            file.discard_checksums()?;
+        }
+        Ok(file)
     }
 
-    fn lock_checksums(&self) -> MutexGuard<'_, Vec<Option<u32>>> {
+    pub(super) fn has_complete_checksums(&self) -> bool {
+        self.lock_checksums().synced_header.is_some()
+    }
+
+    pub(super) fn discard_checksums(&self) -> io::Result<()> {
+        let mut checksums = self.lock_checksums();
+        checksums.synced_header = None;
+        checksums.file.set_length(0)?;
+        checksums.file.sync()?;
+        checksums
+            .file
+            .set_length(compute_entry_offset(self.database.get_length()?))
+    }
+
+    /// Records that redb has read and verified every page in use.
+    pub(super) fn mark_checksums_complete(&self) -> io::Result<()> {
+        let mut checksums = self.lock_checksums();
+        // The next write of the header attests the checksums, and must not become durable first.
+        checksums.file.sync()?;
+        checksums.synced_header = Some(compute_header_checksum(&*self.database)?);
+        Ok(())
+    }
+
+    fn lock_checksums(&self) -> MutexGuard<'_, Checksums> {
         self.checksums
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
@@ -36,52 +103,102 @@ impl VerifiedFile {
 
 impl StorageFile for VerifiedFile {
     fn get_length(&self) -> io::Result<u64> {
-        self.file.get_length()
+        self.database.get_length()
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        let mut checksums = self.lock_checksums();
-        checksums.truncate(length as usize / PAGE_BYTES);
-        self.file.set_length(length)
+        let checksums = self.lock_checksums();
+        checksums.file.set_length(compute_entry_offset(length))?;
+        self.database.set_length(length)
     }
 
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut checksums = self.lock_checksums();
-        self.file.read_bytes(offset, buffer)?;
-        for (index, checksum) in compute_checksums(offset as usize, buffer) {
-            if let Some(actual) = checksum
-                && *get_entry(&mut checksums, index).get_or_insert(actual) != actual
-            {
-                let message = format!("page {index} has changed on disk");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-            }
+        self.database.read_bytes(offset, buffer)?;
+        let Some(actual) = compute_page_checksums(offset, buffer)? else {
+            return Ok(());
+        };
+        let entry_offset = compute_entry_offset(offset);
+        let mut expected = vec![UNKNOWN; actual.len()];
+        checksums
+            .file
+            .read_bytes(entry_offset, expected.as_flattened_mut())?;
+        if actual == expected {
+            return Ok(());
         }
-        Ok(())
+        if checksums.synced_header.is_none() && expected.iter().all(|entry| *entry == UNKNOWN) {
+            return checksums
+                .file
+                .write_bytes(entry_offset, actual.as_flattened());
+        }
+        // The next start scans the database, which shows whether the page or its checksum is damaged.
+        checksums.synced_header = None;
+        checksums.file.write_bytes(0, &[0; PREFIX_BYTES])?;
+        let message = format!("the page at offset {offset} does not match its checksum");
+        Err(io::Error::new(io::ErrorKind::InvalidData, message))
     }
 
     fn write_bytes(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let mut checksums = self.lock_checksums();
-        for (index, checksum) in compute_checksums(offset as usize, data) {
-            *get_entry(&mut checksums, index) = checksum;
+        let checksums = self.lock_checksums();
+        self.database.write_bytes(offset, data)?;
+        match (
+            compute_page_checksums(offset, data)?,
+            checksums.synced_header,
+        ) {
+            (Some(entries), _) => checksums
+                .file
+                .write_bytes(compute_entry_offset(offset), entries.as_flattened()),
+            (None, Some(synced_header)) => {
+                let prefix = [
+                    MAGIC,
+                    synced_header,
+                    compute_header_checksum(&*self.database)?,
+                ];
+                checksums.file.write_bytes(0, prefix.as_flattened())
+            }
+            (None, None) => Ok(()),
         }
-        self.file.write_bytes(offset, data)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync()
+        let mut checksums = self.lock_checksums();
+        checksums.file.sync()?;
+        self.database.sync()?;
+        if let Some(header) = &mut checksums.synced_header {
+            *header = compute_header_checksum(&*self.database)?;
+        }
+        Ok(())
     }
 }
 
-/// Yields the index of each page that `data` overlaps, with a checksum if it covers the whole page.
-fn compute_checksums(offset: usize, data: &[u8]) -> impl Iterator<Item = (usize, Option<u32>)> {
-    (offset / PAGE_BYTES..(offset + data.len()).div_ceil(PAGE_BYTES)).map(move |index| {
-        let start = (index * PAGE_BYTES).checked_sub(offset);
-        let page = start.and_then(|start| data.get(start..start + PAGE_BYTES));
-        (index, page.map(crc32fast::hash))
-    })
+/// Returns the offset in the checksum file of the entry for the page at `page_offset`.
+fn compute_entry_offset(page_offset: u64) -> u64 {
+    PREFIX_BYTES as u64 + page_offset / PAGE_BYTES as u64 * size_of::<Checksum>() as u64
 }
 
-fn get_entry(checksums: &mut Vec<Option<u32>>, index: usize) -> &mut Option<u32> {
-    checksums.resize(checksums.len().max(index + 1), None);
-    &mut checksums[index]
+/// Returns the checksum of each page of `data`, or `None` if `data` is part of the header's page.
+fn compute_page_checksums(offset: u64, data: &[u8]) -> io::Result<Option<Vec<Checksum>>> {
+    if offset + data.len() as u64 <= PAGE_BYTES as u64 {
+        return Ok(None);
+    }
+    if !offset.is_multiple_of(PAGE_BYTES as u64) || !data.len().is_multiple_of(PAGE_BYTES) {
+        let message = format!(
+            "access to {} bytes at offset {offset}, expected whole pages of {PAGE_BYTES} bytes",
+            data.len()
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(Some(
+        data.chunks(PAGE_BYTES).map(compute_checksum).collect(),
+    ))
+}
+
+fn compute_header_checksum(database: &dyn StorageFile) -> io::Result<Checksum> {
+    let mut page = vec![0; database.get_length()?.min(PAGE_BYTES as u64) as usize];
+    database.read_bytes(0, &mut page)?;
+    Ok(compute_checksum(&page))
+}
+
+fn compute_checksum(page: &[u8]) -> Checksum {
+    crc32fast::hash(page).to_le_bytes()
 }
