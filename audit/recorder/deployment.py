@@ -118,8 +118,11 @@ def create_deployment(deployment: Deployment) -> None:
         }
         write_config(deployment, operator, {"key_file": "operator.key", **gateways})
     for gateway in GATEWAYS:
+        site = gateway.split("-")[0]
+        names = ["--site", site, "--name", gateway]
+        run_qlease("keygen", "gateway", *names, "--out-dir", directory / gateway)
         # All robots share the address of the recorder's host.
-        settings = {"site": gateway.split("-")[0], "udp.rate_limit_per_ip": False}
+        settings = {"site": site, "key_file": "gateway.key", "udp.rate_limit_per_ip": False}
         write_config(deployment, gateway, settings)
     for index, replica in enumerate(REPLICAS):
         run_qlease("keygen", "replica", "--out-dir", directory / replica)
@@ -127,7 +130,11 @@ def create_deployment(deployment: Deployment) -> None:
         write_config(deployment, replica, {"id": index, "data_directory": "data", **keys})
     public_keys = [directory / replica / "replica.pub" for replica in REPLICAS]
     admins = [f"--admin={name}={directory / name}/operator.pub" for name in ("auditor", "fleet")]
-    run_qlease("init", "cluster", "--replica", *public_keys, *admins, "--out-dir", directory)
+    gateway_keys = [directory / gateway / "gateway.pub" for gateway in GATEWAYS]
+    run_qlease(
+        *("init", "cluster", "--out-dir", directory, *admins),
+        *("--replica", *public_keys, "--gateway", *gateway_keys),
+    )
     for replica in REPLICAS:
         config = deployment.get_config_path(replica)
         run_qlease("init", "replica", "--config", config, "--genesis", directory / "genesis.bin")

@@ -28,7 +28,9 @@ def write_toml(path: Path, values: dict[str, object]) -> None:
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in values.items()))
 
 
-def create_keys(program: str, directory: Path, replica_hosts: list[str]) -> None:
+def create_keys(
+    program: str, directory: Path, replica_hosts: list[str], gateway_hosts: dict[str, list[str]]
+) -> None:
     def run_qlease(*arguments: str | Path) -> None:
         subprocess.run([program, *arguments], check=True, stdout=subprocess.DEVNULL)
 
@@ -36,8 +38,13 @@ def create_keys(program: str, directory: Path, replica_hosts: list[str]) -> None
     for host in replica_hosts:
         run_qlease("keygen", "replica", "--out-dir", directory / host)
     public_files = [directory / host / "replica.pub" for host in replica_hosts]
-    administrator = f"--admin=admin={directory / 'operator.pub'}"
-    run_qlease("init", "cluster", "--out-dir", directory, administrator, "--replica", *public_files)
+    options = [f"--admin=admin={directory / 'operator.pub'}"]
+    for site, hosts in gateway_hosts.items():
+        for index, host in enumerate(hosts):
+            keys = directory / host / f"gateway-{site}-{index}"
+            run_qlease("keygen", "gateway", "--site", site, "--name", str(index), "--out-dir", keys)
+            options.append(f"--gateway={keys / 'gateway.pub'}")
+    run_qlease("init", "cluster", "--out-dir", directory, *options, "--replica", *public_files)
 
 
 def place_gateways(
@@ -87,6 +94,7 @@ def write_configs(
             gateway = {
                 "site": site,
                 "listen_address": f"0.0.0.0:{port}",
+                "key_file": f"gateway-{site}-{index}/gateway.key",
                 # All robots of a shard share their host's address.
                 "udp.rate_limit_per_ip": False,
                 "udp.thread_count": gateway_thread_count,
@@ -125,8 +133,8 @@ def main() -> None:
     sites = tomllib.loads(arguments.scenario.read_text())["sites"]
     site_sizes = {site["name"]: site["robot_count"] for site in sites}
     arguments.out_dir.mkdir(parents=True)
-    create_keys(arguments.qlease, arguments.out_dir, arguments.replica_hosts)
     gateway_hosts = place_gateways(site_sizes, arguments.fleet_hosts, arguments.gateways_per_site)
+    create_keys(arguments.qlease, arguments.out_dir, arguments.replica_hosts, gateway_hosts)
     write_configs(
         arguments.out_dir,
         arguments.replica_hosts,

@@ -2,7 +2,8 @@
 
 use qlease_core::{Epoch, Height, WallTime};
 use qlease_registry::{
-    Command, ConfigurationChange, DecisionDigest, LimitScope, LogEntry, RobotAction, Role,
+    Command, ConfigurationChange, DecisionDigest, GatewayKeyChange, LimitScope, LogEntry,
+    RobotAction, Role,
 };
 use serde::Serialize;
 
@@ -142,6 +143,7 @@ impl SiteDirectory {
                 self.get_site_name(*site_id),
                 format_zones(zone_names),
             ),
+            Command::ChangeGatewayKeys(change) => self.describe_gateway_key_change(change),
             Command::ResetLimit(LimitScope::Site(site_id)) => (
                 "reset_limit",
                 self.get_site_name(*site_id),
@@ -201,6 +203,27 @@ impl SiteDirectory {
             | RobotAction::Reinstate { .. }
             | RobotAction::Retire => String::new(),
         }
+    }
+
+    fn describe_gateway_key_change(
+        &self,
+        change: &GatewayKeyChange,
+    ) -> (&'static str, String, String) {
+        let (action, details) = match change {
+            GatewayKeyChange::Add(keys) => {
+                let details = keys.iter().map(|key| {
+                    let site = self.get_site_name(key.site_id);
+                    format!("key {} of {} in site {site}", key.fingerprint, key.name)
+                });
+                ("add_gateway_keys", details.collect())
+            }
+            GatewayKeyChange::Withdraw(fingerprints) => {
+                let details = fingerprints.iter().map(|key| format!("key {key}"));
+                ("withdraw_gateway_keys", details.collect())
+            }
+            GatewayKeyChange::Require => ("require_gateway_keys", Vec::new()),
+        };
+        (action, "cluster".into(), details.join("; "))
     }
 
     fn describe_configuration_change(

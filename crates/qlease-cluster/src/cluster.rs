@@ -9,6 +9,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use nix::sys::signal::Signal;
 use qlease_core::TrustBundle;
+use qlease_registry::GatewayKey;
 
 use crate::ports::{PortReservation, reserve_ports};
 use crate::{ChildProcess, ClusterError, ClusterLayout, ClusterSpec, Node};
@@ -25,6 +26,7 @@ pub struct LocalCluster {
     pub(crate) layout: ClusterLayout,
     pub(crate) routes: BTreeMap<(Node, u8), SocketAddr>,
     trust_bundle: TrustBundle,
+    gateway_keys: Vec<GatewayKey>,
     nodes: Vec<Node>,
     ports: PortReservation,
     _directory_lock: File,
@@ -35,13 +37,12 @@ impl LocalCluster {
     pub fn open(directory: &Path, spec: ClusterSpec) -> Result<Self, ClusterError> {
         let layout = ClusterLayout::new(directory)?;
         let directory_lock = layout.lock_directory()?;
-        let trust_bundle = layout.load_or_create_cluster(&spec)?;
+        let gateway_keys = layout.load_or_create_gateway_keys(&spec)?;
+        let trust_bundle = layout.load_or_create_cluster(&spec, &gateway_keys)?;
         let replicas = trust_bundle
             .replica_ids()
             .map(|replica| Node::Replica(replica.0));
-        let gateways = (0..spec.site_names.len()).flat_map(|site| {
-            (0..spec.gateways_per_site).map(move |index| Node::Gateway { site, index })
-        });
+        let gateways = spec.list_gateways().map(|(_, node)| node);
         let nodes: Vec<_> = replicas.chain(gateways).collect();
         let port_seed = u16::from_le_bytes([trust_bundle.cluster.0[0], trust_bundle.cluster.0[1]]);
         Ok(Self {
@@ -51,6 +52,7 @@ impl LocalCluster {
             layout,
             routes: BTreeMap::new(),
             trust_bundle,
+            gateway_keys,
             nodes,
             _directory_lock: directory_lock,
         })
@@ -69,6 +71,12 @@ impl LocalCluster {
     /// Returns the trust bundle as it was when the cluster was opened.
     pub fn get_trust_bundle(&self) -> &TrustBundle {
         &self.trust_bundle
+    }
+
+    /// Returns the gateways' keys. A new cluster has them registered. For gateways that a later
+    /// [`ClusterSpec`] adds, the caller registers them with a client.
+    pub fn get_gateway_keys(&self) -> &[GatewayKey] {
+        &self.gateway_keys
     }
 
     /// Returns the replicas, then the gateways.

@@ -3,11 +3,14 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use qlease_config::gateway_key::{
+    GATEWAY_PUBLIC_FILE_NAME, generate_gateway_key, read_gateway_public_file,
+};
 use qlease_config::keys::{OPERATOR_KEY_FILE_NAME, generate_operator_key, generate_replica_keys};
 use qlease_config::{ConfigError, read_trust_bundle, write_trust_bundle};
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ClusterId, Epoch, TrustBundle};
-use qlease_registry::{Genesis, Operator, Role, RulesVersion};
+use qlease_registry::{GatewayKey, Genesis, Operator, Role};
 
 use crate::{ClusterError, ClusterSpec, Node};
 
@@ -86,10 +89,30 @@ impl ClusterLayout {
         }
     }
 
+    /// Reads the public key of each gateway of `spec`, after generating those that are missing.
+    pub(crate) fn load_or_create_gateway_keys(
+        &self,
+        spec: &ClusterSpec,
+    ) -> Result<Vec<GatewayKey>, ConfigError> {
+        let mut keys = Vec::new();
+        for (site_name, node) in spec.list_gateways() {
+            let directory = self.get_node_directory(node);
+            let public_file = directory.join(GATEWAY_PUBLIC_FILE_NAME);
+            let file = if public_file.exists() {
+                read_gateway_public_file(&public_file)?
+            } else {
+                generate_gateway_key(&directory, site_name, &node.to_string())?
+            };
+            keys.push(GatewayKey::new(site_name, &file.name, &file.public_key));
+        }
+        Ok(keys)
+    }
+
     /// Reads the trust bundle, after creating keys and data directories if there is none.
     pub(crate) fn load_or_create_cluster(
         &self,
         spec: &ClusterSpec,
+        gateway_keys: &[GatewayKey],
     ) -> Result<TrustBundle, ClusterError> {
         let bundle_file = self.get_trust_bundle_file();
         if bundle_file.exists() {
@@ -119,7 +142,8 @@ impl ClusterLayout {
             },
             operators: vec![administrator],
             approval_threshold: 1,
-            rules_version: RulesVersion::LATEST,
+            rules_version: spec.rules_version,
+            gateway_keys: gateway_keys.to_vec(),
             sites: Vec::new(),
         };
         for index in 0..spec.replica_count {

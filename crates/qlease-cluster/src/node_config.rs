@@ -1,5 +1,6 @@
 //! The configuration files that a local cluster generates.
 
+use qlease_config::gateway_key::GATEWAY_KEY_FILE_NAME;
 use qlease_config::keys::{ATTESTATION_KEY_FILE_NAME, IDENTITY_KEY_FILE_NAME};
 use qlease_config::{
     ConfigError, ConfigFile, FileAccess, GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig,
@@ -68,7 +69,11 @@ impl LocalCluster {
                     replica_addresses,
                     trust_bundle_file,
                     monitoring_address,
-                    key_file: None,
+                    key_file: Some(
+                        self.layout
+                            .get_node_directory(node)
+                            .join(GATEWAY_KEY_FILE_NAME),
+                    ),
                     udp: Default::default(),
                 };
                 self.write_with_overrides(node, &config, &self.spec.gateway_overrides)

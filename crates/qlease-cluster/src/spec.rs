@@ -4,9 +4,10 @@ use std::fmt;
 use std::path::PathBuf;
 
 use qlease_core::{SignatureSuite, Timing};
+use qlease_registry::RulesVersion;
 
 /// What [`LocalCluster::open`](crate::LocalCluster::open) runs. An existing cluster keeps its own
-/// `replica_count`, `suite` and `timing`.
+/// `replica_count`, `suite`, `timing` and `rules_version`.
 #[derive(Clone, Debug)]
 pub struct ClusterSpec {
     /// The executable, called as `PROGRAM replica|gateway --config FILE`.
@@ -17,6 +18,8 @@ pub struct ClusterSpec {
     pub suite: SignatureSuite,
     /// The timing parameters.
     pub timing: Timing,
+    /// The rules of the genesis state. Version 1 gives the cluster that an earlier release created.
+    pub rules_version: RulesVersion,
     /// The sites that get gateways. The caller creates them in the registry with a client.
     pub site_names: Vec<String>,
     /// The number of gateways at each site.
@@ -35,11 +38,20 @@ impl ClusterSpec {
             replica_count: 7,
             suite: SignatureSuite::default(),
             timing: Timing::default(),
+            rules_version: RulesVersion::LATEST,
             site_names,
             gateways_per_site: 2,
             replica_overrides: toml::Table::new(),
             gateway_overrides: toml::Table::new(),
         }
+    }
+
+    /// Lists each gateway with the name of its site.
+    pub(crate) fn list_gateways(&self) -> impl Iterator<Item = (&str, Node)> {
+        self.site_names.iter().enumerate().flat_map(|(site, name)| {
+            (0..self.gateways_per_site)
+                .map(move |index| (name.as_str(), Node::Gateway { site, index }))
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use qlease_core::{RobotId, SiteId};
+use qlease_core::{Digest, RobotId, SiteId};
 
 pub(crate) const REPLICA_COUNT: u8 = 7;
 pub(crate) const SITE_NAMES: [&str; 2] = ["north", "south"];
@@ -30,6 +30,11 @@ pub enum Node {
 }
 
 impl Node {
+    /// Computes the fingerprint by which the simulated transport authenticates a gateway.
+    pub(crate) fn compute_key_hash(self) -> Digest {
+        Digest::compute("qlease/simulated-key", &format!("{self:?}"))
+    }
+
     /// The machine that takes over a replica ID in a replacement (R11).
     pub const REPLACEMENT: Self = Self::Replica(REPLICA_COUNT);
 

@@ -121,6 +121,7 @@ impl Registry {
             Command::CreateSite(_)
             | Command::RetireRobotKeys(_)
             | Command::Configure { .. }
+            | Command::ChangeGatewayKeys(_)
             | Command::ResetLimit(_) => author.role == Role::Administrator,
         };
         if !is_permitted {

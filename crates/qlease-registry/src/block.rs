@@ -13,10 +13,10 @@ use crate::records::StateRecord;
 use crate::robot_change::EntryContext;
 use crate::rules::format_replica_name;
 use crate::{
-    Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, KeyRegistration,
-    LimitScope, LimitUsage, LogEntry, LogHead, Outcome, RecordChange, RecordSource, Registry,
-    RobotChange, Role, SignedDecision, Site, SiteDefinition, StorageError, Table, encode_log_key,
-    find_decision_record,
+    Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, GatewayKeyChange,
+    KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead, Outcome, RecordChange,
+    RecordSource, Registry, RobotChange, Role, SignedDecision, Site, SiteDefinition, StorageError,
+    Table, encode_log_key, find_decision_record,
 };
 
 /// What a block changed.
@@ -242,6 +242,19 @@ impl<'a> BlockExecutor<'a> {
         Ok(())
     }
 
+    pub(crate) fn change_gateway_keys(
+        &mut self,
+        change: &GatewayKeyChange,
+        sequence: u64,
+    ) -> Result<(), EntryError> {
+        let (keys, records) = self.registry.gateway_keys.apply_change(change, sequence)?;
+        self.registry.gateway_keys = keys.into();
+        self.effects
+            .changes
+            .extend(records.into_iter().map(RecordChange::from));
+        Ok(())
+    }
+
     fn append_log_entry(&mut self, entry: LogEntry) {
         let record = &entry.record;
         self.registry.log_head = LogHead::from(record);
@@ -263,6 +276,9 @@ impl<'a> BlockExecutor<'a> {
     fn execute_command(&mut self, command: &Command, context: &EntryContext<'_>) -> Vec<Outcome> {
         let result = match command {
             Command::ChangeRobots(changes) => return self.change_robots(changes, context),
+            Command::ChangeGatewayKeys(change) => self
+                .change_gateway_keys(change, self.registry.log_head.sequence + 1)
+                .map(|()| 0),
             Command::ResetLimit(scope) => self
                 .registry
                 .reset_limit(*scope, &mut self.pending)

@@ -5,7 +5,10 @@ use qlease_core::codec::read_bounded_vec;
 use qlease_core::{Digest, ReplicaId, ReplicaKeys, RobotId, SiteId, ZoneSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{DECISION_ENTRY_COUNT_MAX, DecisionDigest, Labels, LimitScope, Operator, RulesVersion};
+use crate::{
+    DECISION_ENTRY_COUNT_MAX, DecisionDigest, GatewayKeyChange, Labels, LimitScope, Operator,
+    RulesVersion,
+};
 
 /// The content of a decision. Each robot change is one entry; any other command is one entry.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +39,8 @@ pub enum Command {
     RetireRobotKeys(Vec<Digest>),
     /// Sets the usage of a growth limit to zero. Needs an administrator.
     ResetLimit(LimitScope),
+    /// Changes who may read the sites' feeds. Needs an administrator.
+    ChangeGatewayKeys(GatewayKeyChange),
 }
 
 impl Command {

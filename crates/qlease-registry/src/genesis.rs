@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::records::StateRecord;
 use crate::{
-    BlockEffects, Configuration, ConfigurationChange, EntryError, LogHead, Operator, Registry,
-    RulesVersion, SiteDefinition, ValidationError,
+    BlockEffects, Configuration, ConfigurationChange, DECISION_ENTRY_COUNT_MAX, EntryError,
+    GatewayKey, GatewayKeyChange, LogHead, Operator, Registry, RulesVersion, SiteDefinition,
+    ValidationError,
 };
 
 /// The initial state, equal on all replicas. Its hash starts the audit log.
@@ -30,6 +31,9 @@ pub struct Genesis {
     /// The rules that apply from the start.
     #[serde(default)]
     pub rules_version: RulesVersion,
+    /// The first gateway keys. Rules version 1 has none, and starts with open feeds.
+    #[serde(default)]
+    pub gateway_keys: Vec<GatewayKey>,
 }
 
 /// Precedes a rules version above 1, at the offset where version 1 has its approval threshold, which
@@ -40,7 +44,10 @@ impl BorshSerialize for Genesis {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         borsh::to_writer(&mut *writer, &(&self.trust_bundle, &self.operators))?;
         if self.rules_version > RulesVersion::V1 {
-            borsh::to_writer(&mut *writer, &(RULES_VERSION_TAG, self.rules_version))?;
+            borsh::to_writer(
+                &mut *writer,
+                &(RULES_VERSION_TAG, self.rules_version, &self.gateway_keys),
+            )?;
         }
         borsh::to_writer(writer, &(self.approval_threshold, &self.sites))
     }
@@ -49,9 +56,9 @@ impl BorshSerialize for Genesis {
 impl BorshDeserialize for Genesis {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (trust_bundle, operators, tag) = <(_, _, u8)>::deserialize_reader(reader)?;
-        let (rules_version, approval_threshold) = match tag {
+        let (rules_version, gateway_keys, approval_threshold) = match tag {
             RULES_VERSION_TAG => BorshDeserialize::deserialize_reader(reader)?,
-            approval_threshold => (RulesVersion::V1, approval_threshold),
+            approval_threshold => (RulesVersion::V1, Vec::new(), approval_threshold),
         };
         if tag == RULES_VERSION_TAG && rules_version == RulesVersion::V1 {
             return Err(create_data_error("genesis state is not in canonical form"));
@@ -62,6 +69,7 @@ impl BorshDeserialize for Genesis {
             approval_threshold,
             sites: Vec::deserialize_reader(reader)?,
             rules_version,
+            gateway_keys,
         })
     }
 }
@@ -129,11 +137,20 @@ impl Registry {
             rules_version: genesis.rules_version,
             revocations: BTreeMap::new(),
             limit_usage: BTreeMap::new(),
+            gateway_keys: Default::default(),
         };
         let mut block = registry.begin_block(Height(0));
         for definition in &genesis.sites {
             definition.validate()?;
             block.create_site(definition)?;
+        }
+        if genesis.rules_version > RulesVersion::V1 {
+            block.change_gateway_keys(&GatewayKeyChange::Require, 0)?;
+            for keys in genesis.gateway_keys.chunks(DECISION_ENTRY_COUNT_MAX) {
+                let addition = GatewayKeyChange::Add(keys.to_vec());
+                addition.validate()?;
+                block.change_gateway_keys(&addition, 0)?;
+            }
         }
         let mut effects = block.finish();
         effects

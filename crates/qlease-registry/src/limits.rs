@@ -19,6 +19,8 @@ pub const OPERATOR_COUNT_MAX: usize = 1024;
 pub const ROLE_SITE_COUNT_MAX: usize = 256;
 /// Most sites: several times the 300 of the largest known fleet.
 pub const SITE_COUNT_MAX: usize = 2048;
+/// Most gateway keys: four gateways in each site, all rotating at once. They fit one response.
+pub const GATEWAY_KEY_COUNT_MAX: usize = 8 * SITE_COUNT_MAX;
 /// Under rules version 1, the number of IDs that are neither enrolled nor retired at which only an
 /// administrator can add another.
 pub const UNENROLLED_ID_COUNT_MAX: usize = 100_000;

@@ -7,8 +7,8 @@ use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 use crate::growth::RecordCounts;
 use crate::records::{StateRecord, decode_record};
 use crate::{
-    Configuration, Genesis, LimitScope, LogHead, Registry, Revocations, RobotRecord, RulesVersion,
-    Site, SiteDefinition, StorageError,
+    Configuration, GatewayKeys, Genesis, LimitScope, LogHead, Registry, Revocations, RobotRecord,
+    RulesVersion, Site, SiteDefinition, StorageError,
 };
 
 /// Collects state records. Any order is correct, and key order is fastest.
@@ -23,6 +23,7 @@ pub struct RegistryLoader {
     used_robot_keys: HashSet<Digest>,
     rules_version: Option<RulesVersion>,
     revocations: BTreeMap<RobotId, Revocations>,
+    gateway_keys: GatewayKeys,
     limit_usage: BTreeMap<LimitScope, u64>,
 }
 
@@ -72,6 +73,10 @@ impl RegistryLoader {
                     self.revocations.insert(robot_id, revocations);
                 }
             }
+            StateRecord::GatewayKey(fingerprint, record) => {
+                self.gateway_keys.set_record(fingerprint, record)
+            }
+            StateRecord::GatewayKeysRequired => self.gateway_keys.is_required = true,
             StateRecord::LimitUsage(usage) => {
                 self.limit_usage.insert(usage.scope, usage.count);
             }
@@ -116,6 +121,7 @@ impl RegistryLoader {
             record_counts,
             revocations: self.revocations,
             limit_usage: self.limit_usage,
+            gateway_keys: self.gateway_keys.into(),
         })
     }
 }

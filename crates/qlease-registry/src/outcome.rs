@@ -8,8 +8,8 @@ use serde::Serialize;
 
 use crate::DecisionDigest;
 use crate::limits::{
-    OPERATOR_BLOCKED_ID_COUNT_MAX, OPERATOR_COUNT_MAX, RETIRED_KEY_COUNT_MAX, SITE_COUNT_MAX,
-    SITE_RETIRED_KEY_COUNT_MAX, UNENROLLED_ID_COUNT_MAX,
+    GATEWAY_KEY_COUNT_MAX, OPERATOR_BLOCKED_ID_COUNT_MAX, OPERATOR_COUNT_MAX,
+    RETIRED_KEY_COUNT_MAX, SITE_COUNT_MAX, SITE_RETIRED_KEY_COUNT_MAX, UNENROLLED_ID_COUNT_MAX,
 };
 
 /// The permanent result of a decision, equal on all correct replicas. A receipt signs it (R2).
@@ -152,4 +152,12 @@ pub enum EntryError {
          the limit with `qlease limit reset --operator`"
     )]
     BlockedIdLimit,
+    #[error(
+        "a gateway key is withdrawn, or registered with another site or name; generate a new key"
+    )]
+    GatewayKeyInUse,
+    #[error("a gateway key is not registered")]
+    UnknownGatewayKey,
+    #[error("cluster would have more than {GATEWAY_KEY_COUNT_MAX} gateway keys")]
+    TooManyGatewayKeys,
 }

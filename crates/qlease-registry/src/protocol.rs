@@ -35,8 +35,10 @@ pub enum Request {
         /// The newest epoch that the client knows.
         after: Epoch,
     },
-    /// The response is `OperatorKeys`. It needs no key: gateways ask who may read robots' reports.
+    /// The response is `OperatorKeys`. A gateway asks with its own key who may read robots' reports.
     GetOperatorKeys,
+    /// The response is `Subscriptions`. Needs rules version 2.
+    GetSubscriptions,
 }
 
 /// A message from a replica.
@@ -69,6 +71,8 @@ pub enum Response {
     Unavailable(String),
     /// The fingerprints of the operators' keys.
     OperatorKeys(BTreeSet<Digest>),
+    /// The site and key fingerprint of each feed subscription, whether it is served or refused.
+    Subscriptions(BTreeSet<(SiteId, Digest)>),
 }
 
 /// One replica's unverified view of itself and its peers.

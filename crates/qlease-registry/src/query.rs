@@ -12,8 +12,8 @@ use serde::Serialize;
 
 use crate::limits::PAGE_ROBOT_COUNT_MAX;
 use crate::{
-    Configuration, DecisionDigest, DecisionRecord, Genesis, Labels, LimitUsage, LogEntry,
-    Revocations, RobotAction, RobotRecord, RobotStatus, RulesVersion,
+    Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, Labels, LimitUsage,
+    LogEntry, Revocations, RobotAction, RobotRecord, RobotStatus, RulesVersion,
 };
 
 /// A read. The result is the [`QueryResult`] variant of the same name.
@@ -57,6 +57,8 @@ pub enum Query {
     Revocations(Vec<RobotId>),
     /// The growth limits whose usage is not zero. Needs rules version 2.
     LimitUsage,
+    /// The gateway keys, and whether feeds require one. Needs rules version 2.
+    GatewayKeys,
 }
 
 /// A result with the state at which a replica computed it.
@@ -96,6 +98,10 @@ pub enum QueryResult {
     LimitUsage(Vec<LimitUsage>),
     /// The result of [`Query::create_rules_version_query`].
     RulesVersion(RulesVersion),
+    GatewayKeys {
+        is_required: bool,
+        records: Vec<GatewayKeyRecord>,
+    },
 }
 
 /// The end of the audit log.

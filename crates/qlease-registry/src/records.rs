@@ -9,8 +9,8 @@ use qlease_core::codec::{self, DecodeError};
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
 use crate::{
-    Configuration, DecisionDigest, DecisionRecord, Genesis, LimitScope, LimitUsage, LogEntry,
-    LogHead, Revocations, RobotRecord, RulesVersion, SiteDefinition,
+    Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, LimitScope,
+    LimitUsage, LogEntry, LogHead, Revocations, RobotRecord, RulesVersion, SiteDefinition,
 };
 
 /// A key space.
@@ -125,6 +125,9 @@ pub(crate) enum StateRecord {
     /// Empty once the robot is no longer revoked.
     Revocations(RobotId, Revocations),
     LimitUsage(LimitUsage),
+    /// A gateway key by its fingerprint, or `None` once it is withdrawn.
+    GatewayKey(Digest, Option<GatewayKeyRecord>),
+    GatewayKeysRequired,
 }
 
 impl StateRecord {
@@ -142,6 +145,8 @@ impl StateRecord {
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),
             Self::RulesVersion(_) => b"rules".to_vec(),
             Self::Revocations(robot_id, _) => join(b"v/", robot_id.as_str().as_bytes()),
+            Self::GatewayKey(fingerprint, _) => join(b"g/", &fingerprint.0),
+            Self::GatewayKeysRequired => b"gateway-keys-required".to_vec(),
             Self::LimitUsage(usage) => match usage.scope {
                 LimitScope::Site(site_id) => join(b"ls/", &site_id.0.to_be_bytes()),
                 LimitScope::Operator(fingerprint) => join(b"lo/", &fingerprint.0),

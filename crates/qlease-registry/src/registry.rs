@@ -1,13 +1,14 @@
 //! The replicated state in memory.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 
 use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle};
 
 use crate::growth::RecordCounts;
 use crate::{
-    Configuration, Genesis, LimitScope, LogHead, Operator, Revocations, RobotRecord, RulesVersion,
-    Site,
+    Configuration, GatewayKeys, Genesis, LimitScope, LogHead, Operator, Revocations, RobotRecord,
+    RulesVersion, Site,
 };
 
 /// The state that the log determines. Its size depends on the fleet, not on the history.
@@ -29,6 +30,7 @@ pub struct Registry {
     /// Holds only revoked robots, and not those that only rules version 1 revoked.
     pub(crate) revocations: BTreeMap<RobotId, Revocations>,
     pub(crate) limit_usage: BTreeMap<LimitScope, u64>,
+    pub(crate) gateway_keys: Arc<GatewayKeys>,
 }
 
 impl Registry {
@@ -55,6 +57,11 @@ impl Registry {
     /// Returns the bundle of the newest epoch in the log.
     pub fn trust_bundle(&self) -> &TrustBundle {
         &self.configuration.trust_bundle
+    }
+
+    /// Returns the gateway keys. A change replaces the allocation.
+    pub fn gateway_keys(&self) -> &Arc<GatewayKeys> {
+        &self.gateway_keys
     }
 
     /// Finds the operator whose key has `fingerprint`.

@@ -87,7 +87,7 @@ impl Command {
                 RulesVersion::V1
             }
             Self::Configure { change, .. } => change.get_rules_version(),
-            Self::ResetLimit(_) => RulesVersion::V2,
+            Self::ResetLimit(_) | Self::ChangeGatewayKeys(_) => RulesVersion::V2,
         }
     }
 

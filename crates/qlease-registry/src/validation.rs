@@ -79,6 +79,7 @@ impl SignedDecision {
             Command::CreateSite(definition) => definition.validate(),
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
             Command::Configure { change, .. } => change.validate(),
+            Command::ChangeGatewayKeys(change) => change.validate(),
             Command::ResetLimit(_) => Ok(()),
         }?;
         check_range(
@@ -148,7 +149,7 @@ fn validate_zone_names(zone_names: &[String]) -> Result<(), ValidationError> {
     Ok(())
 }
 
-fn check_range(
+pub(crate) fn check_range(
     parameter: &'static str,
     value: usize,
     minimum: usize,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qlease_core::{Digest, Epoch, Height, MonotonicTime, SigningKey, SiteId, TrustBundle};
-use qlease_registry::{ClientResponse, DecisionRecord, ReplicaStatus, Response};
+use qlease_registry::{ClientResponse, DecisionRecord, GatewayKeys, ReplicaStatus, Response};
 
 use crate::link::{ClientId, LinkId, Transmit};
 
@@ -28,6 +28,9 @@ pub(crate) enum LedgerEvent {
         height: Height,
         decision_count: usize,
     },
+    /// The durable gateway keys. They precede the site versions of their blocks, so a withdrawn key
+    /// reads none of those.
+    GatewayKeys(Arc<GatewayKeys>),
     /// The next durable version of a site. Each is an event of its own, so that its frames leave
     /// while the attester signs those of the block's other sites.
     SiteChanged(CommittedHeader),

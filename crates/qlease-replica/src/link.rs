@@ -10,12 +10,12 @@ use qlease_core::{Digest, ReplicaId, codec};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// The connection of an operator client.
+/// The connection of an operator client or a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId {
     /// The connection.
     pub connection: ConnectionId,
-    /// The fingerprint of the key that the transport authenticated.
+    /// The fingerprint of the key that the transport authenticated, or zero without one.
     pub key_hash: Digest,
 }
 
@@ -24,10 +24,20 @@ pub struct ClientId {
 pub enum LinkId {
     /// An authenticated replica. Frames hold a [`PeerMessage`](crate::message::PeerMessage).
     Replica(ReplicaId),
-    /// An anonymous gateway. Frames hold the messages of [`qlease_core::feed`].
-    Gateway(ConnectionId),
+    /// A gateway. Frames hold the messages of [`qlease_core::feed`].
+    Gateway(ClientId),
     /// An operator client. Frames hold client requests and responses.
     Client(ClientId),
+}
+
+impl LinkId {
+    /// Returns [`ClientId::key_hash`], or zero for a replica.
+    pub(crate) fn get_key_hash(self) -> Digest {
+        match self {
+            Self::Gateway(client) | Self::Client(client) => client.key_hash,
+            Self::Replica(_) => Digest::ZERO,
+        }
+    }
 }
 
 /// A frame to send. It may be lost together with its connection.

@@ -20,8 +20,8 @@ use qlease_core::{
 };
 use qlease_net::{Endpoint, FrameReader, FrameWriter, Identity, Protocol, ServerKey, connect};
 use qlease_registry::{
-    ClientRequest, Command, ConfigurationChange, Genesis, Operator, Query, Request, Role,
-    SiteDefinition,
+    ClientRequest, Command, ConfigurationChange, GatewayKey, Genesis, Operator, Query, Request,
+    Role, SiteDefinition,
 };
 use qlease_replica::storage::{StorageFile, open_storage_file};
 use qlease_replica::{
@@ -131,7 +131,8 @@ impl Node {
     }
 
     async fn open_feed(&self) -> (FrameReader, FrameWriter) {
-        let (reader, mut writer) = self.open_connection(Protocol::Feed, None).await;
+        let identity = Identity::new(&create_gateway_key()).unwrap();
+        let (reader, mut writer) = self.open_connection(Protocol::Feed, Some(identity)).await;
         let request = FeedRequest::Subscribe {
             site: SiteId::from_name("north"),
             epoch: Epoch(0),
@@ -139,6 +140,10 @@ impl Node {
         writer.write_frame(&codec::encode(&request)).await.unwrap();
         (reader, writer)
     }
+}
+
+fn create_gateway_key() -> SigningKey {
+    SigningKey::from_seed(SignatureSuite::MlDsa44, [77; 32])
 }
 
 async fn wait_for_attestation(reader: &mut FrameReader) {
@@ -175,6 +180,11 @@ fn create_cluster(directory: &Path, operator_key: &SigningKey) -> (Genesis, Vec<
         }],
         approval_threshold: 1,
         rules_version: qlease_registry::RulesVersion::LATEST,
+        gateway_keys: vec![GatewayKey::new(
+            "north",
+            "gateway",
+            create_gateway_key().get_public_key(),
+        )],
         sites: Vec::new(),
     };
     let trust_bundle_file = directory.join("bundle.toml");

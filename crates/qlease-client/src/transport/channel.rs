@@ -263,9 +263,10 @@ fn describe_response(response: &Response) -> String {
             "answered at height {} of epoch {}",
             answer.height, answer.epoch
         ),
-        Response::Status(_) | Response::EpochChanges(_) | Response::OperatorKeys(_) => {
-            "answered".into()
-        }
+        Response::Status(_)
+        | Response::EpochChanges(_)
+        | Response::OperatorKeys(_)
+        | Response::Subscriptions(_) => "answered".into(),
         Response::Unavailable(cause) => format!("unavailable ({cause})"),
     };
     sanitize_text(&text)

@@ -58,6 +58,7 @@ impl MockCluster {
             }],
             approval_threshold: 1,
             rules_version: RulesVersion::LATEST,
+            gateway_keys: Vec::new(),
             sites: vec![SiteDefinition {
                 name: "north".into(),
                 zone_names: vec!["dock".into(), "lift".into()],
@@ -193,6 +194,7 @@ impl ClusterState {
             (_, Request::GetReceipt(digest)) => self.create_receipt(index, digest),
             (_, Request::Query(query)) => self.answer_query(behaviour, caller, &query),
             (_, Request::GetStatus) => Response::Status(ReplicaStatus::default()),
+            (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
             (_, Request::GetOperatorKeys) => unreachable!("only gateways send this request"),
             (_, Request::GetEpochChanges { after }) => {
                 let mut changes = self.epoch_changes[after.0 as usize..].to_vec();

@@ -131,7 +131,10 @@ impl ReplicaProcess {
                 connection,
                 key_hash: self.operator_key_hash,
             }),
-            _ => LinkId::Gateway(connection),
+            _ => LinkId::Gateway(ClientId {
+                connection,
+                key_hash: peer.node.compute_key_hash(),
+            }),
         };
         self.links.insert(peer.node, link);
     }

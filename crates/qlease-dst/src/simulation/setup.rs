@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use anyhow::Result;
 use qlease_core::fixtures::TestCluster;
 use qlease_core::{ReplicaId, SigningKey, WallTime};
-use qlease_registry::{Genesis, Operator, Role, RulesVersion, SiteDefinition};
+use qlease_registry::{GatewayKey, Genesis, Operator, Role, RulesVersion, SiteDefinition};
 use qlease_replica::{AttestationSchedule, ReplicaOptions};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -101,6 +101,14 @@ impl Setup {
             }],
             approval_threshold: 1,
             rules_version: RulesVersion::LATEST,
+            gateway_keys: (0..)
+                .zip(GATEWAY_SITES)
+                .map(|(index, site)| GatewayKey {
+                    site_id: to_site_id(site),
+                    name: format!("gateway-{index}"),
+                    fingerprint: Node::Gateway(index).compute_key_hash(),
+                })
+                .collect(),
             sites: SITE_NAMES
                 .map(|name| SiteDefinition {
                     name: name.to_owned(),

@@ -59,6 +59,10 @@ impl Registry {
                 let revocations = robot_ids.iter().map(|id| self.get_revocations(id));
                 Some(QueryResult::Revocations(revocations.collect()))
             }
+            Query::GatewayKeys => Some(QueryResult::GatewayKeys {
+                is_required: self.gateway_keys.is_required,
+                records: self.gateway_keys.records.values().cloned().collect(),
+            }),
             Query::LimitUsage => Some(QueryResult::LimitUsage(self.list_limit_usage())),
             Query::Decision(_)
                 if self.rules_version > RulesVersion::V1

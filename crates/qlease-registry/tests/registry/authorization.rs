@@ -72,6 +72,7 @@ fn roles_limit_commands() {
         Rejection::NotPermitted("operator-4".into()),
     );
     for command in [
+        Command::ChangeGatewayKeys(GatewayKeyChange::Require),
         Command::CreateSite(SiteDefinition {
             name: "east".into(),
             zone_names: Vec::new(),

@@ -194,6 +194,7 @@ pub(crate) fn create_genesis(cluster: &TestCluster) -> Genesis {
         ],
         approval_threshold: 2,
         rules_version: RulesVersion::LATEST,
+        gateway_keys: Vec::new(),
         sites: vec![create_site("north"), create_site("south")],
     }
 }

@@ -8,8 +8,8 @@ use qlease_client::Client;
 use qlease_consensus::CommittedBlock;
 use qlease_core::{Digest, Height, SiteId, codec};
 use qlease_registry::{
-    Command, Labels, MemoryRecords, Outcome, Registry, RobotAction, RobotChange, SignedDecision,
-    SiteDefinition,
+    Command, GatewayKey, GatewayKeyChange, Labels, MemoryRecords, Outcome, Registry, RobotAction,
+    RobotChange, SignedDecision, SiteDefinition,
 };
 use qlease_replica::storage::{DiskStorage, Storage, Table, Write};
 use qlease_sim::{RobotIndex, World};
@@ -92,6 +92,13 @@ fn create_commands(world: &World, decision_count: u64) -> Vec<Command> {
                 .collect(),
         })
     });
+    let keys = world.scenario().sites.iter().map(|site| {
+        let key = crate::load::derive_subscriber_key(SiteId::from_name(&site.name));
+        GatewayKey::new(&site.name, "subscriber", key.get_public_key())
+    });
+    let sites = sites.chain([Command::ChangeGatewayKeys(GatewayKeyChange::Add(
+        keys.collect(),
+    ))]);
     let robots: Vec<_> = (0..world.count_robots())
         .into_par_iter()
         .map(|robot| create_enrolment(world, robot))

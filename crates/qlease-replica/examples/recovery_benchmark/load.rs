@@ -2,8 +2,16 @@
 
 use qlease_cluster::{LocalCluster, Node};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedRequest};
-use qlease_core::{SiteId, codec};
-use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, Protocol, ServerKey};
+use qlease_core::{Digest, SignatureSuite, SigningKey, SiteId, codec};
+use qlease_net::{Endpoint, Identity, Link, LinkConfig, LinkEvent, Protocol, ServerKey};
+
+/// Derives the gateway key with which [`subscribe_to_site`] reads `site`.
+pub(crate) fn derive_subscriber_key(site: SiteId) -> SigningKey {
+    SigningKey::from_seed(
+        SignatureSuite::MlDsa44,
+        Digest::compute("subscriber", &site).0,
+    )
+}
 
 /// Subscribes to `site` on every replica, and discards the messages.
 pub(crate) fn subscribe_to_site(cluster: &LocalCluster, site: SiteId) {
@@ -19,7 +27,7 @@ pub(crate) fn subscribe_to_site(cluster: &LocalCluster, site: SiteId) {
                 address: cluster.get_address(Node::Replica(id.0)).to_string(),
                 protocol: Protocol::Feed,
                 server_key: ServerKey::Unverified,
-                identity: None,
+                identity: Identity::new(&derive_subscriber_key(site)).ok(),
             },
             max_frame_bytes: FEED_MESSAGE_SIZE_MAX,
             max_queue_bytes: 4096,

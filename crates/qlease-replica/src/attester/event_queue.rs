@@ -27,7 +27,7 @@ const PEER_LAG_MAX: u64 = 4;
 /// Events applied in one call. Each can take a signature.
 const EVENT_BATCH_SIZE: usize = 32;
 
-/// Queued frames above this size end the wait, because anonymous gateways can request snapshots.
+/// Queued frames above this size end the wait, because untrusted gateways can request snapshots.
 const FRAME_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Debug, Default)]

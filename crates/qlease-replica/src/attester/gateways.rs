@@ -1,21 +1,25 @@
 //! Requests of gateways: subscriptions and signed time (R7).
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::feed::FeedMessage;
+use qlease_core::feed::{FeedMessage, FeedRefusal};
 use qlease_core::{ClockReading, Digest, Epoch, SiteId, TimeStatement};
+use qlease_registry::GatewayKeys;
 
 use super::Attester;
 use super::site::SiteAttester;
 use crate::LinkId;
 
-/// The shortest time between two time signatures. Gateways are anonymous, so this caps the CPU
+/// The shortest time between two time signatures. Gateways are untrusted, so this caps the CPU
 /// that they can claim at about half of the attester's thread.
 const TIME_SIGNATURE_INTERVAL: Duration = Duration::from_micros(250);
 
 #[derive(Debug)]
 pub(super) struct Subscription {
     site: SiteId,
+    /// Whether the gateway's key may read the site, or `None` while the replica has no state.
+    access: Option<Result<(), FeedRefusal>>,
     /// The latest unanswered time request.
     nonce_root: Option<Digest>,
 }
@@ -37,10 +41,53 @@ impl Attester {
         }
         self.subscriptions.entry(link).or_insert(Subscription {
             site: id,
+            access: None,
             nonce_root: None,
         });
+        // Epoch changes hold only the replicas' public keys, and need no access.
         for (_, frame) in self.epoch_changes.range(epoch..) {
             self.outbox.send_frame([link], frame);
+        }
+        self.update_feed(now, link);
+    }
+
+    pub(super) fn remove_subscription(&mut self, link: LinkId) {
+        if let Some(subscription) = self.subscriptions.remove(&link) {
+            self.stop_feed(link, subscription.site);
+        }
+    }
+
+    /// Starts or stops each feed whose access `keys` changes.
+    pub(super) fn set_gateway_keys(&mut self, now: ClockReading, keys: Arc<GatewayKeys>) {
+        let previous_keys = self.gateway_keys.replace(keys.clone());
+        if previous_keys.is_some_and(|previous_keys| Arc::ptr_eq(&previous_keys, &keys)) {
+            return;
+        }
+        let changed = self.subscriptions.iter().filter(|(link, subscription)| {
+            subscription.access != Some(keys.check_access(&link.get_key_hash(), subscription.site))
+        });
+        for link in Vec::from_iter(changed.map(|(link, _)| *link)) {
+            self.update_feed(now, link);
+        }
+    }
+
+    /// The only path by which a link joins a site's subscribers.
+    fn update_feed(&mut self, now: ClockReading, link: LinkId) {
+        let (Some(keys), Some(subscription)) =
+            (&self.gateway_keys, self.subscriptions.get_mut(&link))
+        else {
+            return;
+        };
+        let id = subscription.site;
+        let access = keys.check_access(&link.get_key_hash(), id);
+        let was_served = subscription.access.replace(access) == Some(Ok(()));
+        if let Err(refusal) = access {
+            self.outbox
+                .send_message(link, &FeedMessage::Refused(refusal));
+            return self.stop_feed(link, id);
+        }
+        if !was_served && subscription.nonce_root.is_some() {
+            self.time_requests.push_back(link);
         }
         let site = self
             .sites
@@ -54,15 +101,12 @@ impl Attester {
         self.attest_sites(now, id..=id);
     }
 
-    pub(super) fn remove_subscription(&mut self, link: LinkId) {
-        let Some(subscription) = self.subscriptions.remove(&link) else {
-            return;
-        };
+    fn stop_feed(&mut self, link: LinkId, id: SiteId) {
         self.time_requests.retain(|requester| *requester != link);
-        if let Some(site) = self.sites.get_mut(&subscription.site) {
+        if let Some(site) = self.sites.get_mut(&id) {
             site.subscribers.remove(&link);
             if site.subscribers.is_empty() && !site.has_header() {
-                self.sites.remove(&subscription.site);
+                self.sites.remove(&id);
             }
         }
     }
@@ -70,6 +114,7 @@ impl Attester {
     pub(super) fn queue_time_request(&mut self, link: LinkId, nonce_root: Digest) {
         if let Some(subscription) = self.subscriptions.get_mut(&link)
             && subscription.nonce_root.replace(nonce_root).is_none()
+            && subscription.access == Some(Ok(()))
         {
             self.time_requests.push_back(link);
         }

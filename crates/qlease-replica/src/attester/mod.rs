@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use qlease_core::{ClockReading, Epoch, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle};
-use qlease_registry::{Receipt, ReplicaStatus, Response};
+use qlease_registry::{GatewayKeys, Receipt, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
 
 use self::clock_monitor::ClockMonitor;
@@ -58,6 +58,8 @@ pub(crate) struct Attester {
     deadlines: Deadlines,
     sites: BTreeMap<SiteId, SiteAttester>,
     subscriptions: BTreeMap<LinkId, Subscription>,
+    /// `None` while the replica has no state, and thus serves no feed.
+    gateway_keys: Option<Arc<GatewayKeys>>,
     /// Feed frames by the epoch that they close.
     epoch_changes: BTreeMap<Epoch, Bytes>,
     receipts: ReceiptQueue,
@@ -83,6 +85,7 @@ impl Attester {
             deadlines: Deadlines::default(),
             sites: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
+            gateway_keys: None,
             epoch_changes: BTreeMap::new(),
             receipts: ReceiptQueue::default(),
             time_requests: VecDeque::new(),
@@ -127,6 +130,7 @@ impl Attester {
                 self.attest_all_sites(now);
             }
             LedgerEvent::Stored { .. } => {}
+            LedgerEvent::GatewayKeys(keys) => self.set_gateway_keys(now, keys),
             LedgerEvent::SiteChanged(version) => self.publish_version(now, version),
             LedgerEvent::Committed { height } => {
                 if self.is_active {
@@ -274,7 +278,11 @@ impl Attester {
         self.metrics
             .overdue_sites
             .set(self.find_overdue_sites(now.monotonic).count() as u64);
-        self.metrics.gateways.set(self.subscriptions.len() as u64);
+        let subscriber_counts = self
+            .sites
+            .values()
+            .map(|site| site.subscribers.len() as u64);
+        self.metrics.gateways.set(subscriber_counts.sum());
     }
 
     /// The only path to an attestation or a chain value: it enforces R6, R7, R8 and R11.

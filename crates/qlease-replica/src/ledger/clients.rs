@@ -38,7 +38,9 @@ impl Ledger {
                     .push_back(LedgerEvent::Forward(requester.create_response(response)));
                 None
             }
-            Request::GetOperatorKeys => Some(Response::OperatorKeys(self.list_operator_keys())),
+            Request::GetOperatorKeys if self.has_gateway_access(&caller) => {
+                Some(Response::OperatorKeys(self.list_operator_keys()))
+            }
             Request::Submit(signed)
                 if caller_rejection.is_some() && signed.decision.author == caller =>
             {
@@ -60,6 +62,8 @@ impl Ledger {
             Request::GetReceipt(digest) => {
                 (!self.follow_decision(requester, &digest)?).then_some(Response::UnknownDecision)
             }
+            Request::GetOperatorKeys => Some(Response::OperatorKeys(self.list_operator_keys())),
+            Request::GetSubscriptions => Some(Response::Subscriptions(self.list_subscriptions())),
             Request::GetStatus => {
                 self.events.push_back(LedgerEvent::StatusRequested(
                     requester,

@@ -146,6 +146,9 @@ impl Ledger {
         self.storage.commit(batch.writes)?;
 
         // R1, R2: only now that the blocks are durable does anybody learn of their effects.
+        self.events.push_back(LedgerEvent::GatewayKeys(
+            state.registry.gateway_keys().clone(),
+        ));
         if epoch != first_epoch {
             self.enter_log_epoch(epoch)?;
             self.list_peer_ids()

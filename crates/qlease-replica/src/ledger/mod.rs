@@ -16,6 +16,7 @@ mod commit;
 mod deadlines;
 mod epochs;
 mod evidence;
+mod gateways;
 mod key_maintenance;
 mod mempool;
 mod peer_messages;
@@ -36,7 +37,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_consensus::{CommittedBlock, Message};
-use qlease_core::feed::FeedMessage;
 use qlease_core::{Closing, Epoch, Height, MonotonicTime, ReplicaId, SiteId, TrustBundle};
 use rand_chacha::ChaCha20Rng;
 
@@ -291,6 +291,9 @@ impl Ledger {
         }
         let votes = self.read_own_votes(state.tip.next_height())?;
         let voter = Voter::new(&self.options, &state, &votes)?;
+        self.events.push_back(LedgerEvent::GatewayKeys(
+            state.registry.gateway_keys().clone(),
+        ));
         self.publish_commit(state.tip.height, state.list_current_versions());
         self.log = Some(Log {
             state,
@@ -346,17 +349,6 @@ impl Ledger {
             all_sites: now + REVOCATION_DEADLINE,
             by_site,
         }));
-    }
-
-    /// The snapshot leaves through the attester, in order with the updates that continue from it.
-    fn send_site_snapshot(&mut self, link: LinkId) {
-        let site = self.gateway_sites.get(&link);
-        let snapshot = site
-            .zip(self.log.as_ref())
-            .and_then(|(site, log)| log.state.create_site_snapshot(*site));
-        let message = snapshot.map_or(FeedMessage::UnknownSite, FeedMessage::Snapshot);
-        self.events
-            .push_back(LedgerEvent::Forward(Transmit::new(link, &message)));
     }
 
     fn update_metrics(&self, now: MonotonicTime) {

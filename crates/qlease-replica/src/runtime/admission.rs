@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 
+use qlease_core::Digest;
 use tokio::task::JoinSet;
 
 use super::send_budget::SendBudget;
@@ -10,55 +11,64 @@ use super::send_budget::SendBudget;
 /// The most connections of one kind: two gateways for each possible site.
 const CONNECTION_COUNT_MAX: usize = 4096;
 
-/// The most connections of one kind from one remote host, so that a compromised gateway can neither
+/// The most connections of one kind from one [`Origin`], so that a compromised gateway can neither
 /// lock the others out nor multiply its quota without bound. Loopback is exempt, for local proxies.
-const HOST_CONNECTION_COUNT_MAX: usize = 128;
+const ORIGIN_CONNECTION_COUNT_MAX: usize = 128;
+
+/// The party that a connection counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Origin {
+    Host(IpAddr),
+    /// The fingerprint of a registered key, from whichever addresses it connects.
+    GatewayKey(Digest),
+}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum AdmissionError {
     #[error("the limit of {CONNECTION_COUNT_MAX} connections is reached")]
     TooManyConnections,
-    #[error("host {0} has reached its limit of {HOST_CONNECTION_COUNT_MAX} connections")]
-    TooManyFromHost(IpAddr),
+    #[error("{0:?} has reached its limit of {ORIGIN_CONNECTION_COUNT_MAX} connections")]
+    TooManyFromOrigin(Origin),
 }
 
 /// The tasks that serve one kind of connection. Dropping it ends them.
 #[derive(Default)]
 pub(super) struct ConnectionPool {
-    tasks: JoinSet<IpAddr>,
-    /// Each host's connection count and share of `budget`.
-    hosts: HashMap<IpAddr, (usize, SendBudget)>,
+    tasks: JoinSet<Origin>,
+    /// Each origin's connection count and share of `budget`.
+    origins: HashMap<Origin, (usize, SendBudget)>,
     budget: SendBudget,
 }
 
 impl ConnectionPool {
     pub(super) fn spawn_task<F: Future<Output = ()> + Send + 'static>(
         &mut self,
-        host: IpAddr,
+        origin: Origin,
         create_task: impl FnOnce(SendBudget) -> F,
     ) -> Result<(), AdmissionError> {
         while let Some(result) = self.tasks.try_join_next() {
-            let closed_host =
+            let closed_origin =
                 result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-            if let Some((count @ 2.., budget)) = self.hosts.remove(&closed_host) {
-                self.hosts.insert(closed_host, (count - 1, budget));
+            if let Some((count @ 2.., budget)) = self.origins.remove(&closed_origin) {
+                self.origins.insert(closed_origin, (count - 1, budget));
             }
         }
         if self.tasks.len() >= CONNECTION_COUNT_MAX {
             return Err(AdmissionError::TooManyConnections);
         }
         let (count, budget) = self
-            .hosts
-            .entry(host)
+            .origins
+            .entry(origin)
             .or_insert_with(|| (0, self.budget.add_host()));
-        if *count >= HOST_CONNECTION_COUNT_MAX && !host.to_canonical().is_loopback() {
-            return Err(AdmissionError::TooManyFromHost(host));
+        let is_loopback = matches!(origin, Origin::Host(host) if host.to_canonical().is_loopback());
+        if *count >= ORIGIN_CONNECTION_COUNT_MAX && !is_loopback {
+            return Err(AdmissionError::TooManyFromOrigin(origin));
         }
         *count += 1;
         let task = create_task(budget.clone());
         self.tasks.spawn(async move {
             task.await;
-            host
+            origin
         });
         Ok(())
     }
@@ -70,15 +80,15 @@ mod tests {
 
     #[tokio::test]
     async fn host_at_its_limit_affects_no_other_and_is_admitted_after_closing() {
-        let [host, other_host] = [1, 2].map(|index| IpAddr::from([192, 0, 2, index]));
+        let [host, other_host] = [1, 2].map(|index| Origin::Host([192, 0, 2, index].into()));
         let mut pool = ConnectionPool::default();
         pool.spawn_task(host, |_| async {}).unwrap();
-        for _ in 1..HOST_CONNECTION_COUNT_MAX {
+        for _ in 1..ORIGIN_CONNECTION_COUNT_MAX {
             pool.spawn_task(host, |_| std::future::pending()).unwrap();
         }
         assert_eq!(
             pool.spawn_task(host, |_| async {}),
-            Err(AdmissionError::TooManyFromHost(host))
+            Err(AdmissionError::TooManyFromOrigin(host))
         );
         pool.spawn_task(other_host, |_| async {}).unwrap();
         tokio::task::yield_now().await;

@@ -84,6 +84,7 @@ pub async fn run_until(
     let context = Context {
         environment,
         router: Router::default(),
+        gateway_keys: watch::Sender::default(),
         metrics: Arc::default(),
         stop: CancellationToken::new(),
     };

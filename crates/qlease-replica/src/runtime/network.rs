@@ -17,7 +17,7 @@ use qlease_registry::REQUEST_SIZE_MAX;
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::admission::ConnectionPool;
+use super::admission::{ConnectionPool, Origin};
 use super::quota::Quota;
 use super::router::Route;
 use super::workers::{Context, Queued};
@@ -68,6 +68,10 @@ struct Peer {
 struct Connections {
     peers: HashMap<ReplicaId, Peer>,
     gateways: ConnectionPool,
+    /// Separate, so that subscribers without a registered key cannot lock the gateways out.
+    unknown_gateways: ConnectionPool,
+    /// The connections on which gateways ask for the operators' keys.
+    gateway_clients: ConnectionPool,
     operators: ConnectionPool,
     /// By key fingerprint, so that more connections give an operator no more of the ledger.
     operator_quotas: HashMap<Digest, Arc<Quota>>,
@@ -182,10 +186,17 @@ impl Network {
             .get_peer_key()
             .map(PublicKey::compute_fingerprint)
             .unwrap_or_default();
-        let client = LinkId::Client(ClientId {
+        let client_id = ClientId {
             connection: id,
             key_hash,
-        });
+        };
+        let client = LinkId::Client(client_id);
+        let is_gateway = self
+            .dispatcher
+            .context
+            .gateway_keys
+            .borrow()
+            .contains_key(&key_hash);
         let is_operator = self.dispatcher.operators.borrow().contains(&key_hash);
         let quota = if is_operator {
             connections
@@ -200,8 +211,12 @@ impl Network {
         let (link, pool, frame_size_max, queue_bytes) = match connection.get_protocol() {
             Protocol::Replica => return self.accept_peer(connection, &mut connections.peers),
             Protocol::Feed => (
-                LinkId::Gateway(id),
-                &mut connections.gateways,
+                LinkId::Gateway(client_id),
+                if is_gateway {
+                    &mut connections.gateways
+                } else {
+                    &mut connections.unknown_gateways
+                },
                 FEED_REQUEST_SIZE_MAX,
                 GATEWAY_QUEUE_BYTES,
             ),
@@ -214,11 +229,15 @@ impl Network {
             // A client that becomes an operator reconnects when it first exceeds these limits.
             Protocol::Client => {
                 let [_, clients, gateways] = &mut dispatcher.ledger_inputs;
-                // Its requests wait with those of the equally anonymous gateways.
+                // Its requests wait with those of the equally untrusted gateways.
                 clients.clone_from(gateways);
                 (
                     client,
-                    &mut connections.unknown_clients,
+                    if is_gateway {
+                        &mut connections.gateway_clients
+                    } else {
+                        &mut connections.unknown_clients
+                    },
                     UNKNOWN_CLIENT_FRAME_SIZE_MAX,
                     CLIENT_QUEUE_BYTES,
                 )
@@ -227,7 +246,12 @@ impl Network {
                 return tracing::debug!(%address, ?protocol, "refused a protocol that replicas do not serve");
             }
         };
-        let result = pool.spawn_task(address.ip(), |budget| async move {
+        let origin = if is_gateway {
+            Origin::GatewayKey(key_hash)
+        } else {
+            Origin::Host(address.ip())
+        };
+        let result = pool.spawn_task(origin, |budget| async move {
             let (reader, writer) = connection.split(frame_size_max);
             let router = dispatcher.context.router.clone();
             router.add_route(

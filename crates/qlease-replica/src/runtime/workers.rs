@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Select, Sender, TryRecvError};
 use qlease_core::{Digest, MonotonicTime, TrustBundle};
+use qlease_registry::GatewayKeys;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -29,6 +30,8 @@ pub(super) type Queued<T> = (T, Option<Arc<Permit>>);
 pub(super) struct Context {
     pub(super) environment: Arc<dyn Environment>,
     pub(super) router: Router,
+    /// Selects connection limits only. The ledger and the attester decide what a key may read.
+    pub(super) gateway_keys: watch::Sender<Arc<GatewayKeys>>,
     pub(super) metrics: Arc<Metrics>,
     pub(super) stop: CancellationToken,
 }
@@ -70,9 +73,13 @@ pub(super) fn run_ledger(
             configuration_version = ledger.get_configuration_version();
             channels.operators.send_replace(ledger.list_operator_keys());
         }
-        // The attester ends only when the replica stops.
-        std::iter::from_fn(|| ledger.poll_event())
-            .for_each(|event| drop(channels.events.send(event)));
+        while let Some(event) = ledger.poll_event() {
+            if let LedgerEvent::GatewayKeys(keys) = &event {
+                context.gateway_keys.send_replace(keys.clone());
+            }
+            // The attester ends only when the replica stops.
+            channels.events.send(event).ok();
+        }
         context.send_frames(|| ledger.poll_transmit());
         if channels.bundle.borrow().epoch != ledger.get_certified_bundle().epoch {
             channels

@@ -12,8 +12,8 @@ use qlease_core::{
     SiteId, TrustBundle, VerifiedAttestation, WallTime, ZoneId, codec,
 };
 use qlease_registry::{
-    ClientRequest, ClientResponse, Command, Decision, Genesis, Labels, Operator, ReplicaStatus,
-    Request, Response, RobotAction, RobotChange, Role, RulesVersion, SignedDecision,
+    ClientRequest, ClientResponse, Command, Decision, GatewayKey, Genesis, Labels, Operator,
+    ReplicaStatus, Request, Response, RobotAction, RobotChange, Role, RulesVersion, SignedDecision,
     SiteDefinition,
 };
 use qlease_replica::keys::MemoryKeyStore;
@@ -27,7 +27,11 @@ use qlease_replica::{
 pub(crate) const ALL: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 const LINK_DELAY: Duration = Duration::from_millis(2);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
-const GATEWAY: LinkId = LinkId::Gateway(ConnectionId(0));
+const GATEWAY_KEY_HASH: Digest = Digest([0xff; 32]);
+const GATEWAY: LinkId = LinkId::Gateway(ClientId {
+    connection: ConnectionId(0),
+    key_hash: GATEWAY_KEY_HASH,
+});
 
 /// Takes the sender, the receiver and a message that it may change. Returns whether to deliver it.
 type PeerFilter = Box<dyn FnMut(usize, usize, &mut PeerMessage) -> bool>;
@@ -41,6 +45,8 @@ pub(crate) struct Node {
     /// Each attestation and extension, with the true time at which it was sent.
     pub(crate) attestations: Vec<(WallTime, VerifiedAttestation)>,
     pub(crate) other_feed_messages: Vec<FeedMessage>,
+    /// What further subscribers received, with the fingerprint of each one's key.
+    pub(crate) subscriber_messages: Vec<(Digest, FeedMessage)>,
     pub(crate) responses: Vec<(WallTime, ClientResponse)>,
 }
 
@@ -84,6 +90,7 @@ impl Cluster {
                 clock_offset: Duration::ZERO,
                 attestations: Vec::new(),
                 other_feed_messages: Vec::new(),
+                subscriber_messages: Vec::new(),
                 responses: Vec::new(),
             }
         });
@@ -319,7 +326,12 @@ impl Cluster {
             .is_some_and(|replica| replica.get_certified_bundle().find_replica(key).is_some())
     }
 
-    fn deliver_message(&mut self, index: usize, link: LinkId, message: &impl BorshSerialize) {
+    pub(crate) fn deliver_message(
+        &mut self,
+        index: usize,
+        link: LinkId,
+        message: &impl BorshSerialize,
+    ) {
         let now = self.read_clocks(index);
         if let Some(replica) = &mut self.nodes[index].replica {
             replica
@@ -347,6 +359,12 @@ impl Cluster {
                             message,
                         ));
                     }
+                }
+                LinkId::Gateway(subscriber) if transmit.link != GATEWAY => {
+                    self.nodes[index].subscriber_messages.push((
+                        subscriber.key_hash,
+                        codec::decode(frame, usize::MAX).unwrap(),
+                    ))
                 }
                 LinkId::Gateway(_) => {
                     self.handle_feed_message(index, codec::decode(frame, usize::MAX).unwrap())
@@ -405,6 +423,11 @@ fn create_genesis(bundle: &TrustBundle, operator_key: &SigningKey) -> Genesis {
             role: Role::Administrator,
         }],
         approval_threshold: 1,
+        gateway_keys: vec![GatewayKey {
+            site_id: SiteId::from_name("north"),
+            name: "gateway".into(),
+            fingerprint: GATEWAY_KEY_HASH,
+        }],
         rules_version: RulesVersion::LATEST,
         sites: ["north", "south"]
             .map(|name| SiteDefinition {

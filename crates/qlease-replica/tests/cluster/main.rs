@@ -3,6 +3,7 @@
 mod attestation;
 mod compact_proposals;
 mod decisions;
+mod feed_access;
 mod harness;
 mod overload;
 mod reconfiguration;

@@ -5,16 +5,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use qlease_config::file::check_absent;
+use qlease_config::gateway_key::read_gateway_public_file;
 use qlease_config::{
     ConfigFile, FileAccess, ReplicaConfig, read_file, read_public_key, read_replica_keys,
     write_file, write_trust_bundle,
 };
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ClusterId, Epoch, Timing, TrustBundle, codec};
-use qlease_registry::{Genesis, Operator, Registry, Role, RulesVersion};
+use qlease_registry::{GatewayKey, Genesis, Operator, Registry, Role, RulesVersion};
 
-/// Sixteen replicas and several hundred administrators fit.
-const GENESIS_SIZE_MAX: usize = 1 << 20;
+/// Sixteen replicas, several hundred administrators and 10,000 gateway keys fit.
+const GENESIS_SIZE_MAX: usize = 2 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum InitCommand {
@@ -42,6 +43,9 @@ pub struct ClusterArguments {
     /// An administrator's name and operator.pub file
     #[arg(long = "admin", value_name = "NAME=FILE", required = true)]
     administrators: Vec<String>,
+    /// The gateway.pub files to register at once; `qlease gateway-key add` does so later
+    #[arg(long = "gateway", value_name = "FILE", num_args = 1..)]
+    gateway_files: Vec<PathBuf>,
     /// How many administrators must approve a change to replicas or operators
     #[arg(long, default_value_t = 1)]
     approval_threshold: u8,
@@ -111,6 +115,7 @@ fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
             .collect::<Result<_, _>>()?,
         approval_threshold: arguments.approval_threshold,
         rules_version: RulesVersion::LATEST,
+        gateway_keys: read_gateway_keys(&arguments.gateway_files)?,
         sites: Vec::new(),
     })
 }
@@ -124,6 +129,14 @@ fn read_administrator(argument: &str) -> anyhow::Result<Operator> {
         public_key: read_public_key(Path::new(path))?,
         role: Role::Administrator,
     })
+}
+
+fn read_gateway_keys(paths: &[PathBuf]) -> anyhow::Result<Vec<GatewayKey>> {
+    let keys = paths.iter().map(|path| {
+        let file = read_gateway_public_file(path)?;
+        Ok(GatewayKey::new(&file.site, &file.name, &file.public_key))
+    });
+    keys.collect()
 }
 
 fn initialize_replica(config_file: &Path, genesis_file: &Path) -> anyhow::Result<()> {

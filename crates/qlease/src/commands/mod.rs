@@ -29,7 +29,7 @@ pub enum Command {
     Config(config::ConfigCommand),
     /// Print a shell completion script
     Completions(completions::CompletionsArguments),
-    /// Generate the keys of a replica or an operator
+    /// Generate the keys of a replica, a gateway or an operator
     #[command(subcommand)]
     Keygen(keygen::KeygenCommand),
     /// Create a cluster

@@ -10,7 +10,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_qlease");
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct CommandOutput {
     pub(crate) exit_code: i32,
@@ -90,13 +90,13 @@ impl TestCluster {
 
     /// Starts the servers, and leaves the creation of `north` to the caller.
     pub(crate) fn start_without_site() -> Self {
+        Self::start_with_spec(ClusterSpec::new(PROGRAM, vec!["north".into()]))
+    }
+
+    pub(crate) fn start_with_spec(spec: ClusterSpec) -> Self {
         let lock = acquire_cluster_lock();
         let directory = tempfile::tempdir().unwrap();
-        let nodes = LocalCluster::open(
-            directory.path(),
-            ClusterSpec::new(PROGRAM, vec!["north".into()]),
-        )
-        .unwrap();
+        let nodes = LocalCluster::open(directory.path(), spec).unwrap();
         nodes.write_operator_config().unwrap();
         nodes.start_all().unwrap();
         Self {

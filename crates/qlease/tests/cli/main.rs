@@ -5,6 +5,7 @@ mod dev;
 mod diagnosis;
 mod environment;
 mod gateway;
+mod gateway_keys;
 mod harness;
 mod lease;
 mod local_faults;

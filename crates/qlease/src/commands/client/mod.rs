@@ -5,6 +5,7 @@ mod audit;
 mod backup;
 mod cluster;
 mod decision;
+mod gateway_key;
 mod lease;
 mod limit;
 mod operator;
@@ -34,6 +35,8 @@ pub enum ClientCommand {
     Decision(CommandGroup<decision::DecisionCommand>),
     /// Manage operators and the approval threshold
     Operator(CommandGroup<operator::OperatorCommand>),
+    /// Manage the keys with which gateways read their site
+    GatewayKey(CommandGroup<gateway_key::GatewayKeyCommand>),
     /// Replace replicas and rotate their keys
     Cluster(CommandGroup<cluster::ClusterCommand>),
     /// Show and activate the version of the rules after an upgrade
@@ -82,6 +85,9 @@ async fn dispatch_command(command: ClientCommand) -> anyhow::Result<()> {
         }
         ClientCommand::Operator(group) => {
             operator::run_command(group.command, &group.session.connect()?).await
+        }
+        ClientCommand::GatewayKey(group) => {
+            gateway_key::run_command(group.command, &group.session.connect()?).await
         }
         ClientCommand::Cluster(group) => {
             cluster::run_command(group.command, &group.session.connect()?).await

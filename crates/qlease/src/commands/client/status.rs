@@ -4,19 +4,33 @@ use qlease_client::ClusterHealth;
 
 use super::session::Session;
 use crate::commands::doctor::health::{
-    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_replica_problems,
+    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_feed_warnings,
+    list_replica_problems,
 };
 use crate::exit_code::CommandError;
-use crate::terminal::{format_optional, format_table};
+use crate::terminal::{format_optional, format_table, print_notes};
+
+#[derive(serde::Serialize)]
+struct ClusterStatus<'a> {
+    #[serde(flatten)]
+    health: &'a ClusterHealth,
+    feed_warnings: Vec<String>,
+}
 
 pub async fn show_status(session: &Session) -> anyhow::Result<()> {
     let health = session.client.probe_all_replicas().await;
     if health.is_key_refused() {
         return Err(CommandError::Rejected(KEY_REFUSED_MESSAGE.into()).into());
     }
+    let feed_warnings = list_feed_warnings(&session.client, &health).await;
+    print_notes("warning", &feed_warnings);
+    let status = ClusterStatus {
+        health: &health,
+        feed_warnings,
+    };
     session
         .output
-        .print_result(&health, || format_health(&health))?;
+        .print_result(&status, || format_health(&health))?;
     Ok(check_availability(&health).map_err(CommandError::NoQuorum)?)
 }
 

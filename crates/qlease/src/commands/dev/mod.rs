@@ -10,9 +10,9 @@ use std::{env, fs};
 use anyhow::Context;
 use qlease_client::{Client, ClientOptions};
 use qlease_cluster::{ChildProcess, ClusterSpec, LocalCluster, Node};
-use qlease_config::OperatorConfig;
 use qlease_console::{AccessToken, Console};
 use qlease_monitoring::listen_for_shutdown;
+use qlease_registry::GatewayKeyChange;
 use qlease_sim::{World, enrol_fleet};
 use tokio::time::{sleep, timeout};
 
@@ -60,7 +60,7 @@ async fn run_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()
     let directory = cluster.get_layout().get_directory();
     cluster.start_all()?;
     tokio::select! {
-        result = timeout(START_TIMEOUT, prepare_cluster(&config, world)) => {
+        result = timeout(START_TIMEOUT, prepare_cluster(cluster, world)) => {
             result.with_context(|| format!("cluster is not ready after {START_TIMEOUT:?}; see the logs in {}", directory.display()))??;
         }
         message = wait_for_node_exit(cluster) => anyhow::bail!(message),
@@ -91,8 +91,10 @@ async fn run_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()
 }
 
 /// Enrols the fleet and waits until every gateway serves the resulting site versions.
-async fn prepare_cluster(config: &OperatorConfig, world: &World) -> anyhow::Result<()> {
+async fn prepare_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()> {
+    let config = &cluster.get_operator_config();
     let client = Client::connect(ClientOptions::from_config(config)?)?.with_timeout(START_TIMEOUT);
+    register_gateway_keys(&client, cluster).await?;
     enrol_fleet(&client, world).await?;
     for site in client.list_sites().await? {
         let addresses = config
@@ -112,6 +114,28 @@ async fn prepare_cluster(config: &OperatorConfig, world: &World) -> anyhow::Resu
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+    Ok(())
+}
+
+/// Registers the gateways of a site that an earlier start with a smaller fleet lacked.
+async fn register_gateway_keys(client: &Client, cluster: &LocalCluster) -> anyhow::Result<()> {
+    let access = client.get_feed_access().await?;
+    let mut keys = cluster.get_gateway_keys().to_vec();
+    keys.retain(|key| {
+        access
+            .keys
+            .iter()
+            .all(|view| view.fingerprint != key.fingerprint)
+    });
+    if access.is_key_required && !keys.is_empty() {
+        let command = qlease_registry::Command::ChangeGatewayKeys(GatewayKeyChange::Add(keys));
+        let record = client.submit_command(command, "new gateways").await?.record;
+        anyhow::ensure!(
+            record.outcomes[0].is_applied(),
+            "a gateway's key is withdrawn; delete the gateway-* directories in {} to generate new keys",
+            cluster.get_layout().get_directory().display()
+        );
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! The conclusions that `status` and `doctor` both draw from the replicas' reports.
 
-use qlease_client::{ClusterHealth, ReplicaReport, ReplicaState};
+use qlease_client::{Client, ClusterHealth, ReplicaReport, ReplicaState};
 
 use crate::terminal::format_count;
 
@@ -14,6 +14,17 @@ pub fn format_margin(health: &ClusterHealth) -> String {
         format!("{ready_count} of {replica_count} replicas are ready; {margin} more may fail")
     } else {
         format!("{ready_count} of {replica_count} replicas are known to be ready")
+    }
+}
+
+/// Lists the problems with access to the sites' feeds. Without a quorum, none can be read.
+pub async fn list_feed_warnings(client: &Client, health: &ClusterHealth) -> Vec<String> {
+    if !health.has_quorum {
+        return Vec::new();
+    }
+    match client.get_feed_access().await {
+        Ok(access) => access.list_warnings(),
+        Err(error) => vec![format!("cannot read the gateway keys: {error}")],
     }
 }
 

@@ -1,0 +1,211 @@
+//! Who can read a site at a replica.
+
+use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest};
+use qlease_core::{Digest, Epoch, SiteId};
+use qlease_registry::{
+    ClientRequest, Command, EntryError, GatewayKey, GatewayKeyChange, Outcome, Query, Request,
+    Response,
+};
+use qlease_replica::storage::MemoryStorage;
+use qlease_replica::{ClientId, ConnectionId, LinkId};
+
+use crate::harness::{ALL, Cluster, create_enrolment};
+
+const NO_KEY: Digest = Digest::ZERO;
+const FIRST_KEY: Digest = Digest([1; 32]);
+const SECOND_KEY: Digest = Digest([2; 32]);
+
+fn create_client(key_hash: Digest) -> ClientId {
+    ClientId {
+        connection: ConnectionId(100),
+        key_hash,
+    }
+}
+
+fn create_addition(site_name: &str, fingerprints: &[Digest]) -> Command {
+    let keys = fingerprints.iter().map(|&fingerprint| GatewayKey {
+        site_id: SiteId::from_name(site_name),
+        name: "gateway".into(),
+        fingerprint,
+    });
+    Command::ChangeGatewayKeys(GatewayKeyChange::Add(keys.collect()))
+}
+
+fn create_withdrawal(fingerprints: &[Digest]) -> Command {
+    Command::ChangeGatewayKeys(GatewayKeyChange::Withdraw(fingerprints.into()))
+}
+
+/// Sends every kind of feed request to replica 0.
+fn request_feed(cluster: &mut Cluster, key_hash: Digest, site_name: &str) {
+    for request in [
+        FeedRequest::Subscribe {
+            site: SiteId::from_name(site_name),
+            epoch: Epoch(0),
+        },
+        FeedRequest::GetSnapshot,
+        FeedRequest::GetTime {
+            nonce_root: Digest::ZERO,
+        },
+    ] {
+        cluster.deliver_message(0, LinkId::Gateway(create_client(key_hash)), &request);
+    }
+}
+
+/// Runs for several attestation intervals, and removes what the subscribers have received.
+fn take_messages(cluster: &mut Cluster, key_hash: Digest) -> Vec<FeedMessage> {
+    cluster.run_millis(200);
+    let messages = cluster.nodes[0].subscriber_messages.drain(..);
+    messages
+        .filter_map(|(receiver, message)| (receiver == key_hash).then_some(message))
+        .collect()
+}
+
+#[track_caller]
+fn assert_refused(cluster: &mut Cluster, key_hash: Digest, site_name: &str, expected: FeedRefusal) {
+    request_feed(cluster, key_hash, site_name);
+    assert_eq!(
+        take_messages(cluster, key_hash),
+        vec![FeedMessage::Refused(expected); 2]
+    );
+}
+
+#[track_caller]
+fn assert_served(cluster: &mut Cluster, key_hash: Digest) {
+    request_feed(cluster, key_hash, "north");
+    let messages = take_messages(cluster, key_hash);
+    assert!(
+        messages
+            .iter()
+            .any(|message| matches!(message, FeedMessage::Snapshot(_)))
+    );
+    assert!(
+        messages
+            .iter()
+            .any(|message| matches!(message, FeedMessage::Attestation { .. }))
+    );
+}
+
+fn is_rejected(cluster: &mut Cluster, key_hash: Digest, request: Request) -> bool {
+    let request = ClientRequest {
+        id: u64::MAX,
+        request,
+    };
+    cluster.deliver_message(0, LinkId::Client(create_client(key_hash)), &request);
+    let (_, message) = cluster.nodes[0].responses.pop().unwrap();
+    assert_eq!(message.id, request.id);
+    matches!(message.response, Response::Rejected(_))
+}
+
+#[test]
+fn nothing_is_readable_without_a_key_of_the_site() {
+    let mut cluster = Cluster::new();
+    cluster.decide_command(create_addition("south", &[FIRST_KEY]));
+    for (key_hash, expected) in [
+        (NO_KEY, FeedRefusal::UnknownKey),
+        (SECOND_KEY, FeedRefusal::UnknownKey),
+        (FIRST_KEY, FeedRefusal::WrongSite),
+    ] {
+        assert_refused(&mut cluster, key_hash, "nonexistent", expected);
+        assert_refused(&mut cluster, key_hash, "north", expected);
+        assert_eq!(
+            is_rejected(&mut cluster, key_hash, Request::GetOperatorKeys),
+            key_hash != FIRST_KEY
+        );
+        for request in [
+            Request::GetStatus,
+            Request::GetSubscriptions,
+            Request::Query(Query::GatewayKeys),
+        ] {
+            assert!(is_rejected(&mut cluster, key_hash, request));
+        }
+    }
+    cluster.decide_command(create_enrolment(1));
+    assert_eq!(cluster.nodes[0].subscriber_messages, []);
+
+    request_feed(&mut cluster, FIRST_KEY, "south");
+    take_messages(&mut cluster, FIRST_KEY);
+    assert_refused(&mut cluster, FIRST_KEY, "north", FeedRefusal::WrongSite);
+}
+
+#[test]
+fn subscription_starts_with_the_addition_and_ends_with_the_withdrawal() {
+    let mut cluster = Cluster::new();
+    assert_refused(&mut cluster, FIRST_KEY, "north", FeedRefusal::UnknownKey);
+    cluster.decide_command(create_addition("north", &[FIRST_KEY, SECOND_KEY]));
+    let messages = take_messages(&mut cluster, FIRST_KEY);
+    assert!(matches!(messages[0], FeedMessage::Attestation { .. }));
+    assert!(
+        messages
+            .iter()
+            .any(|message| matches!(message, FeedMessage::Time { .. }))
+    );
+
+    cluster.decide_command(create_withdrawal(&[FIRST_KEY]));
+    cluster.decide_command(create_enrolment(1));
+    assert_eq!(
+        take_messages(&mut cluster, FIRST_KEY).pop(),
+        Some(FeedMessage::Refused(FeedRefusal::WithdrawnKey))
+    );
+    assert_served(&mut cluster, SECOND_KEY);
+}
+
+#[test]
+fn replica_with_an_old_or_empty_disk_sends_a_withdrawn_key_no_later_grant() {
+    for is_disk_empty in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.decide_command(create_addition("north", &[FIRST_KEY, SECOND_KEY]));
+        cluster.kill_nodes(&[0]);
+        cluster.decide_command(create_withdrawal(&[FIRST_KEY]));
+        cluster.decide_command(create_enrolment(1));
+        if is_disk_empty {
+            cluster.nodes[0].storage = MemoryStorage::default();
+        }
+        cluster.start_nodes(&[0]);
+        request_feed(&mut cluster, FIRST_KEY, "north");
+        cluster.wait_until_attesting(&[0]);
+        for message in take_messages(&mut cluster, FIRST_KEY) {
+            match message {
+                FeedMessage::Refused(_) | FeedMessage::UnknownSite => {}
+                FeedMessage::Snapshot(snapshot) => assert_eq!(snapshot.grants.len(), 1),
+                message => panic!("received {message:?}"),
+            }
+        }
+        assert_refused(&mut cluster, FIRST_KEY, "north", FeedRefusal::WithdrawnKey);
+        assert_served(&mut cluster, SECOND_KEY);
+    }
+}
+
+#[test]
+fn change_with_one_invalid_key_changes_no_key() {
+    let mut cluster = Cluster::new();
+    let new_key = Digest([3; 32]);
+    cluster.decide_command(create_addition("north", &[FIRST_KEY, SECOND_KEY]));
+    cluster.decide_command(create_withdrawal(&[FIRST_KEY]));
+    for (command, expected) in [
+        (
+            create_addition("north", &[new_key, FIRST_KEY]),
+            EntryError::GatewayKeyInUse,
+        ),
+        (
+            create_addition("north", &[new_key, NO_KEY]),
+            EntryError::GatewayKeyInUse,
+        ),
+        (
+            create_addition("south", &[new_key, SECOND_KEY]),
+            EntryError::GatewayKeyInUse,
+        ),
+        (
+            create_withdrawal(&[SECOND_KEY, new_key]),
+            EntryError::UnknownGatewayKey,
+        ),
+    ] {
+        let id = cluster.submit_command(&ALL, command);
+        cluster.wait_until(|cluster| {
+            cluster.list_responses(id).any(|(_, response)| {
+                matches!(response, Response::Committed(record) if record.outcomes == [Outcome::Rejected(expected)])
+            })
+        });
+    }
+    assert_refused(&mut cluster, new_key, "north", FeedRefusal::UnknownKey);
+    assert_served(&mut cluster, SECOND_KEY);
+}
