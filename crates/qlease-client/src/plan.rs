@@ -157,7 +157,8 @@ impl Client {
         }
     }
 
-    pub(crate) async fn plan_verified_change(
+    /// Does [`Self::plan_change`], but always waits for a quorum.
+    pub async fn plan_verified_change(
         &self,
         selector: &Selector,
         operation: &RobotOperation,

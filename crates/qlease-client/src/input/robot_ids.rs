@@ -89,7 +89,7 @@ fn split_line(line: &str) -> Vec<&str> {
             words.truncate(1)
         }
         [_, _, ..] => words.retain(|word| {
-            !["and", "&", "+", "-", "/"]
+            !["and", "&", "+", "/"]
                 .iter()
                 .any(|other| word.eq_ignore_ascii_case(other))
         }),

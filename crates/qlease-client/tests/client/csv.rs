@@ -97,7 +97,7 @@ fn an_exported_id_that_resembles_a_formula_is_escaped_and_imports_unchanged() {
         version: 2,
         site: Some("north".into()),
         zones: vec!["dock".into()],
-        labels: "-x==cmd|\"/c\",1".parse().unwrap(),
+        labels: "-x==cmd|\"/c\",1;y=a,b=c;z=\"d\"".parse().unwrap(),
         key_hash: Some(hash_key("a")),
     };
     let mut bytes = Vec::new();

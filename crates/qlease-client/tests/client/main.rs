@@ -3,7 +3,9 @@
 mod archive;
 mod csv;
 mod import;
+mod input;
 mod mock_cluster;
+mod plan;
 mod quorum;
 mod report;
 mod submission;

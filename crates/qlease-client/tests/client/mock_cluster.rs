@@ -47,6 +47,10 @@ pub(crate) struct ClusterState {
 impl MockCluster {
     /// Starts a cluster with the site `north` and its zones `dock` and `lift`.
     pub(crate) async fn start() -> Self {
+        Self::with_rules_version(RulesVersion::LATEST).await
+    }
+
+    pub(crate) async fn with_rules_version(rules_version: RulesVersion) -> Self {
         let keys = TestCluster::new(CLUSTER_SEED);
         let signing_key = SigningKey::from_seed(SignatureSuite::MlDsa44, [1; 32]);
         let genesis = Genesis {
@@ -57,7 +61,7 @@ impl MockCluster {
                 role: Role::Administrator,
             }],
             approval_threshold: 1,
-            rules_version: RulesVersion::LATEST,
+            rules_version,
             gateway_keys: Vec::new(),
             sites: vec![SiteDefinition {
                 name: "north".into(),

@@ -89,12 +89,14 @@ struct InitArguments {
 pub fn run_command(arguments: AgentArguments) -> anyhow::Result<()> {
     let output = arguments.output;
     match arguments.command {
-        AgentCommand::Init(arguments) => print_enrolment(&create_directory(*arguments)?, output),
+        AgentCommand::Init(arguments) => {
+            print_enrolment(&create_directory(*arguments)?, output, true)
+        }
         AgentCommand::Keygen(argument) => {
             StateDirectory::generate_key(&AgentConfig::load(&argument.config)?.state_directory)?;
-            print_enrolment(&argument.config, output)
+            print_enrolment(&argument.config, output, true)
         }
-        AgentCommand::Enrolment(argument) => print_enrolment(&argument.config, output),
+        AgentCommand::Enrolment(argument) => print_enrolment(&argument.config, output, false),
         AgentCommand::Run(argument) => run_daemon(AgentConfig::load(&argument.config)?),
         AgentCommand::Status(argument) => {
             let status = AgentClient::connect(AgentConfig::load(&argument.config)?.socket_path)?
@@ -159,7 +161,11 @@ fn select_cluster(arguments: &InitArguments) -> anyhow::Result<(PathBuf, Vec<Hos
     Ok((config.trust_bundle_file, gateways))
 }
 
-fn print_enrolment(config_path: &Path, output: OutputFormat) -> anyhow::Result<()> {
+fn print_enrolment(
+    config_path: &Path,
+    output: OutputFormat,
+    has_written_files: bool,
+) -> anyhow::Result<()> {
     let AgentConfig {
         robot_id,
         site,
@@ -168,9 +174,16 @@ fn print_enrolment(config_path: &Path, output: OutputFormat) -> anyhow::Result<(
     } = AgentConfig::load(config_path)?;
     let key_hash = StateDirectory::read_key(&state_directory)?.get_key_hash();
     let record = serde_json::json!({ "id": robot_id, "site": site, "key_hash": key_hash });
-    output.print_result(&record, || {
-        format!("An operator enrols this robot with:\n  qlease robot enrol {robot_id} --site {site} --zone ZONE --key-hash {key_hash}")
-    })
+    let format_text = || {
+        format!(
+            "An operator enrols this robot with:\n  qlease robot enrol {robot_id} --site {site} --zone ZONE --key-hash {key_hash}"
+        )
+    };
+    if !has_written_files {
+        return output.print_result(&record, format_text);
+    }
+    output.print_outcome(&record, format_text);
+    Ok(())
 }
 
 fn format_status(status: &Status) -> String {

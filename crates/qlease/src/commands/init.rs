@@ -14,6 +14,8 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ClusterId, Epoch, Timing, TrustBundle, codec};
 use qlease_registry::{GatewayKey, Genesis, Operator, Registry, Role, RulesVersion};
 
+use crate::terminal::print_message;
+
 /// Sixteen replicas, several hundred administrators and 10,000 gateway keys fit.
 const GENESIS_SIZE_MAX: usize = 2 << 20;
 
@@ -76,16 +78,16 @@ fn create_cluster_files(arguments: &ClusterArguments) -> anyhow::Result<()> {
     check_absent(&genesis_file)?;
     write_file(&genesis_file, &codec::encode(&genesis), FileAccess::Public)?;
     write_trust_bundle(&bundle_file, &genesis.trust_bundle)?;
-    println!(
+    print_message(format_args!(
         "Wrote {} and {}",
         bundle_file.display(),
         genesis_file.display()
-    );
-    println!(
+    ));
+    print_message(format_args!(
         "Cluster {}, genesis hash {}",
         genesis.trust_bundle.cluster,
         genesis.compute_hash()
-    );
+    ));
     Ok(())
 }
 
@@ -153,10 +155,10 @@ fn initialize_replica(config_file: &Path, genesis_file: &Path) -> anyhow::Result
         config.trust_bundle_file.display()
     );
     qlease_replica::create_data_directory(&config.data_directory, &genesis)?;
-    println!(
+    print_message(format_args!(
         "Created {} with genesis hash {}",
         config.data_directory.display(),
         genesis.compute_hash()
-    );
+    ));
     Ok(())
 }

@@ -52,6 +52,17 @@ pub(crate) fn run_with_timeout(
     arguments: &str,
     timeout: Duration,
 ) -> CommandOutput {
+    let output = create_command(directory, arguments, timeout)
+        .output()
+        .unwrap();
+    CommandOutput {
+        exit_code: output.status.code().unwrap(),
+        stdout: String::from_utf8(output.stdout).unwrap(),
+        stderr: String::from_utf8(output.stderr).unwrap(),
+    }
+}
+
+fn create_command(directory: &Path, arguments: &str, timeout: Duration) -> Command {
     let mut command = Command::new(PROGRAM);
     command
         .args(arguments.split(' '))
@@ -60,12 +71,7 @@ pub(crate) fn run_with_timeout(
     command
         .env("QLEASE_CONFIG", "operator.toml")
         .env("QLEASE_TIMEOUT", timeout.as_secs().to_string());
-    let output = command.output().unwrap();
-    CommandOutput {
-        exit_code: output.status.code().unwrap(),
-        stdout: String::from_utf8(output.stdout).unwrap(),
-        stderr: String::from_utf8(output.stderr).unwrap(),
-    }
+    command
 }
 
 /// Serializes the tests that start servers, which would otherwise compete for cores.
@@ -108,6 +114,19 @@ impl TestCluster {
 
     pub(crate) fn run_command(&self, arguments: &str) -> CommandOutput {
         run_qlease(self.directory.path(), arguments)
+    }
+
+    /// Returns the exit code of a command whose every write to standard output or error fails.
+    pub(crate) fn run_with_full_output_device(&self, arguments: &str) -> i32 {
+        let open_device = || {
+            std::fs::File::options()
+                .write(true)
+                .open("/dev/full")
+                .unwrap()
+        };
+        let mut command = create_command(self.directory.path(), arguments, LIVENESS_TIMEOUT);
+        let status = command.stdout(open_device()).stderr(open_device()).status();
+        status.unwrap().code().unwrap()
     }
 
     /// Runs a command that is expected to succeed, and returns its JSON output.

@@ -1,5 +1,7 @@
 //! The robot commands and their exit codes.
 
+mod selection;
+
 use qlease_cluster::Node;
 use serde_json::json;
 

@@ -16,6 +16,8 @@ use qlease_registry::GatewayKeyChange;
 use qlease_sim::{World, enrol_fleet};
 use tokio::time::{sleep, timeout};
 
+use crate::terminal::{print_message, print_note};
+
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -79,7 +81,7 @@ async fn run_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()
     loop {
         // A node that the user kills stays down, so that the effect is visible.
         if let Ok(message) = timeout(POLL_INTERVAL, wait_for_node_exit(cluster)).await {
-            eprintln!("{message}");
+            print_note(format_args!("{message}"));
         }
         if let Some(status) = fleet.poll_exit() {
             anyhow::bail!(
@@ -178,7 +180,7 @@ fn print_instructions(
         .collect();
     let (pids, robot) = (pids.join(" "), world.get_robot_id(0));
     let replica_count = cluster.get_trust_bundle().replicas.len();
-    println!(
+    print_message(format_args!(
         "Running {replica_count} replicas, {gateway_count} gateways and {robot_count} robots. Ctrl-C stops them.
 
 Console: {url}
@@ -194,7 +196,7 @@ Try in another terminal:
         gateway_count = cluster.get_nodes().len() - replica_count,
         robot_count = world.count_robots(),
         url = console.get_url(),
-    );
+    ));
     Ok(())
 }
 

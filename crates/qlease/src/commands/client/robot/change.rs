@@ -148,14 +148,17 @@ pub async fn change_robots(command: ChangeCommand, session: &Session) -> anyhow:
             selector,
         },
     ) = command.into_parts()?;
-    let plan = session
-        .client
-        .plan_change(&selector.into_selector()?, &operation, options)
-        .await?;
-    print_notes("revocation to lift", &plan.revocations);
+    let (client, selector) = (&session.client, selector.into_selector()?);
     if dry_run {
-        return print_plan(&plan, session);
+        return print_plan(
+            &client
+                .plan_verified_change(&selector, &operation, options)
+                .await?,
+            session,
+        );
     }
+    let plan = client.plan_change(&selector, &operation, options).await?;
+    print_notes("revocation to lift", &plan.revocations);
     if !plan.is_verified {
         print_note(
             "warning: no quorum confirms the IDs; they are checked after the acknowledgement",
@@ -173,9 +176,7 @@ pub async fn change_robots(command: ChangeCommand, session: &Session) -> anyhow:
 
 /// Fails as the change would, as far as the plan shows.
 fn print_plan(plan: &ChangePlan, session: &Session) -> anyhow::Result<()> {
-    if !plan.is_verified {
-        return Err(CommandError::NoQuorum("no quorum confirms the IDs".into()).into());
-    }
+    print_notes("revocation to lift", &plan.revocations);
     session.output.print_result(&plan.robots, || {
         format_plan(plan, "Selected") + ". Nothing was submitted."
     })?;

@@ -1,0 +1,170 @@
+//! A change affects the robots that the operator meant, or says which ones it missed.
+
+use qlease_cluster::Node;
+use serde_json::json;
+
+use crate::harness::TestCluster;
+
+/// Each step starts and ends with four active robots, except the last.
+#[test]
+fn a_change_succeeds_only_if_it_applies_to_the_robots_that_the_operator_meant() {
+    let cluster = TestCluster::start();
+    cluster.import_robots();
+    check_mistyped_and_excluded_ids(&cluster);
+    check_overlapping_revocations(&cluster);
+    check_label_changes(&cluster);
+    check_exports_as_id_files(&cluster);
+    check_output_errors(&cluster);
+    check_unsent_revocation(&cluster);
+    check_rejections_in_audit_list(&cluster);
+    check_retirement(&cluster);
+}
+
+fn apply_change(cluster: &TestCluster, arguments: &str) -> String {
+    let report = cluster.run_for_json(&format!("robot {arguments} --reason test --yes"));
+    report["decisions"][0]["digest"].as_str().unwrap().into()
+}
+
+#[track_caller]
+fn assert_not_applied(cluster: &TestCluster, arguments: &str, expected_text: &str) {
+    cluster
+        .run_command(&format!("robot {arguments} --reason test --yes"))
+        .assert_failure(3, expected_text);
+}
+
+fn check_mistyped_and_excluded_ids(cluster: &TestCluster) {
+    for arguments in ["rO --dry-run", "rO", "rO, “R1” and r\u{200b}2"] {
+        assert_not_applied(
+            cluster,
+            &format!("revoke {arguments}"),
+            "rO: robot is not enrolled; closest matches: r0",
+        );
+    }
+    assert_not_applied(
+        cluster,
+        "revoke r0 r3 --label parity=1",
+        "r0: another condition excludes",
+    );
+    assert_eq!(cluster.list_ids("--status revoked"), "r1 r2 r3");
+    assert_not_applied(
+        cluster,
+        "remove-zones r0 r9 --from-zone dock",
+        "r9: robot is not enrolled",
+    );
+    assert_eq!(cluster.list_ids("--site north --zone dock"), "r1 r2 r3");
+    apply_change(cluster, "reinstate --site north --all-revocations");
+}
+
+fn check_overlapping_revocations(cluster: &TestCluster) {
+    let key_digest = apply_change(cluster, "revoke r1");
+    let label_digest = apply_change(cluster, "revoke --label parity=1");
+    assert_not_applied(cluster, "reinstate --label parity=1", &key_digest);
+    assert_eq!(
+        cluster.list_ids(&format!("--revoked-by {label_digest}")),
+        "r1 r3"
+    );
+    assert_not_applied(
+        cluster,
+        &format!("reinstate --revoked-by {label_digest}"),
+        &format!("r1: robot stays revoked by decision {key_digest}"),
+    );
+    assert_eq!(cluster.list_ids("--status revoked"), "r1");
+    apply_change(cluster, "reinstate r1");
+}
+
+fn check_label_changes(cluster: &TestCluster) {
+    for (arguments, expected) in [
+        (
+            "--set model=x2,firmware=2.1",
+            json!({ "parity": "0", "model": "x2", "firmware": "2.1" }),
+        ),
+        (
+            "--remove model --set firmware=2.2",
+            json!({ "parity": "0", "firmware": "2.2" }),
+        ),
+        ("--replace --set parity=0", json!({ "parity": "0" })),
+    ] {
+        apply_change(cluster, &format!("label r0 {arguments}"));
+        assert_eq!(cluster.run_for_json("robot list r0")[0]["labels"], expected);
+    }
+}
+
+fn check_exports_as_id_files(cluster: &TestCluster) {
+    for command in ["export", "list", "list --output json"] {
+        let output = cluster.run_command(&format!("robot {command} --label parity=0"));
+        cluster.write_file("ids", &output.assert_success().stdout);
+        assert_eq!(cluster.list_ids("--ids-from ids"), "r0 r2", "{command}");
+    }
+}
+
+fn check_output_errors(cluster: &TestCluster) {
+    for (arguments, expected_code, expected_revoked_ids) in [
+        ("robot revoke r0 --reason test --yes", 0, "r0"),
+        ("robot revoke r9 --reason test --yes", 3, "r0"),
+        ("robot reinstate r0 --reason test --yes", 0, ""),
+        ("site create south", 0, ""),
+        ("keygen operator --out-dir ben", 0, ""),
+        ("agent init r7 --site north --dir r7", 0, ""),
+        ("backup create --out backup", 0, ""),
+        ("robot export", 1, ""),
+    ] {
+        assert_eq!(
+            cluster.run_with_full_output_device(arguments),
+            expected_code,
+            "{arguments}"
+        );
+        assert_eq!(cluster.list_ids("--status revoked"), expected_revoked_ids);
+    }
+}
+
+fn check_unsent_revocation(cluster: &TestCluster) {
+    let replicas: Vec<_> = (0..7).map(Node::Replica).collect();
+    cluster.nodes.kill_nodes(&replicas);
+    let output = cluster.run_command("robot revoke R0 --reason test --yes --timeout 1");
+    output.assert_failure(5, "1 change not sent");
+    assert!(!output.stderr.contains("Submitted"), "{}", output.stderr);
+
+    cluster.nodes.start_nodes(&replicas).unwrap();
+    let digest = cluster.run_for_json("decision pending")[0]["digest"].take();
+    cluster
+        .run_command(&format!("decision status {}", digest.as_str().unwrap()))
+        .assert_failure(4, "not acknowledged");
+    cluster.run_for_json("decision resend");
+    assert_eq!(cluster.run_for_json("decision pending"), json!([]));
+    assert_eq!(cluster.list_ids("--status revoked"), "r0");
+    apply_change(cluster, "reinstate r0");
+}
+
+fn check_rejections_in_audit_list(cluster: &TestCluster) {
+    cluster.write_file(
+        "used.csv",
+        &format!(
+            "id,site,zones,key_hash\na,north,,{:064}\nb,north,,{:064}",
+            0, 1
+        ),
+    );
+    assert_not_applied(cluster, "import used.csv", "cannot be used again");
+    let text = cluster.run_command("audit list --limit 1").stdout;
+    assert!(text.contains("2 rejected"), "{text}");
+}
+
+fn check_retirement(cluster: &TestCluster) {
+    for selector in ["--site north", "--search r0", "r0 r1"] {
+        assert_not_applied(cluster, &format!("retire {selector}"), "in bulk is refused");
+    }
+    cluster.write_file(
+        "retired.csv",
+        "id,site,zones,key_hash,status\nr0,,,,retired",
+    );
+    cluster
+        .run_command("robot import retired.csv --update --yes")
+        .assert_failure(1, "retires no active robot");
+    apply_change(cluster, "revoke r0 r1");
+    apply_change(cluster, "retire --status revoked");
+    apply_change(cluster, "release r0");
+    apply_change(
+        cluster,
+        &format!("enrol r0 --site north --key-hash {:064}", 9),
+    );
+    assert_eq!(cluster.list_ids("--status active"), "r0 r2 r3");
+}
