@@ -86,9 +86,9 @@ def check_preconditions(model: Model, report: Report) -> None:
         version = current_versions[robot]
         key_hash = decision.request["change"].get("key_hash")
         is_unconditional = action not in REQUIRED_STATUSES
-        may_apply = is_unconditional or (
-            model.versions[robot][version].state.status in REQUIRED_STATUSES[action]
-            and decision.request.get("expected_version", version) == version
+        may_apply = (
+            model.versions[robot][version].state.accepts_action(action)
+            and (is_unconditional or decision.request.get("expected_version", version) == version)
             and key_hash not in used_key_hashes
         )
         if entry["result"] == "applied":

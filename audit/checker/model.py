@@ -14,16 +14,23 @@ REVOCATION_BOUND_US = 2_500_000
 DRIFT_ALLOWANCE_US = 250_000
 REPLICA_CLOCK_ERROR_US = 50_000
 MAX_LEASE_LIFETIME_US = LEASE_DURATION_US + REPLICA_CLOCK_ERROR_US
-# R5: the statuses in which each conditional entry applies. Other entries have no precondition.
+# R5: the statuses in which each conditional entry applies. Other entries name no version.
 REQUIRED_STATUSES = {
     "enrol": {"unenrolled"},
     "admit": {"active"},
     "move": {"active", "revoked"},
     "rotate_key": {"active", "revoked"},
     "reinstate": {"revoked"},
+    "release": {"revoked", "retired"},
 }
-ROBOT_ACTIONS = {*REQUIRED_STATUSES, "remove_zones", "revoke", "retire"}
-NEXT_STATUS = {"enrol": "active", "reinstate": "active", "revoke": "revoked", "retire": "retired"}
+ROBOT_ACTIONS = {*REQUIRED_STATUSES, "remove_zones", "revoke", "block", "retire"}
+NEXT_STATUS = {
+    "enrol": "active",
+    "reinstate": "active",
+    "revoke": "revoked",
+    "block": "revoked",
+    "retire": "retired",
+}
 
 
 @dataclass(frozen=True)
@@ -33,9 +40,22 @@ class RobotState:
     zones: frozenset[str] = frozenset()
     key_hash: str | None = None
 
+    def accepts_action(self, action: str) -> bool:
+        """Return whether the only entry of a decision applies, given the right version and key."""
+        is_enrolled = self.key_hash is not None and self.status != "retired"
+        if action in ("revoke", "remove_zones"):
+            return is_enrolled or self.status == "retired"
+        if action == "retire":
+            return self.status != "unenrolled"
+        if action in ({"release"} if is_enrolled else {"move", "rotate_key"}):
+            return False
+        return action == "block" or self.status in REQUIRED_STATUSES[action]
+
     def apply_change(self, change: Json, previewed_site: str | None) -> "RobotState":
         """Return the state after `change`, as docs/protocol/decisions.md defines it."""
         action, zones = change["action"], frozenset(change.get("zones", self.zones))
+        if action == "release" or (action == "reinstate" and self.key_hash is None):
+            return RobotState()
         if self.status == "retired":
             return self
         if action == "remove_zones":

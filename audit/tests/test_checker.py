@@ -222,3 +222,23 @@ def test_each_invalid_test_vector_fails_both_lease_checks() -> None:
     assert 0 < invalid_count < len(vectors)
     assert len(violations["lease_verifies"]) == invalid_count
     assert len(violations["offline_verifier_agrees"]) == invalid_count
+
+
+@pytest.mark.parametrize(
+    ("entries", "is_correct"),
+    [
+        ([("revoke", None), ("block", 1), ("retire", 2), ("release", 3)], True),
+        ([("revoke", 1)], False),
+        ([("retire", 1)], False),
+        ([("block", None)], False),
+        ([("block", 1), ("revoke", 2)], False),
+    ],
+)
+def test_only_blocking_applies_to_an_unknown_id(
+    entries: list[tuple[str, int | None]], is_correct: bool
+) -> None:
+    run = Example()
+    for action, version in entries:
+        event = run.add_decision(24 + len(run.log), "b", {"action": action}, version)
+        event.request["reason"] = run.log[-1]["reason"] = f"{action} b"
+    assert ("precondition_respected" not in run.run_checks().violations) == is_correct

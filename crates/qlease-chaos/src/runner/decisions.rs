@@ -51,7 +51,7 @@ impl FaultRun<'_> {
                 .expect("the ID has valid characters");
             let command = Command::ChangeRobots(vec![RobotChange {
                 robot_id,
-                action: RobotAction::Revoke,
+                action: RobotAction::Block,
             }]);
             self.evidence.add_count(
                 "acknowledged_decisions",

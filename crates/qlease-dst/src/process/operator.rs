@@ -53,6 +53,8 @@ pub(crate) struct OperatorProcess {
     /// Decisions that the next timeout sends once, without waiting for their receipts.
     flood: Vec<SignedDecision>,
     pub(crate) decision_count: u64,
+    /// The outcomes of the decision that was acknowledged last.
+    pub(crate) last_outcomes: Vec<Outcome>,
     /// The history of [`Operation::ChangeRobot`], by request ID.
     pub(crate) records: BTreeMap<u64, checker::DecisionRecord>,
     /// The acknowledged version of the configuration.
@@ -72,6 +74,7 @@ impl OperatorProcess {
             pending: BTreeMap::new(),
             flood: Vec::new(),
             decision_count: 0,
+            last_outcomes: Vec::new(),
             records: BTreeMap::new(),
             configuration_version: 0,
             robot_records: BTreeMap::new(),
@@ -115,14 +118,22 @@ impl OperatorProcess {
             };
             self.records.insert(self.decision_count, record);
         }
-        let collector = ReceiptCollector::new(decision.compute_digest());
-        self.pending.insert(
-            self.decision_count,
-            PendingDecision {
-                signed: decision.sign(&self.key),
-                collector,
-            },
+        self.queue_decision(decision.sign(&self.key));
+    }
+
+    /// Queues `command` with `key` as its author. It is not part of the history.
+    pub(crate) fn submit_command(&mut self, now: WallTime, key: &SigningKey, command: Command) {
+        self.decision_count += 1;
+        self.queue_decision(
+            self.create_decision(now, key, self.decision_count, command)
+                .sign(key),
         );
+    }
+
+    fn queue_decision(&mut self, signed: SignedDecision) {
+        let collector = ReceiptCollector::new(signed.compute_digest());
+        self.pending
+            .insert(self.decision_count, PendingDecision { signed, collector });
         self.next_retry_time = MonotonicTime::ZERO;
     }
 
@@ -280,6 +291,7 @@ impl OperatorProcess {
                 Outcome::Rejected(_) => checker::Outcome::Rejected,
             };
         }
+        self.last_outcomes = acknowledgement.record.outcomes;
         self.pending.remove(&id);
     }
 }

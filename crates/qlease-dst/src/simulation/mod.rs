@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
-use qlease_core::WallTime;
 use qlease_core::feed::FeedMessage;
 use qlease_core::fixtures::take_verification_count;
+use qlease_core::{SigningKey, WallTime};
+use qlease_registry::{Command, Outcome};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::setup::Setup;
@@ -30,6 +31,9 @@ use crate::{Node, Operation, Recording};
 
 /// The time until a broken connection is opened again, or a machine is reconfigured.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest that [`Simulation::decide_command`] waits.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// More steps than this without time advancing mean that a core spins on an expired timeout.
 const STEPS_PER_INSTANT_MAX: u64 = 100_000;
 /// The CPU time in which a healthy replica verifies one signature. Other work takes no time.
@@ -68,6 +72,26 @@ impl Simulation {
         self.has_lost_votes |= matches!(operation, Operation::ReplaceReplica(_));
         self.operator.submit_operation(self.now, operation);
         self.run_step(Node::Operator, Input::Timeout)
+    }
+
+    /// Submits `command` with `key` as its author, and runs until it is acknowledged. It must not
+    /// change a robot of the fleet, because the history omits it.
+    pub fn decide_command(&mut self, key: &SigningKey, command: Command) -> Result<Vec<Outcome>> {
+        ensure!(
+            self.count_pending_decisions() == 0,
+            "another decision is pending"
+        );
+        self.operator.submit_command(self.now, key, command);
+        self.run_step(Node::Operator, Input::Timeout)?;
+        let deadline = self.now + DECISION_TIMEOUT;
+        while self.count_pending_decisions() > 0 {
+            ensure!(
+                self.now < deadline,
+                "no acknowledgement within {DECISION_TIMEOUT:?}"
+            );
+            self.run_for(MAINTENANCE_INTERVAL)?;
+        }
+        Ok(std::mem::take(&mut self.operator.last_outcomes))
     }
 
     /// Returns the number of submitted decisions that are not acknowledged.

@@ -171,6 +171,21 @@ impl Fixture {
         }
     }
 
+    pub(crate) fn activate_rules(&mut self) {
+        self.apply_configuration_change(ConfigurationChange::ActivateRules(RulesVersion::LATEST))
+            .unwrap();
+    }
+
+    /// Verifies the audit log, and returns the state that it yields.
+    pub(crate) fn replay_log(&self) -> Registry {
+        let mut verifier = LogVerifier::new(self.registry.genesis()).unwrap();
+        for sequence in 1..=self.registry.log_head().sequence {
+            let entry = find_log_entry(&self.records, sequence).unwrap().unwrap();
+            verifier.add_entry(&entry).unwrap();
+        }
+        verifier.into_registry()
+    }
+
     pub(crate) fn restore_registry(&self) -> Registry {
         Registry::restore(self.records.scan_table(Table::State)).unwrap()
     }

@@ -1,10 +1,14 @@
 //! The limits on permanent records that site operators add.
 
-use qlease_core::{Digest, RobotId};
-use qlease_registry::RobotAction::{Retire, Revoke, RotateKey};
-use qlease_registry::limits::{RETIRED_KEY_COUNT_MAX, UNENROLLED_ID_COUNT_MAX};
+use qlease_core::{Digest, RobotId, SiteId};
+use qlease_registry::RobotAction::{Block, Retire, Revoke, RotateKey};
+use qlease_registry::limits::{
+    OPERATOR_BLOCKED_ID_COUNT_MAX, RETIRED_KEY_COUNT_MAX, SITE_RETIRED_KEY_COUNT_MAX,
+    UNENROLLED_ID_COUNT_MAX,
+};
 use qlease_registry::*;
 
+use crate::authorization::assert_rejected;
 use crate::fixture::*;
 
 #[test]
@@ -46,11 +50,7 @@ fn site_operator_adds_no_unenrolled_id_past_the_limit_and_still_revokes_known_id
     );
     assert_eq!(fixture.apply_action("d", Revoke), Ok(1));
 
-    let mut verifier = LogVerifier::new(fixture.registry.genesis()).unwrap();
-    for sequence in 1..=fixture.registry.log_head().sequence {
-        let entry = find_log_entry(&fixture.records, sequence).unwrap().unwrap();
-        verifier.add_entry(&entry).unwrap();
-    }
+    fixture.replay_log();
 }
 
 #[test]
@@ -84,4 +84,100 @@ fn site_operator_binds_no_key_past_the_limit_of_retired_keys() {
         [Ok(2), rejected, rejected, Ok(3)]
     );
     fixture.enrol_robot("b", "north");
+}
+
+#[test]
+fn retired_keys_limit_only_their_own_site_until_an_administrator_resets_it() {
+    const REGIONAL_OPERATOR: u8 = 9;
+    let mut fixture = Fixture::new();
+    let site_id = SiteId::from_name("north");
+    let role = Role::SiteOperator(vec![site_id, SiteId::from_name("south")]);
+    let addition = ConfigurationChange::AddOperator(create_operator(REGIONAL_OPERATOR, role));
+    fixture.apply_configuration_change(addition).unwrap();
+    fixture.enrol_robot("a", "north");
+    let create_rotation = |expected_version: u64| RotateKey {
+        expected_version,
+        key_hash: hash_key(&expected_version.to_string()),
+    };
+    let rotations = Vec::from_iter(
+        (1..=SITE_RETIRED_KEY_COUNT_MAX).map(|version| ("a", create_rotation(version))),
+    );
+    for chunk in rotations.chunks(DECISION_ENTRY_COUNT_MAX) {
+        fixture.apply_changes(NORTH_OPERATOR, chunk);
+    }
+    fixture.registry = fixture.restore_registry();
+    let (version, rejected) = (
+        SITE_RETIRED_KEY_COUNT_MAX + 1,
+        Err(EntryError::SiteKeyLimit { site_id }),
+    );
+    let changes = [
+        ("a", create_rotation(version)),
+        ("b", create_enrolment("b", "north")),
+        ("c", create_enrolment("c", "south")),
+        ("c", create_move(1, "north", 0)),
+        ("a", Retire),
+    ];
+    assert_eq!(
+        fixture.apply_changes(REGIONAL_OPERATOR, &changes),
+        [rejected, rejected, Ok(1), rejected, Ok(version + 1)]
+    );
+    let scope = LimitScope::Site(site_id);
+    assert_eq!(
+        fixture.run_query(&Query::LimitUsage),
+        QueryResult::LimitUsage(vec![LimitUsage {
+            scope,
+            count: version
+        }])
+    );
+    reset_limit(&mut fixture, scope);
+    assert_eq!(
+        fixture.apply_changes(NORTH_OPERATOR, &changes[1..2]),
+        [Ok(1)]
+    );
+    fixture.replay_log();
+}
+
+#[test]
+fn blocked_ids_limit_only_their_own_operator_until_an_administrator_resets_it() {
+    const SECOND_OPERATOR: u8 = 9;
+    let mut fixture = Fixture::new();
+    let role = Role::SiteOperator(vec![SiteId::from_name("south")]);
+    let addition = ConfigurationChange::AddOperator(create_operator(SECOND_OPERATOR, role));
+    fixture.apply_configuration_change(addition).unwrap();
+    fixture.enrol_robot("a", "north");
+    let ids = Vec::from_iter((0..OPERATOR_BLOCKED_ID_COUNT_MAX).map(|index| index.to_string()));
+    fixture.apply_changes(
+        NORTH_OPERATOR,
+        &Vec::from_iter(ids.iter().map(|id| (id.as_str(), Block))),
+    );
+    fixture.registry = fixture.restore_registry();
+    assert_eq!(
+        fixture.apply_changes(NORTH_OPERATOR, &[("b", Block), ("a", Block)]),
+        [Err(EntryError::BlockedIdLimit), Ok(2)]
+    );
+    assert_eq!(
+        fixture.apply_changes(SECOND_OPERATOR, &[("c", Block)]),
+        [Ok(1)]
+    );
+    reset_limit(
+        &mut fixture,
+        LimitScope::Operator(get_fingerprint(NORTH_OPERATOR)),
+    );
+    assert_eq!(
+        fixture.apply_changes(NORTH_OPERATOR, &[("b", Block)]),
+        [Ok(1)]
+    );
+}
+
+/// Resets the limit, which a site operator must not be able to do, and restarts.
+fn reset_limit(fixture: &mut Fixture, scope: LimitScope) {
+    let signed = fixture.sign_command(NORTH_OPERATOR, Command::ResetLimit(scope));
+    assert_rejected(
+        fixture,
+        &signed,
+        Rejection::NotPermitted("operator-3".into()),
+    );
+    let signed = fixture.sign_command(ADMINISTRATOR, Command::ResetLimit(scope));
+    assert_eq!(fixture.apply_decision(&signed), [Ok(0)]);
+    fixture.registry = fixture.restore_registry();
 }

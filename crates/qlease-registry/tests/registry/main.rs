@@ -10,4 +10,6 @@ mod ordering;
 mod properties;
 mod queries;
 mod receipts;
+mod removals;
+mod rules;
 mod sites;

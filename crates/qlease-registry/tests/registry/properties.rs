@@ -18,7 +18,7 @@ type Choice = (&'static str, u8, &'static str, u16);
 fn generate_choice() -> impl Strategy<Value = Choice> {
     (
         prop::sample::select(&ROBOT_IDS[..]),
-        0..16u8,
+        0..20u8,
         prop::sample::select(&["north", "south"][..]),
         0..3u16,
     )
@@ -44,6 +44,15 @@ fn create_action(registry: &Registry, (id, kind, site, zone): Choice) -> RobotAc
             labels: format!("zone={zone}").parse().unwrap(),
         },
         12..14 => create_zone_removal(site, zone),
+        14 => RobotAction::Block,
+        15 => RobotAction::Release { expected_version },
+        16 => {
+            let revocations = registry.get_revocations(&parse_id(id));
+            let oldest = revocations.recorded.first();
+            oldest
+                .and_then(|oldest| revocations.plan_lift(oldest.digest, expected_version))
+                .unwrap_or(RobotAction::Revoke)
+        }
         _ => RobotAction::Revoke,
     }
 }

@@ -1,5 +1,6 @@
 //! Seven real replica cores on a virtual network and clock, with one gateway and one client.
 
+mod activation;
 mod attestation;
 mod compact_proposals;
 mod decisions;
