@@ -46,6 +46,8 @@ a key rotation and a downgrade on the way. Clients of both builds made 28 and 32
 - **Revocations.** A counter cannot say which revocation to lift, and a field in the robot record would break every
   old client's reads. They are a separate record. The last one is lifted by the existing Reinstate, so each entry has
   one effect on trust and no new outcome is needed. The cost: an old client's Reinstate still lifts all of them.
+  The first query returned no version. But a second read can be older than the first, so a client could pair a new
+  version with an old list and lift a revocation that it had not seen. The list now carries the version.
 - **Labels.** A merge needs no rule: the client merges, and the expected version makes that atomic.
 - **Release** frees the ID but not its keys. One of them may be stolen, and a repeated import would trust it again.
 - **Limits.** Counting enrolments would stop a large import, so a site's limit counts retired keys. A retirement is

@@ -20,24 +20,31 @@ const LOG_READ_COUNT_MAX: usize = 200;
 type PendingRobots<'a> = BTreeMap<&'a RobotId, (usize, Vec<DecisionDigest>)>;
 
 impl Client {
-    /// Returns the revocations that cover each of `robots`, whose records were read before. If a
-    /// robot has changed since, an entry that expects the version in its record fails (R5).
+    /// Returns the revocations that cover each of `robots` at the version in its record.
     pub async fn get_revocations(
         &self,
         robots: &[(RobotId, RobotRecord)],
     ) -> Result<Vec<Revocations>, ClientError> {
-        let mut revocations = Vec::with_capacity(robots.len());
-        if self.get_rules_version().await? == RulesVersion::V1 {
-            revocations.extend(robots.iter().map(|(_, record)| Revocations {
-                recorded: Vec::new(),
-                has_unrecorded: record.status == RobotStatus::Revoked,
-            }));
-        } else {
-            for chunk in robots.chunks(PAGE_ROBOT_COUNT_MAX) {
+        let mut revocations = Vec::from_iter(robots.iter().map(|(_, record)| Revocations {
+            recorded: Vec::new(),
+            has_unrecorded: record.status == RobotStatus::Revoked,
+        }));
+        if self.get_rules_version().await? >= RulesVersion::V2 {
+            let result_chunks = revocations.chunks_mut(PAGE_ROBOT_COUNT_MAX);
+            for (chunk, results) in robots.chunks(PAGE_ROBOT_COUNT_MAX).zip(result_chunks) {
                 let robot_ids = chunk.iter().map(|(id, _)| id.clone()).collect();
-                match self.run_query(Query::Revocations(robot_ids)).await? {
-                    QueryResult::Revocations(page) => revocations.extend(page),
-                    _ => return Err(ClientError::UnexpectedResult),
+                let QueryResult::Revocations(page) =
+                    self.run_query(Query::Revocations(robot_ids)).await?
+                else {
+                    return Err(ClientError::UnexpectedResult);
+                };
+                for (((_, record), result), (version, stored)) in
+                    chunk.iter().zip(results).zip(page)
+                {
+                    // This read can lack an unacknowledged revocation that the record includes.
+                    if version == record.version {
+                        *result = stored;
+                    }
                 }
             }
         }

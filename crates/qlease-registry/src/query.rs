@@ -52,8 +52,8 @@ pub enum Query {
         /// The last entry.
         last_sequence: u64,
     },
-    /// The revocations that cover each of at most [`PAGE_ROBOT_COUNT_MAX`] IDs. Needs rules
-    /// version 2.
+    /// The version of each of at most [`PAGE_ROBOT_COUNT_MAX`] IDs, and the revocations that cover
+    /// it. Needs rules version 2.
     Revocations(Vec<RobotId>),
     /// The growth limits whose usage is not zero. Needs rules version 2.
     LimitUsage,
@@ -93,7 +93,7 @@ pub enum QueryResult {
     LogEntries(Vec<LogEntry>),
     Revocations(
         #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAGE_ROBOT_COUNT_MAX>")]
-        Vec<Revocations>,
+        Vec<(u64, Revocations)>,
     ),
     LimitUsage(Vec<LimitUsage>),
     /// The result of [`Query::create_rules_version_query`].

@@ -56,7 +56,10 @@ impl Registry {
             ))),
             Query::RobotHistory(robot_id) => self.read_robot_history(robot_id, source)?,
             Query::Revocations(robot_ids) => {
-                let revocations = robot_ids.iter().map(|id| self.get_revocations(id));
+                let revocations = robot_ids.iter().map(|id| {
+                    let version = self.get_robot(id).map_or(0, |record| record.version);
+                    (version, self.get_revocations(id))
+                });
                 Some(QueryResult::Revocations(revocations.collect()))
             }
             Query::GatewayKeys => Some(QueryResult::GatewayKeys {

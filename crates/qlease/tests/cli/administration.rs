@@ -80,3 +80,23 @@ fn a_restore_does_not_reinstate_a_robot_that_was_revoked_after_the_backup() {
         "r2 r3"
     );
 }
+
+#[test]
+fn an_administrator_sees_and_resets_the_usage_of_a_limit() {
+    let cluster = TestCluster::start();
+    assert_eq!(cluster.run_for_json("rules status")["active_version"], 2);
+    cluster.import_robots();
+    cluster.create_operator_files("eva");
+    cluster.run_for_json(
+        "operator add eva --public-key eva/operator.pub --role site-operator --site north --yes",
+    );
+    cluster.run_for_json("robot retire r0 --reason test --yes --config eva.toml");
+    assert_eq!(
+        cluster.run_for_json("limit list"),
+        serde_json::json!([{ "scope": "site", "name": "north", "count": 1, "limit": 100_000 }])
+    );
+    cluster.run_for_json("limit reset --operator eva");
+    assert_eq!(cluster.run_for_json("limit list")[0]["count"], 1);
+    cluster.run_for_json("limit reset --site north");
+    assert_eq!(cluster.run_for_json("limit list"), serde_json::json!([]));
+}
