@@ -66,6 +66,7 @@ pub(crate) enum ChaosKind {
         decision_count: u32,
     },
     DecisionFlood {},
+    ExhaustKeyLimit {},
     RotateKeys {},
     Replace {},
 }
@@ -229,6 +230,11 @@ impl ChaosKind {
             Self::ReplicaClock { .. } => vec!["false_clock_readings"],
             Self::DuplicateProcess {} => vec!["duplicate_processes"],
             Self::DecisionFlood {} => vec!["rejected_decisions"],
+            Self::ExhaustKeyLimit {} => vec![
+                "rejected_decisions",
+                "other_site_enrolments",
+                "rotations_after_reset",
+            ],
             Self::Partition(_) => vec!["blocked_bytes"],
             Self::ConflictingDecisions { .. } => {
                 vec!["acknowledged_decisions", "rejected_decisions"]

@@ -9,7 +9,7 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{MonotonicTime, TrustBundle, WallTime};
 use qlease_registry::{
     Acknowledgement, Command, DECISION_ENTRY_COUNT_MAX, DECISION_SIZE_MAX, Decision,
-    DecisionDigest, RobotChange, SignedDecision,
+    DecisionDigest, RobotChange, RulesVersion, SignedDecision,
 };
 
 use crate::transport::ChannelEvent;
@@ -147,10 +147,11 @@ impl Client {
     ) -> Result<Acknowledgement, ClientError> {
         signed.validate()?;
         let digest = signed.compute_digest();
-        match self
-            .require_rules_version(signed.decision.command.get_rules_version())
-            .await
-        {
+        let required_version = match &signed.decision.command {
+            command if command.activates_rules() => RulesVersion::V1,
+            command => command.get_rules_version(),
+        };
+        match self.require_rules_version(required_version).await {
             Err(ClientError::NoQuorum(details)) => {
                 return Err(ClientError::NotSent { digest, details });
             }

@@ -14,7 +14,7 @@ const CONCURRENT_DECISION_COUNT: usize = 300;
 impl FaultRun<'_> {
     /// Until the fault ends, submits removals for a site that the author may not change.
     pub(super) async fn flood_decisions(&self) -> Result<()> {
-        let client = self.add_site_operator().await?;
+        let client = self.add_site_operator(0).await?;
         let change = RobotChange {
             robot_id: RobotId::new("x")?,
             action: RobotAction::RemoveZones {
@@ -39,12 +39,12 @@ impl FaultRun<'_> {
     }
 
     /// Adds an operator of the scenario's first site, and returns its client.
-    pub(super) async fn add_site_operator(&self) -> Result<Client> {
+    pub(super) async fn add_site_operator(&self, site_index: usize) -> Result<Client> {
         let options = ClientOptions::from_config(&self.context.cluster.get_operator_config())?;
         let signing_key = SigningKey::generate(options.trust_bundle.suite);
-        let site = &self.context.world.scenario().sites[0];
+        let site = &self.context.world.scenario().sites[site_index];
         self.change_configuration(ConfigurationChange::AddOperator(Operator {
-            name: format!("site-operator-{}", self.fault_index),
+            name: format!("site-operator-{}-{site_index}", self.fault_index),
             public_key: signing_key.get_public_key().clone(),
             role: Role::SiteOperator(vec![SiteId::from_name(&site.name)]),
         }))

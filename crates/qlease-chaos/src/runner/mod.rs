@@ -4,6 +4,7 @@ mod controller;
 mod decision_flood;
 mod decisions;
 mod epochs;
+mod key_limit;
 mod partition;
 mod process;
 mod replicas;
@@ -201,6 +202,7 @@ impl<'a> FaultRun<'a> {
             ChaosKind::ConflictingDecisions { robots } => self.submit_conflicts(robots).await,
             ChaosKind::FillHistory { decision_count } => self.fill_history(*decision_count).await,
             ChaosKind::DecisionFlood {} => self.flood_decisions().await?,
+            ChaosKind::ExhaustKeyLimit {} => self.exhaust_key_limit().await?,
             ChaosKind::RotateKeys {} => self.rotate_keys().await?,
             ChaosKind::Replace {} => self.replace_replicas().await?,
         }

@@ -16,3 +16,17 @@ fn emptied_replica_rejoins_although_two_proposers_omit_its_nonces() {
     let report = Scenario::read_file("chaos/censored-recovery", "").check_promises();
     report.assert_at_most("faults/1/evidence/replica_recovery_ms", 10_000.0);
 }
+
+#[test]
+#[ignore = "takes half a minute"]
+fn exhausted_key_limit_affects_one_site_until_its_reset() {
+    let report = Scenario::read_file("chaos/key-limit", "").check_promises();
+    let evidence = &report.get_array("faults")[0]["evidence"];
+    for key in [
+        "rejected_decisions",
+        "other_site_enrolments",
+        "rotations_after_reset",
+    ] {
+        assert_eq!(evidence[key], 1, "{key}");
+    }
+}
