@@ -2,6 +2,11 @@
 
 /** @typedef {import("../web-tests/generated/api.js").components["schemas"]} Schemas */
 
+/** Longer than the console's own timeout for a read from the replicas. */
+const READ_TIMEOUT_MS = 15_000;
+/** A poll takes up to 2 s, and so does the one that replaces it. */
+const POLL_AGE_MAX_MS = 5000;
+
 /** Moves the token from the URL to session storage, which keeps it out of bookmarks. */
 export function storeToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -26,6 +31,9 @@ export async function callApi(path, body) {
       "Content-Type": "application/json",
     },
     body: JSON.stringify(body),
+    signal: body ? undefined : AbortSignal.timeout(READ_TIMEOUT_MS),
+  }).catch((cause) => {
+    throw new Error("The console does not answer.", { cause });
   });
   const result = await response.json();
   // A rejected or timed-out operation has an error status, but its body is the operation.
@@ -34,8 +42,12 @@ export async function callApi(path, body) {
 }
 
 /** @returns {Promise<Schemas["Overview"]>} */
-export function getOverview() {
-  return callApi("/overview");
+export async function getOverview() {
+  /** @type {Schemas["Overview"]} */
+  const overview = await callApi("/overview");
+  if (overview.age_ms > POLL_AGE_MAX_MS)
+    throw new Error(`The console last polled the cluster ${Math.round(overview.age_ms / 1000)} s ago.`);
+  return overview;
 }
 
 /**

@@ -2,13 +2,15 @@
 
 /** @import { Schemas } from "./api.js" */
 import { callApi, getOverview, storeToken } from "./api.js";
-import { createAlert, createElement, createErrorAlert, createLink, updateChildren } from "./dom.js";
+import { createBanners } from "./banners.js";
+import { createAlert, createElement, createNote, createTime, updateChildren } from "./dom.js";
 import { createChangePage } from "./pages/change.js";
 import { createDecisionListPage, createDecisionPage } from "./pages/decisions.js";
 import { createFleetPage, createSitePage } from "./pages/fleet.js";
 import { createOperationPage } from "./pages/operation.js";
 import { createReplicaListPage } from "./pages/replicas.js";
 import { createRobotListPage, createRobotPage } from "./pages/robots.js";
+import { createStaleAlert, refreshPeriodically } from "./refresh.js";
 
 /**
  * @typedef {object} Page
@@ -33,9 +35,6 @@ const SECTIONS = {
 /** @param {string} selector */
 const getElement = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 
-/** @param {number} durationMs */
-const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
-
 async function showRoute() {
   storeToken();
   const [path, query] = location.hash.split("?");
@@ -46,50 +45,46 @@ async function showRoute() {
     link.ariaCurrent = link.getAttribute("href") === `#/${section}` ? "page" : null;
   }
   const alert = createElement("div", { role: "alert" });
-  const [controls, content] = [createElement("div", {}), createElement("div", {})];
-  getElement("main").replaceChildren(createElement("h1", {}, page.title), alert, controls, content);
-  // The next navigation disconnects `content`, which ends this loop.
-  while (content.isConnected) {
-    try {
-      if (page.loadControls && !controls.hasChildNodes()) controls.append(await page.loadControls());
-      if (page.loadContent) updateChildren(content, await page.loadContent());
-      updateChildren(alert, []);
-    } catch (error) {
-      updateChildren(alert, [createErrorAlert(error)]);
-    }
-    await sleep(page.refreshIntervalMs ?? REFRESH_INTERVAL_MS);
-  }
+  const [controls, content, age] = [createElement("div", {}), createElement("div", {}), createNote("")];
+  getElement("main").replaceChildren(createElement("h1", {}, page.title), alert, controls, content, age);
+  const loadPage = async () => {
+    if (page.loadControls && !controls.hasChildNodes()) controls.append(await page.loadControls());
+    if (page.loadContent) updateChildren(content, await page.loadContent());
+  };
+  // The next navigation disconnects `content`, which ends the refresh.
+  await refreshPeriodically(
+    content,
+    page.refreshIntervalMs ?? REFRESH_INTERVAL_MS,
+    loadPage,
+    (loadTimeMs, problem) => {
+      content.classList.toggle("stale", problem !== null);
+      const hasData = loadTimeMs !== null && page.loadContent;
+      if (hasData)
+        updateChildren(age, [new Text("Updated "), createTime(new Date(loadTimeMs).toISOString())]);
+      if (problem === null) updateChildren(alert, []);
+      else
+        updateChildren(alert, [
+          hasData ? createStaleAlert(loadTimeMs, problem) : createAlert("error", problem),
+        ]);
+    },
+  );
 }
 
-/** @param {Schemas["Overview"]} overview */
-function createClusterAlerts({ health, read_error: readError }) {
-  const link = createLink("replicas", "See the replicas.");
-  if (!health.has_quorum) {
-    const cause = `No quorum: ${health.ready_count} replicas are ready and ${health.quorum_size} are needed.`;
-    return [createAlert("error", `${cause} Robots slow down, and decisions cannot be acknowledged. `, link)];
-  }
-  if (readError) return [createAlert("warning", `Site figures are out of date: ${readError}`)];
-  if (health.tolerable_failure_count === 0)
-    return [createAlert("warning", "One more replica failure slows the fleet. ", link)];
-  return [];
-}
-
-async function refreshHeader() {
-  const operatorLabel = getElement("#operator");
-  try {
+function refreshHeader() {
+  const [operatorLabel, banners] = [getElement("#operator"), getElement("#cluster-alert")];
+  const loadHeader = async () => {
     const overview = await getOverview();
-    updateChildren(getElement("#cluster-alert"), createClusterAlerts(overview));
+    updateChildren(banners, createBanners(overview));
     if (!operatorLabel.textContent && !overview.read_error) {
       /** @type {Schemas["Operator"]} */
       const operator = await callApi("/operator");
       operatorLabel.textContent = `${operator.name} (${operator.role})`;
     }
-  } catch (error) {
-    updateChildren(getElement("#cluster-alert"), [
-      createAlert("error", `This page is not being updated. ${error}`),
-    ]);
-  }
-  setTimeout(refreshHeader, REFRESH_INTERVAL_MS);
+  };
+  return refreshPeriodically(banners, REFRESH_INTERVAL_MS, loadHeader, (_, problem) => {
+    if (problem !== null)
+      updateChildren(banners, [createAlert("error", `This page is not being updated. ${problem}`)]);
+  });
 }
 
 addEventListener("hashchange", showRoute);

@@ -5,8 +5,9 @@
 
 const TONE_STATES = {
   success: ["normal", "active", "ready", "applied", "acknowledged"],
-  warning: ["conservative", "recovering", "unknown", "committed", "unenrolled"],
-  error: ["revoked", "rejected", "stopped", "unreachable"],
+  warning: ["conservative", "recovering", "committed", "unenrolled", "partly_applied"],
+  error: ["revoked", "rejected", "stopped", "unreachable", "not_enforcing"],
+  unknown: ["unknown"],
 };
 
 /**
@@ -20,6 +21,9 @@ export function createElement(tag, properties, ...children) {
   element.append(...children.map((child) => (typeof child === "number" ? child.toLocaleString() : child)));
   return element;
 }
+
+/** @type {(count: number, noun: string) => string} */
+export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 
 /** @param {string} state */
 export function getTone(state) {
@@ -50,7 +54,11 @@ export const createLink = (route, text) => createElement("a", { href: `#/${route
 
 /** @type {(dateTime: string) => HTMLElement} */
 export const createTime = (dateTime) =>
-  createElement("time", { dateTime }, new Date(dateTime).toLocaleString());
+  createElement(
+    "time",
+    { dateTime },
+    new Date(dateTime).toLocaleString(undefined, { timeZoneName: "short" }),
+  );
 
 /** @type {(title: string, ...children: Content[]) => HTMLElement} */
 export const createSection = (title, ...children) =>

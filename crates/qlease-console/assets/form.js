@@ -12,10 +12,18 @@ export const createField = (label, control) => createElement("label", {}, label,
  * @param {string} [selectedValue]
  */
 export function createSelect(name, options, selectedValue) {
-  return createElement(
-    "select",
-    { name },
-    ...options.map(([value, text]) => new Option(text, value, false, value === selectedValue)),
+  return createElement("select", { name }, ...createOptionElements(options, selectedValue));
+}
+
+/**
+ * A `selectedValue` that is not among `options` is added, so that no condition is silently dropped.
+ * @param {string[][]} options
+ * @param {string} [selectedValue]
+ */
+function createOptionElements(options, selectedValue) {
+  const isMissing = selectedValue && !options.some(([value]) => value === selectedValue);
+  return [...options, ...(isMissing ? [[selectedValue, selectedValue]] : [])].map(
+    ([value, text]) => new Option(text, value, false, value === selectedValue),
   );
 }
 
@@ -57,7 +65,7 @@ export function createSelectorFields(sites, values) {
     createOptions(sites.find((site) => site.name === siteSelect.value)?.zone_names ?? []);
   const zoneSelect = createSelect("zone", getZoneOptions(), values.zone);
   siteSelect.addEventListener("change", () =>
-    zoneSelect.replaceChildren(...createSelect("zone", getZoneOptions()).options),
+    zoneSelect.replaceChildren(...createOptionElements(getZoneOptions(), "")),
   );
   return [
     createField("ID contains", createElement("input", { name: "search", value: values.search ?? "" })),

@@ -25,7 +25,7 @@ paths:
       parameters: [{ name: site, in: query, schema: { type: string } }]
       responses:
         "200":
-          description: Samples, oldest first
+          description: Samples, oldest first. There are none from before the first read of the sites, or while the console was paused.
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Sample" } } } }
         default: { $ref: "#/components/responses/Error" }
   /sites/{site}/zones:
@@ -48,7 +48,8 @@ paths:
         - { name: zone, in: query, description: Requires site, schema: { type: string } }
         - { name: labels, in: query, description: "key=value;key=value", schema: { type: string } }
         - { name: status, in: query, schema: { $ref: "#/components/schemas/RobotStatus" } }
-        - { name: conservative, in: query, description: Only robots that report conservative mode, schema: { type: boolean } }
+        - { name: mode, in: query, schema: { $ref: "#/components/schemas/Mode" } }
+        - { name: conservative, in: query, description: The same as mode=conservative, schema: { type: boolean } }
         - { name: cursor, in: query, description: next_cursor of the previous page, schema: { type: string } }
         - $ref: "#/components/parameters/Limit"
       responses:
@@ -79,7 +80,9 @@ paths:
     post:
       operationId: previewOperation
       summary: Preview a change. Nothing is submitted.
-      description: The preview fixes the robots and their versions. The console remembers 256 operations.
+      description: >
+        The preview fixes the robots and their versions. A revocation by ID needs no quorum. The console
+        remembers 4,096 operations, each for at least a minute after its last step, and answers 429 if it has no room.
       requestBody:
         required: true
         description: At most 2 MiB
@@ -91,6 +94,8 @@ paths:
               properties:
                 selector: { $ref: "#/components/schemas/Selector" }
                 change: { $ref: "#/components/schemas/Change" }
+                block_unknown_ids: { type: boolean, description: Also revoke IDs that were never enrolled }
+                lift_all_revocations: { type: boolean, description: Reinstate even robots that several revocations cover }
       responses:
         "200": { $ref: "#/components/responses/Operation" }
         default: { $ref: "#/components/responses/Error" }
@@ -106,7 +111,7 @@ paths:
     post:
       operationId: submitOperation
       summary: Sign and submit a preview, and wait for its receipts
-      description: A repeated request submits nothing and returns the result of the first.
+      description: A repeated request signs nothing and returns the current result of the first.
       parameters: [{ $ref: "#/components/parameters/Id" }]
       requestBody:
         required: true
@@ -114,9 +119,10 @@ paths:
           application/json:
             schema: { type: object, required: [reason], properties: { reason: { type: string, minLength: 1 } } }
       responses:
-        "200": { $ref: "#/components/responses/Operation", description: Every entry is acknowledged }
-        "409": { $ref: "#/components/responses/Operation", description: At least one entry was rejected }
-        "504": { $ref: "#/components/responses/Operation", description: The outcome is unknown. Look up each decision's digest. }
+        "200": { $ref: "#/components/responses/Operation", description: Every ID is applied and acknowledged }
+        "409": { $ref: "#/components/responses/Operation", description: An ID was not applied or the decision was refused }
+        "503": { $ref: "#/components/responses/Operation", description: The change was not sent }
+        "504": { $ref: "#/components/responses/Operation", description: The outcome is unknown. Poll the operation. }
         default: { $ref: "#/components/responses/Error" }
   /decisions:
     get:
@@ -137,7 +143,7 @@ paths:
       parameters: [{ name: digest, in: path, required: true, schema: { $ref: "#/components/schemas/Digest" } }]
       responses:
         "200":
-          description: An unknown digest has the state not_committed
+          description: An unknown digest has the state not_committed. Only the console that signed a decision knows it as not_sent or refused.
           content: { application/json: { schema: { $ref: "#/components/schemas/DecisionStatus" } } }
         default: { $ref: "#/components/responses/Error" }
   /events:
@@ -172,7 +178,9 @@ components:
     Names: { type: array, items: { type: string } }
     Labels: { type: object, additionalProperties: { type: string } }
     RobotStatus: { enum: [unenrolled, active, revoked, retired] }
-    Mode: { enum: [normal, conservative, silent], description: silent means no recent report }
+    Mode:
+      enum: [normal, conservative, not_enforcing, silent, unknown]
+      description: Without a recent report, a robot is silent if it is active and all gateways of its site answer, and otherwise unknown.
     Error:
       type: object
       required: [code, message]
@@ -181,8 +189,13 @@ components:
         message: { type: string }
     ModeCounts:
       type: object
-      required: [normal, conservative, silent]
-      properties: { normal: { type: integer }, conservative: { type: integer }, silent: { type: integer } }
+      required: [normal, conservative, not_enforcing, silent, unknown]
+      properties:
+        normal: { type: integer }
+        conservative: { type: integer }
+        not_enforcing: { type: integer }
+        silent: { type: integer }
+        unknown: { type: integer }
     Sample:
       type: object
       required: [time_ms, modes]
@@ -197,11 +210,18 @@ components:
       properties: { name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, health, read_error, sites]
+      required: [time_ms, age_ms, health, read_error, sites_time_ms, sites, pending_operations, pending_errors]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
         health: { $ref: "#/components/schemas/Health" }
         read_error: { type: [string, "null"], description: If set then sites come from an earlier poll }
+        age_ms: { type: integer, description: The time since the poll began }
+        sites_time_ms: { type: [integer, "null"], description: Unix time at which a quorum confirmed the sites. If null then they are unknown. }
+        pending_operations:
+          type: array
+          description: The changes that timed out and that the console keeps sending
+          items: { type: object, required: [id, robot_count], properties: { id: { type: string }, robot_count: { type: integer } } }
+        pending_errors: { $ref: "#/components/schemas/Names", description: Why kept revocations cannot be read from disk }
         sites: { type: array, items: { $ref: "#/components/schemas/Site" } }
     Site:
       type: object
@@ -213,7 +233,7 @@ components:
         version: { type: integer }
         active_count: { type: integer }
         revoked_count: { type: integer }
-        modes: { $ref: "#/components/schemas/ModeCounts", description: Includes revoked robots that still report }
+        modes: { $ref: "#/components/schemas/ModeCounts", description: All active and revoked robots }
         gateways:
           type: array
           items:
@@ -238,7 +258,7 @@ components:
       properties:
         id: { type: integer }
         address: { type: string }
-        state: { enum: [ready, recovering, stopped, unreachable] }
+        state: { enum: [ready, recovering, stopped, unreachable, unknown] }
         problem: { type: [string, "null"] }
         lag: { type: [integer, "null"], description: In blocks }
         round_trip_ms: { type: [number, "null"] }
@@ -281,8 +301,9 @@ components:
         next_cursor: { type: [string, "null"] }
     Explanation:
       type: object
-      required: [robot, mode, findings, history]
+      required: [robot, mode, report, findings, history]
       properties:
+        report: { type: [object, "null"], description: The robot's latest report, required: [age_ms], properties: { age_ms: { type: integer } } }
         robot: { $ref: "#/components/schemas/Robot" }
         mode: { $ref: "#/components/schemas/Mode" }
         findings:
@@ -309,40 +330,76 @@ components:
       type: object
       description: A robot must meet all given conditions. At least one is required.
       properties:
-        ids: { type: array, items: { $ref: "#/components/schemas/RobotId" } }
-        site: { type: string }
+        ids: { $ref: "#/components/schemas/Names", description: Each item is one ID or a pasted list of IDs }
+        site: { type: [string, "null"] }
         zones: { $ref: "#/components/schemas/Names" }
-        labels: { $ref: "#/components/schemas/Labels" }
-        status: { $ref: "#/components/schemas/RobotStatus" }
+        labels: { oneOf: [{ $ref: "#/components/schemas/Labels" }, { type: string }] }
+        status: { oneOf: [{ $ref: "#/components/schemas/RobotStatus" }, { type: "null" }] }
+        revoked_by: { type: array, description: The revocations that a reinstatement lifts, items: { $ref: "#/components/schemas/Digest" } }
         search: { type: string }
     Change:
       type: object
       required: [action]
       properties:
-        action: { enum: [revoke, admit, remove_zones, reinstate, move, retire, rotate_key, set_labels] }
+        action: { enum: [revoke, admit, remove_zones, reinstate, move, retire, release, rotate_key, update_labels, set_labels] }
         zones: { $ref: "#/components/schemas/Names", description: "For admit, remove_zones and move" }
         site: { type: string, description: For move }
         key_hash: { $ref: "#/components/schemas/Digest", description: For rotate_key }
-        labels: { $ref: "#/components/schemas/Labels", description: For set_labels }
+        labels: { $ref: "#/components/schemas/Labels", description: "update_labels merges them, and set_labels replaces all" }
+        remove: { $ref: "#/components/schemas/Names", description: The label keys that update_labels removes }
+    UnappliedIds:
+      type: array
+      items:
+        type: object
+        required: [id, cause, message, suggestions]
+        properties:
+          id: { type: string }
+          cause: { enum: [invalid, unknown, excluded, other_revocation, ineligible] }
+          message: { type: string }
+          suggestions: { $ref: "#/components/schemas/Names" }
     EntryResult:
       type: object
       required: [result]
-      properties: { result: { enum: [applied, rejected, unknown] }, version: { type: integer }, error: { type: string } }
+      properties: { result: { enum: [applied, rejected, unknown, not_sent] }, version: { type: integer }, error: { type: string } }
     Operation:
       type: object
-      required: [id, state, change, robot_count, unenrolled_count, robots, report]
+      required:
+        [id, state, is_resending, selector, change, robot_count, unenrolled_count, is_verified, unverified_ids, not_applied, corrected_ids, revocations, robots, digests, report]
       properties:
         id: { type: string }
-        state: { enum: [previewed, submitted, committed, acknowledged, effective, rejected, outcome_unknown] }
-        change: { $ref: "#/components/schemas/Change" }
+        state: { enum: [previewed, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown] }
+        is_resending: { type: boolean, description: The first attempt timed out and the console keeps sending the decisions }
+        selector: { description: Without ids. Null for a change that was kept on disk., oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Selector" }] }
+        change: { description: Null for a change that was kept on disk, oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Change" }] }
         robot_count: { type: integer }
-        unenrolled_count: { type: integer, description: Selected IDs that are not enrolled and may be mistyped }
+        unenrolled_count: { type: integer, description: Given IDs that were never enrolled and may be mistyped }
+        is_verified: { type: boolean, description: Whether a quorum confirmed the selection }
+        unverified_ids: { $ref: "#/components/schemas/Names", description: The first 100 IDs unless is_verified }
+        not_applied: { $ref: "#/components/schemas/UnappliedIds" }
+        corrected_ids:
+          type: array
+          items: { type: object, required: [given, id], properties: { given: { type: string }, id: { type: string } } }
+        revocations:
+          type: array
+          description: The revocations that a reinstatement lifts
+          items:
+            type: object
+            required: [digest, created_at, author, reason, robot_count]
+            properties:
+              digest: { $ref: "#/components/schemas/Digest" }
+              created_at: { type: string, format: date-time }
+              author: { type: string }
+              reason: { type: string }
+              robot_count: { type: integer }
+        digests: { type: array, description: The signed decisions, items: { $ref: "#/components/schemas/Digest" } }
         robots: { type: array, description: The first 100, items: { $ref: "#/components/schemas/Robot" } }
         report: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Report" }] }
     Report:
       type: object
-      required: [applied_count, rejected_count, unknown_count, effective_at, decisions, entries]
+      required: [applied_count, rejected_count, unknown_count, not_sent_count, not_applied, effective_at, decisions, entries]
       properties:
+        not_applied: { $ref: "#/components/schemas/UnappliedIds" }
+        not_sent_count: { type: integer }
         applied_count: { type: integer }
         rejected_count: { type: integer }
         unknown_count: { type: integer }
@@ -352,7 +409,11 @@ components:
           items:
             type: object
             required: [digest, sequence, error]
-            properties: { digest: { $ref: "#/components/schemas/Digest" }, sequence: { type: [integer, "null"] }, error: { type: [string, "null"] } }
+            properties:
+              digest: { $ref: "#/components/schemas/Digest" }
+              sequence: { type: [integer, "null"] }
+              error: { type: [string, "null"] }
+              storage_error: { type: [string, "null"], description: Why the decision could not be kept on disk }
         entries:
           type: array
           items:
@@ -361,8 +422,9 @@ components:
               - { type: object, required: [id], properties: { id: { $ref: "#/components/schemas/RobotId" } } }
     Decision:
       type: object
-      required: [sequence, digest, epoch, height, created_at, author, approved_by, reason, entries]
+      required: [sequence, digest, epoch, height, created_at, author, approved_by, reason, result, entries]
       properties:
+        result: { enum: [applied, partly_applied, rejected], description: Of all entries }
         sequence: { type: integer }
         digest: { $ref: "#/components/schemas/Digest" }
         epoch: { type: integer }
@@ -385,6 +447,7 @@ components:
       required: [digest, state, results, decision]
       properties:
         digest: { $ref: "#/components/schemas/Digest" }
-        state: { enum: [not_committed, committed, acknowledged] }
+        state: { enum: [not_sent, refused, not_committed, committed, acknowledged] }
+        message: { type: string, description: What is known of a decision that is not in the log }
         results: { type: array, items: { $ref: "#/components/schemas/EntryResult" } }
         decision: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Decision" }] }

@@ -1,9 +1,18 @@
 // SVG plots of robots by motion mode.
 
 /** @import { Schemas } from "./api.js" */
-import { createBadge, createRow, createSection, getTone } from "./dom.js";
+import { createBadge, createNote, createRow, createSection, getTone } from "./dom.js";
 
-const MODES = /** @type {const} */ (["normal", "conservative", "silent"]);
+export const MODE_NAMES = {
+  normal: "Normal",
+  conservative: "Conservative",
+  not_enforcing: "Not enforcing",
+  silent: "Silent",
+  unknown: "Unknown",
+};
+export const MODES = /** @type {const} */ (["normal", "conservative", "not_enforcing", "silent", "unknown"]);
+/** Samples are 2 s apart while the console runs. */
+const SAMPLE_INTERVAL_MAX_MS = 3500;
 const PLOT = { left: 64, right: 1100, top: 10, bottom: 180, height: 202 };
 
 /** @param {Schemas["Sample"][]} samples At least one, oldest first. */
@@ -15,15 +24,18 @@ export function createModePlot(samples) {
     PLOT.left + ((timeMs - startMs) / (endMs - startMs || 1)) * (PLOT.right - PLOT.left);
   /** @param {number} count */
   const scaleCount = (count) => PLOT.bottom - (count / countMax) * (PLOT.bottom - PLOT.top);
-  /** @param {number} modeCount */
-  const computeEdge = (modeCount) =>
-    samples.map((sample) => [scaleTime(sample.time_ms), scaleCount(sumModes(sample.modes, modeCount))]);
+  /** @type {(run: Schemas["Sample"][], modeCount: number) => number[][]} */
+  const computeEdge = (run, modeCount) =>
+    run.map((sample) => [scaleTime(sample.time_ms), scaleCount(sumModes(sample.modes, modeCount))]);
 
-  const areas = MODES.map((mode, index) =>
-    createSvgElement("polygon", {
-      class: getTone(mode),
-      points: [...computeEdge(index), ...computeEdge(index + 1).reverse()].join(" "),
-    }),
+  const runs = splitAtGaps(samples);
+  const areas = runs.flatMap((run) =>
+    MODES.map((mode, index) =>
+      createSvgElement("polygon", {
+        class: getTone(mode),
+        points: [...computeEdge(run, index), ...computeEdge(run, index + 1).reverse()].join(" "),
+      }),
+    ),
   );
   const countAxis = [0, Math.round(countMax / 2), countMax].flatMap((count) => [
     createSvgElement("line", { x1: PLOT.left, x2: PLOT.right, y1: scaleCount(count), y2: scaleCount(count) }),
@@ -53,18 +65,37 @@ export function createModePlot(samples) {
     title,
     createSvgElement("svg", attributes, ...countAxis, ...areas, ...timeAxis),
     createRow(...MODES.map((mode) => createBadge(mode))),
+    runs.length > 1 ? createNote("The console took no samples during the gaps.") : "",
   );
+}
+
+/** @param {Schemas["Sample"][]} samples */
+function splitAtGaps(samples) {
+  const startIndices = [...samples.keys()].filter(
+    (index) => index === 0 || samples[index].time_ms - samples[index - 1].time_ms > SAMPLE_INTERVAL_MAX_MS,
+  );
+  return startIndices.map((startIndex, index) => samples.slice(startIndex, startIndices[index + 1]));
+}
+
+/**
+ * Formats a count, which says nothing if no robot's mode is known.
+ * @param {Schemas["ModeCounts"]} modes
+ * @param {Schemas["Mode"]} mode
+ */
+export function formatModeCount(modes, mode) {
+  const count = modes[mode].toLocaleString();
+  if (modes.unknown === 0 || mode === "unknown") return count;
+  if (modes.unknown === sumModes(modes)) return "unknown";
+  return mode === "conservative" ? `${count} to ${(modes[mode] + modes.unknown).toLocaleString()}` : count;
 }
 
 /**
  * Table columns for anything that has mode counts.
- * @type {Record<string, (row: { modes: Schemas["ModeCounts"] }) => Node | number>}
+ * @type {Record<string, (row: { modes: Schemas["ModeCounts"] }) => Node | string>}
  */
 export const MODE_COLUMNS = {
   Modes: (row) => createModeBar(row.modes),
-  Normal: (row) => row.modes.normal,
-  Conservative: (row) => row.modes.conservative,
-  Silent: (row) => row.modes.silent,
+  ...Object.fromEntries(MODES.map((mode) => [MODE_NAMES[mode], (row) => formatModeCount(row.modes, mode)])),
 };
 
 /** @param {Schemas["ModeCounts"]} modes */

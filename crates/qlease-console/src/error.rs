@@ -31,7 +31,7 @@ pub(crate) enum ApiError {
     NotFound(String),
     #[error("{0}")]
     InvalidRequest(String),
-    #[error("{0} operations are in progress; retry when one has finished")]
+    #[error("{0} operations are in progress or less than a minute old; retry later")]
     TooManyOperations(usize),
     #[error("the sites are unknown, because no read from a quorum of replicas has finished yet")]
     UnknownSites,

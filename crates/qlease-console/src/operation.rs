@@ -3,19 +3,24 @@
 //! The preview fixes the robots and their versions (R5). Submitting it changes exactly those
 //! robots, at most once, however often the request is repeated.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, PoisonError};
+mod submission;
+mod table;
 
-use qlease_client::{ChangeReport, Client, Progress, RobotOperation, RobotView, Selection};
+use std::sync::Arc;
+use std::time::Instant;
+
+use qlease_client::{
+    ChangePlan, ChangeReport, CorrectedId, RevocationSummary, RobotOperation, RobotView, Selector,
+    UnappliedCause, UnappliedId,
+};
+use qlease_core::RobotId;
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_registry::{RobotChange, RobotStatus, SignedDecision};
+use qlease_registry::{DecisionDigest, RobotChange, RobotStatus};
 use serde::Serialize;
-use tokio::sync::watch;
 
-use crate::error::ApiError;
+pub(crate) use self::submission::{resend_kept_changes, start_submission};
+pub(crate) use self::table::OperationTable;
 
-/// Older operations are forgotten. Their decisions stay in the audit log.
-const OPERATION_COUNT_MAX: usize = 256;
 /// The most robots that a preview lists.
 const PREVIEW_ROBOT_COUNT_MAX: usize = 100;
 
@@ -23,147 +28,128 @@ const PREVIEW_ROBOT_COUNT_MAX: usize = 100;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum OperationState {
     Previewed,
+    /// Signed, but no correct replica has confirmed it yet.
+    Sending,
     Submitted,
     Committed,
-    /// Every entry has a quorum of receipts that report it as applied (R3).
+    /// Every ID has a quorum of receipts that report it as applied (R3).
     Acknowledged,
     /// Acknowledged, and the revocation bound has passed if the operation removes trust.
     Effective,
-    /// At least one entry was rejected. The others were applied.
+    /// At least one ID was not applied. The others were.
     Rejected,
+    Refused,
+    NotSent,
     OutcomeUnknown,
 }
 
 impl OperationState {
     pub(crate) fn is_in_progress(self) -> bool {
-        matches!(self, Self::Submitted | Self::Committed)
+        matches!(self, Self::Sending | Self::Submitted | Self::Committed)
     }
 }
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Operation {
-    id: String,
+    pub(crate) id: String,
     pub(crate) state: OperationState,
-    change: RobotOperation,
-    robot_count: usize,
-    unenrolled_count: usize,
-    robots: Vec<RobotView>,
+    /// Whether an attempt has timed out and the console keeps sending the decisions.
+    pub(crate) is_resending: bool,
+    #[serde(flatten)]
+    pub(crate) preview: Arc<Preview>,
+    pub(crate) digests: Vec<DecisionDigest>,
     report: Option<Arc<ChangeReport>>,
     #[serde(skip)]
-    unsubmitted_changes: Option<Arc<Vec<RobotChange>>>,
+    unsigned_plan: Option<Arc<ChangePlan>>,
+    #[serde(skip)]
+    update_time: Instant,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct OperationTable(Mutex<VecDeque<watch::Sender<Operation>>>);
+/// The part of an operation that never changes.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct Preview {
+    selector: Option<Selector>,
+    change: Option<RobotOperation>,
+    pub(crate) robot_count: usize,
+    unenrolled_count: usize,
+    is_verified: bool,
+    unverified_ids: Vec<RobotId>,
+    robots: Vec<RobotView>,
+    not_applied: Vec<UnappliedId>,
+    corrected_ids: Vec<CorrectedId>,
+    revocations: Vec<RevocationSummary>,
+}
 
-impl OperationTable {
-    pub(crate) fn add_preview(
-        &self,
-        mut selection: Selection,
-        change: RobotOperation,
-    ) -> Result<Operation, ApiError> {
-        let changes = selection.plan_changes(&change)?;
-        if changes.is_empty() {
-            return Err(ApiError::InvalidRequest(
-                "selector matches no robot".to_owned(),
-            ));
+impl Preview {
+    fn from_changes<'a>(changes: impl Iterator<Item = &'a RobotChange> + Clone) -> Self {
+        Self {
+            robot_count: changes.clone().count(),
+            unverified_ids: changes
+                .take(PREVIEW_ROBOT_COUNT_MAX)
+                .map(|change| change.robot_id.clone())
+                .collect(),
+            ..Self::default()
         }
-        let unenrolled_count = selection
+    }
+}
+
+impl Operation {
+    pub(crate) fn from_plan(plan: ChangePlan, selector: Selector, change: RobotOperation) -> Self {
+        let blocked = plan
             .robots
             .iter()
-            .filter(|(_, record)| record.status == RobotStatus::Unenrolled)
-            .count();
-        selection.robots.truncate(PREVIEW_ROBOT_COUNT_MAX);
-        let operation = Operation {
-            id: hex::encode(generate_random_bytes::<16>()),
-            state: OperationState::Previewed,
-            change,
-            robot_count: changes.len(),
-            unenrolled_count,
-            robots: selection.describe_robots(),
-            report: None,
-            unsubmitted_changes: Some(Arc::new(changes)),
-        };
-        let mut operations = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if operations.len() == OPERATION_COUNT_MAX {
-            let index = operations
-                .iter()
-                .position(|operation| !operation.borrow().state.is_in_progress());
-            operations.remove(index.ok_or(ApiError::TooManyOperations(OPERATION_COUNT_MAX))?);
-        }
-        operations.push_back(watch::Sender::new(operation.clone()));
-        Ok(operation)
-    }
-
-    pub(crate) fn find_operation(&self, id: &str) -> Result<watch::Sender<Operation>, ApiError> {
-        let operations = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let operation = operations
+            .filter(|robot| robot.status == RobotStatus::Unenrolled);
+        let unknown = plan
+            .not_applied
             .iter()
-            .find(|operation| operation.borrow().id == id);
-        operation
-            .cloned()
-            .ok_or_else(|| ApiError::NotFound(format!("operation {id:?}")))
+            .filter(|id| id.cause == UnappliedCause::Unknown);
+        let mut preview = Preview {
+            selector: Some(Selector {
+                ids: Vec::new(),
+                ..selector
+            }),
+            change: Some(change),
+            unenrolled_count: blocked.count() + unknown.count(),
+            is_verified: plan.is_verified,
+            robots: plan
+                .robots
+                .iter()
+                .take(PREVIEW_ROBOT_COUNT_MAX)
+                .cloned()
+                .collect(),
+            not_applied: plan.not_applied.clone(),
+            corrected_ids: plan.corrected_ids.clone(),
+            revocations: plan.revocations.clone(),
+            ..Preview::from_changes(plan.changes.iter())
+        };
+        if plan.is_verified {
+            (preview.robot_count, preview.unverified_ids) = (plan.robots.len(), Vec::new());
+        }
+        Self {
+            unsigned_plan: Some(Arc::new(plan)),
+            ..Self::new(preview, OperationState::Previewed)
+        }
     }
-}
 
-/// Starts the submission unless it has started. It continues if the HTTP client disconnects.
-pub(crate) fn start_submission(
-    operation: &watch::Sender<Operation>,
-    client: &Client,
-    reason: String,
-) {
-    operation.send_modify(|current| {
-        if let Some(changes) = current.unsubmitted_changes.take() {
-            current.state = OperationState::Submitted;
-            tokio::spawn(submit_changes(
-                operation.clone(),
-                client.clone(),
-                Arc::unwrap_or_clone(changes),
-                reason,
-            ));
-        }
-    });
-}
+    /// Returns whether this operation signed the decision `digest`, and no replica has accepted it.
+    pub(crate) fn has_unaccepted_decision(&self, digest: DecisionDigest) -> bool {
+        let mut decisions = self.report.iter().flat_map(|report| &report.decisions);
+        matches!(
+            self.state,
+            OperationState::NotSent | OperationState::Refused
+        ) && decisions.any(|decision| decision.digest == digest && decision.sequence.is_none())
+    }
 
-async fn submit_changes(
-    operation: watch::Sender<Operation>,
-    client: Client,
-    changes: Vec<RobotChange>,
-    reason: String,
-) {
-    let entry_count = changes.len();
-    let committed_batches = Mutex::new(BTreeMap::new());
-    let record_progress = |batch: &SignedDecision, progress| {
-        if progress == Progress::Committed {
-            let mut batches = committed_batches
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner);
-            batches.insert(
-                batch.decision.request_id,
-                batch.decision.command.get_robot_changes().len(),
-            );
-            if batches.values().sum::<usize>() == entry_count {
-                operation.send_modify(|operation| operation.state = OperationState::Committed);
-            }
+    fn new(preview: Preview, state: OperationState) -> Self {
+        Self {
+            id: hex::encode(generate_random_bytes::<16>()),
+            state,
+            is_resending: false,
+            preview: Arc::new(preview),
+            digests: Vec::new(),
+            report: None,
+            unsigned_plan: None,
+            update_time: Instant::now(),
         }
-    };
-    let report = Arc::new(
-        client
-            .apply_changes(changes, &reason, record_progress)
-            .await,
-    );
-    let state = match (report.unknown_count, report.rejected_count) {
-        (0, 0) => OperationState::Acknowledged,
-        (0, _) => OperationState::Rejected,
-        _ => OperationState::OutcomeUnknown,
-    };
-    operation.send_modify(|operation| {
-        (operation.state, operation.report) = (state, Some(report.clone()))
-    });
-    if state == OperationState::Acknowledged {
-        if report.effective_at.is_some() {
-            tokio::time::sleep(client.get_trust_bundle().timing.revocation_bound()).await;
-        }
-        operation.send_modify(|operation| operation.state = OperationState::Effective);
     }
 }

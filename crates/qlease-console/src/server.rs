@@ -18,6 +18,7 @@ use crate::access::{require_local_origin, require_token};
 use crate::api::{ApiState, create_api_router};
 use crate::assets::get_asset;
 use crate::monitor::{Monitor, POLL_INTERVAL};
+use crate::operation::{OperationTable, resend_kept_changes};
 use crate::registry_cache::{RegistryCache, follow_registry};
 use crate::{AccessToken, ConsoleError};
 
@@ -53,7 +54,20 @@ impl Console {
         let mut monitor = Monitor::new(&client, config.gateways.clone(), registry.clone());
         let (snapshot_sender, snapshots) =
             watch::channel(monitor.take_snapshot(VecDeque::new()).await);
-        let state = Arc::new(ApiState::new(client, snapshots, registry));
+        let operations = Arc::new(OperationTable::default());
+        let (error_sender, pending_errors) = watch::channel(Vec::new());
+        tasks.spawn(resend_kept_changes(
+            client.clone(),
+            operations.clone(),
+            error_sender,
+        ));
+        let state = Arc::new(ApiState {
+            client,
+            snapshots,
+            registry,
+            operations,
+            pending_errors,
+        });
         let api = create_api_router(state).layer(from_fn_with_state(token.clone(), require_token));
         let router = Router::new()
             .nest("/api/v1", api)

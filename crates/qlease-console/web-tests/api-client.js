@@ -8,6 +8,7 @@ import YAML from "yaml";
 export async function createApiClient({ origin, token }) {
   const document = YAML.parse(await (await fetch(`${origin}/openapi.yaml`)).text());
   const validator = new Ajv({ strict: false, validateFormats: false });
+  const compiledSchemas = new Map();
   return async function callApi(path, body) {
     const method = body ? "post" : "get";
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
@@ -21,11 +22,12 @@ export async function createApiClient({ origin, token }) {
     const { content } = declared.$ref
       ? document.components.responses[declared.$ref.split("/").pop()]
       : declared;
-    const isValid = validator.validate(
-      { ...content["application/json"].schema, components: document.components },
-      result,
-    );
-    assert.ok(isValid, `${method} ${path}: ${validator.errorsText()}`);
+    if (!compiledSchemas.has(content)) {
+      const schema = { ...content["application/json"].schema, components: document.components };
+      compiledSchemas.set(content, validator.compile(schema));
+    }
+    const validateResult = compiledSchemas.get(content);
+    assert.ok(validateResult(result), `${method} ${path}: ${validator.errorsText(validateResult.errors)}`);
     return { status: response.status, result };
   };
 }

@@ -2,38 +2,70 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 
 const PROGRAM = process.env.QLEASE_PROGRAM ?? "../../target/release/qlease";
 
-export async function startCluster(robotCount) {
-  const directory = mkdtempSync(join(tmpdir(), "qlease-console-"));
-  const child = spawn(PROGRAM, ["dev", "--data-dir", directory, "--robots", robotCount], {
-    stdio: ["ignore", "pipe", "inherit"],
-  });
+/** Starts the program, and resolves when it has printed a console's URL and a line with `lastText`. */
+async function startProcess(args, lastText) {
+  const child = spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] });
   let output = "";
   for await (const line of createInterface(child.stdout)) {
     output += `${line}\n`;
-    if (line.includes("kill -CONT")) break;
+    if (line.includes(lastText)) break;
   }
   child.stdout.resume();
   const [url, origin, token] = output.match(/(http:\S+)\/#token=(\w+)/);
-  const replicaPids = output
-    .match(/kill -STOP (\d+) (\d+) (\d+)/)
-    .slice(1)
-    .map(Number);
-  const env = { ...process.env, QLEASE_CONFIG: join(directory, "operator.toml") };
+  return { child, url, origin, token };
+}
+
+export async function stopProcess(child, signal = "SIGKILL") {
+  if (child.kill(signal)) await once(child, "exit");
+}
+
+function listChildProcesses(parent) {
+  const pids = execFileSync("pgrep", ["-P", parent.pid], { encoding: "utf8" }).trim().split("\n");
+  return pids.map((pid) => ({
+    pid: Number(pid),
+    args: readFileSync(`/proc/${pid}/cmdline`, "utf8").split("\0").slice(1, -1),
+  }));
+}
+
+export async function startCluster(robotCount) {
+  const directory = mkdtempSync(join(tmpdir(), "qlease-console-"));
+  const dev = await startProcess(["dev", "--data-dir", directory, "--robots", robotCount], "kill -CONT");
+  const nodes = listChildProcesses(dev.child);
+  const replicas = nodes.filter(({ args }) => args[0] === "replica");
+  const configFile = join(directory, "operator.toml");
+  const env = { ...process.env, QLEASE_CONFIG: configFile };
+  const children = [];
+  const signalNodes = (targets, signal) => targets.forEach(({ pid }) => process.kill(pid, signal));
   return {
-    url,
-    origin,
-    token,
-    runCommand: (...args) => JSON.parse(execFileSync(PROGRAM, [...args, "--output", "json"], { env })),
-    signalThreeReplicas: (signal) => replicaPids.forEach((pid) => process.kill(pid, signal)),
+    ...dev,
+    replicas,
+    listGateways: (siteIndex) =>
+      nodes.filter(({ args }) => args[0] === "gateway" && args.join().includes(`gateway-${siteIndex}-`)),
+    runCommand: (...args) =>
+      JSON.parse(execFileSync(PROGRAM, [...args, "--output", "json"], { env, stdio: "pipe" })),
+    signalNodes,
+    signalThreeReplicas: (signal) => signalNodes(replicas.slice(0, 3), signal),
+    startNodes(targets) {
+      for (const node of targets) {
+        children.push(spawn(PROGRAM, node.args, { stdio: "ignore" }));
+        node.pid = children.at(-1).pid;
+      }
+    },
+    async startConsole() {
+      const server = await startProcess(["console", "--config", configFile, "--port", "0"], "Console");
+      children.push(server.child);
+      return server;
+    },
     async stopProcesses() {
-      if (child.kill()) await once(child, "exit");
+      await Promise.all(children.map((child) => stopProcess(child)));
+      await stopProcess(dev.child, "SIGTERM");
       rmSync(directory, { recursive: true });
     },
   };

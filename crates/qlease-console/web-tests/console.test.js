@@ -1,61 +1,32 @@
-// The console's API and pages against a running cluster. The tests share it and run in order.
-// With SCREENSHOT_DIRECTORY set, each page is saved there.
+// The console's API and pages against a running cluster.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
 import { once } from "node:events";
 import http from "node:http";
 import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 
-import { chromium } from "playwright-core";
-
-import { createApiClient } from "./api-client.js";
-import { startCluster } from "./cluster.js";
+import {
+  callApi,
+  clickButton,
+  clickLink,
+  cluster,
+  page,
+  pageErrors,
+  previewOperation,
+  saveScreenshot,
+  TIMEOUT_MS,
+  waitForStatistic,
+  waitForText,
+} from "./fixture.js";
 
 const HOSTILE_TEXT = `<img src=x onerror="document.title='injected'"> & =cmd()`;
-const TIMEOUT_MS = 60_000;
-
-let browser, callApi, cluster, page;
-const pageErrors = [];
-
-before(async () => {
-  cluster = await startCluster(180);
-  callApi = await createApiClient(cluster);
-  browser = await chromium.launch({
-    executablePath: execSync("command -v chromium").toString().trim(),
-    args: ["--disable-quic"],
-  });
-  page = await browser.newPage({ viewport: { width: 1280, height: 760 } });
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => pageErrors.push(error));
-});
-
-after(async () => {
-  await browser?.close();
-  await cluster?.stopProcesses();
-});
 
 async function sendRequest(path, headers) {
   const request = http.get(`${cluster.origin}/api/v1${path}`, {
     headers: { Authorization: `Bearer ${cluster.token}`, ...headers },
   });
   return (await once(request, "response"))[0];
-}
-
-async function saveScreenshot(name) {
-  const directory = process.env.SCREENSHOT_DIRECTORY;
-  if (directory) await page.screenshot({ path: `${directory}/${name}.png` });
-}
-
-const clickLink = (name) => page.getByRole("link", { name, exact: true }).click();
-const clickButton = (name) => page.getByRole("button", { name }).click();
-const waitForText = (text) => page.getByText(text).first().waitFor();
-const waitForStatistic = (name, value) =>
-  page.locator(".statistics > div", { hasText: new RegExp(`^${name}${value}$`) }).waitFor();
-
-async function previewOperation(ids, change) {
-  return `/operations/${(await callApi("/operations", { selector: { ids }, change })).result.id}/submit`;
 }
 
 test("a request needs the token, a loopback Host and the console's Origin", async () => {
@@ -82,7 +53,7 @@ test("invalid input gets an error that names the cause", async () => {
     ["/robots?site=west", undefined, 400, /"west" does not exist/],
     ["/robots/a%20b", undefined, 400, /contains ' '/],
     ["/operations/0", undefined, 404, /operation "0"/],
-    ["/operations", { selector: {}, change }, 400, /no condition/],
+    ["/operations", { selector: {}, change }, 400, /no robots are selected/],
     ["/operations", { selector: { site: "north", zone: "zone-0" }, change }, 422, /unknown field `zone`/],
     ["/operations", { selector: { search: "x".repeat(2 << 20) }, change }, 413, /limit/],
   ];

@@ -27,16 +27,46 @@ export const createChangePage = ({ parameters }) => ({
       "Zones to add or remove, separated by commas",
       createElement("input", { name: "zones" }),
     );
-    const updateZonesField = () =>
-      (zonesField.hidden = !["admit", "remove_zones"].includes(actionSelect.value));
-    actionSelect.addEventListener("change", updateZonesField);
-    updateZonesField();
+    const revokedByField = createField(
+      "Lift only the revocation with this decision digest",
+      createElement("input", { name: "revoked_by", value: parameters.revoked_by ?? "" }),
+    );
+    const unknownIdsField = createField(
+      "IDs that were never enrolled",
+      createSelect("block_unknown_ids", [
+        ["", "Report them as mistyped"],
+        ["true", "Block them from enrolment"],
+      ]),
+    );
+    const liftAllField = createField(
+      "If several revocations cover the robots",
+      createSelect("lift_all_revocations", [
+        ["", "List them and change nothing"],
+        ["true", "Lift all of them"],
+      ]),
+    );
+    const updateFields = () => {
+      zonesField.hidden = !["admit", "remove_zones"].includes(actionSelect.value);
+      revokedByField.hidden = liftAllField.hidden = actionSelect.value !== "reinstate";
+      unknownIdsField.hidden = actionSelect.value !== "revoke";
+    };
+    actionSelect.addEventListener("change", updateFields);
+    updateFields();
     const fields = [
       createField("Action", actionSelect),
       zonesField,
+      revokedByField,
+      liftAllField,
+      unknownIdsField,
       createField(
         "Robot IDs",
-        createElement("textarea", { name: "ids", rows: 3, value: parameters.ids ?? "" }),
+        createElement("textarea", {
+          name: "ids",
+          rows: 3,
+          autocapitalize: "none",
+          spellcheck: false,
+          value: parameters.ids ?? "",
+        }),
       ),
       ...createSelectorFields((await getOverview()).sites, parameters),
     ];
@@ -47,7 +77,15 @@ export const createChangePage = ({ parameters }) => ({
       };
       if (change.zones?.length === 0) throw new Error("Enter at least one zone to add or remove.");
       /** @type {Schemas["Operation"]} */
-      const operation = await callApi("/operations", { selector: parseSelector(values), change });
+      const operation = await callApi("/operations", {
+        selector: {
+          ...parseSelector(values),
+          revoked_by: revokedByField.hidden ? [] : splitList(values.revoked_by, /[\s,]/),
+        },
+        change,
+        lift_all_revocations: !liftAllField.hidden && values.lift_all_revocations === "true",
+        block_unknown_ids: !unknownIdsField.hidden && values.block_unknown_ids === "true",
+      });
       location.hash = `/change/${operation.id}`;
     });
     return createElement(
@@ -61,15 +99,11 @@ export const createChangePage = ({ parameters }) => ({
 
 /** @param {Record<string, string>} values */
 function parseSelector(values) {
-  const labels = splitList(values.labels, /;/).map((label) => {
-    const [key, ...value] = label.split("=");
-    return [key.trim(), value.join("=").trim()];
-  });
   return {
-    ids: splitList(values.ids, /[\s,;]/),
+    ids: values.ids ? [values.ids] : [],
     site: values.site || undefined,
     zones: values.zone ? [values.zone] : [],
-    labels: Object.fromEntries(labels),
+    labels: values.labels,
     status: values.status || undefined,
     search: values.search,
   };

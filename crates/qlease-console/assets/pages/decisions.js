@@ -33,6 +33,7 @@ export const createDecisionListPage = ({ parameters }) => ({
         Operator: (decision) => decision.author,
         Change: ({ entries: [first], entry_count: count = 1 }) =>
           `${first.action} ${first.target}${count > 1 ? ` and ${count - 1} more` : ""}`,
+        Result: (decision) => createBadge(decision.result),
         Reason: (decision) => decision.reason,
       },
       "There are no decisions.",
@@ -51,14 +52,8 @@ export const createDecisionPage = ({ key: digest }) => ({
   title: `Decision ${digest.slice(0, 12)}`,
   async loadContent() {
     /** @type {Schemas["DecisionStatus"]} */
-    const { state, results, decision } = await callApi(`/decisions/${encodeURIComponent(digest)}`);
-    if (state === "not_committed")
-      return [
-        createAlert(
-          "warning",
-          "The decision is not in the log. A replica that holds it can still commit it.",
-        ),
-      ];
+    const { state, results, decision, message } = await callApi(`/decisions/${encodeURIComponent(digest)}`);
+    if (message) return [createAlert("warning", message)];
     const appliedCount = results.filter((entry) => entry.result === "applied").length;
     const statistics = createStatistics({
       State: state,
@@ -81,9 +76,17 @@ export const createDecisionPage = ({ key: digest }) => ({
       results.length > LISTED_ENTRY_COUNT_MAX
         ? createNote(`The first ${LISTED_ENTRY_COUNT_MAX} are listed.`)
         : "";
+    const reinstateLink = decision.entries.some(
+      ({ action, result }) => action === "revoke" && result === "applied",
+    )
+      ? createLink(
+          `change?${formatQuery({ action: "reinstate", revoked_by: digest })}`,
+          "Lift this revocation…",
+        )
+      : "";
     return [
       statistics,
-      createSection("Reason", decision.reason, createRow(createTime(decision.created_at))),
+      createSection("Reason", decision.reason, createRow(createTime(decision.created_at), reinstateLink)),
       createSection("Entries", table, truncationNote),
     ];
   },

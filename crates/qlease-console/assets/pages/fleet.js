@@ -3,29 +3,59 @@
 /** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
 import { callApi, formatQuery, getOverview } from "../api.js";
-import { createBadge, createLink, createNote, createSection, createStatistics, createTable } from "../dom.js";
-import { createModePlot, MODE_COLUMNS } from "../plot.js";
+import { isHealthUnknown } from "../banners.js";
+import {
+  createAlert,
+  createBadge,
+  createElement,
+  createLink,
+  createNote,
+  createSection,
+  createStatistics,
+  createTable,
+} from "../dom.js";
+import { createModePlot, formatModeCount, MODE_COLUMNS, MODE_NAMES, MODES } from "../plot.js";
+import { createStaleAlert, dimIfStale } from "../refresh.js";
+
+/** These pages cause no request to a replica or a gateway. */
+const REFRESH_INTERVAL_MS = 1000;
 
 /** @type {PageFactory} */
 export const createFleetPage = () => ({
   title: "Fleet",
+  refreshIntervalMs: REFRESH_INTERVAL_MS,
   async loadContent() {
-    const [{ health, sites }, samples] = await Promise.all([getOverview(), getHistory("")]);
+    const overview = await getOverview();
+    const { health, sites } = overview;
+    const replicaStatistics = {
+      "Replicas ready": isHealthUnknown(health)
+        ? "unknown"
+        : `${health.ready_count} of ${health.replicas.length}`,
+      "Failures tolerable": isHealthUnknown(health) ? "unknown" : health.tolerable_failure_count,
+    };
+    if (overview.sites_time_ms === null)
+      return [
+        createAlert("warning", "Sites and robots are unknown until a quorum of replicas answers."),
+        createStatistics(replicaStatistics),
+      ];
+    const samples = await getHistory("");
+    const isStale = overview.read_error !== null;
+    const revokedCount = sites.reduce((sum, site) => sum + site.revoked_count, 0);
     return [
+      createRegistryAge(overview),
       createStatistics({
         ...getModeStatistics(samples, ""),
-        Revoked: createLink(
-          "robots?status=revoked",
-          sites.reduce((sum, site) => sum + site.revoked_count, 0),
-        ),
-        "Replicas ready": `${health.ready_count} of ${health.replicas.length}`,
-        "Failures tolerable": health.tolerable_failure_count,
+        Revoked: dimIfStale(isStale, createLink("robots?status=revoked", revokedCount)),
+        ...replicaStatistics,
       }),
       createModePlot(samples),
       createSection(
         "Sites",
-        createSiteTable(sites),
-        createNote("Robots report their own mode, revoked ones too. Silent means no recent report."),
+        createSiteTable(sites, isStale),
+        createNote(
+          "Robots report their own mode. Conservative means slowed, and silent means no recent report. " +
+            "A mode is unknown if a gateway does not answer, or if a revoked robot does not report.",
+        ),
       ),
     ];
   },
@@ -34,12 +64,11 @@ export const createFleetPage = () => ({
 /** @type {PageFactory} */
 export const createSitePage = ({ key: site }) => ({
   title: `Site ${site}`,
-  // Counting by zone reads all of the site's robots.
-  refreshIntervalMs: 5000,
+  refreshIntervalMs: REFRESH_INTERVAL_MS,
   async loadContent() {
     /** @type {Schemas["Zone"][]} */
     const zones = await callApi(`/sites/${encodeURIComponent(site)}/zones`);
-    const [{ sites }, samples] = await Promise.all([getOverview(), getHistory(site)]);
+    const [overview, samples] = await Promise.all([getOverview(), getHistory(site)]);
     const zoneTable = createTable(
       zones,
       {
@@ -49,7 +78,7 @@ export const createSitePage = ({ key: site }) => ({
       "The site has no zones.",
     );
     const gatewayTable = createTable(
-      sites.find(({ name }) => name === site)?.gateways ?? [],
+      overview.sites.find(({ name }) => name === site)?.gateways ?? [],
       {
         Address: (gateway) => gateway.address,
         State: (gateway) =>
@@ -59,10 +88,13 @@ export const createSitePage = ({ key: site }) => ({
       },
       "The operator configuration lists no gateway for this site, so modes are unknown.",
     );
+    const zoneSection = createSection("Robots admitted to each zone", zoneTable);
+    zoneSection.classList.toggle("stale", overview.read_error !== null);
     return [
+      createRegistryAge(overview),
       createStatistics(getModeStatistics(samples, site)),
       createModePlot(samples),
-      createSection("Robots admitted to each zone", zoneTable),
+      zoneSection,
       createSection("Gateways", gatewayTable),
     ];
   },
@@ -77,22 +109,32 @@ const getHistory = (site) => callApi(`/history?${formatQuery({ site })}`);
  */
 function getModeStatistics(samples, site) {
   const { modes } = samples[samples.length - 1];
-  return {
-    Normal: modes.normal,
-    Conservative: createLink(`robots?${formatQuery({ site, conservative: "true" })}`, modes.conservative),
-    Silent: modes.silent,
-  };
+  return Object.fromEntries(
+    MODES.filter((mode) => modes[mode] > 0 || !["not_enforcing", "unknown"].includes(mode)).map((mode) => [
+      MODE_NAMES[mode],
+      createLink(`robots?${formatQuery({ site, mode })}`, formatModeCount(modes, mode)),
+    ]),
+  );
 }
 
-/** @param {Schemas["Site"][]} sites */
-function createSiteTable(sites) {
+/** @param {Schemas["Overview"]} overview */
+function createRegistryAge({ read_error: readError, sites_time_ms: timeMs }) {
+  const problem = "No quorum confirms it. Motion modes come from the gateways.";
+  return createElement("div", {}, readError && timeMs ? createStaleAlert(timeMs, problem) : "");
+}
+
+/**
+ * @param {Schemas["Site"][]} sites
+ * @param {boolean} isStale
+ */
+function createSiteTable(sites, isStale) {
   return createTable(
     sites,
     {
       Site: (site) => createLink(`fleet/${encodeURIComponent(site.name)}`, site.name),
       ...MODE_COLUMNS,
-      Active: (site) => site.active_count,
-      Revoked: (site) => site.revoked_count,
+      Active: (site) => dimIfStale(isStale, site.active_count),
+      Revoked: (site) => dimIfStale(isStale, site.revoked_count),
       Zones: (site) => site.zone_names.length,
       "Gateways reachable": ({ gateways }) =>
         `${gateways.filter((gateway) => !gateway.error).length} of ${gateways.length}`,

@@ -12,13 +12,14 @@ import {
   createRow,
   createSection,
   createTable,
+  createTime,
+  formatCount,
 } from "../dom.js";
 import { createField, createForm } from "../form.js";
 import { ACTION_NAMES } from "./change.js";
-import { ROBOT_COLUMNS } from "./robots.js";
+import { formatLabels, ROBOT_COLUMNS } from "./robots.js";
 
 const PROGRESS_STATES = ["submitted", "committed", "acknowledged", "effective"];
-const LISTED_REJECTION_COUNT_MAX = 100;
 
 /** @type {PageFactory} */
 export function createOperationPage({ key: id }) {
@@ -30,18 +31,29 @@ export function createOperationPage({ key: id }) {
       /** @type {Schemas["Operation"]} */
       const operation = await callApi(path);
       const { change, robot_count: robotCount, robots } = operation;
-      const summary = `${ACTION_NAMES[change.action] ?? change.action} ${robotCount.toLocaleString()} ${robotCount === 1 ? "robot" : "robots"}`;
+      const actionName = change ? (ACTION_NAMES[change.action] ?? change.action) : "Remove trust from";
+      const summary = `${actionName} ${formatCount(robotCount, "robot")}`;
       const body =
         operation.state === "previewed"
           ? createConfirmation(operation, summary, path)
-          : createProgress(operation);
+          : [...createProgress(operation), createDecisionLinks(operation)];
       const truncationNote =
-        robots.length < robotCount ? createNote(`The first ${robots.length} are listed.`) : "";
+        robots.length > 0 && robots.length < robotCount
+          ? createNote(`The first ${robots.length} are listed.`)
+          : "";
       return [
-        createSection(change.zones ? `${summary}: ${change.zones.join(", ")}` : summary, ...body),
+        createSection(
+          change?.zones ? `${summary}: ${change.zones.join(", ")}` : summary,
+          describeSelector(operation),
+          ...body,
+        ),
         createSection(
           "Robots at the time of the preview",
-          createTable(robots, ROBOT_COLUMNS, ""),
+          createTable(
+            robots,
+            ROBOT_COLUMNS,
+            robotCount > 0 ? `Their state was not read: ${operation.unverified_ids.join(", ")}` : "None.",
+          ),
           truncationNote,
         ),
       ];
@@ -49,53 +61,95 @@ export function createOperationPage({ key: id }) {
   };
 }
 
+/** @param {Schemas["Operation"]} operation */
+function describeSelector({ selector }) {
+  if (!selector) return createElement("p", {}, "This change was signed earlier and kept on disk.");
+  const conditions = Object.entries({
+    site: selector.site,
+    zone: selector.zones?.join(" or "),
+    labels: typeof selector.labels === "object" ? formatLabels(selector.labels) : selector.labels,
+    status: selector.status,
+    "ID contains": selector.search,
+    "revoked by": selector.revoked_by?.join(" or "),
+  }).filter(([, value]) => value);
+  return createElement(
+    "p",
+    {},
+    `Filter: ${conditions.map((pair) => pair.join(" ")).join(", ") || "none, only the given IDs"}`,
+  );
+}
+
 /**
  * @param {Schemas["Operation"]} operation
  * @param {string} summary
  * @param {string} path
  */
-function createConfirmation({ change, unenrolled_count: unenrolledCount }, summary, path) {
+function createConfirmation(operation, summary, path) {
+  const { change, corrected_ids: correctedIds, not_applied: notApplied } = operation;
   const reasonField = createField(
     "Reason, for the audit log",
     createElement("input", { name: "reason", required: true }),
   );
-  const button = createElement("button", { className: change.action === "revoke" ? "error" : "" }, summary);
+  const button = createElement("button", { className: change?.action === "revoke" ? "error" : "" }, summary);
+  const corrections = correctedIds.map(({ given, id }) => `${given} selects ${id}`).join(", ");
   return [
-    unenrolledCount > 0
-      ? createAlert(
+    operation.is_verified
+      ? ""
+      : createAlert(
           "warning",
-          `IDs that are not enrolled: ${unenrolledCount}. Check their spelling and letter case.`,
-        )
+          "No quorum answered, so the IDs are not checked. The result will name any that are unknown.",
+        ),
+    corrections ? createAlert("neutral", `Letter case corrected: ${corrections}.`) : "",
+    ...operation.revocations.map(({ robot_count: count, author, reason, created_at: createdAt }) =>
+      createAlert(
+        "neutral",
+        `Lifts the revocation of ${formatCount(count, "robot")} by ${author} at `,
+        createTime(createdAt),
+        `: ${reason}`,
+      ),
+    ),
+    ...(notApplied.length > 0
+      ? [
+          createAlert("error", `${formatCount(notApplied.length, "ID")} will not be applied.`),
+          createUnappliedTable(notApplied),
+        ]
+      : []),
+    operation.robot_count > 0
+      ? createForm([reasonField], button, ({ reason }) => callApi(`${path}/submit`, { reason }))
       : "",
-    createForm([reasonField], button, ({ reason }) => callApi(`${path}/submit`, { reason })),
   ];
 }
 
-/** @param {Schemas["Operation"]} operation */
-function createProgress({ state, change, report }) {
-  const decisionLinks = createRow(
-    ...(report?.decisions ?? []).map(({ digest }) =>
-      createLink(`decisions/${digest}`, `Decision ${digest.slice(0, 12)}`),
-    ),
+/** @param {{ id: string, message?: string, suggestions?: string[] }[]} rows */
+const createUnappliedTable = (rows) =>
+  createTable(
+    rows,
+    {
+      "Not applied": (row) => row.id,
+      Cause: (row) => row.message ?? null,
+      "Closest matches": (row) => row.suggestions?.join(", ") || null,
+    },
+    "",
   );
-  if (state === "outcome_unknown") {
-    const message =
-      "The outcome is unknown: too few receipts arrived, and the change may still be applied. Open the decision to follow it.";
-    return [createAlert("warning", message), decisionLinks];
-  }
-  if (state === "rejected" && report) {
+
+/** @param {Schemas["Operation"]} operation */
+const createDecisionLinks = ({ digests }) =>
+  createRow(...digests.map((digest) => createLink(`decisions/${digest}`, `Decision ${digest.slice(0, 12)}`)));
+
+/** @param {Schemas["Operation"]} operation */
+function createProgress(operation) {
+  const { state, change, report } = operation;
+  if (report && !PROGRESS_STATES.includes(state)) {
     const rejections = report.entries
       .filter((entry) => entry.result === "rejected")
-      .slice(0, LISTED_REJECTION_COUNT_MAX);
-    const table = createTable(
-      rejections,
-      { Robot: (entry) => entry.id, Cause: (entry) => entry.error ?? null },
-      "",
-    );
+      .map(({ id, error }) => ({ id, message: error }));
+    const storageError = report.decisions.find((decision) => decision.storage_error)?.storage_error;
     return [
-      createAlert("error", `${report.rejected_count} rejected, ${report.applied_count} applied.`),
-      table,
-      decisionLinks,
+      createAlert(state === "outcome_unknown" ? "warning" : "error", describeFailure(operation, report)),
+      storageError && operation.is_resending
+        ? createAlert("error", `The change is not kept on disk, so do not stop the console: ${storageError}`)
+        : "",
+      createUnappliedTable([...report.not_applied, ...rejections]),
     ];
   }
   const badges = PROGRESS_STATES.map((step, index) =>
@@ -103,10 +157,31 @@ function createProgress({ state, change, report }) {
       ? createBadge(`✓ ${step}`, "success")
       : createBadge(step, "neutral"),
   );
-  const isRevoked = state === "effective" && change.action === "revoke";
+  const isRevoked = state === "effective" && change?.action === "revoke";
   return [
     createRow(...badges),
+    state === "sending" ? createNote("Sending. The replicas have not confirmed the change yet.") : "",
     isRevoked ? createNote("No robot trusts these robots any more. Revocation does not stop them.") : "",
-    decisionLinks,
   ];
+}
+
+/**
+ * @param {Schemas["Operation"]} operation
+ * @param {Schemas["Report"]} report
+ */
+function describeFailure({ state, is_resending: isResending }, report) {
+  const nextStep = isResending
+    ? "This console sends it again until it is acknowledged."
+    : "Make the change again later.";
+  const applied = report.applied_count > 0 ? ` ${report.applied_count} entries are applied.` : "";
+  switch (state) {
+    case "not_sent":
+      return `Not sent: no replica has the change.${applied} ${nextStep}`;
+    case "outcome_unknown":
+      return `The outcome is unknown: too few receipts have arrived.${applied} ${nextStep}`;
+    case "refused":
+      return `Refused: the replicas did not accept the change.${applied}`;
+    default:
+      return `${report.rejected_count + report.not_applied.length} not applied, ${report.applied_count} applied.`;
+  }
 }

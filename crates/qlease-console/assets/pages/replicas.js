@@ -2,6 +2,7 @@
 
 /** @import { PageFactory } from "../app.js" */
 import { getOverview } from "../api.js";
+import { isHealthUnknown } from "../banners.js";
 import { createBadge, createNote, createSection, createStatistics, createTable } from "../dom.js";
 
 /** @type {PageFactory} */
@@ -36,12 +37,14 @@ export const createReplicaListPage = () => ({
         Count: (item) => item.count,
         Detail: (item) => item.detail,
       },
-      "No replica reports any.",
+      health.replicas.some((replica) => replica.status)
+        ? "No replica that answers reports any."
+        : "Unknown: no replica gives its status.",
     );
     return [
       createStatistics({
-        Ready: `${health.ready_count} of ${health.replicas.length}`,
-        "More failures tolerable": health.tolerable_failure_count,
+        Ready: isHealthUnknown(health) ? "unknown" : `${health.ready_count} of ${health.replicas.length}`,
+        "More failures tolerable": isHealthUnknown(health) ? "unknown" : health.tolerable_failure_count,
         Height: health.height ?? "–",
         Epoch: health.epoch,
       }),

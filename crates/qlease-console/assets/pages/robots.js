@@ -16,6 +16,7 @@ import {
   createTime,
 } from "../dom.js";
 import { createField, createForm, createSelect, createSelectorFields } from "../form.js";
+import { MODE_NAMES } from "../plot.js";
 
 const LISTED_ZONE_COUNT_MAX = 4;
 
@@ -34,12 +35,9 @@ export const createRobotListPage = ({ parameters }) => ({
   title: "Robots",
   async loadControls() {
     const modeSelect = createSelect(
-      "conservative",
-      [
-        ["", "Any"],
-        ["true", "conservative"],
-      ],
-      parameters.conservative,
+      "mode",
+      [["", "Any"], ...Object.entries(MODE_NAMES)],
+      parameters.mode ?? (parameters.conservative === "true" ? "conservative" : ""),
     );
     const fields = [
       ...createSelectorFields((await getOverview()).sites, parameters),
@@ -70,7 +68,7 @@ export const createRobotPage = ({ key: id }) => ({
   title: `Robot ${id}`,
   async loadContent() {
     /** @type {Schemas["Explanation"]} */
-    const { robot, mode, findings, history } = await callApi(`/robots/${encodeURIComponent(id)}`);
+    const { robot, mode, report, findings, history } = await callApi(`/robots/${encodeURIComponent(id)}`);
     const causes = findings.map((finding) =>
       createAlert("warning", `${finding.message} ${finding.next_step}`),
     );
@@ -92,7 +90,8 @@ export const createRobotPage = ({ key: id }) => ({
     return [
       createStatistics({
         Status: robot.status,
-        "Reported mode": mode,
+        "Reported mode": mode.replaceAll("_", " "),
+        "Last report": report ? `${Math.round(report.age_ms / 1000)} s ago` : "none",
         Site: robot.site ?? "–",
         Version: robot.version,
       }),
@@ -116,7 +115,7 @@ export const createRobotPage = ({ key: id }) => ({
 });
 
 /** @param {Schemas["Labels"]} labels */
-const formatLabels = (labels) =>
+export const formatLabels = (labels) =>
   Object.entries(labels)
     .map((pair) => pair.join("="))
     .join("; ");

@@ -7,12 +7,14 @@ use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{StreamExt, stream};
-use qlease_client::{Client, ClientError, DecisionStatus, DecisionSummary};
+use qlease_client::{Client, ClientError, DecisionState, DecisionSummary};
 use qlease_registry::DecisionDigest;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::{ApiResult, Path, Query, SharedState, validate_page_size};
 use crate::error::ApiError;
+use crate::operation::OperationState;
 
 const EVENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the memory of a stream that resumes far behind.
@@ -67,8 +69,28 @@ pub(super) async fn list_decisions(
 pub(super) async fn get_decision(
     state: SharedState,
     Path(digest): Path<DecisionDigest>,
-) -> ApiResult<DecisionStatus> {
-    Ok(Json(state.client.get_decision_status(digest).await?))
+) -> ApiResult<Value> {
+    // The console knows this without a quorum.
+    let operations = state
+        .operations
+        .list_operations(|operation| operation.has_unaccepted_decision(digest));
+    if let Some(operation) = operations.first() {
+        let message = match operation.state {
+            OperationState::NotSent => {
+                "Not sent: no replica has received the decision from this console."
+            }
+            _ => "Refused: the replicas did not accept the decision, and it changed nothing.",
+        };
+        return Ok(Json(json!({
+            "digest": digest, "state": operation.state, "results": [], "decision": null, "message": message,
+        })));
+    }
+    let status = state.client.get_decision_status(digest).await?;
+    let mut body = json!(status);
+    if status.state == DecisionState::NotCommitted {
+        body["message"] = state.client.describe_uncommitted_decision(digest).into();
+    }
+    Ok(Json(body))
 }
 
 /// An event's ID is its audit log sequence, so a stream resumes even on another console.

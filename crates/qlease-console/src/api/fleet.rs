@@ -17,6 +17,14 @@ pub(super) struct Overview {
     read_error: Option<String>,
     sites_time_ms: Option<u64>,
     sites: Vec<SiteOverview>,
+    pending_operations: Vec<PendingOperation>,
+    pending_errors: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct PendingOperation {
+    id: String,
+    robot_count: usize,
 }
 
 #[derive(Serialize)]
@@ -59,6 +67,13 @@ pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
     });
     let sites_time_ms = snapshot.registry.time_ms;
     let newest_error = state.registry.borrow().read_error.clone();
+    let operations = state
+        .operations
+        .list_operations(|operation| operation.is_resending);
+    let pending_operations = operations.into_iter().map(|operation| PendingOperation {
+        id: operation.id,
+        robot_count: operation.preview.robot_count,
+    });
     Json(Overview {
         time_ms: snapshot.time_ms,
         age_ms: read_time_ms().saturating_sub(snapshot.time_ms),
@@ -72,6 +87,8 @@ pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
             }),
         sites_time_ms,
         sites: sites.collect(),
+        pending_operations: pending_operations.collect(),
+        pending_errors: state.pending_errors.borrow().clone(),
     })
 }
 

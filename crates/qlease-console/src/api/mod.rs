@@ -25,26 +25,15 @@ type SharedState = axum::extract::State<Arc<ApiState>>;
 type ApiResult<T> = Result<axum::Json<T>, ApiError>;
 
 pub(crate) struct ApiState {
-    client: Client,
-    snapshots: watch::Receiver<Arc<Snapshot>>,
-    registry: watch::Receiver<RegistryCache>,
-    operations: OperationTable,
+    pub(crate) client: Client,
+    pub(crate) snapshots: watch::Receiver<Arc<Snapshot>>,
+    pub(crate) registry: watch::Receiver<RegistryCache>,
+    pub(crate) operations: Arc<OperationTable>,
+    /// Why changes that are kept on disk cannot be read.
+    pub(crate) pending_errors: watch::Receiver<Vec<String>>,
 }
 
 impl ApiState {
-    pub(crate) fn new(
-        client: Client,
-        snapshots: watch::Receiver<Arc<Snapshot>>,
-        registry: watch::Receiver<RegistryCache>,
-    ) -> Self {
-        Self {
-            client,
-            snapshots,
-            registry,
-            operations: OperationTable::default(),
-        }
-    }
-
     fn get_snapshot(&self) -> Arc<Snapshot> {
         self.snapshots.borrow().clone()
     }

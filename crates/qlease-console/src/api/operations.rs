@@ -2,8 +2,9 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use qlease_client::{RobotOperation, Selector};
+use qlease_client::{PlanOptions, RobotOperation, Selector};
 use qlease_core::Digest;
+use qlease_registry::limits::REASON_SIZE_MAX;
 use serde::{Deserialize, Serialize};
 
 use super::{ApiResult, Body, Path, SharedState};
@@ -22,6 +23,10 @@ pub(super) struct OperatorIdentity {
 pub(super) struct PreviewRequest {
     selector: Selector,
     change: RobotOperation,
+    #[serde(default)]
+    block_unknown_ids: bool,
+    #[serde(default)]
+    lift_all_revocations: bool,
 }
 
 #[derive(Deserialize)]
@@ -51,15 +56,26 @@ pub(super) async fn create_operation(
     state: SharedState,
     Body(request): Body<PreviewRequest>,
 ) -> ApiResult<Operation> {
-    if request.selector.is_unconditional() {
-        let message = "selector has no condition; select by status to change the whole fleet";
-        return Err(ApiError::InvalidRequest(message.to_owned()));
-    }
-    let selection = state.client.select_robots(&request.selector).await?;
-    state
-        .operations
-        .add_preview(selection, request.change)
-        .map(Json)
+    let PreviewRequest {
+        selector,
+        change,
+        block_unknown_ids,
+        lift_all_revocations,
+    } = request;
+    let plan = state
+        .client
+        .plan_change(
+            &selector,
+            &change,
+            PlanOptions {
+                block_unknown_ids,
+                lift_all_revocations,
+            },
+        )
+        .await?;
+    let operation = Operation::from_plan(plan, selector, change);
+    state.operations.add_operation(operation.clone())?;
+    Ok(Json(operation))
 }
 
 pub(super) async fn get_operation(
@@ -69,7 +85,7 @@ pub(super) async fn get_operation(
     Ok(Json(state.operations.find_operation(&id)?.borrow().clone()))
 }
 
-/// Answers 200 only if every entry is acknowledged (R3).
+/// Answers 200 only if every ID is applied and acknowledged (R3).
 pub(super) async fn submit_operation(
     state: SharedState,
     Path(id): Path<String>,
@@ -77,6 +93,12 @@ pub(super) async fn submit_operation(
 ) -> Result<(StatusCode, Json<Operation>), ApiError> {
     if request.reason.trim().is_empty() {
         return Err(ApiError::InvalidRequest("reason is empty".to_owned()));
+    }
+    if request.reason.len() > REASON_SIZE_MAX {
+        return Err(ApiError::InvalidRequest(format!(
+            "reason has {} bytes, expected at most {REASON_SIZE_MAX}",
+            request.reason.len()
+        )));
     }
     let sender = state.operations.find_operation(&id)?;
     start_submission(&sender, &state.client, request.reason);
@@ -86,7 +108,8 @@ pub(super) async fn submit_operation(
         .await
         .expect("this function holds a sender");
     let status = match operation.state {
-        OperationState::Rejected => StatusCode::CONFLICT,
+        OperationState::Rejected | OperationState::Refused => StatusCode::CONFLICT,
+        OperationState::NotSent => StatusCode::SERVICE_UNAVAILABLE,
         OperationState::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         _ => StatusCode::OK,
     };

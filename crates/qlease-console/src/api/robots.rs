@@ -1,15 +1,15 @@
 //! Robot search and explanation.
 
 use axum::Json;
-use qlease_client::{Explanation, ReportedMode, RobotView, RobotViewPage, Selector};
+use qlease_client::{Explanation, ReportedMode, RobotView, RobotViewPage, Selector, parse_labels};
 use qlease_core::RobotId;
-use qlease_registry::{LabelError, RobotStatus};
+use qlease_registry::RobotStatus;
 use serde::{Deserialize, Serialize};
 
 use super::fleet::get_sites;
 use super::{ApiResult, ApiState, PAGE_SIZE_MAX, Path, Query, SharedState, validate_page_size};
 use crate::error::ApiError;
-use crate::monitor::Snapshot;
+use crate::monitor::{POLL_INTERVAL, Snapshot};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -47,10 +47,7 @@ pub(super) async fn list_robots(
     let selector = Selector {
         site: query.site,
         zones: Vec::from_iter(query.zone),
-        labels: query
-            .labels
-            .parse()
-            .map_err(|error: LabelError| ApiError::InvalidRequest(error.to_string()))?,
+        labels: parse_labels(&query.labels)?,
         status: query.status,
         search: query.search,
         ..Selector::default()
@@ -84,7 +81,12 @@ pub(super) async fn get_robot(
     state: SharedState,
     Path(id): Path<RobotId>,
 ) -> ApiResult<WithMode<Explanation>> {
-    let explanation = state.client.explain_robot(&id).await?;
+    // A gateway that does not answer delays the explanation by the whole timeout.
+    let explanation = state
+        .client
+        .with_timeout(POLL_INTERVAL)
+        .explain_robot(&id)
+        .await?;
     Ok(Json(WithMode {
         mode: get_mode(&state.get_snapshot(), &explanation.robot),
         value: explanation,

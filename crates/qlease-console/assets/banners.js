@@ -1,0 +1,93 @@
+// The alerts above every page.
+
+/** @import { Schemas } from "./api.js" */
+import { createAlert, createLink, formatCount } from "./dom.js";
+
+const LISTED_LINK_COUNT_MAX = 10;
+
+/** @typedef {Schemas["Site"]["gateways"]} Gateways */
+/** @type {[import("./dom.js").Tone, string, (gateways: Gateways) => boolean][]} The first match applies. */
+const GATEWAY_PROBLEMS = [
+  [
+    "warning",
+    "The operator configuration lists no gateway, so motion modes are unknown",
+    (gateways) => gateways.length === 0,
+  ],
+  [
+    "error",
+    "No gateway answers with reports. Motion modes are unknown, and robots that reach no gateway are slowed",
+    (gateways) => gateways.every((gateway) => gateway.error),
+  ],
+  [
+    "error",
+    "No gateway that answers has a fresh lease to serve, so its robots are slowed",
+    (gateways) => gateways.every((gateway) => gateway.site_version === null),
+  ],
+  [
+    "warning",
+    "A gateway does not answer with reports",
+    (gateways) => gateways.some((gateway) => gateway.error),
+  ],
+];
+
+/** @param {Schemas["Overview"]} overview */
+export const createBanners = (overview) => [
+  ...createClusterAlerts(overview),
+  ...createGatewayAlerts(overview.sites),
+  ...createPendingAlerts(overview),
+];
+
+/** @param {Schemas["Overview"]} overview */
+function createClusterAlerts({ health, read_error: readError }) {
+  const link = createLink("replicas", "See the replicas.");
+  if (isHealthUnknown(health))
+    return [
+      createAlert("error", "The cluster's state is unknown: replicas refuse this operator's key. ", link),
+    ];
+  if (!health.has_quorum) {
+    const cause = `No quorum: this console finds ${health.ready_count} replicas ready, and ${health.quorum_size} are needed.`;
+    return [
+      createAlert(
+        "error",
+        `${cause} Without one, robots slow down and decisions are not acknowledged. `,
+        link,
+      ),
+    ];
+  }
+  if (readError) return [createAlert("warning", `Site figures are out of date: ${readError}`)];
+  if (health.tolerable_failure_count === 0)
+    return [createAlert("warning", "One more replica failure slows the fleet. ", link)];
+  return [];
+}
+
+/** @param {Schemas["Health"]} health */
+export const isHealthUnknown = (health) =>
+  !health.has_quorum && health.replicas.some((replica) => replica.state === "unknown");
+
+/** @param {Schemas["Site"][]} sites */
+function createGatewayAlerts(sites) {
+  return GATEWAY_PROBLEMS.flatMap(([tone, message], index) => {
+    const links = sites
+      .filter((site) => GATEWAY_PROBLEMS.findIndex(([, , isMatch]) => isMatch(site.gateways)) === index)
+      .map(({ name }) => createLink(`fleet/${encodeURIComponent(name)}`, `site ${name}`));
+    return links.length > 0 ? [createAlert(tone, message, ...joinLinks(links))] : [];
+  });
+}
+
+/** @param {Schemas["Overview"]} overview */
+function createPendingAlerts({ pending_operations: operations, pending_errors: errors }) {
+  const links = operations.map(({ id, robot_count: count }) =>
+    createLink(`change/${id}`, formatCount(count, "robot")),
+  );
+  const message = `${formatCount(links.length, "change")} without an acknowledgement, which this console keeps sending`;
+  return [
+    ...(links.length > 0 ? [createAlert("error", message, ...joinLinks(links))] : []),
+    ...errors.map((error) => createAlert("error", `A kept revocation cannot be sent: ${error}`)),
+  ];
+}
+
+/** @param {HTMLElement[]} links */
+const joinLinks = (links) => [
+  ...links.slice(0, LISTED_LINK_COUNT_MAX).flatMap((link, index) => [index === 0 ? ": " : ", ", link]),
+  links.length > LISTED_LINK_COUNT_MAX ? ` and ${links.length - LISTED_LINK_COUNT_MAX} more.` : ".",
+];

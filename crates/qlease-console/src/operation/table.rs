@@ -1,0 +1,114 @@
+//! The operations that the console remembers.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+
+use super::{Operation, OperationState};
+use crate::error::ApiError;
+
+/// Older operations are forgotten. Their decisions stay in the audit log.
+const OPERATION_COUNT_MAX: usize = 4096;
+/// Bounds the memory of large operations.
+const ID_COUNT_MAX: usize = 4_000_000;
+/// How long after its last step an operation is kept, even if a new one is refused for it.
+const RETENTION_DURATION_MIN: Duration = Duration::from_secs(60);
+
+/// Oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct OperationTable(Mutex<Vec<watch::Sender<Operation>>>);
+
+impl OperationTable {
+    pub(crate) fn add_operation(
+        &self,
+        operation: Operation,
+    ) -> Result<watch::Sender<Operation>, ApiError> {
+        let mut operations = self.lock_operations();
+        while operations.len() >= OPERATION_COUNT_MAX || count_ids(&operations) >= ID_COUNT_MAX {
+            let index = find_evictable_index(&operations, operation.update_time)
+                .ok_or(ApiError::TooManyOperations(operations.len()))?;
+            operations.remove(index);
+        }
+        let sender = watch::Sender::new(operation);
+        operations.push(sender.clone());
+        Ok(sender)
+    }
+
+    pub(crate) fn find_operation(&self, id: &str) -> Result<watch::Sender<Operation>, ApiError> {
+        let operations = self.lock_operations();
+        let operation = operations
+            .iter()
+            .rfind(|operation| operation.borrow().id == id);
+        operation
+            .cloned()
+            .ok_or_else(|| ApiError::NotFound(format!("operation {id:?}")))
+    }
+
+    pub(crate) fn list_operations(&self, is_match: impl Fn(&Operation) -> bool) -> Vec<Operation> {
+        let operations = self.lock_operations();
+        let matches = operations
+            .iter()
+            .map(watch::Sender::borrow)
+            .filter(|operation| is_match(operation));
+        matches.map(|operation| operation.clone()).collect()
+    }
+
+    fn lock_operations(&self) -> MutexGuard<'_, Vec<watch::Sender<Operation>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn count_ids(operations: &[watch::Sender<Operation>]) -> usize {
+    let operations = operations.iter().map(watch::Sender::borrow);
+    operations
+        .map(|operation| operation.preview.robot_count + operation.preview.not_applied.len())
+        .sum()
+}
+
+/// Finds the oldest finished operation, or else the oldest preview.
+fn find_evictable_index(operations: &[watch::Sender<Operation>], now: Instant) -> Option<usize> {
+    let candidates = operations.iter().enumerate().filter_map(|(index, sender)| {
+        let operation = sender.borrow();
+        let is_idle = !operation.state.is_in_progress() && !operation.is_resending;
+        (is_idle && now >= operation.update_time + RETENTION_DURATION_MIN)
+            .then_some((operation.state == OperationState::Previewed, index))
+    });
+    candidates.min().map(|(_, index)| index)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::operation::Preview;
+
+    #[test]
+    fn full_table_refuses_an_operation_until_an_idle_one_has_expired() {
+        let table = OperationTable::default();
+        let create_preview = || Operation::new(Preview::default(), OperationState::Previewed);
+        let senders: Vec<_> = (0..OPERATION_COUNT_MAX)
+            .map(|_| table.add_operation(create_preview()).unwrap())
+            .collect();
+        senders[0].send_modify(|operation| {
+            (operation.state, operation.is_resending) = (OperationState::NotSent, true)
+        });
+        senders[2].send_modify(|operation| operation.state = OperationState::Effective);
+        assert!(matches!(
+            table.add_operation(create_preview()),
+            Err(ApiError::TooManyOperations(_))
+        ));
+
+        let update_time = Instant::now() + RETENTION_DURATION_MIN;
+        table
+            .add_operation(Operation {
+                update_time,
+                ..create_preview()
+            })
+            .unwrap();
+        let is_kept = [0, 1, 2].map(|index| {
+            let id = senders[index].borrow().id.clone();
+            table.find_operation(&id).is_ok()
+        });
+        assert_eq!(is_kept, [true, true, false]);
+    }
+}

@@ -1,0 +1,47 @@
+// Gives each test file that imports it one cluster and one browser page, which its tests share in order.
+// With SCREENSHOT_DIRECTORY set, each page is saved there.
+
+import { execSync } from "node:child_process";
+import { after, before } from "node:test";
+
+import { chromium } from "playwright-core";
+
+import { createApiClient } from "./api-client.js";
+import { startCluster } from "./cluster.js";
+
+export const TIMEOUT_MS = 60_000;
+
+export let browser, callApi, cluster, page;
+export const pageErrors = [];
+
+before(async () => {
+  cluster = await startCluster(180);
+  callApi = await createApiClient(cluster);
+  browser = await chromium.launch({
+    executablePath: execSync("command -v chromium").toString().trim(),
+    args: ["--disable-quic"],
+  });
+  page = await browser.newPage({ viewport: { width: 1280, height: 760 } });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => pageErrors.push(error));
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stopProcesses();
+});
+
+export async function saveScreenshot(name) {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: `${directory}/${name}.png` });
+}
+
+export const clickLink = (name) => page.getByRole("link", { name, exact: true }).click();
+export const clickButton = (name) => page.getByRole("button", { name }).click();
+export const waitForText = (text) => page.getByText(text).first().waitFor();
+export const waitForStatistic = (name, value) =>
+  page.locator(".statistics > div", { hasText: new RegExp(`^${name}${value}$`) }).waitFor();
+
+export async function previewOperation(ids, change) {
+  return `/operations/${(await callApi("/operations", { selector: { ids }, change })).result.id}/submit`;
+}
