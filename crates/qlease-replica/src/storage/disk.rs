@@ -185,10 +185,10 @@ fn open_database(file: VerifiedFile) -> Result<redb::Database, redb::Error> {
             result => return result,
         }
     }
-    tracing::info!(
-        byte_count = file.get_length()?,
-        "verifying the whole database"
-    );
+    let byte_count = file.get_length()?;
+    if byte_count > 0 {
+        tracing::info!(byte_count, "verifying the whole database");
+    }
     open_verified_file(&file)
 }
 
