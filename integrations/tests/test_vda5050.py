@@ -33,10 +33,13 @@ class Warehouse:
         self.observer.connect_async("127.0.0.1", self.port)
         self.observer.loop_start()
         workspace.callback(self.observer.loop_stop)
-        self.bridge = workspace.start_program(
+        self.bridge = self.start_bridge()
+
+    def start_bridge(self) -> Program:
+        return self.workspace.start_program(
             Path(sys.executable).with_name("qlease-vda5050"),
             f"--site={SITE}",
-            f"--vda-version={version}",
+            f"--vda-version={self.version}",
             "--broker-host=127.0.0.1",
             f"--broker-port={self.port}",
             f"--qlease={QLEASE}",
@@ -118,6 +121,27 @@ def test_revoked_robot_is_paused_across_a_broker_restart(
     assert [action for action in warehouse.actions if action != (revoked, "startPause")] == [
         (revoked, "stopPause")
     ]
+
+
+def test_retired_robot_is_paused_until_its_vehicle_is_enrolled_again(workspace: Workspace) -> None:
+    warehouse = Warehouse(workspace, "3.0.0", "vda5050/v3")
+    robot_id = warehouse.start_robot("retired")
+    workspace.run_qlease("robot", "retire", robot_id, "--reason=test", "--yes")
+    wait_until(lambda: warehouse.paused_by_serial_number["retired"])
+
+    warehouse.bridge.stop_process()
+    warehouse.resume_robot("retired")
+    wait_until(lambda: not warehouse.paused_by_serial_number["retired"])
+    warehouse.start_bridge()
+    wait_until(lambda: warehouse.paused_by_serial_number["retired"])
+
+    def resume_without_a_new_pause() -> bool:
+        warehouse.resume_robot("retired")
+        wait_until(warehouse.check_silence)
+        return not warehouse.paused_by_serial_number["retired"]
+
+    workspace.enrol_robot(f"vda5050.manufacturer={MANUFACTURER}", "vda5050.serial_number=retired")
+    wait_until(resume_without_a_new_pause)
 
 
 def test_outage_pauses_no_robot(tmp_path: Path) -> None:

@@ -1,8 +1,10 @@
 //! Explains why a robot is slow or untrusted.
 
+mod former_enrolment;
+
 use qlease_core::status::{ConservativeReason, ReportedStatus};
 use qlease_core::{RobotId, SiteId};
-use qlease_registry::{DecisionDigest, RobotEvent, RobotStatus};
+use qlease_registry::{DecisionDigest, Labels, RobotEvent, RobotStatus};
 use serde::Serialize;
 
 use crate::{
@@ -20,6 +22,10 @@ pub struct Explanation {
     pub report: Option<ReportedStatus>,
     /// The latest changes, newest first. Empty if too few replicas have that part of the audit log.
     pub history: Vec<HistoryEvent>,
+    /// The last site of a retired robot, if that part of the audit log is available.
+    pub former_site: Option<String>,
+    /// The last labels of a retired robot, if that part of the audit log is available.
+    pub former_labels: Option<Labels>,
 }
 
 /// One cause with its remedy.
@@ -65,9 +71,13 @@ impl Client {
         );
         let sites = sites?;
         let robot = sites.describe_robot(robot_id, &record?);
+        let events = events.unwrap_or_default();
+        let former = match robot.status {
+            RobotStatus::Retired => self.find_former_enrolment(robot_id, &events).await,
+            _ => Default::default(),
+        };
         let history: Vec<_> = events
             .into_iter()
-            .flatten()
             .map(|event| describe_event(&sites, event))
             .collect();
         let gateways = robot.site.as_ref().and_then(|site| self.gateways.get(site));
@@ -89,6 +99,8 @@ impl Client {
             report: site_status.robots.get(robot_id).copied(),
             robot,
             history,
+            former_site: former.site_id.map(|site_id| sites.get_site_name(site_id)),
+            former_labels: former.labels,
         })
     }
 }

@@ -1,4 +1,4 @@
-"""Sends startPause to each revoked vehicle until its state confirms the pause.
+"""Sends startPause to each revoked or retired vehicle until its state confirms the pause.
 
 The bridge never sends stopPause, which could also clear a pause that a person has set.
 """
@@ -38,23 +38,32 @@ def build_pause_message(vehicle: Vehicle, version: str, header_id: int) -> str:
 
 
 class PauseBridge:
-    """Tracks which revoked vehicles have confirmed a pause. Its methods are thread-safe."""
+    """Tracks which vehicles have confirmed a pause. Its methods are thread-safe."""
 
     def __init__(self, client: Client, version: str, topic_prefix: str) -> None:
         self._client = client
         self._version = version
         self._topic_prefix = topic_prefix
         self._lock = threading.Lock()
-        self._revoked_by_topic: dict[str, Vehicle] = {}
+        # Orders the subscription changes of the pollers. No MQTT callback takes it.
+        self._update_lock = threading.Lock()
+        self._vehicles_by_topic: dict[str, Vehicle] = {}
+        self._vehicles_by_status: dict[str, set[Vehicle]] = {}
         self._confirmed: set[Vehicle] = set()
         self._header_ids: Counter[Vehicle] = Counter()
         client.on_connect = self._handle_connect
         client.on_message = self._handle_state
 
-    def set_revoked_vehicles(self, vehicles: set[Vehicle]) -> None:
+    def set_vehicles(self, status: str, status_vehicles: set[Vehicle]) -> None:
+        """Replace the vehicles that are paused because their robots have `status`."""
+        with self._update_lock:
+            self._vehicles_by_status[status] = status_vehicles
+            self._replace_vehicles(set().union(*self._vehicles_by_status.values()))
+
+    def _replace_vehicles(self, vehicles: set[Vehicle]) -> None:
         current = {self._format_topic(vehicle, "state"): vehicle for vehicle in vehicles}
         with self._lock:
-            previous, self._revoked_by_topic = self._revoked_by_topic, current
+            previous, self._vehicles_by_topic = self._vehicles_by_topic, current
             self._confirmed &= vehicles
         for topic in current.keys() - previous.keys():
             self._client.subscribe(topic)
@@ -63,7 +72,7 @@ class PauseBridge:
 
     def send_pauses(self) -> None:
         with self._lock:
-            unconfirmed = set(self._revoked_by_topic.values()) - self._confirmed
+            unconfirmed = set(self._vehicles_by_topic.values()) - self._confirmed
             header_ids = {vehicle: self._header_ids[vehicle] for vehicle in unconfirmed}
             self._header_ids.update(unconfirmed)
         for vehicle, header_id in header_ids.items():
@@ -86,7 +95,7 @@ class PauseBridge:
         with self._lock:
             # A vehicle may have resumed while its states could not arrive.
             self._confirmed.clear()
-            topics = list(self._revoked_by_topic)
+            topics = list(self._vehicles_by_topic)
         for topic in topics:
             client.subscribe(topic)
 
@@ -98,7 +107,7 @@ class PauseBridge:
         # A retained state can be arbitrarily old.
         is_paused = isinstance(state, dict) and state.get("paused") is True and not message.retain
         with self._lock:
-            vehicle = self._revoked_by_topic.get(message.topic)
+            vehicle = self._vehicles_by_topic.get(message.topic)
             if vehicle is not None and is_paused != (vehicle in self._confirmed):
                 self._confirmed ^= {vehicle}
                 logger.info("%s reports paused=%s", vehicle, is_paused)

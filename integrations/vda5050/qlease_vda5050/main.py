@@ -1,4 +1,4 @@
-"""Pause the revoked robots of one site through VDA 5050.
+"""Pause the revoked and retired robots of one site through VDA 5050.
 
 QLEASE_CONFIG names an operator configuration; the viewer role is sufficient. MQTT_USERNAME and
 MQTT_PASSWORD hold the broker credentials, if it needs any.
@@ -13,12 +13,14 @@ import signal
 import sys
 import threading
 import time
+from collections.abc import Callable
 
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
 from qlease_vda5050.bridge import PauseBridge
 from qlease_vda5050.registry import RegistryError, Vehicle, fetch_revoked_robots
+from qlease_vda5050.retired import RetiredRobots
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,8 @@ RECONNECT_DELAY_MAX_S = 2
 MQTT_PORT = 1883
 MQTT_TLS_PORT = 8883
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
+FetchVehicles = Callable[[], dict[str, Vehicle | None]]
 
 
 def main() -> None:
@@ -57,32 +61,38 @@ def main() -> None:
     )
     client.connect_async(arguments.broker_host, arguments.broker_port)
     client.loop_start()
-    # A read blocks for seconds without a quorum, which must not delay the retries.
-    poller = threading.Thread(
-        target=poll_registry, args=(bridge, arguments.qlease, arguments.site), daemon=True
-    )
-    poller.start()
+    sources: dict[str, FetchVehicles] = {
+        "revoked": lambda: fetch_revoked_robots(arguments.qlease, arguments.site),
+        "retired": RetiredRobots(arguments.qlease, arguments.site).fetch_vehicles,
+    }
+    # A poll can take seconds, which must delay neither the retries nor the other poll.
+    pollers = [
+        threading.Thread(target=poll_registry, args=(bridge, *source), daemon=True)
+        for source in sources.items()
+    ]
+    for poller in pollers:
+        poller.start()
     with contextlib.suppress(KeyboardInterrupt):
-        while poller.is_alive():
+        while all(poller.is_alive() for poller in pollers):
             bridge.send_pauses()
-            poller.join(PAUSE_RETRY_INTERVAL_S)
-        raise SystemExit("error: the registry poller stopped")
+            time.sleep(PAUSE_RETRY_INTERVAL_S)
+        raise SystemExit("error: a registry poller stopped")
 
 
-def poll_registry(bridge: PauseBridge, program: str, site: str) -> None:
-    """Pass revocations to `bridge`. A failed read changes nothing, so an outage pauses no robot."""
+def poll_registry(bridge: PauseBridge, status: str, fetch_vehicles: FetchVehicles) -> None:
+    """Pass vehicles to `bridge`. A failed read changes nothing, so an outage pauses no robot."""
     previous: dict[str, Vehicle | None] = {}
     while True:
         try:
-            robots = fetch_revoked_robots(program, site)
+            robots = fetch_vehicles()
         except RegistryError as error:
             logger.warning("cannot read revocations: %s", error)
         else:
             for robot_id, vehicle in robots.items() - previous.items():
                 logger.warning(
-                    "robot %s is revoked: %s", robot_id, vehicle or "no valid vda5050 labels"
+                    "robot %s is %s: %s", robot_id, status, vehicle or "no valid vda5050 labels"
                 )
-            bridge.set_revoked_vehicles({vehicle for vehicle in robots.values() if vehicle})
+            bridge.set_vehicles(status, {vehicle for vehicle in robots.values() if vehicle})
             previous = robots
         time.sleep(REGISTRY_POLL_INTERVAL_S)
 

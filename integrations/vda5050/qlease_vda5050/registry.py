@@ -3,6 +3,7 @@
 import json
 import subprocess
 from dataclasses import dataclass
+from typing import Any
 
 MANUFACTURER_LABEL = "vda5050.manufacturer"
 SERIAL_NUMBER_LABEL = "vda5050.serial_number"
@@ -36,11 +37,21 @@ def parse_vehicle(labels: dict[str, str]) -> Vehicle | None:
 
 def fetch_revoked_robots(program: str, site: str) -> dict[str, Vehicle | None]:
     """Return the vehicle of each revoked robot of `site`, by robot ID."""
-    command = [program, "robot", "list", f"--site={site}", "--status=revoked", "--output=json"]
+    robots = list_robots(program, f"--site={site}", "--status=revoked")
+    return {robot["id"]: parse_vehicle(robot["labels"]) for robot in robots}
+
+
+def list_robots(program: str, *filters: str) -> list[dict[str, Any]]:
+    return list(json.loads(run_robot_command(program, "list", *filters)))
+
+
+def run_robot_command(program: str, subcommand: str, *arguments: str) -> str:
+    """Return the JSON output of a subcommand of `qlease robot`."""
+    command = [program, "robot", subcommand, "--output=json", *arguments]
     try:
         result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
     except (OSError, subprocess.TimeoutExpired) as error:
         raise RegistryError(str(error)) from error
     if result.returncode != 0:
         raise RegistryError(result.stderr.strip())
-    return {robot["id"]: parse_vehicle(robot["labels"]) for robot in json.loads(result.stdout)}
+    return result.stdout
