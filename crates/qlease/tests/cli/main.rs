@@ -1,6 +1,7 @@
 //! Tests of the `qlease` program, with server processes on loopback.
 
 mod administration;
+mod agent;
 mod dev;
 mod diagnosis;
 mod environment;
@@ -10,6 +11,7 @@ mod harness;
 mod lease;
 mod local_faults;
 mod offline;
+mod retirement;
 mod robots;
 mod runbook;
 mod sim;

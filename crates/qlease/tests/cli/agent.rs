@@ -1,0 +1,128 @@
+//! `qlease agent`: its key, and its state directory while a real cluster changes its epoch.
+
+use std::fs;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use qlease_agent::protocol::{Mode, Status};
+use qlease_agent::{AgentClient, AgentConfig, ProbeError, probe_gateways};
+use qlease_config::ConfigFile;
+use qlease_core::{Epoch, Lease};
+
+use crate::harness::{PROGRAM, TestCluster};
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+
+struct AgentProcess(Child);
+
+impl Drop for AgentProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+impl AgentProcess {
+    #[track_caller]
+    fn wait_for_lease(&mut self, config: &AgentConfig, is_expected: impl Fn(&Status) -> bool) {
+        let start = Instant::now();
+        loop {
+            let status =
+                AgentClient::connect(&config.socket_path).and_then(|client| client.fetch_status());
+            if status
+                .as_ref()
+                .is_ok_and(|status| status.motion.mode == Mode::Normal && is_expected(status))
+            {
+                return;
+            }
+            assert_eq!(self.0.try_wait().unwrap(), None, "the agent exited");
+            assert!(start.elapsed() < TIMEOUT, "unexpected status: {status:?}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn probe_first_gateway(config: &AgentConfig) -> Result<Lease, ProbeError> {
+    probe_gateways(config, TIMEOUT)
+        .await
+        .unwrap()
+        .remove(0)
+        .result
+}
+
+/// Enrols `amr`, then deletes and replaces its key.
+fn check_key_replacement(cluster: &TestCluster) -> AgentConfig {
+    let generate_key = |command| {
+        cluster.run_for_json(command)["key_hash"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    let key_hash = generate_key(
+        "agent init amr --dir amr --site north --state-dir var --socket run/agent.sock",
+    );
+    cluster.run_for_json(&format!(
+        "robot enrol amr --site north --zone dock --key-hash {key_hash} --yes"
+    ));
+    cluster.wait_until_success("lease fetch amr --out amr.lease");
+    cluster
+        .run_command("agent keygen --config amr/agent.toml")
+        .assert_failure(1, "not overwritten");
+
+    let directory = cluster.directory.path().join("amr");
+    fs::remove_file(directory.join("var/robot.key")).unwrap();
+    cluster
+        .run_command("agent run --config amr/agent.toml")
+        .assert_failure(1, "has no key");
+    let key_hash = generate_key("agent keygen --config amr/agent.toml");
+    let config = AgentConfig::load(&directory.join("agent.toml")).unwrap();
+    assert!(matches!(
+        probe_first_gateway(&config),
+        Err(ProbeError::KeyMismatch { .. })
+    ));
+    cluster.run_for_json(&format!(
+        "robot rotate-key amr --key-hash {key_hash} --reason test --yes"
+    ));
+    config
+}
+
+#[test]
+fn agent_needs_its_key_and_survives_an_unwritable_state_directory() {
+    let cluster = TestCluster::start();
+    let config = check_key_replacement(&cluster);
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(["agent", "run", "--config", "amr/agent.toml"])
+        .current_dir(&cluster.directory);
+    let mut agent = AgentProcess(command.spawn().unwrap());
+    agent.wait_for_lease(&config, |status| status.storage_error.is_none());
+
+    // Unlike a permission change, a regular file at the directory's path also stops root's writes.
+    let (state_directory, moved_directory) = (
+        &config.state_directory,
+        cluster.directory.path().join("moved"),
+    );
+    fs::rename(state_directory, &moved_directory).unwrap();
+    fs::write(state_directory, "").unwrap();
+    cluster
+        .run_command("cluster rotate-keys --yes")
+        .assert_success();
+    agent.wait_for_lease(&config, |status| {
+        status.epoch == Epoch(1) && status.storage_error.is_some()
+    });
+
+    fs::remove_file(state_directory).unwrap();
+    fs::rename(&moved_directory, state_directory).unwrap();
+    agent.wait_for_lease(&config, |status| status.storage_error.is_none());
+    assert_eq!(
+        qlease_agent::check_startup(&config)
+            .unwrap()
+            .trust_bundle
+            .epoch,
+        Epoch(1)
+    );
+    assert_eq!(
+        probe_first_gateway(&config).unwrap().grant.robot,
+        config.robot_id
+    );
+}
