@@ -86,6 +86,7 @@ impl ChaosFault<'_> {
             | ChaosKind::ConflictingDecisions { .. }
             | ChaosKind::FillHistory { .. }
             | ChaosKind::DecisionFlood {}
+            | ChaosKind::ExhaustKeyLimit {}
             | ChaosKind::RotateKeys {} => {
                 ensure!(
                     replicas.is_empty() && *proposers == 0,

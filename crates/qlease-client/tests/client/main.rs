@@ -8,4 +8,5 @@ mod mock_cluster;
 mod plan;
 mod quorum;
 mod report;
+mod rules;
 mod submission;
