@@ -9,3 +9,4 @@ mod harness;
 mod overload;
 mod reconfiguration;
 mod recovery;
+mod replaced_keys;

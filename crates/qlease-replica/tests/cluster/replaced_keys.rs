@@ -44,7 +44,10 @@ fn check_false_state_is_refused(cluster: &mut Cluster, unreachable_indexes: &[us
     std::mem::swap(&mut fork.nodes[5], &mut cluster.nodes[5]);
     restart_with_empty_disk(&mut fork, 5);
     fork.run_millis(4000);
-    assert!(fork.read_table(5, Table::State).is_empty(), "replica 5 installed the false state");
+    assert!(
+        fork.read_table(5, Table::State).is_empty(),
+        "replica 5 installed the false state"
+    );
 
     std::mem::swap(&mut fork.nodes[5], &mut cluster.nodes[5]);
     cluster.start_nodes(&[5]);
@@ -79,14 +82,17 @@ fn r6_replica_that_missed_a_replacement_refuses_a_snapshot_of_three_peers() {
 #[test]
 fn r6_manifests_from_before_a_replacement_are_discarded() {
     let mut cluster = Cluster::new();
-    cluster.filter = Box::new(|_, receiver, message| receiver != 5 || !matches!(message, PeerMessage::Chunk(_)));
+    cluster.filter =
+        Box::new(|_, receiver, message| receiver != 5 || !matches!(message, PeerMessage::Chunk(_)));
     restart_with_empty_disk(&mut cluster, 5);
     cluster.run_millis(1000);
     cluster.filter = Box::new(|_, receiver, message| {
         receiver != 5 || !matches!(message, PeerMessage::Chunk(_) | PeerMessage::Manifest(_))
     });
     replace_replica(&mut cluster, 6);
-    cluster.filter = Box::new(|_, receiver, message| receiver != 5 || !matches!(message, PeerMessage::Manifest(_)));
+    cluster.filter = Box::new(|_, receiver, message| {
+        receiver != 5 || !matches!(message, PeerMessage::Manifest(_))
+    });
     cluster.run_millis(3000);
     assert!(cluster.read_table(5, Table::State).is_empty());
     cluster.remove_filter();
@@ -97,7 +103,9 @@ fn r6_manifests_from_before_a_replacement_are_discarded() {
 fn r11_bundle_that_is_only_in_the_database_is_stored_with_the_keys_at_start() {
     let mut cluster = Cluster::new();
     replace_replica(&mut cluster, 6);
-    let key = cluster.nodes[0].keys.find_key(&cluster.bundle, ReplicaId(0));
+    let key = cluster.nodes[0]
+        .keys
+        .find_key(&cluster.bundle, ReplicaId(0));
     cluster.nodes[0].keys = MemoryKeyStore::new(key.unwrap());
     cluster.start_nodes(&[0]);
     assert_eq!(cluster.nodes[0].keys.get_bundle().unwrap().epoch, Epoch(1));
