@@ -45,5 +45,5 @@ answers of each replica can match.
   [audit-and-backup.md](audit-and-backup.md).
 - Nothing guarantees that a read finishes under unending change. It then fails with a timeout, never with a wrong
   result.
-- Without a quorum there is no read at all. `robot revoke ID --yes` therefore skips its preview, so that the
-  revocation still reaches the remaining replicas.
+- Without a quorum there is no read at all. A revocation by ID therefore goes ahead without one; see
+  [selection-and-submission.md](selection-and-submission.md).

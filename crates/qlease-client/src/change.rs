@@ -1,6 +1,6 @@
 //! Takes a planned change from its signatures to its final result, in any number of attempts.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::mem;
 use std::path::PathBuf;
 
@@ -122,12 +122,7 @@ impl Client {
             self.submit_pending_decisions(change, &on_progress).await;
         }
         if let Some(store) = &self.pending_store {
-            let applied_entries = change
-                .list_entries()
-                .filter(|(_, result)| matches!(result, EntryResult::Applied { .. }));
-            store.remove_superseded_decisions(
-                &applied_entries.map(|(entry, _)| entry).collect::<Vec<_>>(),
-            );
+            store.remove_superseded_decisions(change.create_superseded_predicate());
         }
         let effective_at =
             qlease_clock::read_wall_time() + self.get_trust_bundle().timing.revocation_bound();
@@ -267,6 +262,32 @@ impl SignedChange {
                     .enumerate();
                 entries.map(|(index, entry)| (entry, state.get_entry_result(index)))
             })
+    }
+
+    /// Creates the test of whether an entry of an earlier decision would add nothing to this change.
+    fn create_superseded_predicate(&self) -> impl Fn(&RobotChange) -> bool {
+        let applied_entries = self
+            .list_entries()
+            .filter(|(_, result)| matches!(result, EntryResult::Applied { .. }));
+        let mut actions: HashMap<_, _> = applied_entries
+            .map(|(entry, _)| (entry.robot_id.as_str(), &entry.action))
+            .collect();
+        for corrected in &self.plan.corrected_ids {
+            if let Some(&action) = actions.get(corrected.id.as_str()) {
+                actions.insert(&corrected.given, action);
+            }
+        }
+        // The revocation of an unknown ID has no effect.
+        for unapplied in &self.plan.not_applied {
+            if unapplied.cause == UnappliedCause::Unknown {
+                actions.insert(&unapplied.id, &RobotAction::Revoke);
+            }
+        }
+        move |entry| {
+            actions
+                .get(entry.robot_id.as_str())
+                .is_some_and(|&action| *action == entry.action || *action == RobotAction::Retire)
+        }
     }
 
     fn create_report(&self, effective_at: &str) -> ChangeReport {

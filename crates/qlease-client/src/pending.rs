@@ -3,14 +3,14 @@
 //! `DIGEST.decision` holds a signed decision that only removes trust, from before its first send until
 //! its result is final. `DIGEST.failure` holds the cause for which a decision was refused or not sent.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
 use qlease_config::{ConfigError, FileAccess, read_file, write_file};
 use qlease_core::codec;
-use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX, RobotAction, RobotChange, SignedDecision};
+use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX, RobotChange, SignedDecision};
 
 const DECISION_EXTENSION: &str = "decision";
 const FAILURE_EXTENSION: &str = "failure";
@@ -62,23 +62,11 @@ impl PendingStore {
         }
     }
 
-    /// Deletes the decisions of other processes whose every entry `applied_changes` repeat.
+    /// Deletes the decisions of other processes whose every entry `is_superseded`.
     /// Sending one later would revoke a robot that the operator has reinstated since.
-    pub(crate) fn remove_superseded_decisions(&self, applied_changes: &[&RobotChange]) {
+    pub(crate) fn remove_superseded_decisions(&self, is_superseded: impl Fn(&RobotChange) -> bool) {
         let mut paths = self.list_decision_files().unwrap_or_default();
         paths.retain(|path| !self.lock_own_files().contains(path));
-        if paths.is_empty() {
-            return;
-        }
-        let actions: HashMap<_, _> = applied_changes
-            .iter()
-            .map(|change| (&change.robot_id, &change.action))
-            .collect();
-        let is_superseded = |change: &RobotChange| {
-            actions
-                .get(&change.robot_id)
-                .is_some_and(|&action| *action == change.action || *action == RobotAction::Retire)
-        };
         for path in paths {
             if read_decision_file(&path).is_ok_and(|signed| {
                 signed
@@ -86,7 +74,7 @@ impl PendingStore {
                     .command
                     .get_robot_changes()
                     .iter()
-                    .all(is_superseded)
+                    .all(&is_superseded)
             }) {
                 self.remove_file(&path);
             }

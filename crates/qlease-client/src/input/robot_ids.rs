@@ -29,13 +29,14 @@ pub fn split_robot_ids(text: &str) -> Vec<String> {
             _ => character,
         })
         .collect();
-    if let Some(robot_ids) = serde_json::from_str(&text)
+    let text = remove_code_fence(&text).unwrap_or(&text);
+    if let Some(robot_ids) = serde_json::from_str(text)
         .ok()
         .and_then(|value| read_json_ids(&value))
     {
         return robot_ids;
     }
-    if let Some(robot_ids) = read_id_column(&text) {
+    if let Some(robot_ids) = read_id_column(text) {
         return robot_ids;
     }
     let is_header = |line: &str| {
@@ -44,12 +45,23 @@ pub fn split_robot_ids(text: &str) -> Vec<String> {
     };
     let list = match text.trim().split_once('\n') {
         Some((first_line, rest)) if is_header(first_line) => rest,
-        _ => &text,
+        _ => text,
     };
     list.lines()
         .flat_map(split_line)
         .map(String::from)
         .collect()
+}
+
+fn remove_code_fence(text: &str) -> Option<&str> {
+    let (language, content) = text
+        .trim()
+        .strip_prefix("```")?
+        .strip_suffix("```")?
+        .split_once('\n')?;
+    ["", "csv", "json", "text"]
+        .contains(&language)
+        .then_some(content)
 }
 
 /// Reads an array of IDs or robots, a page of robots, or the report of a change.
@@ -76,24 +88,24 @@ fn split_line(line: &str) -> Vec<&str> {
         .map(remove_emphasis)
         .filter(|word| !word.is_empty())
         .collect();
-    match words[..] {
-        ["ID", "STATUS", "VERSION", ..] => words.clear(),
-        // A row of `robot list` or `robot export` without its header.
-        [_, status, version, ..] if status.parse::<RobotStatus>().is_ok() && is_number(version) => {
-            words.truncate(1)
-        }
-        [_, _, ref others @ ..]
-            if words[0].parse::<Digest>().is_err()
-                && others.iter().any(|word| word.parse::<Digest>().is_ok()) =>
-        {
-            words.truncate(1)
-        }
-        [_, _, ..] => words.retain(|word| {
+    // Each row of `robot list` has a status before a version, and each of `robot export` a key hash.
+    let is_status = |pair: &[&str]| pair[0].parse::<RobotStatus>().is_ok() && is_number(pair[1]);
+    let is_key_hash = |word: &str| word.parse::<Digest>().is_ok();
+    let pairs = words.windows(2).skip(1);
+    let row_count = pairs
+        .filter(|pair| is_status(pair) || is_key_hash(pair[1]) && !is_key_hash(words[0]))
+        .count();
+    match (row_count, &words[..]) {
+        (0, ["ID", "STATUS", "VERSION", ..]) => words.clear(),
+        (0, [] | [_]) => {}
+        (0, _) => words.retain(|word| {
             !["and", "&", "+", "/"]
                 .iter()
                 .any(|other| word.eq_ignore_ascii_case(other))
         }),
-        _ => {}
+        (1, [first, ..]) if *first != "ID" => words.truncate(1),
+        // A shell has joined the rows, so their first columns cannot be found.
+        _ => return vec![line],
     }
     words
 }

@@ -64,9 +64,9 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
     Ok(inventory)
 }
 
-/// Returns the ID column of a table, or `None` if `text` has no such header with a row below it.
+/// Returns the ID column of a table, or `None` if `text` is not such a table.
 ///
-/// A row above the header or without an ID is returned whole, because it may hold IDs too.
+/// A row above the header, without an ID or of another width is returned whole: it may hold IDs too.
 pub(crate) fn read_id_column(text: &str) -> Option<Vec<String>> {
     let is_id_name = |name: &str| {
         Column::from_name(name) == Some(Column::Id)
@@ -98,7 +98,12 @@ pub(crate) fn read_id_column(text: &str) -> Option<Vec<String>> {
         let [id_index] = id_indexes[..] else {
             return Some(vec![join_cells(&header)]);
         };
-        read_rows().nth(header_index + 1)?;
+        if !header.iter().all(|name| Column::from_name(name).is_some()) {
+            read_rows().nth(header_index + 1)?;
+        }
+        let is_table_row = |record: &StringRecord| {
+            record.len() == header.len() || record.iter().any(|cell| cell.parse::<Digest>().is_ok())
+        };
         let is_content = |record: &StringRecord| {
             *record != header
                 && record.as_slice().contains(char::is_alphanumeric)
@@ -108,7 +113,7 @@ pub(crate) fn read_id_column(text: &str) -> Option<Vec<String>> {
             .enumerate()
             .filter(|(_, record)| is_content(record));
         let cells = rows.map(|(row_index, record)| match record.get(id_index) {
-            Some(cell) if row_index > header_index && !cell.is_empty() => {
+            Some(cell) if row_index > header_index && !cell.is_empty() && is_table_row(&record) => {
                 cell.trim_matches(['\'', '"', '`']).into()
             }
             _ => join_cells(&record),

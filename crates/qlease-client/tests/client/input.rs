@@ -23,6 +23,7 @@ fn lists_tables_and_exports_give_the_same_ids() {
         "['n-1', 'n-2']",
         "[{\"id\": \"n-1\", \"version\": 3}, {\"id\": \"n-2\"}]",
         "{\"robots\": [{\"id\": \"n-1\"}, {\"id\": \"n-2\"}], \"next_cursor\": null}",
+        "```csv\nid,site\nn-1,north\nn-2,north\n```",
         "Robot ID\nn-1\nn-2",
         "sep=;\nSite;Robot ID\nnorth;n-1\n;\nnorth;n-2",
         "| id | site |\n|---|---|\n| `n-1` | north |\n| n-2 | north |",
@@ -45,6 +46,12 @@ fn text_that_may_be_an_id_is_never_dropped() {
         ("n-1 – n-9", &["n-1", "-", "n-9"]),
         ("n-1\n... and 12 more", &["n-1", "... and 12 more"]),
         ("n-1\nid,site\nn-2,north\n,n-3", &["n-1", "n-2", "n-3"]),
+        (
+            "id,site,zones\nn-1,north,dock\nn-2, n-3",
+            &["n-1", "n-2 n-3"],
+        ),
+        ("n-1 active 1 n-2 active 1", &["n-1 active 1 n-2 active 1"]),
+        ("id,site,zones,key_hash\n", &[]),
         ("id,robot\n1,n-1", &["id robot"]),
         ("1\n2\nand", &["1", "2", "and"]),
     ] {

@@ -166,16 +166,20 @@ async fn a_revocation_stays_on_disk_until_it_is_acknowledged_refused_or_repeated
     };
     cluster.lock_state().behaviours.fill(Silent);
     let offline_client = connect().with_timeout(SHORT_TIMEOUT / 10);
-    for id in ["north-01", "north-02", "north-03"] {
+    for id in ["north-01", "north-02", "NORTH-03 north-99"] {
         let report = apply_operation(&offline_client, select_ids(id), RobotOperation::Revoke).await;
         assert_eq!(report.unwrap().state, ChangeState::NotSent);
     }
 
     cluster.lock_state().behaviours.fill(Correct);
     let client = connect();
-    apply_operation(&client, select_ids("north-03"), RobotOperation::Revoke)
-        .await
-        .unwrap();
+    apply_operation(
+        &client,
+        select_ids("NORTH-03 north-99"),
+        RobotOperation::Revoke,
+    )
+    .await
+    .unwrap();
     let changes = client.load_pending_changes();
     assert_eq!(changes.len(), 2);
     for (change, (behaviour, expected)) in changes.into_iter().zip([

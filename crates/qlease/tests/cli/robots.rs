@@ -92,6 +92,7 @@ fn r3_a_revocation_without_a_quorum_is_unknown_until_the_quorum_returns() {
     let output =
         cluster.run_command("robot revoke r0 --reason test --yes --timeout 4 --output json");
     output.assert_failure(4, "qlease decision status");
+    output.assert_failure(4, "Submitted decision");
 
     cluster.nodes.start_nodes(&stopped_nodes).unwrap();
     let digest = output.parse_json()["decisions"][0]["digest"].take();
