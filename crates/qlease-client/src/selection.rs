@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 
 use qlease_core::{Digest, RobotId, ZoneSet};
-use qlease_registry::{
-    DecisionDigest, Labels, RobotAction, RobotChange, RobotFilter, RobotRecord, RobotStatus,
-};
+use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::input::deserialize_labels;
@@ -242,18 +240,6 @@ impl Selection {
             .iter()
             .map(|(robot_id, record)| self.sites.describe_robot(robot_id, record))
             .collect()
-    }
-
-    /// Creates one change for each robot. A change that adds trust expects the version that was
-    /// read, so it fails if the robot has changed since the preview (R5).
-    pub fn plan_changes(&self, operation: &RobotOperation) -> Result<Vec<RobotChange>, InputError> {
-        let plan_change = |(robot_id, record): &(RobotId, RobotRecord)| {
-            Ok(RobotChange {
-                robot_id: robot_id.clone(),
-                action: operation.plan_action(&self.sites, robot_id, record)?,
-            })
-        };
-        self.robots.iter().map(plan_change).collect()
     }
 }
 

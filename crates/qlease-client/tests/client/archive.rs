@@ -15,7 +15,7 @@ async fn export_archive() -> (MockCluster, Vec<u8>) {
     cluster.enrol_robot("b").await;
     cluster.rotate_keys().await;
     cluster.revoke_robot("b").await;
-    cluster.lock_state().behaviours[..2].fill(Behaviour::Lying);
+    cluster.lock_state().behaviours[..2].fill(Behaviour::Byzantine);
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("archive");
     cluster

@@ -24,7 +24,7 @@ pub(crate) enum Behaviour {
     Lagging,
     /// Answers queries from the genesis state with a false height, signs false outcomes, and alters
     /// log entries and epoch changes.
-    Lying,
+    Byzantine,
     Rejecting,
 }
 
@@ -202,7 +202,10 @@ impl ClusterState {
             (_, Request::GetOperatorKeys) => unreachable!("only gateways send this request"),
             (_, Request::GetEpochChanges { after }) => {
                 let mut changes = self.epoch_changes[after.0 as usize..].to_vec();
-                for change in changes.iter_mut().filter(|_| behaviour == Behaviour::Lying) {
+                for change in changes
+                    .iter_mut()
+                    .filter(|_| behaviour == Behaviour::Byzantine)
+                {
                     change.next_bundle.replicas.reverse();
                 }
                 Response::EpochChanges(changes)
@@ -247,7 +250,7 @@ impl ClusterState {
         let Some(mut record) = find_decision_record(&self.records, &digest).unwrap() else {
             return Response::UnknownDecision;
         };
-        if self.behaviours[index] == Behaviour::Lying {
+        if self.behaviours[index] == Behaviour::Byzantine {
             record.outcomes.fill(Outcome::Rejected(EntryError::Retired));
         }
         Response::Receipt(Receipt::sign(
@@ -260,7 +263,7 @@ impl ClusterState {
 
     fn answer_query(&self, behaviour: Behaviour, caller: &Digest, query: &Query) -> Response {
         let is_altered_log =
-            behaviour == Behaviour::Lying && matches!(query, Query::LogEntries { .. });
+            behaviour == Behaviour::Byzantine && matches!(query, Query::LogEntries { .. });
         let response = if behaviour == Behaviour::Correct || is_altered_log {
             self.registry.answer_query(caller, query, &self.records)
         } else {
@@ -268,7 +271,7 @@ impl ClusterState {
             initial.answer_query(caller, query, &MemoryRecords::default())
         };
         let mut response = response.unwrap();
-        if let (Behaviour::Lying, Response::Answer(answer)) = (behaviour, &mut response) {
+        if let (Behaviour::Byzantine, Response::Answer(answer)) = (behaviour, &mut response) {
             answer.height = Height(u64::MAX);
             if let QueryResult::LogEntries(entries) = &mut answer.result {
                 *entries = self.replay_without_first(entries);

@@ -1,7 +1,8 @@
 //! Decisions and reads with faulty replicas.
 
 use qlease_client::{
-    Client, ClientError, ClientOptions, DecisionState, EntryResult, RobotOperation, Selector,
+    Client, ClientError, ClientOptions, DecisionState, EntryResult, PlanOptions, RobotOperation,
+    Selector,
 };
 use qlease_core::{Epoch, SignatureSuite, SigningKey};
 use qlease_registry::{Rejection, RobotAction, RobotStatus};
@@ -13,7 +14,9 @@ use crate::mock_cluster::*;
 async fn r3_four_matching_receipts_leave_the_outcome_unknown() {
     let cluster = MockCluster::start().await;
     cluster.enrol_robot("a").await;
-    cluster.lock_state().behaviours = [Lying, Lying, Silent, Correct, Correct, Correct, Correct];
+    cluster.lock_state().behaviours = [
+        Byzantine, Byzantine, Silent, Correct, Correct, Correct, Correct,
+    ];
     let signed = cluster
         .client
         .sign_decision(create_command("a", RobotAction::Revoke), "");
@@ -72,11 +75,13 @@ async fn a_decision_is_repeated_until_the_replicas_are_available() {
 }
 
 #[tokio::test]
-async fn two_liars_and_two_lagging_replicas_cannot_hide_a_revocation() {
+async fn two_byzantine_and_two_lagging_replicas_cannot_hide_a_revocation() {
     let cluster = MockCluster::start().await;
     cluster.enrol_robot("a").await;
     cluster.revoke_robot("a").await;
-    cluster.lock_state().behaviours = [Lying, Lying, Lagging, Lagging, Correct, Silent, Silent];
+    cluster.lock_state().behaviours = [
+        Byzantine, Byzantine, Lagging, Lagging, Correct, Silent, Silent,
+    ];
     let robot_id = "a".parse().unwrap();
     let result = cluster
         .client
@@ -97,7 +102,7 @@ async fn a_forged_log_with_a_valid_hash_chain_is_not_accepted() {
     let cluster = MockCluster::start().await;
     cluster.revoke_robot("a").await;
     cluster.revoke_robot("b").await;
-    cluster.lock_state().behaviours[..2].fill(Lying);
+    cluster.lock_state().behaviours[..2].fill(Byzantine);
     let decisions = cluster.client.list_decisions(1, 2).await.unwrap();
     assert_eq!(
         decisions
@@ -130,7 +135,7 @@ async fn r11_a_client_that_missed_three_epochs_follows_and_persists_them() {
     for _ in 0..3 {
         cluster.rotate_keys().await;
     }
-    cluster.lock_state().behaviours[..2].fill(Lying);
+    cluster.lock_state().behaviours[..2].fill(Byzantine);
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("bundle.toml");
     let client = Client::connect(ClientOptions {
@@ -155,9 +160,17 @@ async fn r5_a_reinstatement_fails_if_the_robot_was_revoked_again_after_the_previ
         site: Some("north".into()),
         ..Selector::default()
     };
-    let preview = cluster.client.select_robots(&selector).await.unwrap();
+    let options = PlanOptions {
+        lift_all_revocations: true,
+        ..PlanOptions::default()
+    };
+    let preview = cluster
+        .client
+        .plan_change(&selector, &RobotOperation::Reinstate, options)
+        .await
+        .unwrap();
     cluster.revoke_robot("a").await;
-    let changes = preview.plan_changes(&RobotOperation::Reinstate).unwrap();
+    let changes = preview.changes;
     let report = cluster.client.apply_changes(changes, "", |_, _| ()).await;
     assert!(matches!(
         report.entries[0].result,

@@ -11,6 +11,10 @@ async fn p3_every_change_that_can_remove_trust_is_effective_after_the_revocation
     cluster.enrol_robot("a").await;
     let client = &cluster.client;
     let revocation_bound = client.get_trust_bundle().timing.revocation_bound();
+    let selector = Selector {
+        ids: vec!["a".into()],
+        ..Selector::default()
+    };
     let zones = vec!["lift".to_owned()];
     for (operation, can_remove_trust) in [
         (
@@ -48,8 +52,8 @@ async fn p3_every_change_that_can_remove_trust_is_effective_after_the_revocation
         (RobotOperation::Reinstate, false),
         (RobotOperation::Retire, true),
     ] {
-        let selection = client.select_robots(&Selector::default()).await.unwrap();
-        let changes = selection.plan_changes(&operation).unwrap();
+        let plan = client.plan_change(&selector, &operation, Default::default());
+        let changes = plan.await.unwrap().changes;
         let earliest_time = format_time(read_wall_time() + revocation_bound);
         let report = client.apply_changes(changes, "", |_, _| ()).await;
         assert_eq!(report.applied_count, 1, "{operation:?}");

@@ -30,7 +30,7 @@ pub async fn show_status(session: &Session) -> anyhow::Result<()> {
     };
     session
         .output
-        .print_result(&status, || format_health(&health))?;
+        .print_outcome(&status, || format_health(&health));
     Ok(check_availability(&health).map_err(CommandError::NoQuorum)?)
 }
 
