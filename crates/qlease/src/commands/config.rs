@@ -104,8 +104,10 @@ impl ConfigArguments {
             }
             ConfigKind::Agent => {
                 let config = AgentConfig::load(path)?;
-                qlease_config::read_trust_bundle(&config.trust_bundle_file)?;
-                qlease_agent::StateDirectory::read_key(&config.state_directory)?;
+                let storage_error = qlease_agent::check_startup(&config)?.storage_error;
+                warnings.extend(
+                    storage_error.map(|error| format!("cannot write to state_directory: {error}")),
+                );
                 ValidConfig::Agent(config)
             }
         };

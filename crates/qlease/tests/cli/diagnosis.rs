@@ -5,6 +5,7 @@ use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::path::Path;
 
 use qlease_cluster::Node;
+use qlease_config::write_trust_bundle;
 use qlease_netem::{NetworkConfig, Wan};
 
 use crate::environment::{Mount, TestAgent, assert_contains, wait_until, write_setting};
@@ -53,6 +54,7 @@ fn diagnosis_agrees_with_commands_and_processes() {
     let cluster = start_ready_cluster();
     check_slow_links(&cluster);
     check_operator_faults(&cluster);
+    check_agent_faults(&cluster);
     check_server_faults(&cluster);
 }
 
@@ -99,6 +101,55 @@ fn check_operator_faults(cluster: &TestCluster) {
     assert_diagnosis(cluster, "eva.toml", 1, "qlease operator add");
     let file = create_variant(cluster, "operator.toml", "gateways", toml::Table::new());
     assert_diagnosis(cluster, &file, 0, "unknown whether the site gets leases");
+    let address = cluster.nodes.get_gateway_addresses(0)[0].to_string();
+    let gateways = toml::Table::from_iter([("south".into(), vec![address].into())]);
+    let file = create_variant(cluster, "operator.toml", "gateways", gateways);
+    assert_diagnosis(
+        cluster,
+        &file,
+        1,
+        "site south: the cluster has no such site",
+    );
+    cluster.run_for_json("site create south --zone dock");
+    cluster.import_robots();
+    assert_diagnosis(cluster, &file, 1, "serves another site");
+}
+
+fn check_agent_faults(cluster: &TestCluster) {
+    let mut agent = TestAgent::new(cluster, "robot");
+    cluster.wait_until_success(&format!("doctor {AGENT_CONFIG}"));
+    for socket_path in [&"s".repeat(120), "agent.toml/agent.sock", "agent.toml"] {
+        let file = create_variant(cluster, AGENT_CONFIG, "socket_path", socket_path);
+        for command in ["agent run --config", "config validate"] {
+            cluster
+                .run_command(&format!("{command} {file}"))
+                .assert_failure(1, "socket_path");
+        }
+        assert_diagnosis(cluster, &file, 1, "socket_path");
+    }
+
+    let other_program = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = other_program.local_addr().unwrap().to_string();
+    let other_bundle = qlease_core::fixtures::TestCluster::new(1).bundle;
+    write_trust_bundle(&agent.directory.join("other.toml"), &other_bundle).unwrap();
+    cluster.run_for_json("agent init robot --dir other --site north");
+    for (key, value, expected) in [
+        (
+            "listen_address",
+            toml::Value::from(&*address),
+            "already in use",
+        ),
+        ("gateways", vec![&*address].into(), "no gateway answers"),
+        ("robot_id", "unenrolled".into(), "no grant"),
+        ("state_directory", "../other/state".into(), "another key"),
+        ("trust_bundle_file", "other.toml".into(), "does not verify"),
+    ] {
+        let file = create_variant(cluster, AGENT_CONFIG, key, value);
+        assert_diagnosis(cluster, &format!("{file} --timeout 3"), 1, expected);
+    }
+    agent.restart_process();
+    agent.wait_for_lease(true);
+    assert_diagnosis(cluster, AGENT_CONFIG, 0, "the running agent has a lease");
 }
 
 fn check_server_faults(cluster: &TestCluster) {

@@ -64,8 +64,12 @@ impl TestAgent {
         agent
     }
 
-    pub(crate) fn restart_process(&mut self) {
+    pub(crate) fn stop_process(&mut self) {
         self.process = None;
+    }
+
+    pub(crate) fn restart_process(&mut self) {
+        self.stop_process();
         let mut command = Command::new(PROGRAM);
         command
             .args(["agent", "run", "--config", "agent.toml"])

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qlease_agent::protocol::MotionReason;
-use qlease_agent::{AgentClient, AgentConfig};
+use qlease_agent::{AgentClient, AgentConfig, probe_gateways};
 
 use super::host::{PortProbe, check_clock_synchronization};
 use super::{Diagnosis, Severity};
@@ -33,6 +33,23 @@ pub(super) async fn check_agent(
             outcome,
             Severity::Failure,
             "If a gateway below works, restart the agent so that it reads these files.",
+        );
+    }
+    let probes = probe_gateways(config, timeout).await?;
+    let severity = Severity::from_tolerance(probes.iter().any(|probe| probe.result.is_ok()));
+    for probe in probes {
+        let name = match probe
+            .address
+            .filter(|address| address.to_string() != probe.gateway.as_str())
+        {
+            Some(address) => format!("gateway {} at {address}", probe.gateway),
+            None => format!("gateway {}", probe.gateway),
+        };
+        diagnosis.add_check(
+            name,
+            probe.result.map(|_| "gives this robot a valid lease".into()).map_err(|error| error.to_string()),
+            severity,
+            "Check the address, the site and the trust bundle, and ask an operator to run `qlease robot explain`.",
         );
     }
     Ok(())

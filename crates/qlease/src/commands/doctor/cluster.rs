@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::join_all;
 use qlease_client::{Client, ClientOptions, ClusterHealth};
-use qlease_config::{HostAddress, OperatorConfig};
+use qlease_config::OperatorConfig;
 
 use super::health::{
     KEY_REFUSED_MESSAGE, check_availability, format_margin, list_replica_problems,
@@ -19,11 +18,7 @@ pub(super) async fn check_cluster(
     diagnosis: &mut Diagnosis,
 ) -> anyhow::Result<()> {
     let client = Client::connect(ClientOptions::from_config(config)?)?.with_timeout(timeout);
-    let sites = config.gateways.values();
-    let (health, gateway_outcomes) = tokio::join!(
-        client.probe_all_replicas(),
-        join_all(sites.map(|addresses| probe_gateways(&client, addresses, timeout)))
-    );
+    let health = client.probe_all_replicas().await;
     if health.is_key_refused() {
         diagnosis.add_check(
             "operator key",
@@ -40,7 +35,7 @@ pub(super) async fn check_cluster(
         diagnosis,
     );
     if health.has_quorum {
-        let outcome = check_registry(&client, config, diagnosis).await;
+        let outcome = describe_operator(&client).await;
         diagnosis.add_check(
             "operator key",
             outcome.map_err(|error| error.to_string()),
@@ -48,17 +43,7 @@ pub(super) async fn check_cluster(
             "Run `qlease status` and `qlease operator list`.",
         );
     }
-    for (site, outcomes) in config.gateways.keys().zip(gateway_outcomes) {
-        let is_served = outcomes.iter().any(|(_, is_serving, _)| *is_serving);
-        for (address, _, outcome) in outcomes {
-            diagnosis.add_check(
-                format!("gateway {address}"),
-                outcome.map_err(|problem| format!("site {site}: {problem}")),
-                Severity::from_tolerance(is_served),
-                "Check that the site exists, and run `qlease doctor` on the gateway's host.",
-            );
-        }
-    }
+    super::sites::check_sites(&client, config, health.has_quorum, timeout, diagnosis).await;
     Ok(())
 }
 
@@ -89,26 +74,8 @@ fn check_replicas(health: &ClusterHealth, diagnosis: &mut Diagnosis) {
     }
 }
 
-/// Makes the checks that need a read, and describes the operator.
-async fn check_registry(
-    client: &Client,
-    config: &OperatorConfig,
-    diagnosis: &mut Diagnosis,
-) -> anyhow::Result<String> {
-    let (configuration, sites) = tokio::try_join!(client.get_configuration(), client.list_sites())?;
-    for site in sites {
-        if !config.gateways.contains_key(&site.name) {
-            diagnosis.add_check(
-                format!("site {}", site.name),
-                Err(
-                    "no gateway is configured, so it is unknown whether the site gets leases"
-                        .into(),
-                ),
-                Severity::Warning,
-                "Add the site to [gateways].",
-            );
-        }
-    }
+async fn describe_operator(client: &Client) -> anyhow::Result<String> {
+    let configuration = client.get_configuration().await?;
     let operator = configuration
         .operators
         .get(&client.compute_key_fingerprint());
@@ -156,26 +123,4 @@ fn check_clocks(health: &ClusterHealth, drift_allowance_ms: u32, diagnosis: &mut
         Severity::Warning,
         "Synchronize it; the audit log records its time.",
     );
-}
-
-/// Returns each gateway's address, whether it has a fresh certificate, and what it answered.
-async fn probe_gateways(
-    client: &Client,
-    addresses: &[HostAddress],
-    timeout: Duration,
-) -> Vec<(HostAddress, bool, Outcome)> {
-    // The reports of a whole site would not cross a slow link within `timeout`.
-    let robot_id = super::gateway::create_probe_robot_id();
-    let status = client
-        .fetch_site_status(addresses, Some(&robot_id), timeout)
-        .await;
-    let outcomes = status.gateways.into_iter().map(|gateway| {
-        let outcome = match (gateway.error, gateway.site_version) {
-            (Some(error), _) => Err(error),
-            (None, Some(version)) => Ok(format!("serves site version {version}")),
-            (None, None) => Err("no fresh certificate".into()),
-        };
-        (gateway.address, gateway.site_version.is_some(), outcome)
-    });
-    outcomes.collect()
 }

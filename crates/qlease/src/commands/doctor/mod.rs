@@ -6,6 +6,7 @@ mod gateway;
 pub mod health;
 mod host;
 mod replica;
+mod sites;
 
 use std::time::Duration;
 

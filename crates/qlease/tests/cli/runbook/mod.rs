@@ -160,7 +160,7 @@ impl Incident {
     }
 }
 
-/// Returns the first decision digest in a command's output.
+/// Returns the first decision digest or key hash in a command's output.
 #[track_caller]
 fn find_digest(output: &str) -> &str {
     output

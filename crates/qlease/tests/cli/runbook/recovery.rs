@@ -37,7 +37,11 @@ fn revocation_during_an_outage_applies_afterwards() {
     incident.section.cover_passage("3. Afterwards", 1);
     incident.cluster.nodes.start_all().unwrap();
     robot.wait_for_lease(true);
-    incident.run_with_arguments("qlease decision status", find_digest(&output), 0);
+    let command = incident.section.take_command("qlease decision status");
+    let command = command
+        .replace("qlease ", "")
+        .replace("DIGEST", find_digest(&output));
+    incident.cluster.wait_until_success(&command);
     assert_eq!(incident.cluster.list_ids("--status revoked"), "r0");
 
     incident.section.cover_passage("consensus is stalled", 2);

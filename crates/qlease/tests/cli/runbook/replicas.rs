@@ -86,18 +86,17 @@ fn failed_replica_rejoins_after_each_remedy() {
     fs::remove_file(incident.get_path("replica-3/attestation.newest-bundle.toml")).unwrap();
     restart_replicas(&incident);
 
-    incident.section.cover_passage("| A lost identity key |", 1);
-    replace_replica(&mut incident);
-
-    incident.section.cover_passage("| A full disk |", 2);
-    incident.cluster.nodes.kill_nodes(&FAULTY);
-    let data_disk = Mount::create_small_disk(&incident.get_path("replica-3/data"));
-    repair_full_disk(&incident, &data_disk);
-
     incident
         .section
         .cover_passage("| It cannot update its key directory |", 2);
     repair_key_directory(&incident);
+
+    incident.section.cover_passage("| A lost identity key |", 1);
+    replace_replica(&mut incident);
+
+    incident.section.cover_passage("| A full disk |", 2);
+    repair_full_disk(&incident);
+
     incident.assert_covered();
 }
 
@@ -236,7 +235,6 @@ fn repair_clock(incident: &Incident) {
 fn repair_key_directory(incident: &Incident) {
     incident.cluster.nodes.kill_nodes(&FAULTY);
     let key_disk = Mount::create_small_disk(&incident.get_path("replica-3"));
-    fs::remove_dir_all(incident.get_path("replica-3/data.original")).unwrap();
     let _data_disk = Mount::create_small_disk(&incident.get_path("replica-3/data"));
     restart_replicas(incident);
     key_disk.fill_disk();
@@ -252,8 +250,10 @@ fn repair_key_directory(incident: &Incident) {
     incident.wait_for_all_replicas();
 }
 
-fn repair_full_disk(incident: &Incident, disk: &Mount) {
+fn repair_full_disk(incident: &Incident) {
     let cluster = &incident.cluster;
+    cluster.nodes.kill_nodes(&FAULTY);
+    let disk = Mount::create_small_disk(&incident.get_path("replica-3/data"));
     restart_replicas(incident);
     disk.fill_disk();
     let rows: Vec<_> = (0..20_000)

@@ -35,7 +35,7 @@ fn compromised_robot_loses_trust_and_returns_with_a_new_key() {
     vulnerable.wait_for_lease(false);
     assert_eq!(incident.cluster.list_ids("--status active"), "observer");
 
-    incident.section.cover_passage("On exit code 4", 3);
+    incident.section.cover_passage("On exit code 4", 2);
     let paused_nodes = [4, 5, 6].map(Node::Replica);
     incident.cluster.nodes.pause_nodes(&paused_nodes);
     let output = incident.run_with_arguments("qlease robot revoke robot-17", "--timeout 2", 4);
@@ -44,16 +44,28 @@ fn compromised_robot_loses_trust_and_returns_with_a_new_key() {
     incident.set_placeholder("DIGEST", find_digest(&output));
     incident.run_command("qlease decision status", 0);
 
-    let record = incident
-        .cluster
-        .run_for_json("agent init robot-17 --dir new-key --site north");
-    let arguments = format!("robot-17 --key-hash {}", record["key_hash"]);
+    incident
+        .section
+        .cover_passage("If the key may have been copied", 2);
+    robot.stop_process();
+    let key_file = robot.directory.join("state/robot.key");
+    fs::rename(&key_file, incident.get_path("copied.key")).unwrap();
+    incident.set_placeholder("/etc/qlease/agent.toml", "robot-17/agent.toml");
+    let output = incident.run_command("qlease agent keygen", 0);
+    let arguments = format!("robot-17 --key-hash {}", find_digest(&output));
     incident.run_with_arguments("qlease robot rotate-key", &arguments, 0);
     incident.run_with_arguments("qlease robot reinstate", "robot-17 --reason repaired", 0);
-    robot.wait_for_lease(false);
-    robot.directory = incident.get_path("new-key");
     robot.restart_process();
     robot.wait_for_lease(true);
+    fs::rename(incident.get_path("copied.key"), key_file).unwrap();
+    robot.restart_process();
+    wait_until("the copied key is refused", || {
+        incident
+            .cluster
+            .run_command("agent status --config robot-17/agent.toml")
+            .stdout
+            .contains("another key")
+    });
     incident.assert_covered();
 }
 
@@ -87,6 +99,22 @@ fn slow_robots_return_to_normal_speed() {
     incident
         .cluster
         .run_for_json("robot reinstate robot-17 --reason inspected --yes");
+    robot.wait_for_lease(true);
+
+    incident.section.cover_passage("has no key |", 1);
+    robot.stop_process();
+    let (key_file, other_file) = (
+        robot.directory.join("state/robot.key"),
+        incident.get_path("robot.key"),
+    );
+    fs::rename(&key_file, &other_file).unwrap();
+    let output = incident.run_in_terminal(
+        "timeout --foreground 10 qlease agent run --config robot-17/agent.toml",
+        1,
+    );
+    assert_contains(&output, "has no key");
+    fs::rename(other_file, key_file).unwrap();
+    robot.restart_process();
     robot.wait_for_lease(true);
 
     incident.section.cover_passage("| One site |", 3);

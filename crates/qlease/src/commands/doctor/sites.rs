@@ -1,0 +1,130 @@
+//! Checks of the gateways that an operator's configuration lists for each site.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use qlease_client::{Client, GatewayStatus};
+use qlease_config::OperatorConfig;
+use qlease_core::SiteVersion;
+
+use super::gateway::create_probe_robot_id;
+use super::{Diagnosis, Outcome, Severity};
+
+/// What the gateways answered, and the version of each site afterwards if it could be read.
+struct Observation<'a> {
+    gateways: Vec<(&'a str, GatewayStatus)>,
+    versions: Option<BTreeMap<String, SiteVersion>>,
+}
+
+pub(super) async fn check_sites(
+    client: &Client,
+    config: &OperatorConfig,
+    has_quorum: bool,
+    timeout: Duration,
+    diagnosis: &mut Diagnosis,
+) {
+    let first = observe_sites(client, config, has_quorum, timeout).await;
+    // A status response names no site, but its version must be the site's. After a recent change, a
+    // gateway may serve the previous version until that certificate expires.
+    let mut second = None;
+    if first.has_version_difference() {
+        let lease_duration_ms = client.get_trust_bundle().timing.lease_duration_ms;
+        tokio::time::sleep(timeout.min(Duration::from_millis(lease_duration_ms.into()))).await;
+        second = Some(observe_sites(client, config, has_quorum, timeout).await);
+    }
+    let last = second.as_ref().unwrap_or(&first);
+    for site in last.versions.iter().flat_map(BTreeMap::keys) {
+        if !config.gateways.contains_key(site) {
+            diagnosis.add_check(
+                format!("site {site}"),
+                Err(
+                    "no gateway is configured, so it is unknown whether the site gets leases"
+                        .into(),
+                ),
+                Severity::Warning,
+                "Add the site to [gateways].",
+            );
+        }
+    }
+    for gateways in last.gateways.chunk_by(|left, right| left.0 == right.0) {
+        let is_served = gateways
+            .iter()
+            .any(|(site, gateway)| check_version(site, gateway, &first, last).is_ok());
+        for (site, gateway) in gateways {
+            let outcome = gateway
+                .error
+                .clone()
+                .map_or_else(|| check_version(site, gateway, &first, last), Err);
+            diagnosis.add_check(
+                format!("gateway {}", gateway.address),
+                outcome.map_err(|problem| format!("site {site}: {problem}")),
+                Severity::from_tolerance(is_served),
+                "Check [gateways], and run `qlease doctor` on the gateway's host.",
+            );
+        }
+    }
+}
+
+async fn observe_sites<'a>(
+    client: &Client,
+    config: &'a OperatorConfig,
+    has_quorum: bool,
+    timeout: Duration,
+) -> Observation<'a> {
+    // The reports of a whole site might not cross a slow link within `timeout`.
+    let robot_id = &create_probe_robot_id();
+    let queries = config.gateways.iter().map(|(site, addresses)| async move {
+        let status = client
+            .fetch_site_status(addresses, Some(robot_id), timeout)
+            .await;
+        status
+            .gateways
+            .into_iter()
+            .map(|gateway| (site.as_str(), gateway))
+    });
+    let gateways = join_all(queries).await.into_iter().flatten().collect();
+    let sites = if has_quorum {
+        client.list_sites().await.ok()
+    } else {
+        None
+    };
+    let versions = sites.map(|sites| {
+        sites
+            .into_iter()
+            .map(|site| (site.name, site.version))
+            .collect()
+    });
+    Observation { gateways, versions }
+}
+
+impl Observation<'_> {
+    fn get_version(&self, site: &str) -> Option<SiteVersion> {
+        self.versions.as_ref()?.get(site).copied()
+    }
+
+    fn has_version_difference(&self) -> bool {
+        self.gateways
+            .iter()
+            .filter_map(|(site, gateway)| gateway.site_version.zip(self.get_version(site)))
+            .any(|(served, current)| served != current)
+    }
+}
+
+fn check_version(
+    site: &str,
+    gateway: &GatewayStatus,
+    first: &Observation,
+    last: &Observation,
+) -> Outcome {
+    if last.versions.is_some() && last.get_version(site).is_none() {
+        return Err("the cluster has no such site".into());
+    }
+    let version = gateway.site_version.ok_or("no fresh certificate")?;
+    match first.get_version(site).zip(last.get_version(site)) {
+        Some((oldest, newest)) if !(oldest..=newest).contains(&version) => Err(format!(
+            "version is {version}, expected {newest}, so the gateway lags or serves another site"
+        )),
+        _ => Ok(format!("serves site version {version}")),
+    }
+}
