@@ -13,7 +13,7 @@ use qlease_core::TrustBundle;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::terminal::OutputFormat;
+use crate::terminal::{OutputFormat, print_notes};
 
 #[derive(clap::Subcommand)]
 pub enum ConfigCommand {
@@ -54,9 +54,7 @@ pub enum ValidConfig {
 
 pub fn run_command(ConfigCommand::Validate(arguments): &ConfigCommand) -> anyhow::Result<()> {
     let (_, warnings) = arguments.validate_config()?;
-    for warning in &warnings {
-        eprintln!("warning: {warning}");
-    }
+    print_notes("warning", &warnings);
     let kind = arguments.detect_kind()?;
     arguments
         .output

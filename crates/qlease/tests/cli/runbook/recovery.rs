@@ -34,14 +34,12 @@ fn revocation_during_an_outage_applies_afterwards() {
         4,
     );
 
-    incident.section.cover_passage("3. Afterwards", 1);
+    incident.section.cover_passage("3. Afterwards", 2);
     incident.cluster.nodes.start_all().unwrap();
     robot.wait_for_lease(true);
-    let command = incident.section.take_command("qlease decision status");
-    let command = command
-        .replace("qlease ", "")
-        .replace("DIGEST", find_digest(&output));
-    incident.cluster.wait_until_success(&command);
+    incident.run_command("qlease decision resend", 0);
+    incident.set_placeholder("DIGEST", find_digest(&output));
+    incident.run_command("qlease decision status", 0);
     assert_eq!(incident.cluster.list_ids("--status revoked"), "r0");
 
     incident.section.cover_passage("consensus is stalled", 2);
@@ -167,6 +165,17 @@ fn restored_cluster_serves_only_confirmed_robots() {
         Vec::from_iter(gateways.iter().map(ToString::to_string)),
     );
     robot.restart_process();
+
+    incident.section.cover_passage("6. A restore registers", 1);
+    let old_path = old_directory.path().display();
+    incident
+        .cluster
+        .nodes
+        .kill_nodes(&[0, 1].map(|index| Node::Gateway { site: 0, index }));
+    robot.wait_for_lease(false);
+    incident.run_in_terminal(&format!("cp -af {old_path}/gateway-* ."), 0);
+    incident.cluster.nodes.start_all().unwrap();
+    incident.run_command("qlease gateway-key add", 0);
     robot.wait_for_lease(true);
 
     incident
@@ -174,7 +183,6 @@ fn restored_cluster_serves_only_confirmed_robots() {
         .cover_passage("`--assume-no-later-revocations`", 2);
     drop(incident.cluster);
     incident.cluster = TestCluster::start_without_site();
-    let old_path = old_directory.path().display();
     incident.set_placeholder("backup.archive", format!("{old_path}/backup.archive"));
     incident.set_placeholder(
         "old-trust-bundle.toml",

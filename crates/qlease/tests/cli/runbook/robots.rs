@@ -1,4 +1,4 @@
-//! The sections about compromised and slow robots.
+//! The sections about robots and gateways.
 
 use std::fs;
 
@@ -35,14 +35,29 @@ fn compromised_robot_loses_trust_and_returns_with_a_new_key() {
     vulnerable.wait_for_lease(false);
     assert_eq!(incident.cluster.list_ids("--status active"), "observer");
 
-    incident.section.cover_passage("On exit code 4", 2);
-    let paused_nodes = [4, 5, 6].map(Node::Replica);
-    incident.cluster.nodes.pause_nodes(&paused_nodes);
-    let output = incident.run_with_arguments("qlease robot revoke robot-17", "--timeout 2", 4);
-    incident.cluster.nodes.resume_nodes(&paused_nodes);
-    incident.run_command("qlease robot revoke robot-17", 0);
+    incident.section.cover_passage("For the all-clear", 2);
+    let output = incident.run_in_terminal("qlease robot revoke --site north --reason drill", 0);
     incident.set_placeholder("DIGEST", find_digest(&output));
-    incident.run_command("qlease decision status", 0);
+    incident.run_command("qlease robot reinstate --revoked-by", 3);
+    assert_eq!(incident.cluster.list_ids("--status active"), "observer");
+
+    incident.section.cover_passage("On any other exit code", 1);
+    incident.section.cover_passage("| 3 |", 2);
+    let output = incident.run_in_terminal("qlease robot revoke 0bserver --reason stolen", 3);
+    assert_contains(&output, "observer");
+
+    incident.section.cover_passage("| 4 or 5 |", 2);
+    incident
+        .cluster
+        .nodes
+        .kill_nodes(&Vec::from_iter((0..7).map(Node::Replica)));
+    incident.run_in_terminal(
+        "qlease robot revoke observer --reason stolen --yes --timeout 1",
+        5,
+    );
+    incident.cluster.nodes.start_all().unwrap();
+    incident.run_command("qlease decision resend", 0);
+    assert_eq!(incident.cluster.list_ids("--status active"), "");
 
     incident
         .section
@@ -54,7 +69,11 @@ fn compromised_robot_loses_trust_and_returns_with_a_new_key() {
     let output = incident.run_command("qlease agent keygen", 0);
     let arguments = format!("robot-17 --key-hash {}", find_digest(&output));
     incident.run_with_arguments("qlease robot rotate-key", &arguments, 0);
-    incident.run_with_arguments("qlease robot reinstate", "robot-17 --reason repaired", 0);
+    incident.run_with_arguments(
+        "qlease robot reinstate",
+        "robot-17 --all-revocations --reason repaired",
+        0,
+    );
     robot.restart_process();
     robot.wait_for_lease(true);
     fs::rename(incident.get_path("copied.key"), key_file).unwrap();
@@ -66,6 +85,42 @@ fn compromised_robot_loses_trust_and_returns_with_a_new_key() {
             .stdout
             .contains("another key")
     });
+    incident.assert_covered();
+}
+
+#[test]
+#[ignore = "run by .ci/steps/52-runbook"]
+fn stolen_gateway_key_is_replaced() {
+    let mut incident = Incident::start("A gateway key is compromised");
+    let robot = TestAgent::start(&incident.cluster, "robot-17");
+    let [stolen, other] = [0, 1].map(|index| [Node::Gateway { site: 0, index }]);
+
+    incident.section.cover_passage("The key lets", 1);
+    let output = incident.run_command("qlease gateway-key list", 0);
+    let row = output
+        .lines()
+        .find(|row| row.contains("gateway-0-0"))
+        .unwrap();
+    let is_fingerprint =
+        |word: &&str| word.len() >= 8 && word.bytes().all(|byte| byte.is_ascii_hexdigit());
+    incident.set_placeholder(
+        "FINGERPRINT",
+        row.split_whitespace().find(is_fingerprint).expect(row),
+    );
+    incident.run_command("qlease gateway-key withdraw", 0);
+    let output = incident.run_in_terminal("qlease doctor gateway-0-0/config.toml --timeout 1", 1);
+    assert_contains(&output, "0 of 7 replicas attest");
+    incident.run_command("qlease keygen", 0);
+    incident.run_command("qlease gateway-key add", 0);
+
+    incident.section.cover_passage("Install", 2);
+    incident.run_in_terminal("mv -f new-key/* gateway-0-0", 0);
+    incident.cluster.nodes.kill_nodes(&stolen);
+    robot.wait_for_lease(true);
+    incident.cluster.nodes.kill_nodes(&other);
+    robot.wait_for_lease(false);
+    incident.cluster.nodes.start_nodes(&stolen).unwrap();
+    robot.wait_for_lease(true);
     incident.assert_covered();
 }
 
