@@ -117,8 +117,8 @@ impl ConfigArguments {
             ("robot_id", ConfigKind::Agent),
             ("data_directory", ConfigKind::Replica),
             ("identity_key_file", ConfigKind::Replica),
-            ("key_file", ConfigKind::Operator),
             ("site", ConfigKind::Gateway),
+            ("key_file", ConfigKind::Operator),
             ("gateways", ConfigKind::Operator),
         ];
         let table: toml::Table = read_toml(&self.file)?;

@@ -141,7 +141,11 @@ fn check_agent_faults(cluster: &TestCluster) {
         ),
         ("gateways", vec![&*address].into(), "no gateway answers"),
         ("robot_id", "unenrolled".into(), "no grant"),
-        ("state_directory", "../other/state".into(), "another key"),
+        (
+            "state_directory",
+            "../other/state".into(),
+            "is enrolled with key hash",
+        ),
         ("trust_bundle_file", "other.toml".into(), "does not verify"),
     ] {
         let file = create_variant(cluster, AGENT_CONFIG, key, value);

@@ -10,7 +10,7 @@ use super::health::{
     KEY_REFUSED_MESSAGE, check_availability, format_margin, list_replica_problems,
 };
 use super::host::describe_round_trip;
-use super::{Diagnosis, Outcome, Severity, create_outcome};
+use super::{Diagnosis, Severity, create_outcome};
 
 pub(super) async fn check_cluster(
     config: &OperatorConfig,
