@@ -1,6 +1,8 @@
 //! The `qlease` command: servers, operator commands and the fleet simulator.
 
 #![allow(unreachable_pub, reason = "a binary exports nothing")]
+// The print macros panic on an output error; use the functions of `terminal`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
 
 #[cfg(qlease_insecure_signatures)]
 compile_error!("--cfg qlease_insecure_signatures is only for simulation and fuzzing");

@@ -58,13 +58,14 @@ pub fn run_command(ConfigCommand::Validate(arguments): &ConfigCommand) -> anyhow
     let kind = arguments.detect_kind()?;
     arguments
         .output
-        .print_result(&json!({ "kind": kind, "warnings": warnings }), || {
+        .print_outcome(&json!({ "kind": kind, "warnings": warnings }), || {
             format!(
                 "{} is a valid {} configuration.",
                 arguments.file.display(),
                 format!("{kind:?}").to_lowercase()
             )
-        })
+        });
+    Ok(())
 }
 
 impl ConfigArguments {

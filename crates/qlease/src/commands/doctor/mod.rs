@@ -142,9 +142,9 @@ fn report_diagnosis(diagnosis: &Diagnosis, output: OutputFormat) -> anyhow::Resu
             details,
         ]
     });
-    output.print_result(&diagnosis, || {
+    output.print_outcome(&diagnosis, || {
         format_table(["RESULT", "CHECK", "DETAILS"], rows)
-    })?;
+    });
     let failure_count = diagnosis
         .0
         .iter()
