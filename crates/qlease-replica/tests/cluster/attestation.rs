@@ -52,6 +52,7 @@ fn sites_tick_at_different_instants_on_which_all_replicas_agree() {
         Cluster::with_options(|options| options.schedule = AttestationSchedule::new(200, 2000));
     let offsets = ["north", "south"].map(|name| {
         let (site, epoch) = (SiteId::from_name(name), Epoch(0));
+        cluster.reconnect_gateway(site);
         for index in ALL {
             cluster.send_feed_request(index, FeedRequest::Subscribe { site, epoch });
         }

@@ -27,11 +27,7 @@ use qlease_replica::{
 pub(crate) const ALL: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 const LINK_DELAY: Duration = Duration::from_millis(2);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
-const GATEWAY_KEY_HASH: Digest = Digest([0xff; 32]);
-const GATEWAY: LinkId = LinkId::Gateway(ClientId {
-    connection: ConnectionId(0),
-    key_hash: GATEWAY_KEY_HASH,
-});
+const GATEWAY_CONNECTION: ConnectionId = ConnectionId(0);
 
 /// Takes the sender, the receiver and a message that it may change. Returns whether to deliver it.
 type PeerFilter = Box<dyn FnMut(usize, usize, &mut PeerMessage) -> bool>;
@@ -58,6 +54,7 @@ pub(crate) struct Cluster {
     pub(crate) operator_key: SigningKey,
     pub(crate) filter: PeerFilter,
     in_flight: VecDeque<(MonotonicTime, usize, usize, PeerMessage)>,
+    gateway_site: SiteId,
     id_count: u64,
 }
 
@@ -104,6 +101,7 @@ impl Cluster {
             operator_key,
             filter: Box::new(|_, _, _| true),
             in_flight: VecDeque::new(),
+            gateway_site: SiteId::from_name("north"),
             id_count: 0,
         };
         cluster.start_nodes(&ALL);
@@ -196,7 +194,24 @@ impl Cluster {
     }
 
     pub(crate) fn send_feed_request(&mut self, index: usize, request: FeedRequest) {
-        self.deliver_message(index, GATEWAY, &request);
+        self.deliver_message(index, self.get_gateway_link(), &request);
+    }
+
+    /// Closes the gateway's connections. Its next requests use the key of `site`.
+    pub(crate) fn reconnect_gateway(&mut self, site: SiteId) {
+        for index in ALL {
+            let (now, link) = (self.read_clocks(index), self.get_gateway_link());
+            let replica = self.nodes[index].replica.as_mut().unwrap();
+            replica.handle_disconnected(now, link).unwrap();
+        }
+        self.gateway_site = site;
+    }
+
+    fn get_gateway_link(&self) -> LinkId {
+        LinkId::Gateway(ClientId {
+            connection: GATEWAY_CONNECTION,
+            key_hash: compute_gateway_key_hash(self.gateway_site),
+        })
     }
 
     pub(crate) fn list_responses(&self, id: u64) -> impl Iterator<Item = (WallTime, &Response)> {
@@ -360,7 +375,7 @@ impl Cluster {
                         ));
                     }
                 }
-                LinkId::Gateway(subscriber) if transmit.link != GATEWAY => {
+                LinkId::Gateway(subscriber) if subscriber.connection != GATEWAY_CONNECTION => {
                     self.nodes[index].subscriber_messages.push((
                         subscriber.key_hash,
                         codec::decode(frame, usize::MAX).unwrap(),
@@ -423,12 +438,14 @@ fn create_genesis(bundle: &TrustBundle, operator_key: &SigningKey) -> Genesis {
             role: Role::Administrator,
         }],
         approval_threshold: 1,
-        gateway_keys: vec![GatewayKey {
-            site_id: SiteId::from_name("north"),
-            name: "gateway".into(),
-            fingerprint: GATEWAY_KEY_HASH,
-        }],
-        rules_version: RulesVersion::LATEST,
+        gateway_keys: ["north", "south"]
+            .map(SiteId::from_name)
+            .map(|site_id| GatewayKey {
+                site_id,
+                name: "gateway".into(),
+                fingerprint: compute_gateway_key_hash(site_id),
+            })
+            .into(),
         sites: ["north", "south"]
             .map(|name| SiteDefinition {
                 name: name.into(),
@@ -436,6 +453,10 @@ fn create_genesis(bundle: &TrustBundle, operator_key: &SigningKey) -> Genesis {
             })
             .into(),
     }
+}
+
+fn compute_gateway_key_hash(site: SiteId) -> Digest {
+    Digest::compute("gateway", &site)
 }
 
 pub(crate) fn create_enrolment(robot_index: u32) -> Command {
