@@ -438,6 +438,7 @@ fn create_genesis(bundle: &TrustBundle, operator_key: &SigningKey) -> Genesis {
             role: Role::Administrator,
         }],
         approval_threshold: 1,
+        rules_version: RulesVersion::LATEST,
         gateway_keys: ["north", "south"]
             .map(SiteId::from_name)
             .map(|site_id| GatewayKey {

@@ -35,7 +35,7 @@ async fn wait_for_access(config: &GatewayConfig, expected: Result<(), FeedRefusa
 
 #[track_caller]
 fn assert_warning(cluster: &TestCluster, text: &str, is_expected: bool) {
-    for command in ["gateway-key list", "status"] {
+    for command in ["gateway-key list", "status", "doctor"] {
         let output = cluster.run_command(command);
         let output = output.stdout + &output.stderr;
         assert_eq!(output.contains(text), is_expected, "{command}: {output}");
