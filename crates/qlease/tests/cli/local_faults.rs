@@ -39,6 +39,15 @@ fn open_connections(address: SocketAddr, connection_count: usize) -> Vec<TcpStre
     )
 }
 
+#[track_caller]
+fn assert_descriptor_count_below(pid: u32, limit: usize) {
+    let descriptor_count = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
+    assert!(
+        descriptor_count < limit,
+        "descriptor_count is {descriptor_count}, expected below {limit}"
+    );
+}
+
 fn restart_with_file_limit(cluster: &TestCluster, node: Node, file_count_max: u32) -> ChildProcess {
     cluster.nodes.kill_nodes(&[node]);
     let layout = cluster.nodes.get_layout();
@@ -77,12 +86,7 @@ fn every_server_is_ready_after_a_key_rotation_despite_a_local_fault() {
 
     let idle_connections = open_connections(cluster.nodes.get_monitoring_address(flooded), 300);
     wait_for_readiness(&cluster, flooded, "200 OK");
-    let descriptor_directory = format!("/proc/{}/fd", cluster.nodes.get_pid(flooded).unwrap());
-    let descriptor_count = fs::read_dir(descriptor_directory).unwrap().count();
-    assert!(
-        descriptor_count < 150,
-        "descriptor_count is {descriptor_count}"
-    );
+    assert_descriptor_count_below(cluster.nodes.get_pid(flooded).unwrap(), 150);
 
     cluster.nodes.kill_nodes(&[keyless]);
     for entry in fs::read_dir(get_path(keyless, ""))
@@ -101,8 +105,19 @@ fn every_server_is_ready_after_a_key_rotation_despite_a_local_fault() {
 
     let first_key_file = get_path(limited, "attestation.key");
     fs::set_permissions(&first_key_file, Permissions::from_mode(0o440)).unwrap();
-    let _process = restart_with_file_limit(&cluster, limited, 200);
+    let process = restart_with_file_limit(&cluster, limited, 200);
     let handshakes = open_connections(cluster.nodes.get_address(limited), 250);
+    handshakes[0]
+        .set_read_timeout(Some(Duration::from_millis(20)))
+        .unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while handshakes[0].peek(&mut [0]).is_err() {
+        assert_descriptor_count_below(process.get_pid(), 190);
+        assert!(
+            Instant::now() < deadline,
+            "the oldest handshake is still open"
+        );
+    }
 
     // A directory under this name makes the erasure of the retired key fail, even for root.
     let erasure_path = get_path(blocked, "attestation.key.erasing");
