@@ -1,6 +1,8 @@
 // A change affects the robots that the operator named, and its page says what became of it.
 
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { stopProcess } from "./cluster.js";
@@ -13,6 +15,7 @@ import {
   pageErrors,
   previewOperation,
   saveScreenshot,
+  waitForStatistic,
   waitForText,
 } from "./fixture.js";
 
@@ -25,8 +28,8 @@ const listStatuses = (...ids) => Promise.all(ids.map(async (id) => (await getRob
 const applyChange = async (ids, change, reason = "test") =>
   callApi(await previewOperation(ids, change), { reason });
 
-async function previewRevocation(ids, site) {
-  await page.goto(cluster.url);
+async function previewRevocation(ids, site, url = cluster.url) {
+  await page.goto(url);
   await clickLink("Revoke or admit");
   await page.getByLabel("Robot IDs").fill(ids);
   if (site) await page.locator("[name=site]").selectOption(site);
@@ -104,6 +107,62 @@ test("the audit list marks a rejected decision", async () => {
   await clickLink("Audit log");
   await page.getByRole("row", { name: /rejected outdated/ }).waitFor();
   await page.getByRole("row", { name: /applied newer/ }).waitFor();
+});
+
+test("a change that the operator may not make is refused, also on its decision's page", async () => {
+  const directory = join(cluster.directory, "viewer");
+  cluster.runProgram("keygen", "operator", "--out-dir", directory);
+  const options = ["--role", "viewer", "--public-key", join(directory, "operator.pub")];
+  cluster.runCommand("operator", "add", "viewer", ...options, "--reason", "test", "--yes");
+  const configFile = join(directory, "operator.toml");
+  writeFileSync(
+    configFile,
+    readFileSync(cluster.configFile, "utf8").replace("operator.key", "viewer/operator.key"),
+  );
+  const server = await cluster.startConsole(configFile);
+  await previewRevocation("north-0006", "", server.url);
+  await confirmChange("Revoke 1 robot");
+  await waitForText("Refused: the replicas did not accept the change");
+  await page.getByRole("link", { name: /^Decision/ }).click();
+  await waitForText("Refused: the replicas did not accept the decision");
+  await stopProcess(server.child);
+});
+
+test("a revoked observe-only robot is not enforcing", async () => {
+  const directory = join(cluster.directory, "agent");
+  const record = cluster.runCommand(
+    "agent",
+    "init",
+    "trial-1",
+    "--site",
+    "north",
+    "--dir",
+    directory,
+    "--listen",
+    "127.0.0.1:0",
+    "--observe-only",
+  );
+  cluster.runCommand(
+    "robot",
+    "enrol",
+    "trial-1",
+    "--site",
+    "north",
+    "--key-hash",
+    record.key_hash,
+    "--reason",
+    "test",
+    "--yes",
+  );
+  cluster.startNodes([{ args: ["agent", "run", "--config", join(directory, "agent.toml")] }]);
+  await page.goto(cluster.url);
+  await waitForStatistic("Not enforcing", 1);
+  await previewRevocation("trial-1");
+  await confirmChange("Revoke 1 robot");
+  await waitForText("✓ effective");
+  await clickLink("trial-1");
+  await waitForStatistic("Reported mode", "not enforcing");
+  await waitForText("keeps its full speed without a lease");
 });
 
 test("an invalid reason is refused and keeps the preview", async () => {

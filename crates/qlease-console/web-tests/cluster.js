@@ -41,15 +41,18 @@ export async function startCluster(robotCount) {
   const replicas = nodes.filter(({ args }) => args[0] === "replica");
   const configFile = join(directory, "operator.toml");
   const env = { ...process.env, QLEASE_CONFIG: configFile };
+  const runProgram = (...args) => execFileSync(PROGRAM, args, { env, stdio: "pipe" });
   const children = [];
   const signalNodes = (targets, signal) => targets.forEach(({ pid }) => process.kill(pid, signal));
   return {
     ...dev,
+    directory,
+    configFile,
     replicas,
     listGateways: (siteIndex) =>
       nodes.filter(({ args }) => args[0] === "gateway" && args.join().includes(`gateway-${siteIndex}-`)),
-    runCommand: (...args) =>
-      JSON.parse(execFileSync(PROGRAM, [...args, "--output", "json"], { env, stdio: "pipe" })),
+    runProgram,
+    runCommand: (...args) => JSON.parse(runProgram(...args, "--output", "json")),
     signalNodes,
     signalThreeReplicas: (signal) => signalNodes(replicas.slice(0, 3), signal),
     startNodes(targets) {
@@ -58,8 +61,8 @@ export async function startCluster(robotCount) {
         node.pid = children.at(-1).pid;
       }
     },
-    async startConsole() {
-      const server = await startProcess(["console", "--config", configFile, "--port", "0"], "Console");
+    async startConsole(config = configFile) {
+      const server = await startProcess(["console", "--config", config, "--port", "0"], "Console");
       children.push(server.child);
       return server;
     },

@@ -81,8 +81,13 @@ fn format_explanation(explanation: &Explanation) -> String {
         ROBOT_HEADER,
         [format_robot(&explanation.robot)],
     )];
-    if explanation.findings.is_empty() {
-        sections.push("The robot is admitted and reports normal mode.".into());
+    if explanation.findings.is_empty()
+        && let Some(report) = explanation.report
+    {
+        sections.push(format!(
+            "The robot is admitted and reports normal mode. The report is {} s old.",
+            report.age_ms / 1000
+        ));
     }
     for finding in &explanation.findings {
         sections.push(format!(
