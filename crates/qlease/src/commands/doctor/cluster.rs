@@ -7,7 +7,8 @@ use qlease_client::{Client, ClientOptions, ClusterHealth};
 use qlease_config::OperatorConfig;
 
 use super::health::{
-    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_replica_problems,
+    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_feed_warnings,
+    list_replica_problems,
 };
 use super::host::describe_round_trip;
 use super::{Diagnosis, Severity, create_outcome};
@@ -34,6 +35,14 @@ pub(super) async fn check_cluster(
         client.get_trust_bundle().timing.drift_allowance_ms,
         diagnosis,
     );
+    for warning in list_feed_warnings(&client, &health).await {
+        diagnosis.add_check(
+            "gateway keys",
+            Err(warning),
+            Severity::Warning,
+            "Run `qlease gateway-key list`.",
+        );
+    }
     if health.has_quorum {
         let outcome = describe_operator(&client).await;
         diagnosis.add_check(
