@@ -113,6 +113,7 @@ fn check_operator_faults(cluster: &TestCluster) {
     cluster.run_for_json("site create south --zone dock");
     cluster.import_robots();
     assert_diagnosis(cluster, &file, 1, "serves another site");
+    assert_diagnosis(cluster, "operator.toml", 0, "qlease gateway-key list");
 }
 
 fn check_agent_faults(cluster: &TestCluster) {
@@ -154,6 +155,8 @@ fn check_agent_faults(cluster: &TestCluster) {
     agent.restart_process();
     agent.wait_for_lease(true);
     assert_diagnosis(cluster, AGENT_CONFIG, 0, "the running agent has a lease");
+    let file = create_variant(cluster, AGENT_CONFIG, "robot_id", "r0");
+    assert_diagnosis(cluster, &file, 1, "in use by the agent of robot robot");
 }
 
 fn check_server_faults(cluster: &TestCluster) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qlease_agent::protocol::MotionReason;
-use qlease_agent::{AgentClient, AgentConfig, probe_gateways};
+use qlease_agent::{AgentClient, AgentConfig, Connection, probe_gateways};
 
 use super::host::{PortProbe, check_clock_synchronization};
 use super::{Diagnosis, Severity};
@@ -14,6 +14,20 @@ pub(super) async fn check_agent(
     diagnosis: &mut Diagnosis,
 ) -> anyhow::Result<()> {
     check_clock_synchronization(timeout, diagnosis).await;
+    if let Ok((_, greeting)) = Connection::open(&config.socket_path)
+        && greeting.robot_id != config.robot_id
+    {
+        diagnosis.add_check(
+            "socket_path",
+            Err(format!(
+                "in use by the agent of robot {}",
+                greeting.robot_id
+            )),
+            Severity::Failure,
+            "Stop that agent, or choose another path.",
+        );
+        return Ok(());
+    }
     let status = AgentClient::connect(&config.socket_path).and_then(|client| client.fetch_status());
     PortProbe::bind_ports([], Some(config.listen_address)).report_results(
         "agent",

@@ -11,6 +11,7 @@ use super::health::{
     list_replica_problems,
 };
 use super::host::describe_round_trip;
+use super::sites::check_sites;
 use super::{Diagnosis, Severity, create_outcome};
 
 pub(super) async fn check_cluster(
@@ -52,7 +53,15 @@ pub(super) async fn check_cluster(
             "Run `qlease status` and `qlease operator list`.",
         );
     }
-    super::sites::check_sites(&client, config, health.has_quorum, timeout, diagnosis).await;
+    for warning in list_feed_warnings(&client, &health).await {
+        diagnosis.add_check(
+            "gateway keys",
+            Err(warning),
+            Severity::Warning,
+            "Run `qlease gateway-key list`.",
+        );
+    }
+    check_sites(&client, config, health.has_quorum, timeout, diagnosis).await;
     Ok(())
 }
 
