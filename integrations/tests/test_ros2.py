@@ -149,7 +149,7 @@ def test_discovery_follows_the_ros_variables(environment: dict[str, str], is_loc
 def test_commands_are_clamped_when_the_agent_freezes(
     workspace: Workspace, participant: DomainParticipant, is_stamped: bool
 ) -> None:
-    agent, _ = start_adapter(workspace, *([] if is_stamped else ["--no-stamped"]))
+    agent, adapter = start_adapter(workspace, *([] if is_stamped else ["--no-stamped"]))
     message_type = TwistStamped if is_stamped else Twist
     writer = DataWriter(
         participant, create_topic(participant, "cmd_vel_unclamped", message_type), QOS
@@ -165,6 +165,7 @@ def test_commands_are_clamped_when_the_agent_freezes(
         return reader.take() == [create_command(expected_speed)]
 
     wait_until(lambda: check_output(1.2))
+    adapter.process.send_signal(signal.SIGHUP)
     agent.program.process.send_signal(signal.SIGSTOP)
     wait_until(lambda: check_output(0.3))
     wait_until(lambda: reader.take() == [create_command(0.0)])

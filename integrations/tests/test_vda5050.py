@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import socket
 import sys
 import time
@@ -150,6 +151,7 @@ def test_outage_pauses_no_robot(tmp_path: Path) -> None:
             warehouse = Warehouse(workspace, "3.0.0", "vda5050/v3")
             warehouse.start_robot("active")
         wait_until(lambda: "cannot read revocations" in warehouse.bridge.log_path.read_text())
+        warehouse.bridge.process.send_signal(signal.SIGHUP)
         assert warehouse.check_silence()
         assert (warehouse.actions, warehouse.paused_by_serial_number) == ([], {"active": False})
         assert warehouse.bridge.process.poll() is None
