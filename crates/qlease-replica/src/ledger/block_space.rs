@@ -13,11 +13,11 @@ use qlease_registry::{Command, ConfigurationChange, SignedDecision};
 use crate::message::{PAYLOAD_DECISION_COUNT_MAX, PAYLOAD_SIZE_MAX};
 
 /// The weight of the decisions in one payload. The remainder fits every replica's key registration.
-const BLOCK_WEIGHT_MAX: usize = PAYLOAD_SIZE_MAX - (128 << 10);
+pub(super) const BLOCK_WEIGHT_MAX: usize = PAYLOAD_SIZE_MAX - (128 << 10);
 
 /// A change can take 5 bytes, and costs about as much to apply as an enrolment of this size. A block
-/// thus holds at most 30,720 changes.
-const ROBOT_CHANGE_WEIGHT: usize = 64;
+/// thus holds at most 20,480 changes.
+const ROBOT_CHANGE_WEIGHT: usize = 96;
 
 /// At every multiple of this height, [`Priority::Other`] can claim room for the largest decision.
 const RESERVATION_INTERVAL: u64 = 4;

@@ -1,16 +1,14 @@
 //! Takes blocks from consensus and from peers to durable storage, then tells the attester.
 
-use std::collections::BTreeSet;
 use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_consensus::CommittedBlock;
 use qlease_core::{Height, MonotonicTime, ReplicaId};
-use qlease_registry::{DecisionRecord, Response, SignedDecision};
+use qlease_registry::{DecisionRecord, Response};
 
 use super::Ledger;
-use super::block_space::{Demand, Usage};
 use super::evidence::Violation;
 use super::proposal::PayloadSource;
 use super::records::DISK_STATUS;
@@ -118,14 +116,17 @@ impl Ledger {
                     .record_violation(sender, Violation::InvalidBlock, error);
                 break;
             }
-            let first_record_index = batch.decisions.len();
+            let (first_record_index, first_header_index) =
+                (batch.decisions.len(), batch.versions.len());
             let Payload {
                 decisions, nonces, ..
             } = state.execute_block(&committed, &mut batch)?;
-            let usage = compute_usage(&decisions, &batch.decisions[first_record_index..]);
-            self.mempool
-                .block_space
-                .record_block(state.tip.height, usage);
+            self.mempool.record_block(
+                state.tip.height,
+                decisions,
+                &batch.decisions[first_record_index..],
+                &batch.versions[first_header_index..],
+            );
             self.peers.handle_block_nonces(now, &nonces);
             if self.recovery.handle_block_nonces(&nonces) {
                 self.disk.has_votes = true;
@@ -159,9 +160,6 @@ impl Ledger {
             height,
             decision_count: batch.decisions.len(),
         });
-        self.mempool
-            .deadlines
-            .record_commit(batch.versions.iter().map(|version| version.site));
         self.publish_commit(height, batch.versions);
 
         self.start_next_height(now, batch.decisions)?;
@@ -201,18 +199,6 @@ impl Ledger {
         self.has_immediate_work = true;
         Ok(())
     }
-}
-
-/// Counts only the `decisions` that applied, so a forged one uses none of its alleged author's share.
-fn compute_usage(decisions: &[SignedDecision], applied: &[DecisionRecord]) -> Usage {
-    let mut digests = BTreeSet::from_iter(applied.iter().map(|record| record.digest));
-    decisions
-        .iter()
-        .filter(|signed| {
-            decisions.len() == applied.len() || digests.remove(&signed.compute_digest())
-        })
-        .map(Demand::from_decision)
-        .collect()
 }
 
 fn compute_block_interval(changed_site_count: usize) -> Duration {

@@ -1,14 +1,17 @@
 //! R8: tracks the sites in which pending decisions would remove trust.
 //!
-//! A decision's effect on a site changes only with that site's grants, so it is evaluated on arrival
-//! and again after such a change. Until then, it counts as affecting the changed site.
+//! A decision's effect changes only with its robots, so it is evaluated on arrival and again after a
+//! block has changed one of them. Until then, it counts as affecting each site that the block changed
+//! and that its author may change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem;
 
 use qlease_core::{Digest, MonotonicTime, SiteId};
-use qlease_registry::{Registry, Role, VerifiedDecision};
+use qlease_registry::{Registry, RobotChange, Role, VerifiedDecision};
 
-use crate::event::REVOCATION_DEADLINE;
+use crate::event::{CommittedHeader, REVOCATION_DEADLINE};
 
 /// The robot changes of one author that one call evaluates again. An author can have 3 million
 /// pending, and evaluating all of them after each block would delay the blocks of other authors.
@@ -19,18 +22,19 @@ struct Removal {
     decision: VerifiedDecision,
     deadline: MonotonicTime,
     sites: BTreeSet<SiteId>,
-    /// The [`DeadlineTracker::version`] for which `sites` was computed.
-    version: u64,
+    /// If false, `sites` is a superset of the affected sites.
+    is_exact: bool,
+    /// Sorted hashes of the robot IDs. A collision only costs an evaluation.
+    robot_hashes: Vec<u64>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct DeadlineTracker {
     /// By author, then by arrival index.
     removals: BTreeMap<Digest, BTreeMap<u64, Removal>>,
-    /// The number of commits.
-    version: u64,
-    /// The `version` at which each site's grants last changed.
-    site_versions: BTreeMap<SiteId, u64>,
+    /// What blocks have changed since the deadlines were last computed.
+    changed_sites: BTreeSet<SiteId>,
+    changed_robot_hashes: Vec<u64>,
 }
 
 impl DeadlineTracker {
@@ -45,10 +49,12 @@ impl DeadlineTracker {
             .removals
             .entry(decision.signed().decision.author)
             .or_default();
+        let changes = decision.signed().decision.command.get_robot_changes();
         let removal = Removal {
             deadline: now + REVOCATION_DEADLINE,
             sites: registry.find_sites_losing_trust(decision.signed()),
-            version: self.version,
+            is_exact: true,
+            robot_hashes: sort_hashes(changes.iter().map(hash_robot_id).collect()),
             decision,
         };
         removals.insert(arrival_index, removal);
@@ -60,10 +66,24 @@ impl DeadlineTracker {
         }
     }
 
-    pub(super) fn record_commit(&mut self, changed_sites: impl Iterator<Item = SiteId>) {
-        self.version += 1;
-        self.site_versions
-            .extend(changed_sites.map(|site| (site, self.version)));
+    pub(super) fn record_block<'a>(
+        &mut self,
+        applied_changes: impl Iterator<Item = &'a RobotChange>,
+        headers: &[CommittedHeader],
+    ) {
+        if !self.removals.is_empty() && !headers.is_empty() {
+            self.changed_sites
+                .extend(headers.iter().map(|header| header.site));
+            self.changed_robot_hashes
+                .extend(applied_changes.map(hash_robot_id));
+        }
+    }
+
+    /// A new rules version can refuse changes that had an effect.
+    pub(super) fn handle_configuration_change(&mut self) {
+        for removal in self.removals.values_mut().flat_map(BTreeMap::values_mut) {
+            removal.is_exact = false;
+        }
     }
 
     /// Returns, for each site, when its oldest effective revocation becomes overdue.
@@ -71,36 +91,19 @@ impl DeadlineTracker {
         &mut self,
         registry: &Registry,
     ) -> BTreeMap<SiteId, MonotonicTime> {
-        let mut deadlines = BTreeMap::new();
         self.removals.retain(|_, removals| !removals.is_empty());
-        for (author, removals) in &mut self.removals {
-            let role = registry
-                .require_operator(author)
-                .map(|operator| &operator.role);
-            let mut changes =
-                Vec::from_iter(self.site_versions.iter().filter(|(site, _)| match role {
-                    Ok(Role::SiteOperator(sites)) => sites.contains(site),
-                    _ => true,
-                }));
-            changes.sort_unstable_by_key(|(_, version)| **version);
-            let required_version = changes.last().map_or(0, |(_, version)| **version);
+        self.invalidate_evaluations(registry);
+        let mut deadlines = BTreeMap::new();
+        for removals in self.removals.values_mut() {
             let mut change_count = 0;
             for removal in removals.values_mut() {
                 let signed = removal.decision.signed();
-                if removal.version < required_version && change_count < EVALUATED_CHANGE_COUNT_MAX {
+                if !removal.is_exact && change_count < EVALUATED_CHANGE_COUNT_MAX {
                     change_count += signed.decision.command.get_robot_changes().len();
                     removal.sites = registry.find_sites_losing_trust(signed);
-                    removal.version = self.version;
+                    removal.is_exact = true;
                 }
-                // The author's later decisions have later deadlines, so each site is needed once.
-                let unevaluated_sites = std::iter::from_fn(|| {
-                    Some(
-                        changes
-                            .pop_if(|(_, version)| **version > removal.version)?
-                            .0,
-                    )
-                });
-                for site in removal.sites.iter().chain(unevaluated_sites) {
+                for site in &removal.sites {
                     let deadline = deadlines.entry(*site).or_insert(removal.deadline);
                     *deadline = removal.deadline.min(*deadline);
                 }
@@ -108,4 +111,42 @@ impl DeadlineTracker {
         }
         deadlines
     }
+
+    fn invalidate_evaluations(&mut self, registry: &Registry) {
+        let changed_sites = mem::take(&mut self.changed_sites);
+        let changed_hashes = sort_hashes(mem::take(&mut self.changed_robot_hashes));
+        for (author, removals) in &mut self.removals {
+            let role = registry
+                .require_operator(author)
+                .map(|operator| &operator.role);
+            let sites = Vec::from_iter(changed_sites.iter().copied().filter(|site| match role {
+                Ok(Role::SiteOperator(sites)) => sites.contains(site),
+                _ => true,
+            }));
+            for removal in removals.values_mut() {
+                if !sites.is_empty() && has_common_hash(&removal.robot_hashes, &changed_hashes) {
+                    removal.sites.extend(&sites);
+                    removal.is_exact = false;
+                }
+            }
+        }
+    }
+}
+
+fn hash_robot_id(change: &RobotChange) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(&change.robot_id)
+}
+
+fn sort_hashes(mut hashes: Vec<u64>) -> Vec<u64> {
+    hashes.sort_unstable();
+    hashes.dedup();
+    hashes
+}
+
+/// Both slices must be sorted.
+fn has_common_hash(left: &[u64], right: &[u64]) -> bool {
+    if left.len() > right.len() {
+        return has_common_hash(right, left);
+    }
+    left.iter().any(|hash| right.binary_search(hash).is_ok())
 }

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use qlease_core::{Height, MonotonicTime, ReplicaId};
 use qlease_registry::{
-    DecisionDigest, KeyRegistration, Registry, Rejection, SignedDecision, VerifiedDecision,
+    DecisionDigest, DecisionRecord, KeyRegistration, Outcome, Registry, Rejection, SignedDecision,
+    VerifiedDecision,
 };
 
 use super::block_space::{BlockSpace, Demand, Priority, QueueId};
 use super::deadlines::DeadlineTracker;
-use crate::event::Requester;
+use crate::event::{CommittedHeader, Requester};
 
 /// The total size of each [`Priority`]: 8,192 small decisions or 32 of the largest size. The
 /// limits are separate, so bulk enrolment cannot keep a revocation out. One author gets half of what
@@ -48,6 +49,8 @@ pub(super) struct Mempool {
     /// No queue is empty.
     queues: BTreeMap<QueueId, Queue>,
     arrival_count: u64,
+    /// The configuration version for which all decisions were last authorized.
+    configuration_version: u64,
     /// Indexed by [`Priority`].
     class_sizes: [usize; 2],
     pub(super) key_registrations: BTreeMap<ReplicaId, PendingRegistration>,
@@ -152,6 +155,40 @@ impl Mempool {
         pending.requesters
     }
 
+    /// Records the block at `height`, whose `decisions` produced `records` and `headers`.
+    pub(super) fn record_block(
+        &mut self,
+        height: Height,
+        mut decisions: Vec<SignedDecision>,
+        records: &[DecisionRecord],
+        headers: &[CommittedHeader],
+    ) {
+        // A forged decision has no record, and must use none of its alleged author's share.
+        if decisions.len() != records.len() {
+            let mut digests = records.iter().map(|record| record.digest).peekable();
+            decisions.retain(|signed| digests.next_if_eq(&signed.compute_digest()).is_some());
+        }
+        self.block_space.record_block(
+            height,
+            decisions.iter().map(Demand::from_decision).collect(),
+        );
+        let changes = decisions
+            .iter()
+            .zip(records)
+            .flat_map(|(signed, record)| {
+                signed
+                    .decision
+                    .command
+                    .get_robot_changes()
+                    .iter()
+                    .zip(&record.outcomes)
+            })
+            .filter_map(|(change, outcome)| {
+                matches!(outcome, Outcome::Applied { .. }).then_some(change)
+            });
+        self.deadlines.record_block(changes, headers);
+    }
+
     /// R8: drops what `registry` no longer authorizes, and returns the requests that fail.
     pub(super) fn revalidate_entries(
         &mut self,
@@ -162,6 +199,11 @@ impl Mempool {
                 .check_key_registration(&pending.registration)
                 .is_ok()
         });
+        let version = registry.configuration().version;
+        if std::mem::replace(&mut self.configuration_version, version) == version {
+            return Vec::new();
+        }
+        self.deadlines.handle_configuration_change();
         let decisions = self.decisions.iter();
         let rejected: Vec<_> = decisions
             .filter_map(|(digest, pending)| {
@@ -193,17 +235,21 @@ impl Mempool {
         self.decisions.values()
     }
 
-    /// Iterates over the oldest decision of each queue, then over the second oldest, and so on.
-    pub(super) fn interleave_queues(&self) -> impl Iterator<Item = &PendingDecision> {
-        let mut queues =
-            VecDeque::from_iter(self.queues.values().map(|queue| queue.digests.values()));
+    /// Iterates over the oldest decision of each queue, then over the second oldest, and so on. Each
+    /// comes with the weight of the decisions that precede it in its queue.
+    pub(super) fn interleave_queues(&self) -> impl Iterator<Item = (&PendingDecision, usize)> {
+        let mut queues = VecDeque::from_iter(
+            self.queues
+                .values()
+                .map(|queue| (queue.digests.values(), 0)),
+        );
         std::iter::from_fn(move || {
-            let mut digests = queues.pop_front()?;
+            let (mut digests, preceding_weight) = queues.pop_front()?;
             let pending = &self.decisions[digests.next()?];
             if digests.len() > 0 {
-                queues.push_back(digests);
+                queues.push_back((digests, preceding_weight + pending.demand.weight));
             }
-            Some(pending)
+            Some((pending, preceding_weight))
         })
     }
 

@@ -6,6 +6,7 @@ use qlease_core::{Height, MonotonicTime, ReplicaId};
 use qlease_registry::{DecisionDigest, SignedDecision, find_decision_record};
 
 use super::Ledger;
+use super::block_space::BLOCK_WEIGHT_MAX;
 use super::evidence::Violation;
 use super::records::RegistryRecords;
 use super::sessions::SessionChange;
@@ -17,6 +18,10 @@ use crate::message::{Heartbeat, PeerMessage, Progress, SnapshotScope};
 /// R8: a decision is announced to the peers once it has been pending for this long. Clients send
 /// to all replicas, so most decisions commit earlier and are never forwarded.
 const ANNOUNCEMENT_AGE: Duration = Duration::from_millis(100);
+
+/// The age for a decision behind a full block of its author's. The next block cannot contain it, and
+/// a peer that lacks it is probably still receiving it from the client.
+const BACKLOG_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(1);
 
 /// The most digests in one heartbeat, 4 kB. Later decisions follow as earlier ones commit.
 const ANNOUNCEMENT_COUNT_MAX: usize = 128;
@@ -120,7 +125,14 @@ impl Ledger {
             .mempool
             .interleave_queues()
             .take(ANNOUNCEMENT_COUNT_MAX)
-            .filter(|pending| pending.received_at + ANNOUNCEMENT_AGE <= now);
+            .filter_map(|(pending, preceding_weight)| {
+                let age_min = if preceding_weight < BLOCK_WEIGHT_MAX {
+                    ANNOUNCEMENT_AGE
+                } else {
+                    BACKLOG_ANNOUNCEMENT_AGE
+                };
+                (pending.received_at + age_min <= now).then_some(pending)
+            });
         let log = self.log.as_ref();
         let mut heartbeat = Heartbeat {
             session: self.recovery.get_session(),

@@ -274,10 +274,16 @@ fn r8_deadline_covers_a_revocation_that_becomes_effective_behind_a_backlog() {
         cluster.send_request(&[6], Request::Submit(signed));
     }
     cluster.run_millis(3500);
-    assert_eq!(cluster.get_status(6).overdue_sites, []);
-    let height = cluster.get_status(6).height;
-    cluster.submit_command(&ALL, create_site_enrolment("south", 1..2));
-    cluster.wait_until(|cluster| cluster.get_status(6).height > height);
+    // Only the second enrolment concerns a pending revocation.
+    for robot_index in [2, 1] {
+        assert_eq!(cluster.get_status(6).overdue_sites, []);
+        let height = cluster.get_status(6).height;
+        cluster.submit_command(
+            &ALL,
+            create_site_enrolment("south", robot_index..robot_index + 1),
+        );
+        cluster.wait_until(|cluster| cluster.get_status(6).height > height);
+    }
     for _ in 0..1000 {
         assert_eq!(
             cluster.get_status(6).overdue_sites,
