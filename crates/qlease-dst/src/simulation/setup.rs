@@ -103,10 +103,13 @@ impl Setup {
             rules_version: RulesVersion::LATEST,
             gateway_keys: (0..)
                 .zip(GATEWAY_SITES)
-                .map(|(index, site)| GatewayKey {
+                .map(|(index, site)| (Node::Gateway(index), site))
+                .chain((0..SITE_NAMES.len() as u8).map(|site| (Node::Observer(site), site)))
+                .enumerate()
+                .map(|(index, (node, site))| GatewayKey {
                     site_id: to_site_id(site),
                     name: format!("gateway-{index}"),
-                    fingerprint: Node::Gateway(index).compute_key_hash(),
+                    fingerprint: node.compute_key_hash(),
                 })
                 .collect(),
             sites: SITE_NAMES
