@@ -36,14 +36,6 @@ pub(super) async fn check_cluster(
         client.get_trust_bundle().timing.drift_allowance_ms,
         diagnosis,
     );
-    for warning in list_feed_warnings(&client, &health).await {
-        diagnosis.add_check(
-            "gateway keys",
-            Err(warning),
-            Severity::Warning,
-            "Run `qlease gateway-key list`.",
-        );
-    }
     if health.has_quorum {
         let outcome = describe_operator(&client).await;
         diagnosis.add_check(
