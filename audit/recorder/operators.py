@@ -131,7 +131,8 @@ class Console:
         start_us = read_clock_us()
         status, operation = self._call_api("/operations", body)
         self._writer.record_event("preview", start_us, body, {"status": status, **operation})
-        if status != 200:
+        # A preview names a robot whose state excludes the change, and has nothing to submit.
+        if status != 200 or [entry["id"] for entry in operation["not_applied"]] == [robot]:
             return None
         return {
             "target": robot,
