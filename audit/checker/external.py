@@ -15,7 +15,9 @@ REPLICAS = [f"replica-{index}" for index in range(7)]
 MINIMUM_REPLICA_COUNTS = {
     **dict.fromkeys(("kill_gateways", "pause_gateways"), 0),
     **dict.fromkeys(("partition", "one_way_partition", "bridged_partition"), 1),
-    **dict.fromkeys(("kill", "pause", "pause_liars", "power_loss", "empty_disk", "old_disk"), 1),
+    **dict.fromkeys(
+        ("kill", "pause", "pause_byzantine_replicas", "power_loss", "empty_disk", "old_disk"), 1
+    ),
     **dict.fromkeys(QUORUM_LOSS_KINDS, 3),
     **dict.fromkeys(("restart_all", "power_loss_all"), len(REPLICAS)),
 }
@@ -40,7 +42,7 @@ class FaultFile:
 
     format_version: int
     clock_error_ms: int
-    liars: list[str]
+    byzantine_replicas: list[str]
     faults: list[Json]
     exits: list[Json] = field(default_factory=list)
 
@@ -60,7 +62,9 @@ def add_external_faults(history: History, text: str) -> None:
         if not any(other.start_us <= event.end_us < other.end_us for other in events):
             later_starts = [other.start_us for other in events if other.start_us > event.end_us]
             deadline_us = min([event.end_us + RECOVERY_TIMEOUT_US, *later_starts])
-            history["recovery"].append(find_recovery(history, event, deadline_us, file.liars))
+            history["recovery"].append(
+                find_recovery(history, event, deadline_us, file.byzantine_replicas)
+            )
     history["fault"] += events
     history["exit"] += [Event("exit", 0, 0, 0, process, {}) for process in file.exits]
     for kind in ("fault", "recovery", "exit"):
@@ -85,7 +89,9 @@ def convert_fault(history: History, fault: ExternalFault, clock_error_us: int) -
     return Event("fault", start_us, end_us, offset_us, vars(fault), {})
 
 
-def find_recovery(history: History, fault: Event, deadline_us: int, liars: list[str]) -> Event:
+def find_recovery(
+    history: History, fault: Event, deadline_us: int, byzantine_replicas: list[str]
+) -> Event:
     """Apply the recovery conditions of a local run to the requests that began after `fault`."""
 
     def find_first_end(kind: str, condition: Callable[[Event], object]) -> float:
@@ -95,7 +101,7 @@ def find_recovery(history: History, fault: Event, deadline_us: int, liars: list[
     def are_replicas_ready(status: Event) -> bool:
         replicas = (status.response["output"] or {}).get("replicas", [])
         ready = [REPLICAS[index] for index, item in enumerate(replicas) if item["state"] == "ready"]
-        return set(REPLICAS) <= {*ready, *liars}
+        return set(REPLICAS) <= {*ready, *byzantine_replicas}
 
     def find_renewal(robot: str) -> float:
         return find_first_end(

@@ -4,7 +4,7 @@ from audit.checker.model import Model
 from audit.checker.report import Report
 
 RENEWAL_P99_LIMIT_MS = 300
-LATENCY_WINDOWS = ("two_liars", "two_paused")
+LATENCY_WINDOWS = ("two_byzantine_replicas", "two_paused")
 # The least value of a figure, or of a check's observation count, in a small and in a full run.
 MINIMUM_WORK = {
     "acknowledged_decision_count": (30, 120),

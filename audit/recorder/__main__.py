@@ -13,7 +13,7 @@ from audit.recorder.network import Network
 from audit.recorder.operators import CommandLine
 from audit.recorder.processes import Loops, Processes
 from audit.recorder.run import Run
-from audit.recorder.schedule import choose_liars
+from audit.recorder.schedule import choose_byzantine_replicas
 from audit.recorder.servers import Servers
 
 SMALL_DURATION_S, FULL_DURATION_S = 45, 140
@@ -25,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--small", action="store_true", help="100 robots and five fault kinds")
     parser.add_argument(
-        "--liar-count",
+        "--byzantine-count",
         type=int,
         default=2,
         choices=range(6),
@@ -71,9 +71,11 @@ def main() -> None:
         processes = stack.enter_context(closing(Processes(deployment.directory / "logs", writer)))
         loops = stack.enter_context(closing(Loops(writer)))
         cli = CommandLine(deployment, writer)
-        liars = choose_liars(deployment.seed, arguments.liar_count)
+        byzantine_replicas = choose_byzantine_replicas(deployment.seed, arguments.byzantine_count)
         servers = (
-            Servers(deployment, processes, loops, network, cli, writer, liars) if network else None
+            Servers(deployment, processes, loops, network, cli, writer, byzantine_replicas)
+            if network
+            else None
         )
         Run(deployment, writer, processes, loops, cli, servers).record_history(arguments.start_at)
 

@@ -21,7 +21,7 @@ NODES = [*REPLICAS, *GATEWAYS, "operator"]
 HOME_SITE, OTHER_SITE = "north", "south"
 FIRST_FLEET_PORT, FIRST_SERVER_PORT, FIRST_PROXY_PORT = 3000, 7400, 7600
 # Periods at the start, in seconds, in which the only faults are those of two replicas (P5).
-LATENCY_WINDOWS = {"two_liars": (0, 10), "two_paused": (10, 16)}
+LATENCY_WINDOWS = {"two_byzantine_replicas": (0, 10), "two_paused": (10, 16)}
 
 
 @dataclass(frozen=True)

@@ -60,8 +60,8 @@ class Run:
         settings = {"seed": deployment.seed, "is_small": deployment.is_small, "fault_kinds": kinds}
         if servers:
             servers.copy_disks()
-            servers.restart_liars(behaviours)
-            settings |= {"liars": servers.liars, "behaviours": behaviours}
+            servers.restart_byzantine_replicas(behaviours)
+            settings |= {"byzantine_replicas": servers.byzantine_replicas, "behaviours": behaviours}
         else:
             workload.start_probes()
             settings["steady_agents"] = AGENT_IDS[:STEADY_AGENT_COUNT]
@@ -73,7 +73,12 @@ class Run:
             sleep_until(start_at + pause_start_s)
             if servers:
                 servers.inject_fault(
-                    Fault("pause_liars", servers.liars, pause_end_s - pause_start_s, behaviours)
+                    Fault(
+                        "pause_byzantine_replicas",
+                        servers.byzantine_replicas,
+                        pause_end_s - pause_start_s,
+                        behaviours,
+                    )
                 )
             sleep_until(start_at + pause_end_s + WINDOW_GAP_S)
         workload.start_client_faults()
@@ -92,11 +97,13 @@ class Run:
     def _inject_faults(
         self, servers: Servers, kinds: list[str], agents: list[Agent], end_at: float
     ) -> None:
-        for index, fault in enumerate(generate_faults(self.deployment.seed, kinds, servers.liars)):
+        for index, fault in enumerate(
+            generate_faults(self.deployment.seed, kinds, servers.byzantine_replicas)
+        ):
             if index >= len(kinds) and time.time() + fault.duration_s + WINDOW_GAP_S > end_at:
                 return
             print(fault, flush=True)
-            servers.restart_liars(fault.behaviours)
+            servers.restart_byzantine_replicas(fault.behaviours)
             servers.inject_fault(fault)
             if not self._record_recovery(fault.kind, agents):
                 return
@@ -106,7 +113,7 @@ class Run:
         if not health or not self.servers:
             return bool(health and health["has_quorum"])
         return all(
-            replica["state"] == "ready" or name in self.servers.liars
+            replica["state"] == "ready" or name in self.servers.byzantine_replicas
             for name, replica in zip(REPLICAS, health["replicas"], strict=True)
         )
 

@@ -14,13 +14,19 @@ ALL_KINDS = [
 ]
 # The kinds that the caller must inject in a run on separate hosts.
 EXTERNAL_KINDS = [
-    *("pause_liars", "pause_quorum", "isolate_quorum", "partition", "bridged_partition"),
+    *(
+        "pause_byzantine_replicas",
+        "pause_quorum",
+        "isolate_quorum",
+        "partition",
+        "bridged_partition",
+    ),
     *("empty_disk", "kill_gateways", "power_loss_all"),
 ]
 BEHAVIOURS = [
     *("sign_stale_state", "acknowledge_early", "sign_future_expiry", "equivocate"),
     *("censor_revocations", "forge_decisions", "replay_decisions", "false_history"),
-    *("false_height", "lie_about_time", "withhold_signatures", "intermittent_signatures"),
+    *("false_height", "falsify_time", "withhold_signatures", "intermittent_signatures"),
     *("invalid_signatures", "delay_messages", "replay_messages", "flood_messages"),
     "malform_messages",
 ]
@@ -36,8 +42,8 @@ class Fault:
     behaviours: list[str]
 
 
-def choose_liars(seed: int, liar_count: int) -> list[str]:
-    return random.Random(f"{seed}/liars").sample(REPLICAS, liar_count)
+def choose_byzantine_replicas(seed: int, byzantine_count: int) -> list[str]:
+    return random.Random(f"{seed}/liars").sample(REPLICAS, byzantine_count)
 
 
 def choose_behaviours(generator: random.Random) -> list[str]:
@@ -46,8 +52,8 @@ def choose_behaviours(generator: random.Random) -> list[str]:
     return generator.sample(BEHAVIOURS, 3)
 
 
-def choose_fault(kind: str, liars: list[str], generator: random.Random) -> Fault:
-    correct = [replica for replica in REPLICAS if replica not in liars]
+def choose_fault(kind: str, byzantine_replicas: list[str], generator: random.Random) -> Fault:
+    correct = [replica for replica in REPLICAS if replica not in byzantine_replicas]
     duration_s, behaviours = generator.uniform(0.5, 4), choose_behaviours(generator)
     match kind:
         case "kill" | "pause":
@@ -61,8 +67,8 @@ def choose_fault(kind: str, liars: list[str], generator: random.Random) -> Fault
         case "kill_gateways" | "pause_gateways":
             nodes = generator.choice([GATEWAYS[:2], GATEWAYS[::2], GATEWAYS[1::2]])
         case "bridged_partition":
-            # The liars reach both sides: one side commits, and the other is one signature short
-            # of certifying the old state.
+            # The Byzantine replicas reach both sides: one side commits, and the other is one
+            # signature short of certifying the old state.
             nodes = generator.sample(correct, 2) + GATEWAYS[::2]
             duration_s, behaviours = generator.uniform(5, 6), STALE_LEASE_BEHAVIOURS
         case "partition" | "one_way_partition":
@@ -73,9 +79,9 @@ def choose_fault(kind: str, liars: list[str], generator: random.Random) -> Fault
     return Fault(kind, nodes, duration_s, behaviours)
 
 
-def generate_faults(seed: int, kinds: list[str], liars: list[str]) -> Iterator[Fault]:
+def generate_faults(seed: int, kinds: list[str], byzantine_replicas: list[str]) -> Iterator[Fault]:
     """Yield rounds without end. Each has every one of `kinds`, in random order."""
     generator = random.Random(f"{seed}/faults")
     while True:
         for kind in generator.sample(kinds, len(kinds)):
-            yield choose_fault(kind, liars, generator)
+            yield choose_fault(kind, byzantine_replicas, generator)

@@ -15,8 +15,9 @@ from audit.recorder.processes import Loops, Processes
 from audit.recorder.schedule import Fault
 from audit.recorder.workload import CONTENDED_IDS
 
-# A restarted liar is correct for at least this long, so that it recovers and has state to sign.
-LIAR_RECOVERY_S = 1
+# A restarted Byzantine replica is correct for at least this long, so that it recovers and has
+# state to sign.
+BYZANTINE_RECOVERY_S = 1
 
 
 @dataclass
@@ -27,7 +28,7 @@ class Servers:
     network: Network
     cli: CommandLine
     writer: HistoryWriter
-    liars: list[str]
+    byzantine_replicas: list[str]
 
     def start_servers(self, names: list[str]) -> None:
         """Start or restart `names` as correct servers."""
@@ -36,13 +37,15 @@ class Servers:
             config = self.deployment.get_config_path(name)
             self.processes.start_process(name, ["qlease", role, "--config", config])
 
-    def restart_liars(self, behaviours: list[str]) -> None:
-        """Return at the moment when the liars begin `behaviours`."""
-        start_at = math.ceil(time.time()) + LIAR_RECOVERY_S
+    def restart_byzantine_replicas(self, behaviours: list[str]) -> None:
+        """Return at the moment when the Byzantine replicas begin `behaviours`."""
+        start_at = math.ceil(time.time()) + BYZANTINE_RECOVERY_S
         options = [f"--start-at={start_at}", *(f"--behaviours={name}" for name in behaviours)]
-        for liar in self.liars:
-            config = f"--config={self.deployment.get_config_path(liar)}"
-            self.processes.start_process(liar, ["qlease-chaos", "replica", config, *options])
+        for byzantine_replica in self.byzantine_replicas:
+            config = f"--config={self.deployment.get_config_path(byzantine_replica)}"
+            self.processes.start_process(
+                byzantine_replica, ["qlease-chaos", "replica", config, *options]
+            )
         time.sleep(max(0, start_at - time.time()))
 
     def inject_fault(self, fault: Fault) -> None:
@@ -90,7 +93,7 @@ class Servers:
 
     @contextmanager
     def _partition_nodes(self, fault: Fault) -> Iterator[None]:
-        bridges = self.liars if fault.kind == "bridged_partition" else []
+        bridges = self.byzantine_replicas if fault.kind == "bridged_partition" else []
         others = [node for node in NODES if node not in fault.nodes + bridges]
         self.network.block_traffic(others, fault.nodes)
         if fault.kind != "one_way_partition":
@@ -108,16 +111,16 @@ class Servers:
             shutil.copytree(directory / "old-data", directory / "data")
         self.processes.start_process(replica)
         yield
-        # The replica has faced the liars. It is a third fault, and R6 lets it rejoin only with
-        # five working peers, so recovery is not promised until they stop lying.
-        self.start_servers(self.liars)
+        # The replica has faced the Byzantine replicas. It is a third fault, and R6 lets it
+        # rejoin only with five working peers, so recovery is not promised until they are correct.
+        self.start_servers(self.byzantine_replicas)
 
     @contextmanager
     def _replace_replica(self, fault: Fault) -> Iterator[None]:
         """Follow docs/deployment.md, which requires five working replicas among the other six."""
         [replica] = fault.nodes
         directory = self.deployment.directory / replica
-        self.start_servers(self.liars)
+        self.start_servers(self.byzantine_replicas)
         self.processes.kill_process(replica)
         shutil.rmtree(directory / "data")
         for path in [*directory.glob("*.key*"), directory / "replica.pub"]:

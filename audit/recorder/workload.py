@@ -93,7 +93,8 @@ class Workload:
         self.loops.start_task(self._rotate_keys_periodically)
 
     def _rotate_keys_periodically(self) -> None:
-        # A liar's forgeries are valid only in the first epoch, so separate hosts prolong it.
+        # A Byzantine replica's forgeries are valid only in the first epoch, so separate hosts
+        # prolong it.
         delay_s = self.deployment.duration_s / 2 if self.deployment.server_hosts else 0
         self.loops.stop_event.wait(delay_s)
         while not self.loops.stop_event.wait((self.deployment.duration_s - delay_s) / 9):

@@ -11,7 +11,7 @@ WALL_OFFSET_S = 1000
 FAULT_FILE = f"""
 format_version = 1
 clock_error_ms = 50
-liars = ["replica-6"]
+byzantine_replicas = ["replica-6"]
 
 [[faults]]
 kind = "power_loss_all"
@@ -100,7 +100,7 @@ def test_only_a_pending_revocation_counts_as_interrupted(end_s: int, expected_co
     ("old", "new", "message"),
     [
         ("format_version = 1", "format_version = 2", "expected 1"),
-        ("liars", "liar", "unknown key"),
+        ("byzantine_replicas", "byzantine_replica", "unknown key"),
         ("start", "begin", "unknown key"),
         ("power_loss_all", "power_off", "kind must be"),
         ("replica-3", "replica-2", "at least 7 replicas"),

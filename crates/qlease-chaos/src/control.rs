@@ -45,7 +45,8 @@ pub(crate) enum Behaviour {
     ReplayDecisions,
     FalseHistory,
     FalseHeight,
-    LieAboutTime,
+    #[serde(alias = "lie_about_time")]
+    FalsifyTime,
     WithholdSignatures,
     IntermittentSignatures,
     InvalidSignatures,

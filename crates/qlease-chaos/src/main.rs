@@ -36,7 +36,7 @@ struct Cli {
 enum Command {
     /// Run a scenario against a new local cluster, and check the promises
     Run(RunArguments),
-    /// Run one replica that lies by itself, for a cluster on several hosts
+    /// Run one standalone Byzantine replica, for a cluster on several hosts
     Replica(ReplicaArguments),
     #[command(hide = true)]
     Gateway {

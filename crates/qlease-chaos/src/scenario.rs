@@ -57,7 +57,8 @@ pub(crate) enum ChaosKind {
     },
     DuplicateProcess {},
     Partition(Partition),
-    LyingGateways(LyingGateways),
+    #[serde(alias = "lying_gateways")]
+    ByzantineGateways(ByzantineGateways),
     CompromisedRobots(CompromisedRobots),
     ConflictingDecisions {
         robots: RobotSelector,
@@ -128,7 +129,7 @@ pub(crate) enum Endpoint {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct LyingGateways {
+pub(crate) struct ByzantineGateways {
     pub(crate) gateways: Vec<GatewaySelector>,
     pub(crate) behaviours: Vec<GatewayBehaviour>,
     #[serde(default = "get_constant::<DEFAULT_DELAY_MS>")]
@@ -220,7 +221,7 @@ impl ChaosKind {
     pub(crate) fn list_evidence_keys(&self) -> Vec<&'static str> {
         match self {
             Self::Byzantine(fault) => fault.behaviours.iter().map(Into::into).collect(),
-            Self::LyingGateways(fault) => fault.behaviours.iter().map(Into::into).collect(),
+            Self::ByzantineGateways(fault) => fault.behaviours.iter().map(Into::into).collect(),
             Self::CompromisedRobots(fault) => fault.behaviours.iter().map(Into::into).collect(),
             Self::Crash(_) => vec!["killed_processes"],
             Self::PowerLoss { .. } => vec!["interrupted_syncs"],

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The knowledge of an adversary who saw every replica's traffic and holds the liars' keys.
+/// The knowledge of an adversary who saw every replica's traffic and holds the Byzantine replicas' keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignaturePool {
     /// Replicas whose keys sign any header with any expiry.

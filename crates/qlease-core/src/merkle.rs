@@ -114,7 +114,7 @@ impl MerkleTree {
 
         let level_count = (last_index + 1).next_power_of_two().ilog2() as usize + 1;
         if level_count > self.levels.len() {
-            // The previous root gains ancestors, which lie on the path of leaf 0.
+            // The previous root gains ancestors, which are on the path of leaf 0.
             dirty_indexes.insert(0, 0);
         }
         self.levels.resize_with(level_count, Vec::new);

@@ -18,7 +18,7 @@ use crate::network::corrupt_message;
 use crate::process::replica::ReplicaProcess;
 use crate::process::{decode_frame, encode_frame};
 
-const TIME_LIE: Duration = Duration::from_secs(3600);
+const FALSE_TIME_OFFSET: Duration = Duration::from_secs(3600);
 
 /// What the Byzantine replicas do. The default is to follow the protocol.
 #[derive(Clone, Copy, Debug, Default)]
@@ -96,7 +96,7 @@ impl Adversary {
             PeerMessage::ClockReply { sent_at, time } if self.behaviour.lies_about_time => {
                 PeerMessage::ClockReply {
                     sent_at,
-                    time: time - TIME_LIE,
+                    time: time - FALSE_TIME_OFFSET,
                 }
             }
             PeerMessage::Consensus(message @ Message::Proposal { .. })
@@ -137,7 +137,7 @@ impl Adversary {
                     bundle,
                     replica,
                     header_hash,
-                    attestation.expiry + TIME_LIE,
+                    attestation.expiry + FALSE_TIME_OFFSET,
                 );
                 FeedMessage::Attestation {
                     header_hash,
@@ -145,7 +145,7 @@ impl Adversary {
                 }
             }
             FeedMessage::Time { nonce_root, time } if self.behaviour.lies_about_time => {
-                let false_time: WallTime = time.time - TIME_LIE;
+                let false_time: WallTime = time.time - FALSE_TIME_OFFSET;
                 let statement = TimeStatement::new(bundle, replica, nonce_root, false_time);
                 FeedMessage::Time {
                     nonce_root,

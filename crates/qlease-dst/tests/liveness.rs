@@ -7,7 +7,7 @@ use qlease_checker::Action;
 use qlease_dst::{Behaviour, Conditions, Fault, Operation, Setup, Simulation};
 
 #[test]
-fn revocation_is_acknowledged_within_3_s_with_two_liars_next_in_line() -> Result<()> {
+fn revocation_is_acknowledged_within_3_s_with_two_byzantine_replicas_next_in_line() -> Result<()> {
     // Silence, censorship, equivocation, and equivocation with selective delivery.
     let probabilities = [(1.0, 0.0), (0.0, 1.0), (0.0, 0.5), (0.3, 0.3)];
     for (seed, (drop_probability, equivocation_probability)) in

@@ -106,7 +106,7 @@ fn r3_no_acknowledgement_while_three_correct_replicas_attest_old_state() -> Resu
 }
 
 #[test]
-fn r4_two_lagging_replicas_and_two_liars_cannot_certify_old_state() -> Result<()> {
+fn r4_two_lagging_replicas_and_two_byzantine_replicas_cannot_certify_old_state() -> Result<()> {
     let mut simulation = start_simulation(SIGNATURES_ONLY)?;
     inject_at_replicas(&mut simulation, [3, 4], Fault::HideCommits)?;
     inject_at_replicas(&mut simulation, 0..3, |node| {

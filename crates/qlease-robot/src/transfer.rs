@@ -1,6 +1,6 @@
 //! The download of one object from whichever gateway delivers it first.
 //!
-//! A transfer has an independent [`Exchange`] with each gateway, so that a dead, slow or lying
+//! A transfer has an independent [`Exchange`] with each gateway, so that a dead, slow or Byzantine
 //! gateway cannot disturb the download from another. It asks the primary gateway at once, and probes
 //! the backups when the primary times out, refuses, sends an invalid object or takes
 //! [`BACKUP_DELAY`]. It retries until its owner drops it.

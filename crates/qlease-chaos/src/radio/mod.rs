@@ -1,12 +1,12 @@
 //! Faults that act on datagrams at a robot's radio.
 //!
-//! A gateway holds no key, so to its robots a lying gateway is the same as a correct one whose
+//! A gateway holds no key, so to its robots a Byzantine gateway is the same as a correct one whose
 //! datagrams are altered on arrival.
 
+mod byzantine_gateway;
 mod compromised_robot;
 mod flood;
 mod forgery;
-mod lying_gateway;
 
 use std::net::SocketAddr;
 
@@ -14,10 +14,10 @@ use qlease_cluster::Node;
 use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RobotIndex, RunContext, RunTime};
 
+use self::byzantine_gateway::ByzantineGateway;
 pub(crate) use self::compromised_robot::ACCEPTED_FORGERY_KEY;
 use self::compromised_robot::CompromisedRobot;
 pub(crate) use self::flood::RequestFlood;
-use self::lying_gateway::LyingGateway;
 use crate::evidence::EvidenceLog;
 use crate::scenario::{ChaosFault, ChaosKind};
 
@@ -47,7 +47,7 @@ pub(crate) fn create_hook(
                     evidence,
                 )));
             }
-            ChaosKind::LyingGateways(settings) => {
+            ChaosKind::ByzantineGateways(settings) => {
                 let (site, scenario) = (world.find_site(robot), world.scenario());
                 for index in 0..scenario.cluster.gateways_per_site.into() {
                     if settings
@@ -56,7 +56,7 @@ pub(crate) fn create_hook(
                         .any(|selector| selector.matches_gateway(&scenario.sites[site].name, index))
                     {
                         let address = context.cluster.get_address(Node::Gateway { site, index });
-                        hooks.push(Box::new(LyingGateway::new(
+                        hooks.push(Box::new(ByzantineGateway::new(
                             address,
                             &settings,
                             period.clone(),

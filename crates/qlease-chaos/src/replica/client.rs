@@ -106,7 +106,7 @@ impl ClientTraffic {
                 if behaviours.begin_action(Behaviour::FalseHeight) {
                     status.height = Height(u64::MAX);
                 }
-                if behaviours.begin_action(Behaviour::LieAboutTime) {
+                if behaviours.begin_action(Behaviour::FalsifyTime) {
                     status.wall_time = falsify_time(status.wall_time);
                 }
             }

@@ -121,7 +121,7 @@ impl Feed {
                     .unwrap_or(message);
             }
             FeedMessage::Time { nonce_root, time }
-                if behaviours.begin_action(Behaviour::LieAboutTime) =>
+                if behaviours.begin_action(Behaviour::FalsifyTime) =>
             {
                 *time = signer.sign_time(*nonce_root, falsify_time(time.time));
             }

@@ -1,4 +1,4 @@
-//! A replica process: the product's replica in an environment that can fail and lie.
+//! A replica process: the product's replica in an environment that can fail and falsify frames.
 //!
 //! The core always runs the correct protocol. A Byzantine replica rewrites the core's frames and
 //! signs the results with the replica's real keys.
@@ -191,7 +191,7 @@ impl Environment for FaultyEnvironment {
     }
 }
 
-/// Each method reports `frame` to the runner, and returns its replacements if the replica lies.
+/// Each method reports `frame` to the runner, and returns its replacements if the replica is Byzantine.
 impl FaultyEnvironment {
     fn rewrite_feed_frame(
         &self,

@@ -61,9 +61,7 @@ pub(super) fn rewrite_message(
         PeerMessage::Chunk(chunk) if should_falsify_history() => {
             chunk.records.pop();
         }
-        PeerMessage::ClockReply { time, .. }
-            if behaviours.begin_action(Behaviour::LieAboutTime) =>
-        {
+        PeerMessage::ClockReply { time, .. } if behaviours.begin_action(Behaviour::FalsifyTime) => {
             *time = falsify_time(*time)
         }
         PeerMessage::Closing(..) if behaviours.should_withhold_signature() => return Vec::new(),

@@ -197,7 +197,7 @@ impl<'a> FaultRun<'a> {
             ChaosKind::DuplicateProcess {} => self.duplicate_replicas().await?,
             ChaosKind::Partition(settings) => self.partition_network(settings).await?,
             // The robots' hooks follow the schedule by themselves.
-            ChaosKind::LyingGateways(_) => {}
+            ChaosKind::ByzantineGateways(_) => {}
             ChaosKind::CompromisedRobots(settings) => self.compromise_robots(settings).await?,
             ChaosKind::ConflictingDecisions { robots } => self.submit_conflicts(robots).await,
             ChaosKind::FillHistory { decision_count } => self.fill_history(*decision_count).await,

@@ -44,7 +44,7 @@ impl FaultRun<'_> {
         .await;
     }
 
-    /// Applies `effect` until the fault ends. Without a scheduled end, liars and wrong clocks also
+    /// Applies `effect` until the fault ends. Without a scheduled end, Byzantine replicas and wrong clocks also
     /// take part in reading the final state.
     pub(super) async fn hold_effect(&self, effect: Effect) {
         self.activate_effect(|_| effect.clone());

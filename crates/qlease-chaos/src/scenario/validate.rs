@@ -49,7 +49,7 @@ impl ChaosFault<'_> {
                     .chain(&fault.to)
                     .try_for_each(|endpoint| endpoint.resolve_node(scenario).map(drop))?;
             }
-            ChaosKind::LyingGateways(fault) => {
+            ChaosKind::ByzantineGateways(fault) => {
                 ensure!(!fault.gateways.is_empty(), "`gateways` is empty");
                 for selector in &fault.gateways {
                     scenario.validate_gateway_selector(selector)?;
@@ -75,12 +75,12 @@ impl ChaosFault<'_> {
         } = &self.target;
         let name = &self.schedule.name;
         match self.kind {
-            ChaosKind::LyingGateways(_) | ChaosKind::CompromisedRobots(_)
+            ChaosKind::ByzantineGateways(_) | ChaosKind::CompromisedRobots(_)
                 if *after_acknowledgements > 0 =>
             {
                 anyhow::bail!("kind `{name}` does not take `after_acknowledgements`")
             }
-            ChaosKind::LyingGateways(_)
+            ChaosKind::ByzantineGateways(_)
             | ChaosKind::CompromisedRobots(_)
             | ChaosKind::Partition(_)
             | ChaosKind::ConflictingDecisions { .. }

@@ -14,7 +14,7 @@ fn check_behaviour(behaviour: &str) {
         rate_per_minute = 50
         bursts = [{{ at_s = 3, duration_s = 5, count = 500, site = "north" }}]"#
     );
-    let report = Scenario::read_file("chaos/two-liars", &overrides).check_promises();
+    let report = Scenario::read_file("chaos/two-byzantine-replicas", &overrides).check_promises();
     // A larger lag means that the machine is too busy for the other figures to be valid.
     report.assert_at_most("generator/lag_p99_ms", 50.0);
     report.assert_at_most("worst_site_renewal_p99_ms", 300.0);
@@ -42,7 +42,7 @@ define_behaviour_tests!(
     replay_decisions,
     false_history,
     false_height,
-    lie_about_time,
+    falsify_time,
     withhold_signatures,
     intermittent_signatures,
     invalid_signatures,

@@ -22,7 +22,7 @@ fn create_scenario(duration_s: u32, faults: &str) -> Scenario {
 }
 
 #[test]
-fn promises_hold_with_two_liars_and_a_restart_of_all_during_a_burst() {
+fn promises_hold_with_two_byzantine_replicas_and_a_restart_of_all_during_a_burst() {
     let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let faults = r#"
         { at_s = 0, kind = "byzantine", replicas = [0, 4], behaviours = ["sign_stale_state", "sign_future_expiry", "acknowledge_early", "equivocate"] },
@@ -37,7 +37,7 @@ fn promises_hold_with_two_liars_and_a_restart_of_all_during_a_burst() {
 
 /// The negative control: one fault more than the protocol tolerates must be detected.
 #[test]
-fn checker_assembles_a_wrong_lease_from_three_liars_and_two_lagging_replicas() {
+fn checker_assembles_a_wrong_lease_from_three_byzantine_replicas_and_two_lagging_replicas() {
     let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let faults = r#"
         { at_s = 0, kind = "byzantine", replicas = [0, 1, 2], behaviours = ["sign_stale_state"] },
@@ -62,8 +62,8 @@ fn invalid_faults_are_refused_with_their_cause() {
     for (keys, expected) in [
         (r#"kind = "earthquake""#, "earthquake"),
         (
-            r#"kind = "byzantine", replicas = [1], behaviours = ["lie"]"#,
-            "unknown variant `lie`",
+            r#"kind = "byzantine", replicas = [1], behaviours = ["unknown"]"#,
+            "unknown variant `unknown`",
         ),
         (
             r#"kind = "byzantine", replicas = [1], behaviours = []"#,

@@ -20,8 +20,8 @@ define_scenario_tests!(
     compromised_robots,
     conflicting_decisions,
     cut_off_robots,
-    liars_then_restart,
-    lying_gateways,
+    byzantine_then_restart,
+    byzantine_gateways,
     maintenance,
     missed_replacements,
     partitions,
@@ -29,7 +29,7 @@ define_scenario_tests!(
     replaced_peers,
     replica_clocks,
     robot_clocks,
-    two_liars,
+    two_byzantine_replicas,
     every_behaviour
 );
 

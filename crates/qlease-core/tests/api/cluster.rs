@@ -56,7 +56,7 @@ fn bundle_needs_3f_plus_1_distinct_replicas() {
 }
 
 #[test]
-fn two_liars_cannot_move_quorum_time_outside_the_correct_readings() {
+fn two_byzantine_replicas_cannot_move_quorum_time_outside_the_correct_readings() {
     let cluster = TestCluster::new(1);
     let nonces = [1, 2, 3].map(|byte| TimeNonce([byte; 16]));
     let batch = MerkleTree::from_leaves(nonces.iter().map(TimeNonce::compute_leaf_hash));

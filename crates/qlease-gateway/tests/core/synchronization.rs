@@ -89,7 +89,7 @@ fn skipped_versions_can_move_a_robot_to_a_lower_index() {
 }
 
 #[test]
-fn gap_is_repaired_despite_silent_and_lying_snapshot_sources() {
+fn gap_is_repaired_despite_silent_and_byzantine_snapshot_sources() {
     let (mut harness, mut robot) = (Harness::with_grants(), TestRobot::new(9));
     harness.renew_lease(&mut robot).unwrap();
     harness.commit_version(3..4, []);
@@ -97,13 +97,13 @@ fn gap_is_repaired_despite_silent_and_lying_snapshot_sources() {
     let snapshot = harness.snapshot.clone();
 
     let silent = wait_for_snapshot_request(&mut harness, 0);
-    let lying = wait_for_snapshot_request(&mut harness, 200);
+    let byzantine = wait_for_snapshot_request(&mut harness, 200);
     let mut false_snapshot = snapshot.clone();
     false_snapshot.grants.push(create_grant(3));
-    let result = harness.send_feed_message(lying, FeedMessage::Snapshot(false_snapshot));
+    let result = harness.send_feed_message(byzantine, FeedMessage::Snapshot(false_snapshot));
     assert!(matches!(result, Err(FeedError::GrantMismatch { .. })));
     let correct = wait_for_snapshot_request(&mut harness, 0);
-    assert!(correct != silent && correct != lying);
+    assert!(correct != silent && correct != byzantine);
 
     // The site changes again before the snapshot arrives.
     harness.revoke_grants(4..5);

@@ -2,7 +2,7 @@
 //!
 //! The clock starts untrusted. It becomes trusted when 2f peers agree with it, and untrusted when
 //! it steps or when f + 1 peers find it off in the same direction. Among 3f peers, f + 1 includes a
-//! correct one, so f liars can neither stop a correct replica nor confirm a wrong clock.
+//! correct one, so f Byzantine replicas can neither stop a correct replica nor confirm a wrong clock.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -186,7 +186,7 @@ mod tests {
     }
 
     #[test]
-    fn r7_two_liars_neither_stop_a_correct_clock_nor_support_a_wrong_one() {
+    fn r7_two_byzantine_replicas_neither_stop_a_correct_clock_nor_support_a_wrong_one() {
         let mut monitor = ClockMonitor::new(START, 2);
         assert!(report_offsets(&mut monitor, &[0, 0, 0, 0]));
         assert!(report_offsets(&mut monitor, &[HOUR_MS, HOUR_MS]));

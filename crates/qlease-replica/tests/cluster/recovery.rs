@@ -170,7 +170,7 @@ fn r6_false_heights_marks_and_blocks_do_not_stall_recovery() {
 }
 
 #[test]
-fn pruned_blocks_are_replaced_by_a_snapshot_that_two_liars_cannot_falsify() {
+fn pruned_blocks_are_replaced_by_a_snapshot_that_two_byzantine_replicas_cannot_falsify() {
     for corrupts_manifest in [false, true] {
         let mut cluster = Cluster::with_options(|options| options.retained_block_count = 5);
         cluster.kill_nodes(&[6]);
@@ -240,7 +240,7 @@ fn peer_that_serves_one_block_at_a_time_does_not_slow_catch_up() {
 }
 
 #[test]
-fn two_liars_and_an_empty_replica_do_not_make_a_current_replica_request_a_snapshot() {
+fn two_byzantine_replicas_and_an_empty_replica_do_not_make_a_current_replica_request_a_snapshot() {
     let mut cluster = Cluster::new();
     cluster.filter = Box::new(|sender, _, message| {
         match (sender, message) {

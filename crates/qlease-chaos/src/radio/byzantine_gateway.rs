@@ -1,4 +1,4 @@
-//! What one robot receives from one lying gateway.
+//! What one robot receives from one Byzantine gateway.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -12,7 +12,7 @@ use qlease_sim::{HookActions, RobotHook, RunTime};
 
 use crate::evidence::FaultEvidence;
 use crate::mutation::malform_message;
-use crate::scenario::{GatewayBehaviour, LyingGateways};
+use crate::scenario::{ByzantineGateways, GatewayBehaviour};
 
 /// A made-up reply arrives this long after its request, sooner than any true one on a radio.
 const FALSE_REPLY_DELAY: Duration = Duration::from_millis(2);
@@ -31,7 +31,7 @@ const FALSE_REASONS: [RefusalReason; 6] = [
     RefusalReason::Pending,
 ];
 
-pub(super) struct LyingGateway {
+pub(super) struct ByzantineGateway {
     address: SocketAddr,
     behaviours: Vec<GatewayBehaviour>,
     reply_delay: Duration,
@@ -44,10 +44,10 @@ pub(super) struct LyingGateway {
     next_hint_at: RunTime,
 }
 
-impl LyingGateway {
+impl ByzantineGateway {
     pub(super) fn new(
         address: SocketAddr,
-        fault: &LyingGateways,
+        fault: &ByzantineGateways,
         period: Range<RunTime>,
         evidence: FaultEvidence,
     ) -> Self {
@@ -95,7 +95,7 @@ impl LyingGateway {
     }
 }
 
-impl RobotHook for LyingGateway {
+impl RobotHook for ByzantineGateway {
     fn intercept_outbound(
         &mut self,
         now: RunTime,
