@@ -32,12 +32,12 @@ impl Default for Rules {
         let timing = Timing::default();
         let to_ms = |duration: Duration| duration.as_millis() as i32;
         Self {
-            lease_duration_ms: to_ms(timing.lease_duration()),
-            revocation_bound_ms: to_ms(timing.revocation_bound()),
-            receipt_delay_ms: to_ms(timing.receipt_delay()),
+            lease_duration_ms: to_ms(timing.get_lease_duration()),
+            revocation_bound_ms: to_ms(timing.get_revocation_bound()),
+            receipt_delay_ms: to_ms(timing.get_receipt_delay()),
             replica_clock_error_ms: to_ms(REPLICA_CLOCK_ERROR),
-            robot_clock_error_ms: to_ms(timing.drift_allowance()),
-            drift_allowance_ms: to_ms(timing.drift_allowance()),
+            robot_clock_error_ms: to_ms(timing.get_drift_allowance()),
+            drift_allowance_ms: to_ms(timing.get_drift_allowance()),
             chain_lead_ms: 0,
             receipt_quorum: 5,
             attestation_quorum: 5,

@@ -193,7 +193,10 @@ fn create_encoding_vectors(cluster: &TestCluster) -> Vec<Vector> {
 fn sign_lease(cluster: &TestCluster, expiries_ms: &[u64], chain_length: Option<u16>) -> Lease {
     let mut lease = cluster.create_lease(NOW);
     let header_hash = lease.certificate.header.compute_hash();
-    let signers = cluster.bundle.replica_ids().zip(&cluster.attestation_keys);
+    let signers = cluster
+        .bundle
+        .iter_replica_ids()
+        .zip(&cluster.attestation_keys);
     let entries = signers
         .zip(expiries_ms)
         .map(|((replica, key), &expiry_ms)| {

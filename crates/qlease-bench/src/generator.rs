@@ -175,7 +175,7 @@ impl Generator {
     ) -> Result<Measurement> {
         let (start, interval_us) = (
             read_wall_time(),
-            Timing::default().renewal_interval().as_micros() as usize,
+            Timing::default().get_renewal_interval().as_micros() as usize,
         );
         let mut receiver = BatchSocket::new(self.socket.try_clone()?, &UdpConfig::default());
         let mut sent_count = 0;
@@ -273,7 +273,7 @@ impl Generator {
                         .take()
                         .filter(|_| robot.fragment_count == summary.fragment_count)
                     {
-                        let issue_time = summary.expiry - Timing::default().lease_duration();
+                        let issue_time = summary.expiry - Timing::default().get_lease_duration();
                         self.measurement.record_latency(
                             now.saturating_duration_since(due_time.min(issue_time)),
                         );

@@ -28,7 +28,7 @@ pub fn run_benchmark() -> Result<()> {
                 .verify(&create_statement(index), &attestation.signature)?;
         }
         let verify_duration = start.elapsed() / MESSAGE_COUNT;
-        let quorum_bytes = codec::encode(&attestations[..bundle.quorum_size()]).len();
+        let quorum_bytes = codec::encode(&attestations[..bundle.get_quorum_size()]).len();
         println!(
             "suite={suite} quorum_bytes={quorum_bytes} sign={sign_duration:.1?} verify={verify_duration:.1?}"
         );

@@ -185,7 +185,7 @@ pub(crate) enum OperatorResponse {
 impl<'a> ChaosFault<'a> {
     /// Parses and validates `schedule`, an element of the faults of `world`.
     pub(crate) fn parse(world: &World, schedule: &'a Fault) -> anyhow::Result<Self> {
-        let mut faults = world.scenario().faults.iter();
+        let mut faults = world.get_scenario().faults.iter();
         let index = faults
             .position(|fault| std::ptr::eq(fault, schedule))
             .context("the fault is not in the scenario")?;
@@ -202,14 +202,14 @@ impl<'a> ChaosFault<'a> {
             target: target.try_into()?,
             kind: tagged.try_into()?,
         };
-        fault.validate_values(world.scenario())?;
+        fault.validate_values(world.get_scenario())?;
         Ok(fault)
     }
 
     /// Returns this binary's faults in a validated `world`.
     pub(crate) fn list_faults(world: &'a World) -> impl Iterator<Item = Self> {
         world
-            .scenario()
+            .get_scenario()
             .faults
             .iter()
             .filter_map(|schedule| Self::parse(world, schedule).ok())

@@ -125,7 +125,7 @@ impl Client {
             store.remove_superseded_decisions(change.create_superseded_predicate());
         }
         let effective_at =
-            qlease_clock::read_wall_time() + self.get_trust_bundle().timing.revocation_bound();
+            qlease_clock::read_wall_time() + self.get_trust_bundle().timing.get_revocation_bound();
         change.create_report(&format_time(effective_at))
     }
 

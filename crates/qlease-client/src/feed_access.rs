@@ -59,7 +59,7 @@ impl Client {
             self.list_sites(),
             self.collect_subscriptions()
         )?;
-        let fault_count_max = self.get_trust_bundle().fault_count_max();
+        let fault_count_max = self.get_trust_bundle().get_fault_count_max();
         Ok(FeedAccess::new(
             is_key_required,
             records,
@@ -84,7 +84,7 @@ impl Client {
             .transport
             .call_all(Request::GetSubscriptions, self.timeout);
         let mut reports = BTreeMap::new();
-        while reports.len() < call.trust_bundle().quorum_size() {
+        while reports.len() < call.get_trust_bundle().get_quorum_size() {
             if let CallEvent::Reply(reply) =
                 call.receive_event().await.map_err(ClientError::NoQuorum)?
                 && let Response::Subscriptions(subscriptions) = reply.response

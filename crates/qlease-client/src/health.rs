@@ -86,7 +86,7 @@ impl Client {
     /// Like a read, it waits up to the client's timeout for a quorum. Once a quorum is ready, the
     /// other replicas get as long again, and at least 1.5 s.
     pub async fn get_cluster_health(&self) -> ClusterHealth {
-        self.collect_health(self.get_trust_bundle().quorum_size())
+        self.collect_health(self.get_trust_bundle().get_quorum_size())
             .await
     }
 
@@ -101,7 +101,7 @@ impl Client {
         let cancellation = watch::Sender::new(());
         let mut probes: FuturesUnordered<_> = self
             .get_trust_bundle()
-            .replica_ids()
+            .iter_replica_ids()
             .map(|replica_id| self.probe_replica(replica_id, cancellation.subscribe()))
             .collect();
         let (mut replicas, mut ready_count) = (Vec::new(), 0);
@@ -294,7 +294,7 @@ impl ClusterHealth {
         };
         let mut heights: Vec<_> = statuses().map(|(_, status)| status.height).collect();
         heights.sort_unstable();
-        let height = heights.into_iter().nth_back(bundle.fault_count_max());
+        let height = heights.into_iter().nth_back(bundle.get_fault_count_max());
         let find_accusers = |accused_id| {
             let accusers = statuses().filter(|(_, status)| {
                 status
@@ -304,7 +304,7 @@ impl ClusterHealth {
             });
             accusers.map(|(accuser_id, _)| accuser_id).collect()
         };
-        let accusers: Vec<Vec<_>> = bundle.replica_ids().map(find_accusers).collect();
+        let accusers: Vec<Vec<_>> = bundle.iter_replica_ids().map(find_accusers).collect();
         for (replica, accused_by) in replicas.iter_mut().zip(accusers) {
             let own_height = replica.status.as_ref().map(|status| status.height);
             replica.lag = height
@@ -317,16 +317,16 @@ impl ClusterHealth {
             .filter(|replica| replica.state == ReplicaState::Ready);
         let ready_count = ready.clone().count();
         let correct_count = ready
-            .filter(|replica| replica.accused_by.len() <= bundle.fault_count_max())
+            .filter(|replica| replica.accused_by.len() <= bundle.get_fault_count_max())
             .count();
         Self {
             cluster_id: bundle.cluster,
             epoch: bundle.epoch,
             height,
             ready_count,
-            quorum_size: bundle.quorum_size(),
-            has_quorum: ready_count >= bundle.quorum_size(),
-            tolerable_failure_count: correct_count.saturating_sub(bundle.quorum_size()),
+            quorum_size: bundle.get_quorum_size(),
+            has_quorum: ready_count >= bundle.get_quorum_size(),
+            tolerable_failure_count: correct_count.saturating_sub(bundle.get_quorum_size()),
             replicas,
         }
     }

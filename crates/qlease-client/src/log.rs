@@ -96,7 +96,7 @@ pub(crate) struct LogReader<'a> {
 
 impl<'a> LogReader<'a> {
     pub(crate) fn new(client: &'a Client, first_sequence: u64, last_sequence: u64) -> Self {
-        let replica_ids = client.get_trust_bundle().replica_ids().collect();
+        let replica_ids = client.get_trust_bundle().iter_replica_ids().collect();
         Self {
             client,
             next_sequence: first_sequence.max(1),

@@ -142,14 +142,14 @@ impl Client {
             match reply.response {
                 Response::Answer(answer) => {
                     if let Some(result) =
-                        answers.add_answer(reply.replica_id, answer, call.trust_bundle())
+                        answers.add_answer(reply.replica_id, answer, call.get_trust_bundle())
                     {
                         self.is_key_confirmed.store(true, Ordering::Relaxed);
                         return Ok(result);
                     }
                 }
                 Response::Rejected(rejection) => rejections
-                    .add_rejection(reply.replica_id, rejection, call.trust_bundle())
+                    .add_rejection(reply.replica_id, rejection, call.get_trust_bundle())
                     .map_err(ClientError::Rejected)?,
                 _ => {}
             }

@@ -46,10 +46,10 @@ impl AnswerCollector {
 
         let mut heights: Vec<_> = self.lowest_heights.values().copied().collect();
         heights.sort_unstable();
-        let height_bound = *heights.get(bundle.quorum_size() - 1)?;
+        let height_bound = *heights.get(bundle.get_quorum_size() - 1)?;
         let is_established = self.count_replicas(result_hash, height_bound)
-            > bundle.fault_count_max()
-            || self.count_replicas(result_hash, Height(0)) >= bundle.quorum_size();
+            > bundle.get_fault_count_max()
+            || self.count_replicas(result_hash, Height(0)) >= bundle.get_quorum_size();
         is_established.then_some(answer.result)
     }
 
@@ -77,7 +77,8 @@ impl RejectionCollector {
         bundle: &TrustBundle,
     ) -> Result<(), Rejection> {
         self.0.insert(replica_id, rejection.clone());
-        if self.0.values().filter(|other| **other == rejection).count() >= bundle.quorum_size() {
+        if self.0.values().filter(|other| **other == rejection).count() >= bundle.get_quorum_size()
+        {
             return Err(rejection);
         }
         Ok(())

@@ -22,7 +22,7 @@ impl Client {
 
     /// Returns the newest rules version that each replica claims to support, if it answers.
     pub async fn list_supported_rules(&self) -> Vec<Option<RulesVersion>> {
-        let replica_ids = self.get_trust_bundle().replica_ids();
+        let replica_ids = self.get_trust_bundle().iter_replica_ids();
         join_all(replica_ids.map(|replica_id| self.probe_supported_rules(replica_id))).await
     }
 

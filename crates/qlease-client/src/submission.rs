@@ -248,7 +248,7 @@ impl Submission {
         match response {
             Response::Answer(_) | Response::Rejected(Rejection::RemovedOperator(_)) => {
                 self.stage.confirming_replicas.insert(replica_id);
-                if self.stage.confirming_replicas.len() > self.bundle.fault_count_max() {
+                if self.stage.confirming_replicas.len() > self.bundle.get_fault_count_max() {
                     self.is_key_confirmed = true;
                     self.stage = Stage::new(now, self.digest, &self.bundle);
                     self.events.push_back(SubmissionEvent::KeyConfirmed);
@@ -314,7 +314,7 @@ impl Submission {
     }
 
     fn update_progress(&mut self) {
-        let fault_count_max = self.bundle.fault_count_max();
+        let fault_count_max = self.bundle.get_fault_count_max();
         if self.stage.committed_replicas.len() > fault_count_max {
             self.report_progress(Progress::Committed);
         } else if self.stage.confirming_replicas.len() > fault_count_max {
@@ -344,7 +344,7 @@ impl Submission {
 impl Stage {
     fn new(now: MonotonicTime, digest: DecisionDigest, bundle: &TrustBundle) -> Self {
         Self {
-            schedule: RetrySchedule::new(now, bundle.replica_ids()),
+            schedule: RetrySchedule::new(now, bundle.iter_replica_ids()),
             deliveries: BTreeMap::new(),
             confirming_replicas: BTreeSet::new(),
             committed_replicas: BTreeSet::new(),

@@ -185,7 +185,7 @@ impl Client {
     ) -> Result<Acknowledgement, ClientError> {
         let mut channel = self
             .transport
-            .open_channel(self.get_trust_bundle().replica_ids(), false);
+            .open_channel(self.get_trust_bundle().iter_replica_ids(), false);
         let mut now = self.transport.read_time();
         let mut submission = create_submission(now, Arc::clone(&channel.trust_bundle));
         let result = 'submission: loop {

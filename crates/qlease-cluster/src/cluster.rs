@@ -40,7 +40,7 @@ impl LocalCluster {
         let gateway_keys = layout.load_or_create_gateway_keys(&spec)?;
         let trust_bundle = layout.load_or_create_cluster(&spec, &gateway_keys)?;
         let replicas = trust_bundle
-            .replica_ids()
+            .iter_replica_ids()
             .map(|replica| Node::Replica(replica.0));
         let gateways = spec.list_gateways().map(|(_, node)| node);
         let nodes: Vec<_> = replicas.chain(gateways).collect();

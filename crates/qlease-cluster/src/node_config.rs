@@ -104,7 +104,7 @@ impl LocalCluster {
                 .into()
         };
         self.get_trust_bundle()
-            .replica_ids()
+            .iter_replica_ids()
             .map(get_route)
             .collect()
     }

@@ -98,7 +98,7 @@ pub fn write_signing_key(path: &Path, key: &SigningKey) -> Result<(), ConfigErro
     check_absent(path)?;
     let file = PrivateKeyFile {
         format_version: FormatVersion,
-        suite: key.get_public_key().suite(),
+        suite: key.get_public_key().get_suite(),
         secret_seed: *key.get_seed(),
     };
     write_toml(path, &file, FileAccess::Private)

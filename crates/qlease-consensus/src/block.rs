@@ -106,7 +106,7 @@ impl CommitCertificate {
     /// Checks that a quorum of distinct `validators` precommitted `block_digest`.
     pub fn verify(&self, validators: &ValidatorSet) -> Result<(), MessageError> {
         let signers = self.signatures.iter().map(|(signer, _)| *signer);
-        validators.check_signers(signers, validators.quorum_size())?;
+        validators.check_signers(signers, validators.get_quorum_size())?;
         self.signatures.iter().try_for_each(|(signer, signature)| {
             let statement = Statement {
                 height: self.height,

@@ -53,18 +53,18 @@ impl Consensus {
     }
 
     /// The height being decided.
-    pub fn height(&self) -> Height {
+    pub fn get_height(&self) -> Height {
         self.parameters.tip.next_height()
     }
 
     /// The current round of [`height`](Self::height).
-    pub fn round(&self) -> u32 {
-        self.instance.as_ref().map_or(0, Instance::round)
+    pub fn get_round(&self) -> u32 {
+        self.instance.as_ref().map_or(0, Instance::get_round)
     }
 
     /// The proposer of the current round.
-    pub fn proposer(&self) -> ReplicaId {
-        self.parameters.select_proposer(self.round())
+    pub fn get_proposer(&self) -> ReplicaId {
+        self.parameters.select_proposer(self.get_round())
     }
 
     /// Allows or forbids signing (R6). While it is forbidden, messages are only queued, and the
@@ -126,7 +126,7 @@ impl Consensus {
         let is_rolled_back = || {
             self.recovered_entries
                 .iter()
-                .any(|entry| entry.height > self.height())
+                .any(|entry| entry.height > self.get_height())
         };
         self.is_voting_enabled
             && (self.instance.is_some() || (self.parameters.is_validator() && !is_rolled_back()))
@@ -137,7 +137,7 @@ impl Consensus {
         now: MonotonicTime,
         application: &mut dyn Application,
     ) -> Result<Output, ConsensusError> {
-        let height = self.height();
+        let height = self.get_height();
         let instance = match &mut self.instance {
             Some(instance) => instance,
             None => {

@@ -46,7 +46,7 @@ impl Inbox {
         let mut due_messages = Vec::new();
         for (sender, queue) in &mut self.queues {
             for queued in std::mem::take(queue) {
-                if queued.message.height() > Some(height) {
+                if queued.message.get_height() > Some(height) {
                     queue.push_back(queued);
                 } else {
                     due_messages.push((*sender, queued.message));

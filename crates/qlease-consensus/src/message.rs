@@ -29,7 +29,7 @@ pub enum Message {
 
 impl Message {
     /// The signed statements in this message.
-    pub fn statements(&self) -> &[SignedStatement] {
+    pub fn get_statements(&self) -> &[SignedStatement] {
         match self {
             Self::Proposal {
                 proposal: signed, ..
@@ -40,8 +40,8 @@ impl Message {
     }
 
     /// The height that this message claims to belong to, or `None` for an empty certificate.
-    pub fn height(&self) -> Option<Height> {
-        self.statements()
+    pub fn get_height(&self) -> Option<Height> {
+        self.get_statements()
             .first()
             .map(|signed| signed.statement.height)
     }

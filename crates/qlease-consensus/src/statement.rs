@@ -43,7 +43,7 @@ impl Claim {
     }
 
     /// The block that this claim supports, or `None` for a nil vote.
-    pub fn block_digest(&self) -> Option<Digest> {
+    pub fn get_block_digest(&self) -> Option<Digest> {
         match *self {
             Self::Proposal { block_digest, .. } => Some(block_digest),
             Self::Prevote(block_digest) | Self::Precommit(block_digest) => block_digest,
@@ -108,7 +108,7 @@ pub struct Equivocation {
 
 impl Equivocation {
     /// The replica that signed both statements.
-    pub fn signer(&self) -> ReplicaId {
+    pub fn get_signer(&self) -> ReplicaId {
         self.first.statement.signer
     }
 }

@@ -34,21 +34,21 @@ impl ValidatorSet {
         }
     }
 
-    pub(crate) fn replica_ids(&self) -> impl Iterator<Item = ReplicaId> {
-        self.bundle.replica_ids()
+    pub(crate) fn iter_replica_ids(&self) -> impl Iterator<Item = ReplicaId> {
+        self.bundle.iter_replica_ids()
     }
 
-    pub(crate) fn fault_count_max(&self) -> usize {
-        self.bundle.fault_count_max()
+    pub(crate) fn get_fault_count_max(&self) -> usize {
+        self.bundle.get_fault_count_max()
     }
 
-    pub(crate) fn quorum_size(&self) -> usize {
-        self.bundle.quorum_size()
+    pub(crate) fn get_quorum_size(&self) -> usize {
+        self.bundle.get_quorum_size()
     }
 
     /// The size of a group that includes at least one correct validator, f + 1.
-    pub(crate) fn weak_quorum_size(&self) -> usize {
-        self.fault_count_max() + 1
+    pub(crate) fn get_weak_quorum_size(&self) -> usize {
+        self.get_fault_count_max() + 1
     }
 
     /// Returns the proposer of `round` at the height after `tip`.

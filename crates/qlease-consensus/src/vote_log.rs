@@ -20,7 +20,7 @@ pub struct VoteLogEntry {
 
 impl VoteLogEntry {
     /// The height to which this entry belongs.
-    pub fn height(&self) -> Height {
+    pub fn get_height(&self) -> Height {
         self.height
     }
 }

@@ -66,11 +66,11 @@ impl TrustBundle {
             return Err(BundleError::InvalidReplicaCount(replica_count));
         }
         let mut seen_keys = BTreeSet::new();
-        for (replica, keys) in self.replica_ids().zip(&self.replicas) {
+        for (replica, keys) in self.iter_replica_ids().zip(&self.replicas) {
             if !seen_keys.insert(&keys.identity_key) || !seen_keys.insert(&keys.attestation_key) {
                 return Err(BundleError::DuplicateKey(replica));
             }
-            let suite = keys.attestation_key.suite();
+            let suite = keys.attestation_key.get_suite();
             if suite != self.suite {
                 return Err(BundleError::WrongSuite(replica, suite, self.suite));
             }
@@ -79,17 +79,17 @@ impl TrustBundle {
     }
 
     /// Returns f, the number of replicas that may be faulty.
-    pub fn fault_count_max(&self) -> usize {
+    pub fn get_fault_count_max(&self) -> usize {
         self.replicas.len().saturating_sub(1) / 3
     }
 
     /// Returns 2f + 1, the number of signatures in a certificate or an acknowledgement.
-    pub fn quorum_size(&self) -> usize {
+    pub fn get_quorum_size(&self) -> usize {
         2 * self.replicas.len() / 3 + 1
     }
 
     /// Iterates over the replica IDs in ascending order.
-    pub fn replica_ids(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {
+    pub fn iter_replica_ids(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {
         (0..=u8::MAX).map(ReplicaId).take(self.replicas.len())
     }
 
@@ -102,7 +102,7 @@ impl TrustBundle {
 
     /// Finds the replica whose identity key is `identity_key`.
     pub fn find_replica(&self, identity_key: &PublicKey) -> Option<ReplicaId> {
-        let mut replicas = self.replica_ids().zip(&self.replicas);
+        let mut replicas = self.iter_replica_ids().zip(&self.replicas);
         replicas.find_map(|(replica, keys)| (keys.identity_key == *identity_key).then_some(replica))
     }
 
@@ -125,7 +125,7 @@ impl TrustBundle {
             }
             signer_count += 1;
         }
-        let quorum_size = self.quorum_size();
+        let quorum_size = self.get_quorum_size();
         if signer_count < quorum_size {
             return Err(VerifyError::NoQuorum {
                 signer_count,

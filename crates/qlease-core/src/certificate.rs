@@ -81,10 +81,10 @@ impl VerifiedCertificate {
         }
         bundle.check_quorum(expiries.iter().map(|&(_, replica)| replica))?;
         expiries.sort_unstable();
-        let (expiry, _) = expiries[expiries.len() - bundle.quorum_size()];
+        let (expiry, _) = expiries[expiries.len() - bundle.get_quorum_size()];
         Ok(Self {
             header_hash,
-            issue_time: expiry - bundle.timing.lease_duration(),
+            issue_time: expiry - bundle.timing.get_lease_duration(),
             expiry,
         })
     }

@@ -76,9 +76,9 @@ impl TestCluster {
     pub fn certify_header(&self, header: &SiteHeader, expiry: WallTime) -> Certificate {
         let signers = self
             .bundle
-            .replica_ids()
+            .iter_replica_ids()
             .zip(&self.attestation_keys)
-            .take(self.bundle.quorum_size());
+            .take(self.bundle.get_quorum_size());
         let entries = signers.map(|(replica, key)| CertificateEntry {
             attestation: AttestationStatement::new(
                 &self.bundle,
@@ -122,9 +122,9 @@ impl TestCluster {
         let next_hash = next.bundle.compute_hash();
         let signers = self
             .bundle
-            .replica_ids()
+            .iter_replica_ids()
             .zip(&self.attestation_keys)
-            .take(self.bundle.quorum_size());
+            .take(self.bundle.get_quorum_size());
         let closings = signers
             .map(|(replica, key)| ClosingStatement::new(&self.bundle, replica, next_hash).sign(key))
             .collect();

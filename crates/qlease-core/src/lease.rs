@@ -51,7 +51,7 @@ impl Lease {
         let header = &self.certificate.header;
         header.verify_grant(&self.grant, &self.proof)?;
         let certificate = self.certificate.verify(bundle)?;
-        let latest_now = now.wall + bundle.timing.drift_allowance();
+        let latest_now = now.wall + bundle.timing.get_drift_allowance();
         Ok(VerifiedLease {
             grant: self.grant.clone(),
             site: header.site,

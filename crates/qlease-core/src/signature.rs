@@ -58,7 +58,7 @@ impl SignatureSuite {
     pub const ALL: [Self; 3] = [Self::MlDsa44, Self::MlDsa65, Self::FnDsa512];
 
     /// Returns the name used in files and on the command line.
-    pub const fn name(self) -> &'static str {
+    pub const fn get_name(self) -> &'static str {
         match self {
             Self::MlDsa44 => "ml-dsa-44",
             Self::MlDsa65 => "ml-dsa-65",
@@ -67,7 +67,7 @@ impl SignatureSuite {
     }
 
     /// Returns the size of a public key in bytes.
-    pub const fn public_key_size(self) -> usize {
+    pub const fn get_public_key_size(self) -> usize {
         match self {
             Self::MlDsa44 => 1312,
             Self::MlDsa65 => 1952,
@@ -76,7 +76,7 @@ impl SignatureSuite {
     }
 
     /// Returns the size of a signature in bytes.
-    pub const fn signature_size(self) -> usize {
+    pub const fn get_signature_size(self) -> usize {
         match self {
             Self::MlDsa44 => 2420,
             Self::MlDsa65 => 3309,
@@ -87,7 +87,7 @@ impl SignatureSuite {
 
 impl fmt::Display for SignatureSuite {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.name())
+        formatter.pad(self.get_name())
     }
 }
 
@@ -97,7 +97,7 @@ impl FromStr for SignatureSuite {
     fn from_str(name: &str) -> Result<Self, KeyError> {
         let suite = Self::ALL
             .into_iter()
-            .find(|suite| suite.name().eq_ignore_ascii_case(name));
+            .find(|suite| suite.get_name().eq_ignore_ascii_case(name));
         suite.ok_or_else(|| KeyError::UnknownSuite(name.to_string()))
     }
 }
@@ -156,7 +156,7 @@ pub struct PublicKey {
 impl PublicKey {
     /// Wraps a key in the standard encoding of `suite`.
     pub fn from_bytes(suite: SignatureSuite, bytes: &[u8]) -> Result<Self, KeyError> {
-        if bytes.len() != suite.public_key_size() {
+        if bytes.len() != suite.get_public_key_size() {
             return Err(KeyError::InvalidSize(suite, bytes.len()));
         }
         Ok(Self {
@@ -166,7 +166,7 @@ impl PublicKey {
     }
 
     /// Returns the key's suite.
-    pub fn suite(&self) -> SignatureSuite {
+    pub fn get_suite(&self) -> SignatureSuite {
         self.suite
     }
 
@@ -191,7 +191,7 @@ impl PublicKey {
         if let Some(expected) = self.simulate_signature(statement) {
             return (*signature == expected).then_some(()).ok_or(SignatureError);
         }
-        let is_valid = signature.0.len() == self.suite.signature_size()
+        let is_valid = signature.0.len() == self.suite.get_signature_size()
             && self.is_valid_signature(&statement.to_signed_bytes(), &signature.0);
         is_valid.then_some(()).ok_or(SignatureError)
     }

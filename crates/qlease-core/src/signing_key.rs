@@ -69,7 +69,7 @@ impl SigningKey {
         if let Some(signature) = self.0.public_key.simulate_signature(statement) {
             return signature;
         }
-        let mut bytes = vec![0; self.0.public_key.suite().signature_size()];
+        let mut bytes = vec![0; self.0.public_key.get_suite().get_signature_size()];
         let message = statement.to_signed_bytes();
         match &self.0.private_key {
             PrivateKey::MlDsa(key_pair) => {

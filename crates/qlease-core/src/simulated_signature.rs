@@ -19,7 +19,7 @@ impl PublicKey {
     pub(crate) fn simulate_signature(&self, statement: &impl Statement) -> Option<Signature> {
         let input = (&self.as_bytes()[..32], statement.to_signed_bytes());
         let digest = crate::Digest::compute("qlease/simulated-signature", &input);
-        let mut bytes = alloc::vec![0; self.suite().signature_size()];
+        let mut bytes = alloc::vec![0; self.get_suite().get_signature_size()];
         bytes[..digest.0.len()].copy_from_slice(&digest.0);
         Some(Signature::from_bytes(&bytes))
     }

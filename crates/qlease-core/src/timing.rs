@@ -56,64 +56,64 @@ impl Default for Timing {
 
 impl Timing {
     /// Returns `lease_duration_ms` as a duration.
-    pub const fn lease_duration(&self) -> Duration {
+    pub const fn get_lease_duration(&self) -> Duration {
         Duration::from_millis(self.lease_duration_ms as u64)
     }
 
     /// Returns `renewal_interval_ms` as a duration.
-    pub const fn renewal_interval(&self) -> Duration {
+    pub const fn get_renewal_interval(&self) -> Duration {
         Duration::from_millis(self.renewal_interval_ms as u64)
     }
 
     /// Returns `revocation_bound_ms` as a duration.
-    pub const fn revocation_bound(&self) -> Duration {
+    pub const fn get_revocation_bound(&self) -> Duration {
         Duration::from_millis(self.revocation_bound_ms as u64)
     }
 
     /// Returns `drift_allowance_ms` as a duration.
-    pub const fn drift_allowance(&self) -> Duration {
+    pub const fn get_drift_allowance(&self) -> Duration {
         Duration::from_millis(self.drift_allowance_ms as u64)
     }
 
     /// Returns how long a replica waits between applying a decision and signing its receipt (R2).
-    pub fn receipt_delay(&self) -> Duration {
-        (self.lease_duration() + RECEIPT_MARGIN)
-            .saturating_sub(self.revocation_bound())
+    pub fn get_receipt_delay(&self) -> Duration {
+        (self.get_lease_duration() + RECEIPT_MARGIN)
+            .saturating_sub(self.get_revocation_bound())
             .max(RECEIPT_DELAY_MIN)
     }
 
     /// Refuses parameters with which a lease would lapse between two timely renewals. No
     /// parameters break the revocation bound, because [`Self::receipt_delay`] is derived from it.
     pub fn validate(&self) -> Result<(), TimingError> {
-        let lapse_free_duration = self.renewal_interval()
+        let lapse_free_duration = self.get_renewal_interval()
             + RENEWAL_BUDGET
-            + 2 * self.drift_allowance()
+            + 2 * self.get_drift_allowance()
             + REPLICA_CLOCK_ERROR;
         let ranges = [
             (
                 "renewal_interval_ms",
-                self.renewal_interval(),
+                self.get_renewal_interval(),
                 RENEWAL_BUDGET,
                 Duration::MAX,
                 "a renewal must finish before the next one starts",
             ),
             (
                 "revocation_bound_ms",
-                self.revocation_bound(),
+                self.get_revocation_bound(),
                 RECEIPT_MARGIN,
                 Duration::MAX,
                 "it must cover one check interval and replica clock error",
             ),
             (
                 "lease_duration_ms",
-                self.lease_duration(),
+                self.get_lease_duration(),
                 lapse_free_duration,
                 Duration::MAX,
                 "the lease of a robot with a fast clock would lapse between renewals",
             ),
             (
                 "lease_duration_ms",
-                self.lease_duration(),
+                self.get_lease_duration(),
                 Duration::ZERO,
                 LEASE_DURATION_MAX,
                 "robots keep headers and proofs for a bounded time",

@@ -180,7 +180,7 @@ impl Adversary {
 }
 
 fn create_conflicting_message(sender: &ReplicaProcess, message: Message) -> Option<Message> {
-    let statement = message.statements().first()?.statement;
+    let statement = message.get_statements().first()?.statement;
     let sign_claim = |claim| {
         SignedStatement::sign(
             Statement { claim, ..statement },
@@ -209,7 +209,7 @@ fn create_conflicting_message(sender: &ReplicaProcess, message: Message) -> Opti
 pub(crate) fn reveals_commit(frame: &[u8]) -> bool {
     match decode_frame(frame) {
         Some(PeerMessage::Consensus(message)) => message
-            .statements()
+            .get_statements()
             .iter()
             .any(|signed| matches!(signed.statement.claim, Claim::Precommit(Some(_)))),
         Some(

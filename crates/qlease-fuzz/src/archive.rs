@@ -18,19 +18,19 @@ static GENUINE_ARCHIVE: LazyLock<(Registry, Vec<u8>)> = LazyLock::new(create_arc
 
 pub(crate) fn check_archive(input: &[u8]) -> bool {
     let (expected, _) = &*GENUINE_ARCHIVE;
-    let archive = match verify_archive(input, expected.trust_bundle()) {
+    let archive = match verify_archive(input, expected.get_trust_bundle()) {
         Ok(archive) => archive,
         Err(ArchiveError::UnknownFormat | ArchiveError::Truncated | ArchiveError::Decode(_)) => {
             return false;
         }
         Err(_) => return true,
     };
-    assert_eq!(archive.registry.genesis(), expected.genesis());
+    assert_eq!(archive.registry.get_genesis(), expected.get_genesis());
     assert_eq!(
         archive.last_entry.record.digest,
         expected.log_head().decision_digest
     );
-    assert!(archive.registry.robots().eq(expected.robots()));
+    assert!(archive.registry.iter_robots().eq(expected.iter_robots()));
     true
 }
 
@@ -79,9 +79,12 @@ fn create_archive() -> (Registry, Vec<u8>) {
 }
 
 fn acknowledge_record(cluster: &TestCluster, record: DecisionRecord) -> Acknowledgement {
-    let signers = cluster.bundle.replica_ids().zip(&cluster.identity_keys);
+    let signers = cluster
+        .bundle
+        .iter_replica_ids()
+        .zip(&cluster.identity_keys);
     let receipts = signers
-        .take(cluster.bundle.quorum_size())
+        .take(cluster.bundle.get_quorum_size())
         .map(|(replica_id, key)| ReceiptSignature {
             replica_id,
             signature: Receipt::sign(record.clone(), cluster.bundle.cluster, replica_id, key)

@@ -83,7 +83,7 @@ fn check_expansion(compact: &CompactProposal) -> Result<(), ExpansionError> {
     };
     assert_eq!(proposal, compact.proposal);
     assert_eq!(
-        proposal.statement.claim.block_digest(),
+        proposal.statement.claim.get_block_digest(),
         Some(block.compute_digest())
     );
     assert!(Payload::decode(&block.payload).is_some());

@@ -19,7 +19,7 @@ pub(crate) fn check_commands(input: &[u8]) -> bool {
     let mut store = Store::default();
     store.apply_changes(effects.changes);
     for (height, command) in (1..).zip(commands) {
-        let signed = sign_command(registry.trust_bundle(), height, command);
+        let signed = sign_command(registry.get_trust_bundle(), height, command);
         let mut restored = Registry::restore(&store.state).expect("written records are readable");
         let changes = apply_block(&mut registry, height, &signed, &store.records);
         assert_eq!(

@@ -33,13 +33,13 @@ impl Outbox {
     }
 
     /// Iterates over the single datagrams and their destinations.
-    pub fn datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
-        self.chunks(1)
+    pub fn iter_datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        self.iter_chunks(1)
             .map(|(destination, datagram)| (destination.remote, datagram))
     }
 
     /// Iterates over the bursts, divided into parts of at most `datagram_count` datagrams.
-    pub fn chunks(&self, datagram_count: usize) -> impl Iterator<Item = (AddressPair, &[u8])> {
+    pub fn iter_chunks(&self, datagram_count: usize) -> impl Iterator<Item = (AddressPair, &[u8])> {
         self.bursts.iter().flat_map(move |(destination, range)| {
             self.bytes[range.clone()]
                 .chunks(datagram_count * DATAGRAM_SIZE_MAX)

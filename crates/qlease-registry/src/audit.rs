@@ -123,7 +123,7 @@ impl LogVerifier {
         // The replay knows only the replicas of the genesis state. Their successors' approvals are
         // authenticated by the receipts of the log's end, like the epochs below.
         let role = if entry.signed.decision.is_by_replicas()
-            && record.epoch > self.registry.trust_bundle().epoch
+            && record.epoch > self.registry.get_trust_bundle().epoch
         {
             self.registry.authorize_decision(&entry.signed)
         } else {

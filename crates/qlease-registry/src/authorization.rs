@@ -69,12 +69,12 @@ pub struct VerifiedDecision {
 
 impl VerifiedDecision {
     /// Returns the decision with its approvals.
-    pub fn signed(&self) -> &SignedDecision {
+    pub fn get_signed(&self) -> &SignedDecision {
         &self.signed
     }
 
     /// Returns the decision's digest.
-    pub fn digest(&self) -> DecisionDigest {
+    pub fn get_digest(&self) -> DecisionDigest {
         self.digest
     }
 }
@@ -94,7 +94,7 @@ impl Registry {
     /// author's. Permissions that depend on a robot's site are checked entry by entry when applied.
     pub fn authorize_decision(&self, signed: &SignedDecision) -> Result<&Role, Rejection> {
         let decision = &signed.decision;
-        let cluster_id = self.trust_bundle().cluster;
+        let cluster_id = self.get_trust_bundle().cluster;
         if decision.cluster_id != cluster_id {
             return Err(Rejection::WrongCluster {
                 expected: cluster_id,
@@ -179,7 +179,11 @@ impl Registry {
             .map_err(|error| Rejection::Invalid(error.to_string()))?;
         let role = self.authorize_decision(signed)?;
         if signed.decision.is_by_replicas() {
-            for (replica_id, approval) in self.trust_bundle().replica_ids().zip(&signed.approvals) {
+            for (replica_id, approval) in self
+                .get_trust_bundle()
+                .iter_replica_ids()
+                .zip(&signed.approvals)
+            {
                 self.verify_replica_approval(replica_id, approval, digest)?;
             }
             return Ok(role);

@@ -138,12 +138,12 @@ impl<'a> BlockExecutor<'a> {
         }
         for site_id in &pending.definition_site_ids {
             add_record(StateRecord::SiteDefinition(
-                registry.sites[site_id].definition().clone(),
+                registry.sites[site_id].get_definition().clone(),
             ));
         }
         for site_id in pending.grant_site_ids.union(&pending.definition_site_ids) {
             add_record(StateRecord::SiteHeader(
-                registry.sites[site_id].header().clone(),
+                registry.sites[site_id].get_header().clone(),
             ));
         }
         if pending.is_rules_version_changed {
@@ -178,8 +178,8 @@ impl<'a> BlockExecutor<'a> {
     ) -> LogEntry {
         let signer_names = if signed.decision.is_by_replicas() {
             self.registry
-                .trust_bundle()
-                .replica_ids()
+                .get_trust_bundle()
+                .iter_replica_ids()
                 .map(format_replica_name)
                 .collect()
         } else {
@@ -207,7 +207,7 @@ impl<'a> BlockExecutor<'a> {
             signer_names,
             record: DecisionRecord {
                 digest,
-                epoch: self.registry.trust_bundle().epoch,
+                epoch: self.registry.get_trust_bundle().epoch,
                 height: self.registry.height,
                 sequence: self.registry.log_head.sequence + 1,
                 log_hash: Digest::ZERO,
@@ -221,7 +221,7 @@ impl<'a> BlockExecutor<'a> {
     pub(crate) fn create_site(&mut self, definition: &SiteDefinition) -> Result<(), EntryError> {
         let site_id = SiteId::from_name(&definition.name);
         match self.registry.get_site(site_id) {
-            Some(site) if site.definition().name == definition.name => {
+            Some(site) if site.get_definition().name == definition.name => {
                 return Err(EntryError::SiteExists);
             }
             Some(_) => return Err(EntryError::SiteIdCollision { site_id }),

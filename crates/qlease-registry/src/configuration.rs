@@ -140,10 +140,10 @@ impl Configuration {
             .zip(&next.replicas)
             .filter(|(old, new)| old != new)
             .count();
-        if key_count < current.quorum_size() {
+        if key_count < current.get_quorum_size() {
             return Err(EntryError::MissingAttestationKeys {
                 key_count: key_count as u8,
-                quorum_size: current.quorum_size() as u8,
+                quorum_size: current.get_quorum_size() as u8,
             });
         }
         self.trust_bundle = next;

@@ -78,7 +78,7 @@ impl Registry {
         self.check_key_registration(registration)?;
         let (replica_id, key) = (registration.replica_id, &registration.attestation_key);
         let statement = self.create_registration_statement(replica_id, key);
-        self.trust_bundle()
+        self.get_trust_bundle()
             .get_replica_keys(replica_id)?
             .identity_key
             .verify(&statement, &registration.identity_signature)
@@ -98,7 +98,7 @@ impl Registry {
             ..
         } = registration;
         let key = &registration.attestation_key;
-        self.trust_bundle().get_replica_keys(replica_id)?;
+        self.get_trust_bundle().get_replica_keys(replica_id)?;
         let statement = self.create_registration_statement(replica_id, key);
         if (epoch, registration_index) != (statement.epoch, statement.registration_index) {
             return Err(RegistrationError::OutOfOrder {
@@ -106,7 +106,9 @@ impl Registry {
                 registration_index,
             });
         }
-        if key.suite() != self.trust_bundle().suite || self.configuration.is_replica_key(key) {
+        if key.get_suite() != self.get_trust_bundle().suite
+            || self.configuration.is_replica_key(key)
+        {
             return Err(RegistrationError::InvalidKey);
         }
         Ok(())
@@ -119,8 +121,8 @@ impl Registry {
     ) -> RegistrationStatement<'a> {
         let registered = self.configuration.next_attestation_keys.get(&replica_id);
         RegistrationStatement {
-            cluster_id: self.trust_bundle().cluster,
-            epoch: self.trust_bundle().epoch,
+            cluster_id: self.get_trust_bundle().cluster,
+            epoch: self.get_trust_bundle().epoch,
             replica_id,
             registration_index: registered.map_or(0, |(count, _)| *count),
             attestation_key,

@@ -141,10 +141,8 @@ impl ReceiptCollector {
             .values()
             .filter(|(hash, _)| *hash == record_hash);
         let receipts: Vec<_> = matching.map(|(_, receipt)| receipt.clone()).collect();
-        Ok(
-            (receipts.len() >= bundle.quorum_size())
-                .then_some(Acknowledgement { record, receipts }),
-        )
+        Ok((receipts.len() >= bundle.get_quorum_size())
+            .then_some(Acknowledgement { record, receipts }))
     }
 }
 

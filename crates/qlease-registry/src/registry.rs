@@ -35,12 +35,12 @@ pub struct Registry {
 
 impl Registry {
     /// Returns the initial state.
-    pub fn genesis(&self) -> &Genesis {
+    pub fn get_genesis(&self) -> &Genesis {
         &self.genesis
     }
 
     /// Returns the height of the last finished block.
-    pub fn height(&self) -> Height {
+    pub fn get_height(&self) -> Height {
         self.height
     }
 
@@ -50,12 +50,12 @@ impl Registry {
     }
 
     /// Returns the operators and the replica set.
-    pub fn configuration(&self) -> &Configuration {
+    pub fn get_configuration(&self) -> &Configuration {
         &self.configuration
     }
 
     /// Returns the bundle of the newest epoch in the log.
-    pub fn trust_bundle(&self) -> &TrustBundle {
+    pub fn get_trust_bundle(&self) -> &TrustBundle {
         &self.configuration.trust_bundle
     }
 
@@ -75,7 +75,7 @@ impl Registry {
     }
 
     /// Iterates over the sites in ID order.
-    pub fn sites(&self) -> impl ExactSizeIterator<Item = &Site> {
+    pub fn iter_sites(&self) -> impl ExactSizeIterator<Item = &Site> {
         self.sites.values()
     }
 
@@ -98,7 +98,7 @@ impl Registry {
     }
 
     /// Iterates over the robots in ID order.
-    pub fn robots(&self) -> impl ExactSizeIterator<Item = (&RobotId, &RobotRecord)> {
+    pub fn iter_robots(&self) -> impl ExactSizeIterator<Item = (&RobotId, &RobotRecord)> {
         self.robots.iter()
     }
 }

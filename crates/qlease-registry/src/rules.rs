@@ -158,7 +158,7 @@ impl Query {
 
 impl Registry {
     /// Returns the version of the rules by which the next decision applies.
-    pub fn rules_version(&self) -> RulesVersion {
+    pub fn get_rules_version(&self) -> RulesVersion {
         self.rules_version
     }
 
@@ -166,7 +166,7 @@ impl Registry {
     /// returns `None` if it is active. Replicas with one configuration create equal decisions.
     pub fn create_activation(&self) -> Option<Decision> {
         (self.rules_version < RulesVersion::LATEST).then(|| Decision {
-            cluster_id: self.trust_bundle().cluster,
+            cluster_id: self.get_trust_bundle().cluster,
             request_id: [0; 16],
             created_at: WallTime::default(),
             author: REPLICAS_AUTHOR,
@@ -185,7 +185,7 @@ impl Registry {
         approval: &Approval,
         digest: DecisionDigest,
     ) -> Result<(), Rejection> {
-        let keys = self.trust_bundle().get_replica_keys(replica_id);
+        let keys = self.get_trust_bundle().get_replica_keys(replica_id);
         let is_valid = keys.is_ok_and(|keys| {
             approval.signer == keys.identity_key.compute_fingerprint()
                 && approval.verify(digest, &keys.identity_key).is_ok()
@@ -231,7 +231,7 @@ impl Registry {
 
     /// Checks that a decision by the replicas has as many signers as there are replicas.
     pub(crate) fn check_replica_count(&self, signed: &SignedDecision) -> Result<(), Rejection> {
-        let replica_count = self.trust_bundle().replicas.len();
+        let replica_count = self.get_trust_bundle().replicas.len();
         let approvals = signed.approvals.iter();
         let signers: BTreeSet<_> = approvals.map(|approval| approval.signer).collect();
         if signers.len() != replica_count || signed.approvals.len() != replica_count {

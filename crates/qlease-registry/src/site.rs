@@ -27,22 +27,22 @@ pub struct Site {
 
 impl Site {
     /// Returns the site's ID.
-    pub fn id(&self) -> SiteId {
+    pub fn get_id(&self) -> SiteId {
         self.header.site
     }
 
     /// Returns the names of the site and its zones.
-    pub fn definition(&self) -> &SiteDefinition {
+    pub fn get_definition(&self) -> &SiteDefinition {
         &self.definition
     }
 
     /// Returns the header of the latest version.
-    pub fn header(&self) -> &SiteHeader {
+    pub fn get_header(&self) -> &SiteHeader {
         &self.header
     }
 
     /// Iterates over the grants in index order.
-    pub fn grants(&self) -> impl Iterator<Item = &Grant> {
+    pub fn iter_grants(&self) -> impl Iterator<Item = &Grant> {
         self.grants.iter().flatten()
     }
 
@@ -50,7 +50,7 @@ impl Site {
     pub fn create_summary(&self) -> SiteSummary {
         let allocated_count = (self.grants.len() - self.free_indexes.len()) as u32;
         SiteSummary {
-            id: self.id(),
+            id: self.get_id(),
             name: self.definition.name.clone(),
             zone_names: self.definition.zone_names.clone(),
             version: self.header.version,

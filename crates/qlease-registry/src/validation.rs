@@ -108,7 +108,9 @@ impl ConfigurationChange {
                 1,
                 APPROVAL_COUNT_MAX,
             ),
-            Self::ReplaceReplica { keys, .. } => check_identity_suite(keys.identity_key.suite()),
+            Self::ReplaceReplica { keys, .. } => {
+                check_identity_suite(keys.identity_key.get_suite())
+            }
             Self::RemoveOperator(_) | Self::RotateAttestationKeys | Self::ActivateRules(_) => {
                 Ok(())
             }
@@ -126,7 +128,7 @@ fn validate_operator(operator: &Operator) -> Result<(), ValidationError> {
             ROLE_SITE_COUNT_MAX,
         )?;
     }
-    check_identity_suite(operator.public_key.suite())
+    check_identity_suite(operator.public_key.get_suite())
 }
 
 /// A key of another suite cannot authenticate a TLS connection, so its holder would be locked out.

@@ -101,7 +101,7 @@ impl CompactProposal {
             payload: codec::encode(&payload),
             ..self.partial_block
         };
-        if self.proposal.statement.claim.block_digest() != Some(block.compute_digest()) {
+        if self.proposal.statement.claim.get_block_digest() != Some(block.compute_digest()) {
             return Err(mismatch);
         }
         Ok(Message::Proposal {

@@ -194,7 +194,7 @@ fn create_cluster(directory: &Path, operator_key: &SigningKey) -> (Genesis, Vec<
     let listeners =
         [(); 4].map(|()| TcpListener::bind((Ipv4Addr::new(127, second, third, 2), 0)).unwrap());
     let addresses: [SocketAddr; 4] = listeners.map(|listener| listener.local_addr().unwrap());
-    let configs = genesis.trust_bundle.replica_ids().map(|id| {
+    let configs = genesis.trust_bundle.iter_replica_ids().map(|id| {
         let directory = directory.join(id.to_string());
         create_data_directory(&directory.join("data"), &genesis).unwrap();
         ReplicaConfig {

@@ -36,12 +36,12 @@ fn read_table(storage: &DiskStorage, table: Table) -> BTreeMap<Vec<u8>, Vec<u8>>
 
 /// Compares the robots with what `qlease robot list` of the first release printed.
 fn assert_released_state(registry: &Registry) {
-    assert_eq!(registry.rules_version(), RulesVersion::V1);
-    let sites: SiteDirectory = registry.sites().map(Site::create_summary).collect();
+    assert_eq!(registry.get_rules_version(), RulesVersion::V1);
+    let sites: SiteDirectory = registry.iter_sites().map(Site::create_summary).collect();
     let expected_robots: Vec<serde_json::Map<_, _>> =
         serde_json::from_reader(File::open(get_fixture_path("robots.json")).unwrap()).unwrap();
-    assert_eq!(registry.robots().len(), expected_robots.len());
-    for ((robot_id, record), expected) in registry.robots().zip(expected_robots) {
+    assert_eq!(registry.iter_robots().len(), expected_robots.len());
+    for ((robot_id, record), expected) in registry.iter_robots().zip(expected_robots) {
         let actual = serde_json::to_value(sites.describe_robot(robot_id, record)).unwrap();
         for (field, value) in expected {
             assert_eq!(actual[&field], value, "{field} of {robot_id}");
@@ -61,7 +61,7 @@ fn a_released_database_opens_and_its_blocks_yield_the_same_bytes() {
     let stored = Registry::restore(read_table(&storage, Table::State)).unwrap();
     assert_released_state(&stored);
 
-    let (mut registry, effects) = Registry::create(stored.genesis()).unwrap();
+    let (mut registry, effects) = Registry::create(stored.get_genesis()).unwrap();
     let mut records = MemoryRecords::default();
     records.apply_changes(effects.changes);
     for value in read_table(&storage, Table::Blocks).values() {

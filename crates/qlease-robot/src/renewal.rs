@@ -71,7 +71,7 @@ impl RenewalClient {
             timeout: now,
             failure_reason: ConservativeReason::Starting,
             transfers: Vec::new(),
-            schedule: Schedule::new(now, &mut channel, timing.renewal_interval()),
+            schedule: Schedule::new(now, &mut channel, timing.get_renewal_interval()),
             channel,
             clock: QuorumClock::new(now, timing, refresh_interval),
             verifier: LeaseVerifier::new(config, key_hash),

@@ -61,7 +61,7 @@ impl SiteView {
         Self {
             valid_until: MonotonicTime::ZERO,
             is_download_stalled: false,
-            retention: 2 * (timing.lease_duration() + timing.drift_allowance()),
+            retention: 2 * (timing.get_lease_duration() + timing.get_drift_allowance()),
             headers: VecDeque::new(),
             memberships: VecDeque::new(),
         }

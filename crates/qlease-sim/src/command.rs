@@ -168,7 +168,7 @@ impl SimCommand {
                 report,
             } => {
                 let world = World::new(Scenario::read_file(&scenario, &[])?)?;
-                check_distributed_faults(world.scenario())?;
+                check_distributed_faults(world.get_scenario())?;
                 return report.write_report(&merge_parts(
                     &world,
                     &parts,
@@ -194,7 +194,7 @@ impl SimCommand {
                 let participant = part.join_run()?;
                 let servers = servers
                     .iter()
-                    .map(|server| parse_server(participant.world.scenario(), server));
+                    .map(|server| parse_server(participant.world.get_scenario(), server));
                 (
                     participant
                         .run_monitor(servers.collect::<Result<_, _>>()?)

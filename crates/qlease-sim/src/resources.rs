@@ -74,7 +74,7 @@ pub(crate) async fn observe_servers(
     clock: RunClock,
     mut servers: Vec<ObservedServer<'_>>,
 ) -> RunOutput {
-    let periods = Periods::new(world.scenario());
+    let periods = Periods::new(world.get_scenario());
     let mut interval_start = RunTime::ZERO - SAMPLE_INTERVAL;
     while interval_start < world.get_end_time() {
         clock.sleep_until(interval_start + SAMPLE_INTERVAL).await;

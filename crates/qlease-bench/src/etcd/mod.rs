@@ -115,7 +115,10 @@ async fn renew_leases(
     start: Instant,
     duration: Duration,
 ) -> Measurement {
-    let (interval, lease_count) = (Timing::default().renewal_interval(), leases.len() as u32);
+    let (interval, lease_count) = (
+        Timing::default().get_renewal_interval(),
+        leases.len() as u32,
+    );
     let (mut tasks, mut measurement) = (JoinSet::new(), Measurement::default());
     for (index, mut lease) in (0..).zip(leases.drain(..)) {
         let first_due_time = start + interval * index / lease_count;

@@ -53,7 +53,7 @@ impl CompromisedRobot {
             period,
             evidence,
             key_hash: world.derive_robot_key(robot).get_key_hash(),
-            zone_count: world.scenario().sites[world.find_site(robot)].zone_count,
+            zone_count: world.get_scenario().sites[world.find_site(robot)].zone_count,
             own_leases: RecentItems::default(),
             newest_lease: None,
             stolen_memberships: RecentItems::default(),

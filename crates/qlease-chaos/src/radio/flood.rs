@@ -112,7 +112,7 @@ impl FloodSource {
         let request = Request {
             request_id: 0,
             cookie: Cookie::default(),
-            site: SiteId::from_name(&context.world.scenario().sites[site].name),
+            site: SiteId::from_name(&context.world.get_scenario().sites[site].name),
             epoch: context.cluster.get_trust_bundle().epoch,
             query: Query::Lease(query),
             selection: Selection::All,

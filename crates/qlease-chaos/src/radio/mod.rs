@@ -48,7 +48,7 @@ pub(crate) fn create_hook(
                 )));
             }
             ChaosKind::ByzantineGateways(settings) => {
-                let (site, scenario) = (world.find_site(robot), world.scenario());
+                let (site, scenario) = (world.find_site(robot), world.get_scenario());
                 for index in 0..scenario.cluster.gateways_per_site.into() {
                     if settings
                         .gateways

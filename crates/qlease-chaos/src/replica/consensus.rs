@@ -56,7 +56,7 @@ impl ConsensusTraffic {
             entry.or_insert_with(|| alter_own_block(block, create_false_decisions(), behaviours));
         }
         let block = claim
-            .block_digest()
+            .get_block_digest()
             .and_then(|digest| self.blocks.get(&(height, digest)));
         let is_censored = matches!(message, Message::Vote(_))
             && block.is_some_and(|block| decode_payload(block).decisions.iter().any(removes_trust))

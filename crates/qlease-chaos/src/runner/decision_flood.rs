@@ -42,7 +42,7 @@ impl FaultRun<'_> {
     pub(super) async fn add_site_operator(&self, site_index: usize) -> Result<Client> {
         let options = ClientOptions::from_config(&self.context.cluster.get_operator_config())?;
         let signing_key = SigningKey::generate(options.trust_bundle.suite);
-        let site = &self.context.world.scenario().sites[site_index];
+        let site = &self.context.world.get_scenario().sites[site_index];
         self.change_configuration(ConfigurationChange::AddOperator(Operator {
             name: format!("site-operator-{}-{site_index}", self.fault_index),
             public_key: signing_key.get_public_key().clone(),

@@ -44,7 +44,7 @@ impl FaultRun<'_> {
         let client = &self
             .context
             .operator
-            .client()
+            .get_client()
             .with_timeout(DECISION_TIMEOUT);
         let submit_decision = |index| async move {
             let robot_id = RobotId::new(&format!("history:{}:{index}", self.fault_index))
@@ -91,7 +91,7 @@ impl FaultRun<'_> {
             &self.context.operator,
             self.context.clock,
         );
-        let mut random = StdRng::seed_from_u64(world.scenario().seed ^ u64::from(robot) << 32);
+        let mut random = StdRng::seed_from_u64(world.get_scenario().seed ^ u64::from(robot) << 32);
         let zones: Vec<_> = world
             .get_working_zones(robot)
             .iter()
@@ -99,7 +99,7 @@ impl FaultRun<'_> {
             .collect();
         let (site, site_count) = (
             world.find_site(robot) as u32,
-            world.scenario().sites.len() as u32,
+            world.get_scenario().sites.len() as u32,
         );
         let actions = [
             Action::Revoke,

@@ -20,7 +20,7 @@ impl FaultRun<'_> {
 
     /// Destroys each replica, and gives its ID to a process with new keys and an empty disk.
     pub(super) async fn replace_replicas(&self) -> Result<()> {
-        let (cluster, client) = (&self.context.cluster, self.context.operator.client());
+        let (cluster, client) = (&self.context.cluster, self.context.operator.get_client());
         for &replica in &self.replicas {
             let node = Node::Replica(replica);
             let directory = cluster.get_layout().get_node_directory(node);
@@ -45,7 +45,7 @@ impl FaultRun<'_> {
         let client = self
             .context
             .operator
-            .client()
+            .get_client()
             .with_timeout(DECISION_TIMEOUT);
         let expected_version = client.get_configuration().await?.version;
         let acknowledgement = client

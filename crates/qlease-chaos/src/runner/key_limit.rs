@@ -14,7 +14,7 @@ use super::decisions::DECISION_TIMEOUT;
 impl FaultRun<'_> {
     /// Exhausts the first site's limit, enrols a robot as an operator of the second, and resets it.
     pub(super) async fn exhaust_key_limit(&self) -> Result<()> {
-        let sites = &self.context.world.scenario().sites;
+        let sites = &self.context.world.get_scenario().sites;
         let site_pair = sites
             .first_chunk::<2>()
             .context("exhaust_key_limit needs two sites")?;
@@ -39,7 +39,7 @@ impl FaultRun<'_> {
         let administrator = self
             .context
             .operator
-            .client()
+            .get_client()
             .with_timeout(DECISION_TIMEOUT);
         administrator
             .submit_command(Command::ResetLimit(LimitScope::Site(site_id)), "key limit")

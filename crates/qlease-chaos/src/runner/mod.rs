@@ -106,7 +106,7 @@ impl Extension for ChaosExtension {
             record.end_s = record
                 .end_s
                 .map(|end_s| end_s + delay_s)
-                .filter(|end_s| *end_s <= context.world.scenario().duration_s);
+                .filter(|end_s| *end_s <= context.world.get_scenario().duration_s);
             for key in kind.list_evidence_keys() {
                 if *record.evidence.entry(key.to_owned()).or_default() == 0 {
                     output.warnings.push(format!(

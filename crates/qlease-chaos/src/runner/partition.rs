@@ -8,7 +8,7 @@ use crate::scenario::{Endpoint, Partition};
 
 impl FaultRun<'_> {
     pub(super) async fn partition_network(&self, fault: &Partition) -> Result<()> {
-        let scenario = self.context.world.scenario();
+        let scenario = self.context.world.get_scenario();
         let wan = self
             .context
             .wan

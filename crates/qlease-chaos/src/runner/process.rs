@@ -45,7 +45,7 @@ impl FaultRun<'_> {
         if needs_copy {
             for &replica in &self.replicas {
                 let source = (replica + u8::from(fault.disk == DiskState::Cloned))
-                    % self.context.world.scenario().cluster.replica_count;
+                    % self.context.world.get_scenario().cluster.replica_count;
                 self.copy_data_directory(source, &get_copy_directory(replica))?;
             }
             let disk_age = Duration::from_millis(fault.disk_age_ms.into());
@@ -79,7 +79,7 @@ impl FaultRun<'_> {
     }
 
     pub(super) async fn cut_power(&self, sync_count: u32) -> Result<()> {
-        let seed = self.context.world.scenario().seed ^ (self.fault_index as u64) << 32;
+        let seed = self.context.world.get_scenario().seed ^ (self.fault_index as u64) << 32;
         self.activate_effect(|replica| Effect::PowerLoss {
             sync_count,
             seed: seed ^ u64::from(replica) << 56,

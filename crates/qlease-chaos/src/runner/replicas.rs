@@ -86,7 +86,7 @@ impl FaultRun<'_> {
             .iter()
             .max_by_key(count_claims)
             .context("no replica reported a proposer")?;
-        let replicas = (0..self.context.world.scenario().cluster.replica_count).cycle();
+        let replicas = (0..self.context.world.get_scenario().cluster.replica_count).cycle();
         self.evidence.add_count("proposer", proposer.0.into());
         Ok(replicas
             .skip(proposer.0.into())
@@ -96,7 +96,7 @@ impl FaultRun<'_> {
 
     /// Returns the status of each replica that answers within `timeout`, by index.
     pub(super) async fn query_statuses(&self, timeout: Duration) -> Vec<Option<ReplicaStatus>> {
-        let client = self.context.operator.client().with_timeout(timeout);
+        let client = self.context.operator.get_client().with_timeout(timeout);
         client
             .get_cluster_health()
             .await

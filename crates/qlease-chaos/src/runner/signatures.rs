@@ -103,7 +103,7 @@ impl SignatureLog {
             }
         }
         let site_indexes: HashMap<_, _> = world
-            .scenario()
+            .get_scenario()
             .list_site_names()
             .into_iter()
             .map(SiteId::from_name)
@@ -177,7 +177,7 @@ impl SignatureLog {
 /// Returns `faulty_replicas` and, up to f in all, the last replicas. A replica whose key is stolen
 /// may behave correctly, so the promises must hold with f keys in every run.
 fn choose_stolen_keys(world: &World, faulty_replicas: &BTreeSet<u8>) -> Vec<u8> {
-    let replica_count = world.scenario().cluster.replica_count;
+    let replica_count = world.get_scenario().cluster.replica_count;
     let key_count = faulty_replicas
         .len()
         .max(usize::from(replica_count - 1) / 3);

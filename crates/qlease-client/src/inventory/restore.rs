@@ -39,7 +39,7 @@ pub struct RestorePlan {
 /// retire its retired robot keys (R5).
 pub fn plan_restore_commands(backup: &Registry, sites: &SiteDirectory) -> Vec<Command> {
     let plan_site = |site: &Site| {
-        let definition = site.definition();
+        let definition = site.get_definition();
         let Ok(existing) = sites.find_site(&definition.name) else {
             return Some(Command::CreateSite(definition.clone()));
         };
@@ -55,7 +55,7 @@ pub fn plan_restore_commands(backup: &Registry, sites: &SiteDirectory) -> Vec<Co
         .chunks(DECISION_ENTRY_COUNT_MAX)
         .map(|chunk| Command::RetireRobotKeys(chunk.into()));
     backup
-        .sites()
+        .iter_sites()
         .filter_map(plan_site)
         .chain(retirements)
         .collect()
@@ -69,10 +69,10 @@ pub fn plan_robot_restore(
     sites: &SiteDirectory,
     active_robots: ActiveRobots,
 ) -> Result<RestorePlan, InputError> {
-    let backup_sites: SiteDirectory = backup.sites().map(Site::create_summary).collect();
+    let backup_sites: SiteDirectory = backup.iter_sites().map(Site::create_summary).collect();
     let retired_keys = backup.list_retired_robot_keys();
     let mut plan = RestorePlan::default();
-    for ((robot_id, backup_record), current) in backup.robots().zip(records) {
+    for ((robot_id, backup_record), current) in backup.iter_robots().zip(records) {
         let current = current.unwrap_or_default();
         let is_new = current.status == RobotStatus::Unenrolled;
         let mut status = backup_record.status;

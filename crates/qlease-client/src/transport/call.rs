@@ -38,7 +38,7 @@ pub(crate) struct Call<'a> {
 impl Transport {
     /// Starts sending `request` to all replicas.
     pub(crate) fn call_all(&self, request: Request, timeout: Duration) -> Call<'_> {
-        let replica_ids = self.trust_bundle.borrow().replica_ids();
+        let replica_ids = self.trust_bundle.borrow().iter_replica_ids();
         self.call_replicas(replica_ids, request, timeout)
     }
 
@@ -67,7 +67,7 @@ impl Transport {
 
 impl Call<'_> {
     /// Returns the bundle that authenticated all replies since the last [`CallEvent::EpochChanged`].
-    pub(crate) fn trust_bundle(&self) -> &TrustBundle {
+    pub(crate) fn get_trust_bundle(&self) -> &TrustBundle {
         &self.channel.trust_bundle
     }
 

@@ -37,8 +37,8 @@ async fn an_archive_verifies_against_the_bundle_of_each_of_its_epochs_only() {
         assert!(
             archive
                 .registry
-                .robots()
-                .eq(cluster.lock_state().registry.robots())
+                .iter_robots()
+                .eq(cluster.lock_state().registry.iter_robots())
         );
     }
     let result = verify_archive(&bytes[..], &TestCluster::new(2).bundle);
@@ -98,13 +98,13 @@ async fn a_restore_activates_a_robot_only_on_request_and_never_a_revoked_one() {
         let registry = &target.lock_state().registry;
         assert_eq!(
             registry
-                .robots()
+                .iter_robots()
                 .map(|(_, record)| record.status)
                 .collect::<Vec<_>>(),
             expected
         );
         // No header may ever have held a grant of a robot that is restored as revoked.
-        let site_version = registry.sites().next().unwrap().header().version;
+        let site_version = registry.iter_sites().next().unwrap().get_header().version;
         assert_eq!(site_version.0 == 0, active_robots == ActiveRobots::Revoked);
     }
 }

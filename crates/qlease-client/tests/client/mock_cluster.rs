@@ -220,7 +220,7 @@ impl ClusterState {
         {
             return;
         }
-        let mut block = self.registry.begin_block(self.registry.height().next());
+        let mut block = self.registry.begin_block(self.registry.get_height().next());
         block.apply_decision(signed, &self.records).unwrap();
         let effects = block.finish();
         self.records.apply_changes(effects.changes);
@@ -232,18 +232,18 @@ impl ClusterState {
     /// Registers the keys that `TestCluster::advance_epoch` uses. Returns the configuration version.
     fn register_next_keys(&mut self) -> u64 {
         let next = TestCluster::with_epoch(CLUSTER_SEED, 7, self.keys.bundle.epoch.next());
-        for (index, replica_id) in next.bundle.replica_ids().enumerate() {
+        for (index, replica_id) in next.bundle.iter_replica_ids().enumerate() {
             let registration = KeyRegistration::sign(
                 &self.registry,
                 replica_id,
                 &next.identity_keys[index],
                 &next.attestation_keys[index],
             );
-            let mut block = self.registry.begin_block(self.registry.height().next());
+            let mut block = self.registry.begin_block(self.registry.get_height().next());
             block.apply_key_registration(&registration);
             block.finish();
         }
-        self.registry.configuration().version
+        self.registry.get_configuration().version
     }
 
     fn create_receipt(&self, index: usize, digest: DecisionDigest) -> Response {
@@ -267,7 +267,7 @@ impl ClusterState {
         let response = if behaviour == Behaviour::Correct || is_altered_log {
             self.registry.answer_query(caller, query, &self.records)
         } else {
-            let (initial, _) = Registry::create(self.registry.genesis()).unwrap();
+            let (initial, _) = Registry::create(self.registry.get_genesis()).unwrap();
             initial.answer_query(caller, query, &MemoryRecords::default())
         };
         let mut response = response.unwrap();
@@ -282,7 +282,7 @@ impl ClusterState {
 
     /// Creates a log with valid signatures and a valid hash chain that omits one decision.
     fn replay_without_first(&self, entries: &[LogEntry]) -> Vec<LogEntry> {
-        let (mut registry, _) = Registry::create(self.registry.genesis()).unwrap();
+        let (mut registry, _) = Registry::create(self.registry.get_genesis()).unwrap();
         let mut records = MemoryRecords::default();
         let mut block = registry.begin_block(Height(1));
         for entry in &entries[1..] {

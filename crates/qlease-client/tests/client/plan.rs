@@ -41,7 +41,7 @@ fn list_active_ids(cluster: &MockCluster) -> String {
     let state = cluster.lock_state();
     let robots = state
         .registry
-        .robots()
+        .iter_robots()
         .filter(|(_, record)| record.status == RobotStatus::Active);
     Vec::from_iter(robots.map(|(id, _)| id.as_str())).join(" ")
 }

@@ -146,7 +146,7 @@ async fn r11_a_client_that_missed_three_epochs_follows_and_persists_them() {
     assert_eq!(client.get_log_head().await.unwrap().sequence, 3);
     let persisted = qlease_config::read_trust_bundle(&path).unwrap();
     assert_eq!(persisted.epoch, Epoch(3));
-    assert_eq!(persisted, *cluster.lock_state().registry.trust_bundle());
+    assert_eq!(persisted, *cluster.lock_state().registry.get_trust_bundle());
 }
 
 #[tokio::test]

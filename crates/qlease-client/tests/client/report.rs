@@ -10,7 +10,7 @@ async fn p3_every_change_that_can_remove_trust_is_effective_after_the_revocation
     let cluster = MockCluster::start().await;
     cluster.enrol_robot("a").await;
     let client = &cluster.client;
-    let revocation_bound = client.get_trust_bundle().timing.revocation_bound();
+    let revocation_bound = client.get_trust_bundle().timing.get_revocation_bound();
     let selector = Selector {
         ids: vec!["a".into()],
         ..Selector::default()

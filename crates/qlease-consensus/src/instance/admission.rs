@@ -16,7 +16,7 @@ impl Instance {
     /// Returns `Ok(true)` to admit `message`, and `Ok(false)` if it is stale or redundant.
     pub(super) fn admit_message(&mut self, message: &Message) -> Result<bool, MessageError> {
         let first = &message
-            .statements()
+            .get_statements()
             .first()
             .ok_or(MessageError::EmptyCertificate)?
             .statement;
@@ -25,7 +25,7 @@ impl Instance {
         }
         // One faulty replica can sign for any round, but a certificate includes a correct signer.
         let is_round_in_range =
-            first.round <= self.round().saturating_add(MAX_FUTURE_ROUND_LOOKAHEAD);
+            first.round <= self.get_round().saturating_add(MAX_FUTURE_ROUND_LOOKAHEAD);
         match message {
             Message::Proposal { .. } | Message::Vote(_) if !is_round_in_range => Ok(false),
             Message::Proposal { proposal, block } => self.admit_proposal(proposal, block),
@@ -40,7 +40,7 @@ impl Instance {
     /// One of the first f + 1 proposers is correct, and a block with a polka may be locked, so
     /// prevoting nil on others could keep the height from ever being decided.
     pub(super) fn can_prevote_nil(&self, proposal: &Statement) -> bool {
-        (proposal.round as usize) < self.host.parameters.validators.fault_count_max()
+        (proposal.round as usize) < self.host.parameters.validators.get_fault_count_max()
             && matches!(proposal.claim, Claim::Proposal { block_digest, polka_round: None } if !self.has_any_polka(block_digest))
     }
 
@@ -83,7 +83,7 @@ impl Instance {
         let known_proposals = self.host.signatures.get_slot(statement);
         let is_block_known = known_proposals
             .iter()
-            .any(|known| known.statement.claim.block_digest() == Some(block_digest));
+            .any(|known| known.statement.claim.get_block_digest() == Some(block_digest));
         let is_round_full = known_proposals.len() >= MAX_PROPOSALS_PER_ROUND;
         if is_block_known || (is_round_full && !self.has_polka(round, block_digest)) {
             return Ok(false);
@@ -113,7 +113,7 @@ impl Instance {
         if self.has_polka(first.round, block_digest) {
             return Ok(false);
         }
-        let required_count = self.host.parameters.validators.quorum_size();
+        let required_count = self.host.parameters.validators.get_quorum_size();
         self.verify_certificate(first, votes, required_count, |claim| *claim == first.claim)?;
         Ok(true)
     }
@@ -127,15 +127,15 @@ impl Instance {
         let precommits = votes
             .iter()
             .filter(|vote| vote.statement.claim.step() == Step::Precommit);
-        let entered_round = first
-            .round
-            .saturating_add(u32::from(precommits.count() >= validators.quorum_size()));
+        let entered_round = first.round.saturating_add(u32::from(
+            precommits.count() >= validators.get_quorum_size(),
+        ));
         let has_new_vote = votes
             .iter()
             .any(|vote| self.host.signatures.get_slot(&vote.statement).is_empty());
         // The core discards such a certificate. Admitting it would mark its votes as seen, and
         // their own messages would then be dropped as duplicates.
-        let is_superseded = entered_round <= self.round()
+        let is_superseded = entered_round <= self.get_round()
             || self
                 .core
                 .round_certificate()
@@ -143,7 +143,7 @@ impl Instance {
         if is_superseded || !has_new_vote {
             return Ok(false);
         }
-        let required_count = validators.weak_quorum_size();
+        let required_count = validators.get_weak_quorum_size();
         self.verify_certificate(first, votes, required_count, |claim| {
             claim.step() != Step::Propose
         })?;

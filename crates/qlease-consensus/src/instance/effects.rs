@@ -239,9 +239,9 @@ impl Host {
             .commit_signatures
             .iter()
             .map(|commit| commit.address.0)
-            .take(validators.quorum_size());
+            .take(validators.get_quorum_size());
         validators
-            .check_signers(signers.clone(), validators.quorum_size())
+            .check_signers(signers.clone(), validators.get_quorum_size())
             .map_err(|error| self.create_core_error(error.to_string()))?;
         let signatures = signers
             .map(|signer| {

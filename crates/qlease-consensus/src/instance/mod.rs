@@ -103,7 +103,7 @@ impl Instance {
         Ok(instance)
     }
 
-    pub(crate) fn round(&self) -> u32 {
+    pub(crate) fn get_round(&self) -> u32 {
         to_round_number(self.core.round())
     }
 
@@ -203,7 +203,7 @@ impl Instance {
         now: MonotonicTime,
         application: &mut dyn Application,
     ) -> Result<Option<VerifiedInput>, ConsensusError> {
-        let round = self.round();
+        let round = self.get_round();
         if let Some(input) = self.poll_deferred_proposal() {
             return Ok(Some(input));
         }
@@ -224,7 +224,7 @@ impl Instance {
         let statements = self.host.signatures.list_round(round);
         let nil_precommits =
             statements.filter(|signed| signed.statement.claim == Claim::Precommit(None));
-        if nil_precommits.count() >= parameters.validators.quorum_size() {
+        if nil_precommits.count() >= parameters.validators.get_quorum_size() {
             // No block can commit in this round, so waiting for more precommits gains nothing.
             return Ok(Some(VerifiedInput::Timeout {
                 round,
@@ -233,7 +233,7 @@ impl Instance {
         }
 
         let growth_count =
-            (round + 1).saturating_sub(parameters.validators.fault_count_max().max(1) as u32);
+            (round + 1).saturating_sub(parameters.validators.get_fault_count_max().max(1) as u32);
         loop {
             self.host
                 .timers
@@ -254,7 +254,7 @@ impl Instance {
     }
 
     fn poll_deferred_proposal(&mut self) -> Option<VerifiedInput> {
-        let round = self.round();
+        let round = self.get_round();
         let entry = self
             .deferred_proposals
             .first_entry()
@@ -276,9 +276,9 @@ impl Instance {
     fn is_height_active(&self) -> bool {
         let first_round_votes = self.core.driver.votes().per_round(Round::ZERO);
         let voter_count = first_round_votes.map_or(0, |votes| votes.addresses_weights().sum());
-        self.round() > 0
+        self.get_round() > 0
             || !self.core.driver.step_is_propose()
-            || voter_count >= self.host.parameters.validators.weak_quorum_size() as u64
+            || voter_count >= self.host.parameters.validators.get_weak_quorum_size() as u64
     }
 
     /// Returns the block of the latest known polka, on which a replica may be locked, or a new one.
@@ -314,7 +314,7 @@ impl Instance {
     /// Replicas that received conflicting prevotes then precommit before their timeout. While a
     /// replica rejoins, a block needs the precommits of nearly all other correct replicas.
     fn forward_current_polka(&mut self) -> Result<(), ConsensusError> {
-        let (driver, round) = (&self.core.driver, self.round());
+        let (driver, round) = (&self.core.driver, self.get_round());
         if round > self.last_forwarded_round
             && let Some(valid) = driver.valid_value()
             && let Some(polka) = driver.polka_certificate(self.core.round(), &valid.value.digest)
@@ -355,7 +355,7 @@ impl Instance {
         }
         let own_votes = self
             .host
-            .list_own_statements(self.round())
+            .list_own_statements(self.get_round())
             .filter(|signed| signed.statement.claim.step() != Step::Propose);
         let messages: Vec<_> = own_votes.cloned().map(Message::Vote).collect();
         self.host.output.messages.extend(messages);
@@ -372,7 +372,7 @@ impl Instance {
         match input {
             VerifiedInput::Message { message, .. } => {
                 message
-                    .statements()
+                    .get_statements()
                     .iter()
                     .for_each(|signed| self.host.signatures.insert(signed));
             }
@@ -380,7 +380,7 @@ impl Instance {
             VerifiedInput::OwnBlock { .. } => {}
         }
         let height = self.core.height().0;
-        convert_input(input, self.host.parameters.validators.quorum_size())
+        convert_input(input, self.host.parameters.validators.get_quorum_size())
             .map_err(|source| ConsensusError::CorruptVoteLog { height, source })?
             .into_iter()
             .try_for_each(|core_input| self.run_core(core_input))

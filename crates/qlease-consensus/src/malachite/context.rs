@@ -19,7 +19,7 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) fn list_addresses(&self) -> AddressList {
-        AddressList(self.validators.replica_ids().map(Address).collect())
+        AddressList(self.validators.iter_replica_ids().map(Address).collect())
     }
 }
 

@@ -109,7 +109,7 @@ fn convert_vote(signed: &SignedStatement) -> Result<SignedVote<Context>, Message
         round: Round::new(statement.round),
         value: statement
             .claim
-            .block_digest()
+            .get_block_digest()
             .map_or(NilOrVal::Nil, NilOrVal::Val),
         address: Address(statement.signer),
     };

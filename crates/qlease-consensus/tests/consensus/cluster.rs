@@ -125,7 +125,7 @@ impl<N: Network> Cluster<N> {
             let output = self.nodes[index].advance(self.now);
             for evidence in &output.evidence {
                 assert!(
-                    !self.is_correct(evidence.signer()),
+                    !self.is_correct(evidence.get_signer()),
                     "correct replica accused: {evidence:?}"
                 );
             }
@@ -162,7 +162,11 @@ impl<N: Network> Cluster<N> {
 
     fn broadcast_message(&mut self, sender: usize, message: &Message) {
         self.message_count += 1;
-        for statement in message.statements().iter().map(|signed| signed.statement) {
+        for statement in message
+            .get_statements()
+            .iter()
+            .map(|signed| signed.statement)
+        {
             if self.is_correct(statement.signer) {
                 let slot = (
                     statement.height,

@@ -84,7 +84,7 @@ fn replicas_that_received_the_losing_proposal_fetch_the_block() {
 fn lock_of_a_single_replica_does_not_defeat_a_correct_proposer() {
     // Replicas 4, 5 and 6 prevote the block. Only replica 6 sees the other two prevotes and locks.
     let mut cluster = create_cluster(|receiver, message| {
-        let statement = message.statements()[0].statement;
+        let statement = message.get_statements()[0].statement;
         let is_sent = match (message, statement.claim) {
             (Message::Proposal { .. }, _) => ![2, 3].contains(&receiver),
             (Message::Vote(_), Claim::Prevote(_)) => receiver == 6,
@@ -104,7 +104,7 @@ fn votes_shown_to_one_replica_commit_a_block_while_another_replica_rejoins() {
             round,
             claim,
             ..
-        } = message.statements()[0].statement;
+        } = message.get_statements()[0].statement;
         let nil_claim = match (message, claim) {
             _ if receiver <= 2 => return Some(message.clone()),
             (Message::Proposal { .. }, _) => return Some(message.clone()),
@@ -136,7 +136,7 @@ fn proposers_that_commit_everything_but_one_request_are_replaced() {
     }
     println!("request 0 committed at {:?}", cluster.now);
     assert!(cluster.nodes[2].blocks.len() > 1);
-    assert_eq!(cluster.nodes[2].engine.proposer().0, 2);
+    assert_eq!(cluster.nodes[2].engine.get_proposer().0, 2);
 }
 
 #[test]

@@ -213,7 +213,7 @@ pub(crate) fn list_votes(output: &Output) -> BTreeSet<(u32, Claim)> {
         .iter()
         .filter(|message| matches!(message, Message::Vote(_)));
     votes
-        .flat_map(Message::statements)
+        .flat_map(Message::get_statements)
         .map(|vote| (vote.statement.round, vote.statement.claim))
         .collect()
 }

@@ -52,7 +52,7 @@ impl Network for AdversarialNetwork {
         let is_byzantine = |index: usize| byzantine_indexes.contains(&index);
         let signers = || {
             message
-                .statements()
+                .get_statements()
                 .iter()
                 .map(|signed| usize::from(signed.statement.signer.0))
         };
@@ -115,7 +115,7 @@ fn assemble_certificate(votes: &[SignedStatement], rng: &mut ChaCha8Rng) -> Opti
 impl AdversarialNetwork {
     fn mutate_message(&mut self, message: Message) -> Message {
         let rng = &mut self.rng;
-        let mut statement = message.statements()[0].statement;
+        let mut statement = message.get_statements()[0].statement;
         statement.round += [0, 0, 0, 1, 7, 1000][rng.random_range(0..6)];
         statement.height = Height(statement.height.0 + u64::from(rng.random_bool(0.1)));
         let Message::Proposal { mut block, .. } = message else {

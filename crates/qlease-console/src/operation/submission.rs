@@ -143,7 +143,7 @@ async fn submit_until_final(
     };
     if report.state == ChangeState::Acknowledged {
         if report.effective_at.is_some() {
-            tokio::time::sleep(client.get_trust_bundle().timing.revocation_bound()).await;
+            tokio::time::sleep(client.get_trust_bundle().timing.get_revocation_bound()).await;
         }
         operation.send_modify(|operation| operation.state = OperationState::Effective);
     }

@@ -15,7 +15,10 @@ fn receipt_delay_follows_from_the_lease_duration() {
     };
     for (timing, expected_ms) in [(Timing::default(), 700), (short_lease, 100)] {
         assert_eq!(timing.validate(), Ok(()));
-        assert_eq!(timing.receipt_delay(), Duration::from_millis(expected_ms));
+        assert_eq!(
+            timing.get_receipt_delay(),
+            Duration::from_millis(expected_ms)
+        );
     }
 }
 
@@ -41,8 +44,8 @@ fn bundle_needs_3f_plus_1_distinct_replicas() {
     assert_eq!(
         (
             bundle.validate(),
-            bundle.fault_count_max(),
-            bundle.quorum_size()
+            bundle.get_fault_count_max(),
+            bundle.get_quorum_size()
         ),
         (Ok(()), 2, 5)
     );
@@ -64,7 +67,7 @@ fn two_byzantine_replicas_cannot_move_quorum_time_outside_the_correct_readings()
         let readings = [false_time_ms, 1000, 1010, false_time_ms, 1020].map(WallTime::from_millis);
         let signers = cluster
             .bundle
-            .replica_ids()
+            .iter_replica_ids()
             .zip(&cluster.attestation_keys)
             .zip(readings);
         let times = signers.map(|((replica, key), time)| {

@@ -66,7 +66,7 @@ impl Process for GatewayProcess {
                 .messages
                 .extend(receiver.map(|peer| (peer.node, encode_frame(&request))));
         }
-        for (address, datagram) in outbox.datagrams() {
+        for (address, datagram) in outbox.iter_datagrams() {
             context.messages.extend(
                 Node::from_address(address).map(|node| (node, Bytes::copy_from_slice(datagram))),
             );

@@ -139,7 +139,7 @@ impl Catalog {
     pub(crate) fn get_current_offer(&self, now: MonotonicTime) -> Result<&Offer, NotReady> {
         let offer = self.current_offer.as_ref().ok_or(NotReady::NoCertificate)?;
         let age = now.saturating_duration_since(offer.refresh_time);
-        if age >= self.timing.lease_duration() {
+        if age >= self.timing.get_lease_duration() {
             return Err(NotReady::Expired(age));
         }
         Ok(offer)

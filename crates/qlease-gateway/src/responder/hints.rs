@@ -79,7 +79,8 @@ impl HintSender {
             site_version,
             removed,
         }));
-        self.remaining_recipients.extend(sources.subscribers(now));
+        self.remaining_recipients
+            .extend(sources.iter_subscribers(now));
         self.repeated_version = std::mem::replace(&mut self.announced_version, site_version);
         if self.remaining_recipients.is_empty() {
             // Whoever subscribes from now on gets this version with its lease.

@@ -144,7 +144,7 @@ impl Responder {
             (&request.query, result)
             && self
                 .sources
-                .subscribe_source(now, destination, catalog.timing.lease_duration())
+                .subscribe_source(now, destination, catalog.timing.get_lease_duration())
         {
             self.status_table.lock().record_renewal_source(
                 now,

@@ -97,7 +97,7 @@ impl SourceTable {
     }
 
     /// Iterates over the sources that renewed here recently.
-    pub(super) fn subscribers(&self, now: MonotonicTime) -> impl Iterator<Item = AddressPair> {
+    pub(super) fn iter_subscribers(&self, now: MonotonicTime) -> impl Iterator<Item = AddressPair> {
         self.sources.iter().filter_map(move |(address, source)| {
             (now < source.subscribed_until).then_some(AddressPair {
                 remote: *address,
@@ -161,7 +161,7 @@ mod tests {
         }
         assert_eq!(
             table
-                .subscribers(MonotonicTime::from_millis(49_999))
+                .iter_subscribers(MonotonicTime::from_millis(49_999))
                 .count(),
             1000
         );

@@ -80,7 +80,7 @@ impl OperatorKeys {
             tasks.spawn(tokio::time::timeout(FETCH_TIMEOUT, fetch_answer(endpoint)));
         }
         let mut answers = Vec::new();
-        while answers.len() < bundle.quorum_size()
+        while answers.len() < bundle.get_quorum_size()
             && let Some(result) = tasks.join_next().await
         {
             if let Ok(Ok(Some(keys))) = result {
@@ -131,7 +131,7 @@ impl KeyCache {
         answers: &[BTreeSet<Digest>],
     ) {
         self.fetched_at = Some(now);
-        if answers.len() >= bundle.quorum_size() {
+        if answers.len() >= bundle.get_quorum_size() {
             self.keys.clear();
         }
         let mut counts = BTreeMap::<Digest, usize>::new();
@@ -139,9 +139,9 @@ impl KeyCache {
             *counts.entry(*fingerprint).or_default() += 1;
         }
         let required_count = if self.is_epoch_confirmed {
-            bundle.fault_count_max() + 1
+            bundle.get_fault_count_max() + 1
         } else {
-            bundle.quorum_size()
+            bundle.get_quorum_size()
         };
         counts.retain(|_, count| *count >= required_count);
         self.keys.extend(counts.into_keys());

@@ -137,7 +137,7 @@ impl BatchSocket {
     /// kernel refused. Those are lost like any datagram, and do not affect the other messages.
     pub fn send_all(&mut self, outbox: &mut Outbox) -> usize {
         let mut messages = Vec::with_capacity(self.destinations.capacity());
-        messages.extend(outbox.chunks(self.segment_count));
+        messages.extend(outbox.iter_chunks(self.segment_count));
         // The messages of one system call share their source address. The sort is stable.
         messages.sort_by_key(|(destination, _)| destination.local_ip);
         let error_count = messages
@@ -276,7 +276,7 @@ mod tests {
                 client
             }));
             let (mut outbox, start) = (Outbox::default(), Instant::now());
-            while outbox.chunks(2).count() < clients.len() && start.elapsed() < TIMEOUT {
+            while outbox.iter_chunks(2).count() < clients.len() && start.elapsed() < TIMEOUT {
                 for (source, _) in server.receive_batch().unwrap() {
                     outbox.write_burst(source, |output| output.extend([0; DATAGRAM_SIZE_MAX + 1]));
                 }
@@ -314,7 +314,7 @@ mod tests {
                 });
             }
             let expected: Vec<_> = outbox
-                .datagrams()
+                .iter_datagrams()
                 .skip(1)
                 .map(|(_, bytes)| (sender_address, bytes.to_vec()))
                 .collect();

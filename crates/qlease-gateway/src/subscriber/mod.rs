@@ -211,7 +211,7 @@ impl Subscriber {
         let Some(nonce_root) = self.time_batcher.close_batch(now) else {
             return;
         };
-        for (replica, feed) in self.bundle.replica_ids().zip(&mut self.feeds) {
+        for (replica, feed) in self.bundle.iter_replica_ids().zip(&mut self.feeds) {
             if feed.is_connected && feed.unanswered_count < UNANSWERED_COUNT_MAX {
                 feed.unanswered_count += 1;
                 self.requests
@@ -270,7 +270,7 @@ impl Subscriber {
             .filter_map(|feed| feed.attestations.find_candidate(header_hash))
             .cloned()
             .collect();
-        let quorum_size = self.bundle.quorum_size();
+        let quorum_size = self.bundle.get_quorum_size();
         if candidates.len() >= quorum_size {
             self.publications.push_back(Publication::Attestations {
                 candidates,
@@ -300,7 +300,7 @@ impl Subscriber {
             }
             // Attestations of the new epoch that arrived before this change were rejected.
             self.bundle
-                .replica_ids()
+                .iter_replica_ids()
                 .for_each(|replica| self.send_subscription(replica));
             return Ok(());
         }
@@ -355,7 +355,7 @@ fn is_certified(feeds: &[Feed], bundle: &TrustBundle, header_hash: Digest) -> bo
         .iter()
         .filter_map(|feed| feed.attestations.find_candidate(header_hash))
         .count()
-        >= bundle.quorum_size()
+        >= bundle.get_quorum_size()
 }
 
 /// Ensures that each signer is counted through one feed only.

@@ -84,7 +84,7 @@ impl TimeBatcher {
             time.verify(bundle, nonce_root)?;
             times.push(time);
         }
-        if times.len() < bundle.quorum_size() {
+        if times.len() < bundle.get_quorum_size() {
             return Ok(None);
         }
         Ok(self.open_batch.take())

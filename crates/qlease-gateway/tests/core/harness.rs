@@ -70,7 +70,7 @@ impl Harness {
         let mut gateway = Gateway::new(site, cluster.bundle.clone(), [1; 32]);
         cluster
             .bundle
-            .replica_ids()
+            .iter_replica_ids()
             .for_each(|replica| gateway.handle_connected(replica));
         Self {
             gateway,
@@ -179,7 +179,7 @@ impl Harness {
 
     /// Returns the expiry of an attestation that is made now.
     pub(crate) fn compute_expiry(&self) -> WallTime {
-        WallTime(self.now.0) + self.cluster.bundle.timing.lease_duration()
+        WallTime(self.now.0) + self.cluster.bundle.timing.get_lease_duration()
     }
 
     pub(crate) fn send_feed_message(
@@ -319,7 +319,7 @@ impl Harness {
 
     fn decode_datagrams(&self, outbox: &Outbox) -> Vec<GatewayMessage> {
         let received = outbox
-            .datagrams()
+            .iter_datagrams()
             .filter(|(destination, _)| *destination == self.address);
         received
             .map(|(_, datagram)| GatewayMessage::decode(datagram).unwrap())

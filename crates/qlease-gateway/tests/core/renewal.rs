@@ -202,7 +202,8 @@ fn replies_and_hints_leave_from_the_local_address_of_the_last_renewal() {
     harness.revoke_grants(5..6);
     harness.gateway.handle_timeout(harness.now, &mut hints);
     for outbox in [replies, hints] {
-        let mut destinations = Vec::from_iter(outbox.chunks(1).map(|(destination, _)| destination));
+        let mut destinations =
+            Vec::from_iter(outbox.iter_chunks(1).map(|(destination, _)| destination));
         destinations.dedup();
         assert_eq!(destinations, [source]);
     }

@@ -87,7 +87,7 @@ impl Registry {
         };
         Ok(match result {
             Some(result) => Response::Answer(QueryAnswer {
-                epoch: self.trust_bundle().epoch,
+                epoch: self.get_trust_bundle().epoch,
                 height: self.height,
                 result,
             }),

@@ -36,23 +36,23 @@ fn create_log() -> (Fixture, Vec<LogEntry>) {
 #[test]
 fn a_replay_across_an_epoch_change_reproduces_the_state() {
     let (fixture, entries) = create_log();
-    let mut verifier = LogVerifier::new(fixture.registry.genesis()).unwrap();
+    let mut verifier = LogVerifier::new(fixture.registry.get_genesis()).unwrap();
     entries
         .iter()
         .for_each(|entry| verifier.add_entry(entry).unwrap());
     let replayed = verifier.into_registry();
     assert_eq!(replayed.log_head(), fixture.registry.log_head());
-    assert!(replayed.robots().eq(fixture.registry.robots()));
+    assert!(replayed.iter_robots().eq(fixture.registry.iter_robots()));
     assert_eq!(
-        replayed.configuration().operators,
-        fixture.registry.configuration().operators
+        replayed.get_configuration().operators,
+        fixture.registry.get_configuration().operators
     );
 }
 
 #[test]
 fn a_missing_entry_is_detected() {
     let (fixture, entries) = create_log();
-    let mut verifier = LogVerifier::new(fixture.registry.genesis()).unwrap();
+    let mut verifier = LogVerifier::new(fixture.registry.get_genesis()).unwrap();
     verifier.add_entry(&entries[0]).unwrap();
     assert_eq!(
         verifier.add_entry(&entries[2]),

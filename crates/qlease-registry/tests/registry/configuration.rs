@@ -130,7 +130,7 @@ fn an_epoch_change_needs_a_quorum_of_new_keys() {
     assert_eq!(next.replicas[0].attestation_key, get_public_key(100));
     assert_eq!(next.replicas[5], fixture.cluster.bundle.replicas[5]);
     assert_eq!(next.replicas[6], keys);
-    assert_eq!(*fixture.restore_registry().trust_bundle(), next);
+    assert_eq!(*fixture.restore_registry().get_trust_bundle(), next);
     assert_eq!(
         fixture.registry.get_next_attestation_key(ReplicaId(0)),
         None

@@ -70,7 +70,7 @@ impl Fixture {
         &mut self,
         change: ConfigurationChange,
     ) -> SignedDecision {
-        let expected_version = self.registry.configuration().version;
+        let expected_version = self.registry.get_configuration().version;
         let mut signed = self.sign_command(
             ADMINISTRATOR,
             Command::Configure {
@@ -83,7 +83,7 @@ impl Fixture {
     }
 
     pub(crate) fn apply_block(&mut self, decisions: &[&SignedDecision]) -> BlockEffects {
-        let mut block = self.registry.begin_block(self.registry.height().next());
+        let mut block = self.registry.begin_block(self.registry.get_height().next());
         for signed in decisions {
             block.apply_decision(signed, &self.records).unwrap();
         }
@@ -93,7 +93,7 @@ impl Fixture {
     }
 
     pub(crate) fn apply_registration(&mut self, registration: &KeyRegistration) {
-        let mut block = self.registry.begin_block(self.registry.height().next());
+        let mut block = self.registry.begin_block(self.registry.get_height().next());
         block.apply_key_registration(registration);
         self.records.apply_changes(block.finish().changes);
     }
@@ -154,7 +154,10 @@ impl Fixture {
 
     /// Returns the zones of the robot's grant in `site`.
     pub(crate) fn get_granted_zones(&self, id: &str, site: &str) -> Option<ZoneSet> {
-        let mut grants = self.registry.get_site(SiteId::from_name(site))?.grants();
+        let mut grants = self
+            .registry
+            .get_site(SiteId::from_name(site))?
+            .iter_grants();
         grants
             .find(|grant| grant.robot.as_str() == id)
             .map(|grant| grant.zones.clone())
@@ -178,7 +181,7 @@ impl Fixture {
 
     /// Verifies the audit log, and returns the state that it yields.
     pub(crate) fn replay_log(&self) -> Registry {
-        let mut verifier = LogVerifier::new(self.registry.genesis()).unwrap();
+        let mut verifier = LogVerifier::new(self.registry.get_genesis()).unwrap();
         for sequence in 1..=self.registry.log_head().sequence {
             let entry = find_log_entry(&self.records, sequence).unwrap().unwrap();
             verifier.add_entry(&entry).unwrap();

@@ -104,7 +104,7 @@ proptest! {
         }
         let mut grants: Vec<_> = gateway_grants.into_values().flat_map(BTreeMap::into_values).collect();
         grants.sort_by_key(|grant| grant.robot.clone());
-        let expected = running.registry.robots().filter_map(|(id, record)| record.create_grant(id));
+        let expected = running.registry.iter_robots().filter_map(|(id, record)| record.create_grant(id));
         prop_assert_eq!(grants, expected.collect::<Vec<_>>());
     }
 }

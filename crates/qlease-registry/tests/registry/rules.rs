@@ -43,7 +43,7 @@ fn new_rules_apply_only_after_their_activation_in_a_replica_and_in_a_replay() {
         fixture.apply_decision(&blocking),
         [Err(EntryError::NotEnrolled), Ok(1)]
     );
-    assert_eq!(fixture.replay_log().rules_version(), RulesVersion::V2);
+    assert_eq!(fixture.replay_log().get_rules_version(), RulesVersion::V2);
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn an_activation_that_would_fail_enters_no_block_and_leaves_no_record() {
         assert!(!fixture.registry.is_permitted_in_block(&signed));
         assert!(fixture.apply_block(&[&signed]).records.is_empty());
     }
-    assert_eq!(fixture.registry.rules_version(), RulesVersion::V1);
+    assert_eq!(fixture.registry.get_rules_version(), RulesVersion::V1);
 }
 
 #[test]

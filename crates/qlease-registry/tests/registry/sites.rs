@@ -21,12 +21,15 @@ fn a_block_makes_one_version_of_each_changed_site() {
         .registry
         .get_site(SiteId::from_name("north"))
         .unwrap();
-    assert_eq!(north.header().version, SiteVersion(2));
+    assert_eq!(north.get_header().version, SiteVersion(2));
     assert_eq!(
-        north.grants().map(|grant| grant.index).collect::<Vec<_>>(),
+        north
+            .iter_grants()
+            .map(|grant| grant.index)
+            .collect::<Vec<_>>(),
         [GrantIndex(0)]
     );
-    assert!(north.header().removals.contains(GrantIndex(0)));
+    assert!(north.get_header().removals.contains(GrantIndex(0)));
 }
 
 #[test]

@@ -84,7 +84,7 @@ pub(crate) fn describe_certificates(data_directory: &Path) -> Result<String> {
 }
 
 fn create_commands(world: &World, decision_count: u64) -> Vec<Command> {
-    let sites = world.scenario().sites.iter().map(|site| {
+    let sites = world.get_scenario().sites.iter().map(|site| {
         Command::CreateSite(SiteDefinition {
             name: site.name.clone(),
             zone_names: (0..site.zone_count)
@@ -92,7 +92,7 @@ fn create_commands(world: &World, decision_count: u64) -> Vec<Command> {
                 .collect(),
         })
     });
-    let keys = world.scenario().sites.iter().map(|site| {
+    let keys = world.get_scenario().sites.iter().map(|site| {
         let key = crate::load::derive_subscriber_key(SiteId::from_name(&site.name));
         GatewayKey::new(&site.name, "subscriber", key.get_public_key())
     });
@@ -142,5 +142,5 @@ fn create_removal(world: &World, seed: u64) -> Command {
 }
 
 fn compute_site_id(world: &World, robot: RobotIndex) -> SiteId {
-    SiteId::from_name(&world.scenario().sites[world.find_site(robot)].name)
+    SiteId::from_name(&world.get_scenario().sites[world.find_site(robot)].name)
 }

@@ -21,7 +21,7 @@ pub(crate) fn subscribe_to_site(cluster: &LocalCluster, site: SiteId) {
         epoch: bundle.epoch,
     });
     let (sender, mut events) = tokio::sync::mpsc::channel(64);
-    let links = bundle.replica_ids().map(|id| {
+    let links = bundle.iter_replica_ids().map(|id| {
         let config = LinkConfig {
             endpoint: Endpoint {
                 address: cluster.get_address(Node::Replica(id.0)).to_string(),

@@ -68,9 +68,9 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let program = arguments.program.canonicalize().context("--program")?;
     let world = World::new(arguments.fleet.format_scenario()?.parse()?)?;
-    let sites = &world.scenario().sites;
+    let sites = &world.get_scenario().sites;
     let spec = ClusterSpec {
-        replica_overrides: world.scenario().replica.clone(),
+        replica_overrides: world.get_scenario().replica.clone(),
         ..ClusterSpec::new(&program, vec![sites[0].name.clone()])
     };
     let cluster = LocalCluster::open(&arguments.directory, spec)?;
@@ -148,7 +148,7 @@ fn create_data_directories(
 
 /// A shard requires a gateway address for every site, but uses only those of its own robots.
 fn write_operator_config(cluster: &LocalCluster, world: &World) -> Result<PathBuf> {
-    let (mut config, sites) = (cluster.get_operator_config(), &world.scenario().sites);
+    let (mut config, sites) = (cluster.get_operator_config(), &world.get_scenario().sites);
     let addresses = config.gateways[&sites[0].name].clone();
     config.gateways.extend(
         sites

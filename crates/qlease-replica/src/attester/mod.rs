@@ -80,7 +80,7 @@ impl Attester {
             schedule: options.schedule,
             is_active: false,
             signer: None,
-            clock: ClockMonitor::new(now, options.trust_bundle.fault_count_max()),
+            clock: ClockMonitor::new(now, options.trust_bundle.get_fault_count_max()),
             events: EventQueue::default(),
             deadlines: Deadlines::default(),
             sites: BTreeMap::new(),
@@ -105,7 +105,7 @@ impl Attester {
     }
 
     fn apply_event(&mut self, now: ClockReading, event: LedgerEvent) {
-        let release_at = now.monotonic + self.bundle.timing.receipt_delay();
+        let release_at = now.monotonic + self.bundle.timing.get_receipt_delay();
         match event {
             LedgerEvent::Activated {
                 height,
@@ -220,7 +220,7 @@ impl Attester {
         if self.clock.poll_probe(now.monotonic) {
             let peers = self
                 .bundle
-                .replica_ids()
+                .iter_replica_ids()
                 .filter(|peer| *peer != self.replica);
             let probe = encode_frame(&PeerMessage::ClockProbe {
                 sent_at: now.monotonic,

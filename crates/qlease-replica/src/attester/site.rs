@@ -135,7 +135,7 @@ impl SiteAttester {
             return false;
         }
         let expiry = self.schedule.compute_tick_time(self.site, tick)
-            + signer.bundle.timing.lease_duration();
+            + signer.bundle.timing.get_lease_duration();
         let mut statement =
             AttestationStatement::new(&signer.bundle, signer.replica, header_hash, expiry);
         let length = self.schedule.compute_chain_length(self.site, tick);

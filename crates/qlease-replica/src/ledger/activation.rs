@@ -83,7 +83,7 @@ impl Ledger {
         }
         let version = command.get_rules_version();
         let supporter_count = self.count_supporters(now, version);
-        let quorum_size = self.options.trust_bundle.quorum_size();
+        let quorum_size = self.options.trust_bundle.get_quorum_size();
         if supporter_count < quorum_size {
             return Err(format!(
                 "{supporter_count} connected replicas support rules version {version}, expected at \

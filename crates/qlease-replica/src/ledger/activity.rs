@@ -39,7 +39,7 @@ impl Ledger {
         let Some(log) = &self.log else {
             return Some(Inactivity::NoState);
         };
-        let log_epoch = log.state.registry.trust_bundle().epoch;
+        let log_epoch = log.state.registry.get_trust_bundle().epoch;
         let is_behind =
             log_epoch < certified.epoch || log.state.tip.height < self.disk.minimum_height;
         match self.recovery.get_stage() {
@@ -70,7 +70,7 @@ impl Ledger {
         log.voter.consensus.set_voting_enabled(true);
         let (height, bundle) = (
             log.state.tip.height,
-            Arc::new(log.state.registry.trust_bundle().clone()),
+            Arc::new(log.state.registry.get_trust_bundle().clone()),
         );
         tracing::info!(%height, epoch = %bundle.epoch, "replica is active");
         let attestation_key = self.key_store.find_key(&bundle, self.options.id);

@@ -99,14 +99,21 @@ impl Ledger {
 
     /// Returns a value that increases when the operators change, or `None` without state.
     pub(crate) fn get_configuration_version(&self) -> Option<u64> {
-        Some(self.log.as_ref()?.state.registry.configuration().version)
+        Some(
+            self.log
+                .as_ref()?
+                .state
+                .registry
+                .get_configuration()
+                .version,
+        )
     }
 
     /// Returns the fingerprints of the operators' keys.
     pub(crate) fn list_operator_keys(&self) -> BTreeSet<Digest> {
         self.log
             .iter()
-            .flat_map(|log| log.state.registry.configuration().operators.keys())
+            .flat_map(|log| log.state.registry.get_configuration().operators.keys())
             .copied()
             .collect()
     }
@@ -128,12 +135,12 @@ impl Ledger {
         let log = self.log.as_ref();
         ReplicaStatus {
             epoch: log.map_or(self.options.trust_bundle.epoch, |log| {
-                log.state.registry.trust_bundle().epoch
+                log.state.registry.get_trust_bundle().epoch
             }),
             height: self.get_height(),
             is_recovering: log.is_none() || self.recovery.get_stage() != Stage::Recovered,
             attestation_stop_reason: self.find_inactivity().map(|reason| reason.to_string()),
-            proposer: log.map(|log| log.voter.consensus.proposer()),
+            proposer: log.map(|log| log.voter.consensus.get_proposer()),
             pending_decision_count: self.mempool.iter_decisions().len() as u32,
             peers: peers.collect(),
             evidence: self.evidence.list_entries(),

@@ -68,7 +68,7 @@ impl Ledger {
                 statement.round
             );
             self.evidence
-                .record_violation(evidence.signer(), Violation::Equivocation, detail);
+                .record_violation(evidence.get_signer(), Violation::Equivocation, detail);
         }
         for (sender, error) in output.rejections {
             self.evidence
@@ -106,7 +106,7 @@ impl Ledger {
             return Ok(false);
         };
         let state = &mut log.state;
-        let (first_tip, first_epoch) = (state.tip, state.registry.trust_bundle().epoch);
+        let (first_tip, first_epoch) = (state.tip, state.registry.get_trust_bundle().epoch);
         let mut batch = Batch::new(self.storage.open_view()?);
         for committed in blocks {
             if let Some(sender) = sender
@@ -133,7 +133,7 @@ impl Ledger {
                 batch.writes.push(DISK_STATUS.create_write(&self.disk));
             }
             if self.snapshot_server.handle_block_nonces(&nonces)
-                || state.registry.trust_bundle().epoch != first_epoch
+                || state.registry.get_trust_bundle().epoch != first_epoch
             {
                 break;
             }
@@ -142,7 +142,7 @@ impl Ledger {
             return Ok(false);
         }
         state.prune_blocks(self.options.retained_block_count, &mut batch);
-        let (height, epoch) = (state.tip.height, state.registry.trust_bundle().epoch);
+        let (height, epoch) = (state.tip.height, state.registry.get_trust_bundle().epoch);
         batch.writes.extend(batch.registry_records.into_writes());
         self.storage.commit(batch.writes)?;
 

@@ -47,12 +47,12 @@ impl DeadlineTracker {
     ) {
         let removals = self
             .removals
-            .entry(decision.signed().decision.author)
+            .entry(decision.get_signed().decision.author)
             .or_default();
-        let changes = decision.signed().decision.command.get_robot_changes();
+        let changes = decision.get_signed().decision.command.get_robot_changes();
         let removal = Removal {
             deadline: now + REVOCATION_DEADLINE,
-            sites: registry.find_sites_losing_trust(decision.signed()),
+            sites: registry.find_sites_losing_trust(decision.get_signed()),
             is_exact: true,
             robot_hashes: sort_hashes(changes.iter().map(hash_robot_id).collect()),
             decision,
@@ -97,7 +97,7 @@ impl DeadlineTracker {
         for removals in self.removals.values_mut() {
             let mut change_count = 0;
             for removal in removals.values_mut() {
-                let signed = removal.decision.signed();
+                let signed = removal.decision.get_signed();
                 if !removal.is_exact && change_count < EVALUATED_CHANGE_COUNT_MAX {
                     change_count += signed.decision.command.get_robot_changes().len();
                     removal.sites = registry.find_sites_losing_trust(signed);

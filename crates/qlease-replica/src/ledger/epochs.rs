@@ -140,7 +140,7 @@ impl Epochs {
         closing.verify(bundle, next_bundle.compute_hash())?;
         closings.insert(closing.replica, closing);
         Ok(
-            (closings.len() >= bundle.quorum_size()).then(|| EpochChange {
+            (closings.len() >= bundle.get_quorum_size()).then(|| EpochChange {
                 next_bundle: TrustBundle::clone(next_bundle),
                 closings: closings.values().cloned().collect(),
             }),

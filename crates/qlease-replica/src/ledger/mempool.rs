@@ -74,7 +74,7 @@ impl Mempool {
             return Ok(false);
         }
         let decision = registry.verify_decision(signed)?;
-        let digest = decision.digest();
+        let digest = decision.get_digest();
         if self.decisions.contains_key(&digest) {
             return Ok(true);
         }
@@ -199,7 +199,7 @@ impl Mempool {
                 .check_key_registration(&pending.registration)
                 .is_ok()
         });
-        let version = registry.configuration().version;
+        let version = registry.get_configuration().version;
         if std::mem::replace(&mut self.configuration_version, version) == version {
             return Vec::new();
         }
@@ -210,7 +210,7 @@ impl Mempool {
                 Some((
                     *digest,
                     registry
-                        .authorize_decision(pending.decision.signed())
+                        .authorize_decision(pending.decision.get_signed())
                         .err()?,
                 ))
             })
@@ -266,7 +266,7 @@ impl Mempool {
         let indexes = self.block_space.select_entries(height, &demands);
         indexes
             .into_iter()
-            .map(|index| candidates[index].decision.signed().clone())
+            .map(|index| candidates[index].decision.get_signed().clone())
             .collect()
     }
 }

@@ -280,7 +280,7 @@ impl Ledger {
     fn load_log(&mut self) -> Result<(), ReplicaError> {
         let mut state = State::load(&*self.storage.open_view()?)?;
         state.complete_activation(&mut *self.storage)?;
-        let bundle = state.registry.trust_bundle();
+        let bundle = state.registry.get_trust_bundle();
         let (epoch, actual, expected) = (
             bundle.epoch,
             bundle.cluster,
@@ -366,8 +366,10 @@ impl Ledger {
         if let Some(log) = &self.log {
             self.metrics
                 .epoch
-                .set(log.state.registry.trust_bundle().epoch.0.into());
-            self.metrics.round.set(log.voter.consensus.round().into());
+                .set(log.state.registry.get_trust_bundle().epoch.0.into());
+            self.metrics
+                .round
+                .set(log.voter.consensus.get_round().into());
         }
     }
 }

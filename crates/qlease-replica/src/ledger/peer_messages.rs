@@ -101,7 +101,7 @@ impl Ledger {
         let own_id = self.options.id;
         self.options
             .trust_bundle
-            .replica_ids()
+            .iter_replica_ids()
             .filter(move |id| *id != own_id)
     }
 
@@ -145,7 +145,9 @@ impl Ledger {
                 .create_mark(log.map_or(Progress::default(), |log| log.voter.get_progress())),
             echo: None,
             snapshot_request: None,
-            pending: announced.map(|pending| pending.decision.digest()).collect(),
+            pending: announced
+                .map(|pending| pending.decision.get_digest())
+                .collect(),
         };
         for peer in peers {
             heartbeat.echo = self.peers.get_echo(peer);

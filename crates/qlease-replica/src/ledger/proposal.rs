@@ -94,7 +94,7 @@ impl PayloadSource<'_> {
         let mut omitted = BTreeMap::from_iter(
             decisions
                 .filter(|pending| self.is_overdue(pending.received_at))
-                .map(|pending| (pending.decision.digest(), pending.demand)),
+                .map(|pending| (pending.decision.get_digest(), pending.demand)),
         );
         if omitted.is_empty() {
             return Ok(false);
@@ -160,7 +160,7 @@ impl PayloadSource<'_> {
         if self
             .mempool
             .get_decision(digest)
-            .is_some_and(|pending| pending.decision.signed() == signed)
+            .is_some_and(|pending| pending.decision.get_signed() == signed)
         {
             return Ok(true);
         }

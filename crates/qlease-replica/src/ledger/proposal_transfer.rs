@@ -34,14 +34,16 @@ impl Ledger {
 
     pub(super) fn handle_compact_proposal(&mut self, peer: ReplicaId, compact: &CompactProposal) {
         let statement = compact.proposal.statement;
-        let (Some(log), Some(block_digest)) = (&mut self.log, statement.claim.block_digest())
+        let (Some(log), Some(block_digest)) = (&mut self.log, statement.claim.get_block_digest())
         else {
             return;
         };
         if statement.height <= log.state.tip.height {
             return;
         }
-        match compact.expand(|digest| Some(self.mempool.get_decision(digest)?.decision.signed())) {
+        match compact
+            .expand(|digest| Some(self.mempool.get_decision(digest)?.decision.get_signed()))
+        {
             Ok(message) => log.voter.consensus.handle_message(peer, message),
             Err(ExpansionError::Incomplete { known }) => self.outbox.send_message(
                 LinkId::Replica(peer),
@@ -64,7 +66,7 @@ impl Ledger {
         known: Vec<DecisionDigest>,
     ) {
         if let Some(message @ Message::Proposal { proposal, .. }) = &self.last_proposal
-            && proposal.statement.claim.block_digest() == Some(block_digest)
+            && proposal.statement.claim.get_block_digest() == Some(block_digest)
         {
             let known = BTreeSet::from_iter(known);
             let response = compact_message(message.clone(), |digest| known.contains(digest));

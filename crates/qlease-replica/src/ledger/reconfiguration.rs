@@ -109,7 +109,9 @@ impl Ledger {
             return Ok(());
         }
         let Some(key) = unused_keys.pop().or_else(|| {
-            let result = self.key_store.generate_key(registry.trust_bundle().suite);
+            let result = self
+                .key_store
+                .generate_key(registry.get_trust_bundle().suite);
             self.key_store_failures.record_generation(result)
         }) else {
             return Ok(());
@@ -154,7 +156,7 @@ impl Ledger {
             .replicas
             .iter()
             .zip(&self.epochs.get_certified_bundle().replicas);
-        for (id, (previous_keys, keys)) in previous.replica_ids().zip(members) {
+        for (id, (previous_keys, keys)) in previous.iter_replica_ids().zip(members) {
             if previous_keys.identity_key != keys.identity_key {
                 // R6: nothing that a replaced key has sent counts towards recovery.
                 self.peers.remove_peer(id);

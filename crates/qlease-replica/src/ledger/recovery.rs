@@ -37,7 +37,7 @@ impl Recovery {
         Self {
             stage,
             session,
-            required_reply_count: options.trust_bundle.quorum_size() - 1,
+            required_reply_count: options.trust_bundle.get_quorum_size() - 1,
             replies: BTreeMap::new(),
             mark_key: hmac::Key::new(
                 hmac::HMAC_SHA256,

@@ -97,11 +97,11 @@ impl State {
         let registry = result.and_then(|()| loader.finish())?;
         let first_block = read_blocks(view, Height(0))?.into_iter().next();
         Ok(Self {
-            validators: ValidatorSet::new(registry.trust_bundle()),
+            validators: ValidatorSet::new(registry.get_trust_bundle()),
             first_block_height: first_block.map_or(tip.next_height(), |first| first.block.height),
             recent_headers: registry
-                .sites()
-                .map(|site| (site.id(), [site.header().clone()].into()))
+                .iter_sites()
+                .map(|site| (site.get_id(), [site.get_header().clone()].into()))
                 .collect(),
             registry,
             tip,
@@ -122,7 +122,8 @@ impl State {
             .decisions
             .iter()
             .map(|signed| &signed.decision.command);
-        if commands.all(|command| command.get_rules_version() <= self.registry.rules_version()) {
+        if commands.all(|command| command.get_rules_version() <= self.registry.get_rules_version())
+        {
             return Ok(());
         }
         let mut batch = Batch::new(view);
@@ -140,7 +141,7 @@ impl State {
         let block = &committed.block;
         // Correct replicas vote only for payloads that decode.
         let payload = Payload::decode(&block.payload).unwrap_or_default();
-        let rules_version = self.registry.rules_version();
+        let rules_version = self.registry.get_rules_version();
         let mut executor = self.registry.begin_block(block.height);
         payload
             .key_registrations
@@ -154,7 +155,7 @@ impl State {
         }
         let effects = executor.finish();
         let mut digest = committed.certificate.block_digest;
-        if self.registry.rules_version() != rules_version {
+        if self.registry.get_rules_version() != rules_version {
             // A replica without the new rules has applied this block as an empty one. It expects
             // another parent digest, so it rejects every later block and only falls behind.
             digest = Digest::compute("qlease/activation", &digest);
@@ -199,11 +200,11 @@ impl State {
     }
 
     pub(super) fn list_current_versions(&self) -> Vec<CommittedHeader> {
-        let sites = self.registry.sites();
+        let sites = self.registry.iter_sites();
         sites
             .map(|site| CommittedHeader {
-                site: site.id(),
-                header_hash: site.header().compute_hash(),
+                site: site.get_id(),
+                header_hash: site.get_header().compute_hash(),
                 update_frame: None,
             })
             .collect()
@@ -221,7 +222,12 @@ impl State {
                 .range(last_omitted.map_or(0, |index| index + 1)..)
                 .cloned()
                 .collect(),
-            grants: self.registry.get_site(site)?.grants().cloned().collect(),
+            grants: self
+                .registry
+                .get_site(site)?
+                .iter_grants()
+                .cloned()
+                .collect(),
         })
     }
 

@@ -17,7 +17,7 @@ use crate::storage::{Table, Write};
 impl Ledger {
     /// Starts, repeats or cancels the download, and keeps its chunk requests going.
     pub(super) fn update_download(&mut self, now: MonotonicTime) {
-        let fault_count = self.options.trust_bundle.fault_count_max();
+        let fault_count = self.options.trust_bundle.get_fault_count_max();
         let scope = if self.log.is_none()
             || self
                 .block_sync
@@ -73,7 +73,7 @@ impl Ledger {
             now,
             peer,
             manifest,
-            self.options.trust_bundle.fault_count_max(),
+            self.options.trust_bundle.get_fault_count_max(),
         ) {
             return Ok(());
         }
@@ -136,7 +136,7 @@ impl Ledger {
         let confirmations = self.peers.iter_connected(now).filter(|(_, heartbeat)| {
             self.recovery.is_reply(heartbeat) && heartbeat.open_epoch <= bundle.epoch
         });
-        confirmations.count() + 1 >= bundle.quorum_size()
+        confirmations.count() + 1 >= bundle.get_quorum_size()
     }
 
     fn discard_state(&mut self) -> Result<(), ReplicaError> {

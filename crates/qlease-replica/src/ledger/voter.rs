@@ -56,7 +56,7 @@ impl Voter {
         self.unsynced_entries.append(&mut output.log_entries);
         if !output.messages.is_empty() && !self.unsynced_entries.is_empty() {
             storage.append_vote_record(
-                self.consensus.height().0,
+                self.consensus.get_height().0,
                 &codec::encode(&self.unsynced_entries),
             )?;
             self.unsynced_entries.clear();
@@ -75,7 +75,7 @@ impl Voter {
 
     pub(super) fn get_progress(&self) -> Progress {
         Progress {
-            height: self.consensus.height(),
+            height: self.consensus.get_height(),
             vote_record_count: self.record_count,
         }
     }

@@ -119,7 +119,7 @@ impl Network {
         events: &mpsc::Sender<(ReplicaId, LinkEvent)>,
     ) {
         for ((id, keys), address) in bundle
-            .replica_ids()
+            .iter_replica_ids()
             .zip(&bundle.replicas)
             .zip(&self.addresses)
         {

@@ -21,7 +21,7 @@ fn start_cluster(old_indexes: &'static [usize]) -> Cluster {
     let mut cluster = Cluster::new();
     let genesis = Genesis {
         rules_version: RulesVersion::V1,
-        ..read_registry(&cluster, 0).genesis().clone()
+        ..read_registry(&cluster, 0).get_genesis().clone()
     };
     cluster.kill_nodes(&ALL);
     cluster.run_millis(10);
@@ -62,9 +62,12 @@ fn read_blocks(cluster: &Cluster, index: usize) -> Vec<CommittedBlock> {
 fn replicas_activate_new_rules_once_the_last_one_supports_them() {
     let mut cluster = start_cluster(&[6]);
     cluster.run_millis(3000);
-    assert_eq!(read_registry(&cluster, 0).rules_version(), RulesVersion::V1);
+    assert_eq!(
+        read_registry(&cluster, 0).get_rules_version(),
+        RulesVersion::V1
+    );
     cluster.remove_filter();
-    cluster.wait_until(|cluster| read_registry(cluster, 6).rules_version() == RulesVersion::V2);
+    cluster.wait_until(|cluster| read_registry(cluster, 6).get_rules_version() == RulesVersion::V2);
     cluster.decide_command(create_revocation(0));
 }
 
@@ -80,7 +83,10 @@ fn an_activation_without_a_quorum_of_supporters_is_refused_and_stalls_nothing() 
             .count(),
         4
     );
-    assert_eq!(read_registry(&cluster, 0).rules_version(), RulesVersion::V1);
+    assert_eq!(
+        read_registry(&cluster, 0).get_rules_version(),
+        RulesVersion::V1
+    );
 }
 
 #[test]

@@ -109,7 +109,7 @@ fn r2_receipt_delay_starts_after_the_wait_for_a_slow_replica() {
     let changed_at = cluster.now.wall;
     cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 6);
     assert!(
-        cluster.list_receipt_times(id)[0] >= changed_at + cluster.bundle.timing.receipt_delay()
+        cluster.list_receipt_times(id)[0] >= changed_at + cluster.bundle.timing.get_receipt_delay()
     );
 }
 

@@ -49,7 +49,7 @@ impl QuorumClock {
     pub(super) fn new(now: MonotonicTime, timing: &Timing, refresh_interval: Duration) -> Self {
         Self {
             bound: None,
-            drift_allowance: timing.drift_allowance(),
+            drift_allowance: timing.get_drift_allowance(),
             refresh_interval,
             refresh_at: now,
             imprecise_measurement_count: 0,

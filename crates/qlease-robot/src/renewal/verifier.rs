@@ -93,7 +93,7 @@ impl LeaseVerifier {
             .filter(|_| !self.attestations.is_empty())?;
         let entries = self
             .iter_signers()
-            .take(self.bundle.quorum_size())
+            .take(self.bundle.get_quorum_size())
             .map(|held| CertificateEntry {
                 attestation: held.signed.clone(),
                 extension: held.verified.get_extension(),

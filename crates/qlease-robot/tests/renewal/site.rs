@@ -59,7 +59,7 @@ impl ScriptedSite {
             let mut gateway = Gateway::new(site_id, cluster.bundle.clone(), [index; 32]);
             cluster
                 .bundle
-                .replica_ids()
+                .iter_replica_ids()
                 .for_each(|replica| gateway.handle_connected(replica));
             gateway
         });
@@ -200,9 +200,12 @@ impl ScriptedSite {
 
     fn sign_attestations(&mut self, now: MonotonicTime) -> Vec<FeedMessage> {
         let (bundle, header_hash) = (&self.cluster.bundle, self.get_header().compute_hash());
-        let expiry = get_true_time(now) + bundle.timing.lease_duration();
+        let expiry = get_true_time(now) + bundle.timing.get_lease_duration();
         let (mut chains, mut messages) = (Vec::new(), Vec::new());
-        for (replica, key) in bundle.replica_ids().zip(&self.cluster.attestation_keys) {
+        for (replica, key) in bundle
+            .iter_replica_ids()
+            .zip(&self.cluster.attestation_keys)
+        {
             let mut statement = AttestationStatement::new(bundle, replica, header_hash, expiry);
             if self.chain_length > 0 {
                 let seed = Digest::compute("test-chain", &statement).0;
@@ -228,7 +231,7 @@ impl ScriptedSite {
 
     /// Sends each replica's message to both gateways.
     fn send_messages(&mut self, now: MonotonicTime, messages: Vec<FeedMessage>) {
-        for (replica, message) in self.cluster.bundle.replica_ids().zip(messages) {
+        for (replica, message) in self.cluster.bundle.iter_replica_ids().zip(messages) {
             for feed in &mut self.feeds {
                 feed.push_back((now, replica, message.clone()));
             }
@@ -238,7 +241,7 @@ impl ScriptedSite {
 
 fn collect_replies(gateway_index: usize, outbox: &Outbox) -> Vec<Reply> {
     outbox
-        .datagrams()
+        .iter_datagrams()
         .map(|(destination, datagram)| (gateway_index, destination, datagram.to_vec()))
         .collect()
 }

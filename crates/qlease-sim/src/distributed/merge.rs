@@ -18,7 +18,7 @@ pub(crate) fn merge_parts(
     paths: &[PathBuf],
     clock_error: Duration,
 ) -> Result<Report, ConfigError> {
-    let scenario_digest = world.scenario().compute_digest();
+    let scenario_digest = world.get_scenario().compute_digest();
     let (mut output, mut roles, mut start) = (RunOutput::default(), BTreeSet::new(), None);
     for path in paths {
         let part = Part::read_file(path)?;
@@ -43,14 +43,14 @@ pub(crate) fn merge_parts(
             world.count_robots()
         ));
     }
-    if !roles.contains(&Role::Operator) && !world.decisions().is_empty() {
+    if !roles.contains(&Role::Operator) && !world.get_decisions().is_empty() {
         output
             .warnings
             .push("the operator's part is missing, so no decision was checked".into());
     }
     output.history.clock_error_us = clock_error.as_micros() as u64;
     output.faults = world
-        .scenario()
+        .get_scenario()
         .faults
         .iter()
         .map(|fault| FaultRecord::new(world, fault, Evidence::new()))

@@ -65,8 +65,8 @@ impl Participant {
 
         // A shard sees no receipts. It assumes the earliest possible acknowledgement, so a slow
         // reinstatement counts as degraded time.
-        let receipt_delay = world.scenario().timing.receipt_delay();
-        for decision in world.decisions() {
+        let receipt_delay = world.get_scenario().timing.get_receipt_delay();
+        for decision in world.get_decisions() {
             let admitted_since = match decision.kind {
                 _ if !local_sites.contains(&world.find_site(decision.robot)) => continue,
                 DecisionKind::Revoke => None,
@@ -90,7 +90,7 @@ impl Participant {
 
     /// Submits the planned decisions.
     pub(crate) async fn run_operator(&self, config_file: &Path) -> Result<Part, SimError> {
-        check_distributed_faults(self.world.scenario())?;
+        check_distributed_faults(self.world.get_scenario())?;
         let eligibility = Arc::new(Eligibility::new(self.world.clone()));
         let operator = Operator::prepare(
             Client::from_config_file(config_file)?,
@@ -135,7 +135,7 @@ impl Participant {
     }
 
     fn create_part(&self, role: Role, output: RunOutput) -> Part {
-        let scenario_digest = self.world.scenario().compute_digest();
+        let scenario_digest = self.world.get_scenario().compute_digest();
         Part {
             scenario_digest,
             start: self.clock.to_wall_time(RunTime::ZERO),
@@ -165,7 +165,7 @@ pub(crate) fn read_fleet_options(
     world: &World,
     config_file: &Path,
 ) -> Result<FleetOptions, ConfigError> {
-    let (scenario, config) = (world.scenario(), OperatorConfig::load(config_file)?);
+    let (scenario, config) = (world.get_scenario(), OperatorConfig::load(config_file)?);
     let trust_bundle = config.read_newest_trust_bundle()?;
     if trust_bundle.timing != scenario.timing
         || trust_bundle.replicas.len() != usize::from(scenario.cluster.replica_count)

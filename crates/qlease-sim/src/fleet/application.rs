@@ -42,13 +42,13 @@ impl Application {
         now: RunTime,
     ) -> Self {
         let world = &context.fleet.world;
-        let renewal_interval = trust_bundle.timing.renewal_interval();
+        let renewal_interval = trust_bundle.timing.get_renewal_interval();
         let config = RobotConfig {
             robot_id: world.get_robot_id(profile.index),
-            site: SiteId::from_name(&world.scenario().sites[profile.site].name),
+            site: SiteId::from_name(&world.get_scenario().sites[profile.site].name),
             trust_bundle,
             gateways: context.fleet.select_gateways(profile.index),
-            settings: world.scenario().robot.clone(),
+            settings: world.get_scenario().robot.clone(),
         };
         let (key, reading) = (
             world.derive_robot_key(profile.index),

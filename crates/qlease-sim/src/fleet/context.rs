@@ -26,7 +26,7 @@ impl WorkerContext {
     pub(super) fn new(fleet: Arc<FleetState>, robots: &Range<RobotIndex>) -> Self {
         let world = &fleet.world;
         let sites = world.find_sites(robots);
-        let radio_seed = world.scenario().seed.rotate_left(32) ^ u64::from(robots.start);
+        let radio_seed = world.get_scenario().seed.rotate_left(32) ^ u64::from(robots.start);
         Self {
             recorder: Recorder::new(fleet.options.periods.clone(), sites),
             history: HistoryRecorder::new(fleet.options.watched_robots.iter().copied())

@@ -69,9 +69,9 @@ impl FleetOptions {
             trust_bundle: trust_bundle.into(),
             gateways,
             placement: Placement::in_one_process(world),
-            periods: Periods::new(world.scenario()),
+            periods: Periods::new(world.get_scenario()),
             watched_robots: world
-                .decisions()
+                .get_decisions()
                 .iter()
                 .map(|decision| decision.robot)
                 .collect(),
@@ -118,7 +118,7 @@ impl FleetState {
         let own_host = self.directory.get_entry(robot).address.ip();
         let mut selected = [&gateways[nearest..], &gateways[..nearest]].concat();
         selected.sort_by_key(|address| address.ip() != own_host);
-        selected.truncate(self.world.scenario().fleet.gateways_per_robot.into());
+        selected.truncate(self.world.get_scenario().fleet.gateways_per_robot.into());
         selected
     }
 

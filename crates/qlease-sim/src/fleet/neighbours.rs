@@ -154,7 +154,7 @@ impl Neighbours {
     ) -> Option<Meeting> {
         let meetings = self.meetings.as_mut()?;
         let (peer, world) = (meetings.peek()?.peer, &context.fleet.world);
-        if world.scenario().neighbours.pair_keys == PairKeys::Cached
+        if world.get_scenario().neighbours.pair_keys == PairKeys::Cached
             && self.imported_peer.replace(peer) != Some(peer)
         {
             let entry = context.fleet.directory.get_entry(peer);

@@ -6,7 +6,7 @@ use crate::world::{RobotIndex, World};
 
 /// Returns the index of the first robot that shares an access point with `robot`.
 pub(super) fn find_access_point_start(world: &World, robot: RobotIndex) -> RobotIndex {
-    let (scenario, site) = (world.scenario(), world.find_site(robot));
+    let (scenario, site) = (world.get_scenario(), world.find_site(robot));
     let radio = scenario.network.get_radio(&scenario.sites[site].name);
     robot
         - (robot - world.get_site_robots(site).start)

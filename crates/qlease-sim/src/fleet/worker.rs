@@ -83,7 +83,7 @@ impl Worker {
         parts: impl Iterator<Item = RobotParts>,
     ) -> io::Result<Self> {
         let world = fleet.world.clone();
-        let scenario = world.scenario();
+        let scenario = world.get_scenario();
         let mut context = WorkerContext::new(fleet, &indexes);
         let mut links = Vec::with_capacity(indexes.len());
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
@@ -127,7 +127,7 @@ impl Worker {
     pub(super) fn run_robots(mut self) -> io::Result<History> {
         let fleet = self.context.fleet.clone();
         let iteration_period =
-            Duration::from_secs_f64(fleet.world.scenario().fleet.iteration_ms / 1e3);
+            Duration::from_secs_f64(fleet.world.get_scenario().fleet.iteration_ms / 1e3);
         let mut is_behind = false;
         let (mut next_publish_at, mut cpu_time_at_start) = (RunTime::ZERO, None);
         (0..self.robots.len()).for_each(|slot| self.arm_timer(slot, RunTime::MIN));

@@ -25,7 +25,7 @@ pub async fn enrol_fleet(client: &Client, world: &World) -> Result<(), SimError>
     let client = &client.with_timeout(SET_UP_TIMEOUT);
     let known_sites = client.list_sites().await?;
     let new_sites = world
-        .scenario()
+        .get_scenario()
         .sites
         .iter()
         .filter(|site| known_sites.iter().all(|known| known.name != site.name));
@@ -91,7 +91,7 @@ async fn enrol_robots(
         action: RobotAction::Enrol {
             expected_version: 0,
             key_hash: world.derive_robot_key(robot).get_key_hash(),
-            site_id: SiteId::from_name(&world.scenario().sites[world.find_site(robot)].name),
+            site_id: SiteId::from_name(&world.get_scenario().sites[world.find_site(robot)].name),
             zones: world.get_working_zones(robot),
             labels: Labels::default(),
         },

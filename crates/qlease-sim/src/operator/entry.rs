@@ -24,7 +24,7 @@ impl SignedEntry {
         expected_version: u64,
     ) -> Self {
         let get_site_id =
-            |site: u32| SiteId::from_name(&world.scenario().sites[site as usize].name);
+            |site: u32| SiteId::from_name(&world.get_scenario().sites[site as usize].name);
         let convert_zones = |zones: &[u16]| zones.iter().copied().map(ZoneId).collect();
         let site = world.find_site(robot) as u32;
         let site_id = get_site_id(site);

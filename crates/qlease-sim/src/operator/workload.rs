@@ -47,12 +47,12 @@ impl Operator {
     ) -> Result<Arc<Self>, ClientError> {
         let log = DecisionLog {
             versions: world
-                .decisions()
+                .get_decisions()
                 .iter()
                 .map(|decision| (decision.robot, 0))
                 .collect(),
             records: Vec::new(),
-            recorder: Recorder::new(Periods::new(world.scenario()), 0..0),
+            recorder: Recorder::new(Periods::new(world.get_scenario()), 0..0),
             last_acknowledged_at: RunTime::MIN,
         };
         let operator = Self {
@@ -71,7 +71,7 @@ impl Operator {
     }
 
     /// Returns the administrator's client.
-    pub fn client(&self) -> &Client {
+    pub fn get_client(&self) -> &Client {
         &self.client
     }
 
@@ -136,7 +136,7 @@ impl Operator {
     /// Submits each planned decision at its time, and returns the time of the last acknowledgement.
     pub(crate) async fn submit_decisions(self: &Arc<Self>, clock: RunClock) -> RunTime {
         let mut submissions = JoinSet::new();
-        for &decision in self.world.decisions() {
+        for &decision in self.world.get_decisions() {
             clock.sleep_until(decision.at).await;
             submissions.spawn(self.clone().submit_decision(clock, decision));
         }
@@ -207,7 +207,7 @@ impl Operator {
             .await?;
         let site_ids: Vec<_> = self
             .world
-            .scenario()
+            .get_scenario()
             .list_site_names()
             .into_iter()
             .map(SiteId::from_name)
@@ -228,7 +228,7 @@ impl Operator {
 /// The runner restores stopped replicas after the run, to read the final state. If the scenario
 /// ends without a quorum, receipts from then on are not acknowledgements of that scenario.
 fn get_decision_deadline(world: &World) -> RunTime {
-    let scenario = world.scenario();
+    let scenario = world.get_scenario();
     let stopped_replicas: BTreeSet<_> = scenario
         .faults
         .iter()

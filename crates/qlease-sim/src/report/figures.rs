@@ -143,7 +143,7 @@ impl FigureSource<'_> {
     fn compute_recovery(&self, site: Option<usize>, window: usize) -> Milliseconds {
         let (period, lease_duration) = (
             &self.periods.windows[window],
-            self.world.scenario().timing.lease_duration(),
+            self.world.get_scenario().timing.get_lease_duration(),
         );
         let sites = self.measurements.select_sites(site);
         let times = sites.map(|site| {

@@ -120,7 +120,7 @@ impl Report {
             measurements,
             robot_count,
         } = output;
-        let scenario = world.scenario();
+        let scenario = world.get_scenario();
         let check = check_history(&history, &world.get_check_parameters());
         let source = FigureSource {
             world,
@@ -183,7 +183,7 @@ impl Report {
 
 impl WindowReport {
     fn new(source: &FigureSource<'_>, window: usize) -> Self {
-        let sites = source.world.scenario().sites.iter().enumerate();
+        let sites = source.world.get_scenario().sites.iter().enumerate();
         let sites: BTreeMap<_, _> = sites
             .map(|(index, site)| {
                 (

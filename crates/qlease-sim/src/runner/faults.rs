@@ -18,7 +18,7 @@ pub(super) async fn run_fault(
             interrupt_servers(context, fault, replicas, gateways).await?
         }
         FaultKind::RestartAll {} => {
-            let replicas = Vec::from_iter(0..context.world.scenario().cluster.replica_count);
+            let replicas = Vec::from_iter(0..context.world.get_scenario().cluster.replica_count);
             interrupt_servers(context, fault, &replicas, &[]).await?
         }
         FaultKind::Extension(_) => extension.run_fault(context, fault).await?,
@@ -40,7 +40,7 @@ async fn interrupt_servers(
     replicas: &[u8],
     gateways: &[GatewaySelector],
 ) -> Result<Evidence, SimError> {
-    let (cluster, sites) = (&context.cluster, &context.world.scenario().sites);
+    let (cluster, sites) = (&context.cluster, &context.world.get_scenario().sites);
     let is_selected = |node: &Node| match *node {
         Node::Replica(index) => replicas.contains(&index),
         Node::Gateway { site, index } => gateways

@@ -104,7 +104,7 @@ fn validate_extension_faults(
     world: &World,
     extension: &dyn Extension,
 ) -> Result<(), ScenarioError> {
-    for (index, fault) in world.scenario().faults.iter().enumerate() {
+    for (index, fault) in world.get_scenario().faults.iter().enumerate() {
         if matches!(fault.kind, FaultKind::Extension(_)) {
             extension
                 .validate_fault(world, fault)
@@ -119,12 +119,12 @@ async fn run_faults(
     context: &Arc<RunContext>,
     extension: &Arc<dyn Extension>,
 ) -> Result<Vec<FaultRecord>, SimError> {
-    let mut records = vec![FaultRecord::default(); context.world.scenario().faults.len()];
+    let mut records = vec![FaultRecord::default(); context.world.get_scenario().faults.len()];
     let mut tasks = JoinSet::new();
     for index in 0..records.len() {
         let (context, extension) = (context.clone(), extension.clone());
         tasks.spawn(async move {
-            let fault = &context.world.scenario().faults[index];
+            let fault = &context.world.get_scenario().faults[index];
             (index, faults::run_fault(&context, &*extension, fault).await)
         });
     }

@@ -55,7 +55,7 @@ impl PreparedRobots {
         options: &RunOptions,
         extension: &dyn Extension,
     ) -> Result<Self, SimError> {
-        let (scenario, robot_count) = (world.scenario(), world.count_robots() as usize);
+        let (scenario, robot_count) = (world.get_scenario(), world.count_robots() as usize);
         let file_count = (raise_open_file_limit()? as usize).saturating_sub(RESERVED_FILE_COUNT);
         let route_count = cluster.get_nodes().len() * usize::from(scenario.cluster.replica_count);
         // Shards are uneven by up to one access point, so each is planned at three quarters full.
@@ -174,7 +174,7 @@ fn spawn_shards(
     )?;
     write_file(
         &scenario_file,
-        context.world.scenario().text.as_bytes(),
+        context.world.get_scenario().text.as_bytes(),
         FileAccess::Public,
     )?;
     let thread_count =

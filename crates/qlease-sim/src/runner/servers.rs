@@ -28,7 +28,7 @@ pub(super) async fn start_servers(
     directory: &Path,
     extension: &dyn Extension,
 ) -> Result<(LocalCluster, Option<Wan>, Client), SimError> {
-    let scenario = world.scenario();
+    let scenario = world.get_scenario();
     let site_names = scenario.list_site_names();
     let spec = ClusterSpec {
         replica_count: scenario.cluster.replica_count,

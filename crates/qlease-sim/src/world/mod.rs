@@ -65,7 +65,7 @@ impl World {
     }
 
     /// Returns the scenario.
-    pub fn scenario(&self) -> &Scenario {
+    pub fn get_scenario(&self) -> &Scenario {
         &self.scenario
     }
 
@@ -179,12 +179,12 @@ impl World {
 
     /// Returns when every renewal that was scheduled in the measured time is finished or missing.
     pub fn get_drain_end(&self) -> RunTime {
-        self.get_end_time() + self.scenario.timing.renewal_interval() + OBSERVATION_MARGIN
+        self.get_end_time() + self.scenario.timing.get_renewal_interval() + OBSERVATION_MARGIN
     }
 
     /// Returns until when robots must run to reveal trust that outlasts the revocation bound (P3).
     pub(crate) fn get_observation_end(&self, acknowledged_at: RunTime) -> RunTime {
-        acknowledged_at + self.scenario.timing.revocation_bound() + OBSERVATION_MARGIN
+        acknowledged_at + self.scenario.timing.get_revocation_bound() + OBSERVATION_MARGIN
     }
 
     /// Returns the built-in robot faults that affect `robot`.
@@ -197,7 +197,7 @@ impl World {
     }
 
     /// Returns the planned decisions in order of time.
-    pub(crate) fn decisions(&self) -> &[PlannedDecision] {
+    pub(crate) fn get_decisions(&self) -> &[PlannedDecision] {
         &self.decisions
     }
 

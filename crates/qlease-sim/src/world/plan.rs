@@ -222,12 +222,12 @@ mod tests {
             "{SITES}\ndecisions.bursts = [{{ at_s = 5, duration_s = 5, count = 600, site = 'b' }}]"
         ));
         let targets: BTreeSet<_> = world
-            .decisions()
+            .get_decisions()
             .iter()
             .map(|decision| decision.robot)
             .collect();
         assert_eq!(targets, (300..900).collect());
-        for decision in world.decisions() {
+        for decision in world.get_decisions() {
             assert_eq!(decision.kind, DecisionKind::Revoke);
             assert!((5.0..10.0).contains(&decision.at.as_seconds()));
         }
@@ -238,9 +238,9 @@ mod tests {
         let world = parse_world(&format!(
             "{SITES}\nduration_s = 3600\ndecisions.rate_per_minute = 50"
         ));
-        assert_eq!(world.decisions().len(), 3_000);
+        assert_eq!(world.get_decisions().len(), 3_000);
         let (mut revoked, mut target_counts) = (BTreeSet::new(), [0; 900]);
-        for decision in world.decisions() {
+        for decision in world.get_decisions() {
             target_counts[decision.robot as usize] += 1;
             match decision.kind {
                 DecisionKind::Revoke => assert!(revoked.insert(decision.robot)),

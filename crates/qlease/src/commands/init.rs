@@ -106,7 +106,7 @@ fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
         trust_bundle: TrustBundle {
             cluster: ClusterId(generate_random_bytes()),
             epoch: Epoch(0),
-            suite: replicas[0].attestation_key.suite(),
+            suite: replicas[0].attestation_key.get_suite(),
             timing,
             replicas,
         },

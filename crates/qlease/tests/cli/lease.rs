@@ -57,7 +57,13 @@ fn fetch_returns_a_lease_until_the_robot_is_revoked() {
 
     run_command("robot revoke robot-1 --reason test --yes").assert_success();
     run_command("lease fetch robot-1 --out other").assert_failure(1, "revoked");
-    std::thread::sleep(cluster.nodes.get_trust_bundle().timing.revocation_bound());
+    std::thread::sleep(
+        cluster
+            .nodes
+            .get_trust_bundle()
+            .timing
+            .get_revocation_bound(),
+    );
     run_command("lease verify lease").assert_failure(1, "expired");
     run_command("lease fetch robot-1 --out other --site north").assert_failure(1, "no grant");
     assert!(!directory.path().join("other").exists());

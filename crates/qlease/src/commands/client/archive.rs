@@ -62,20 +62,20 @@ pub fn print_archive(archive: &VerifiedArchive, output: OutputFormat) -> anyhow:
     let head = registry.log_head();
     let last_decision_at = format_time(archive.last_entry.signed.decision.created_at);
     let summary = json!({
-        "cluster_id": registry.trust_bundle().cluster,
+        "cluster_id": registry.get_trust_bundle().cluster,
         "decision_count": head.sequence,
         "log_hash": head.log_hash,
         "last_decision_at": last_decision_at,
-        "site_count": registry.sites().len(),
-        "robot_count": registry.robots().len(),
+        "site_count": registry.iter_sites().len(),
+        "robot_count": registry.iter_robots().len(),
     });
     output.print_outcome(&summary, || {
         format!(
             "Verified {} of cluster {}, with {} and {}.\nLast decision: {last_decision_at}\nLog hash:      {}",
             format_count(head.sequence as usize, "decision"),
-            registry.trust_bundle().cluster,
-            format_count(registry.sites().len(), "site"),
-            format_count(registry.robots().len(), "robot"),
+            registry.get_trust_bundle().cluster,
+            format_count(registry.iter_sites().len(), "site"),
+            format_count(registry.iter_robots().len(), "robot"),
             head.log_hash
         )
     });

@@ -56,7 +56,7 @@ async fn restore_backup(
 ) -> anyhow::Result<()> {
     let archive = arguments.archive.read_archive(session)?;
     let (backup, session) = (&archive.registry, session.connect()?);
-    let cluster_id = backup.trust_bundle().cluster;
+    let cluster_id = backup.get_trust_bundle().cluster;
     anyhow::ensure!(
         cluster_id != session.client.get_trust_bundle().cluster,
         "backup is from this cluster; a replica that lost its disk catches up by itself, and a restore needs a new cluster"
@@ -73,8 +73,8 @@ async fn restore_backup(
     arguments.confirmation.require_confirmation(|| {
         format!(
             "Restore {} and {}?",
-            format_count(backup.sites().len(), "site"),
-            format_count(backup.robots().len(), "robot")
+            format_count(backup.iter_sites().len(), "site"),
+            format_count(backup.iter_robots().len(), "robot")
         )
     })?;
 
@@ -116,7 +116,7 @@ async fn restore_robots(
     session: &Session,
 ) -> anyhow::Result<()> {
     let robot_ids: Vec<_> = backup
-        .robots()
+        .iter_robots()
         .map(|(robot_id, _)| robot_id.clone())
         .collect();
     let records = session.client.get_robots(&robot_ids).await?;

@@ -30,7 +30,7 @@ pub async fn run_command(command: RulesCommand, session: &Session) -> anyhow::Re
             .iter()
             .filter(|version| **version >= Some(latest))
             .count();
-        let quorum_size = client.get_trust_bundle().quorum_size();
+        let quorum_size = client.get_trust_bundle().get_quorum_size();
         anyhow::ensure!(
             supporter_count >= quorum_size,
             "{supporter_count} replicas support rules version {latest}, expected at least {quorum_size}; upgrade the others first"

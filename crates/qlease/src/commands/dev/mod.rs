@@ -37,7 +37,7 @@ pub async fn run_command(arguments: &DevArguments) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
     let world = fleet::create_world(arguments.robot_count)?;
     let site_names = world
-        .scenario()
+        .get_scenario()
         .sites
         .iter()
         .map(|site| site.name.clone())

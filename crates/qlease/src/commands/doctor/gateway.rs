@@ -94,13 +94,13 @@ async fn check_feeds(
     diagnosis: &mut Diagnosis,
 ) -> anyhow::Result<()> {
     let probes = bundle
-        .replica_ids()
+        .iter_replica_ids()
         .map(|replica_id| run_with_timeout(timeout, probe_feed(config, replica_id)));
     let (feeds, health) = tokio::join!(
         join_all(probes),
         probe_replicas(bundle.clone(), config.replica_addresses.clone(), timeout)
     );
-    let (feed_count, quorum_size) = (feeds.iter().flatten().count(), bundle.quorum_size());
+    let (feed_count, quorum_size) = (feeds.iter().flatten().count(), bundle.get_quorum_size());
     let details = format!(
         "{feed_count} of {} replicas attest site {}, and a lease needs {quorum_size}",
         feeds.len(),
