@@ -35,7 +35,7 @@ session nonce carries the version, and keeps 88 random bits. An old nonce has th
 A replay does not know the replicas of later epochs, so it verifies their approvals only in the first epoch. The
 receipts of the log's end authenticate the rest, as they do for changes of epoch.
 
-`scripts/check-upgrade` ran both paths against the first release on loopback, with an emptied replica of each build,
+`testing/upgrade/run` ran both paths against the first release on loopback, with an emptied replica of each build,
 a key rotation and a downgrade on the way. Clients of both builds made 28 and 32 decisions meanwhile, and none failed.
 
 ## The rules

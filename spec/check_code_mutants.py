@@ -22,7 +22,7 @@ TARGET_DIRECTORY = SPEC_DIRECTORY.parent / "target" / "mutants"
 
 @dataclass
 class Mutant:
-    """Edits of the form [path under crates/, old text, new text], and `cargo test` arguments."""
+    """Edits of the form [path, old text, new text], and `cargo test` arguments."""
 
     edits: list[list[str]]
     test: str
@@ -53,7 +53,7 @@ def check_mutant(mutant: Mutant, source_directory: Path) -> tuple[bool, str]:
     original_texts: dict[Path, str] = {}
     try:
         for relative_path, old_text, new_text in mutant.edits:
-            path = source_directory / "crates" / relative_path
+            path = source_directory / relative_path
             text = path.read_text()
             original_texts.setdefault(path, text)
             if text.count(old_text) != 1:

@@ -9,10 +9,9 @@ import argparse
 import json
 import math
 import subprocess
+import tomllib
 from fractions import Fraction
 from pathlib import Path
-
-import tomllib
 
 REPLICA_PORT = 7000
 REPLICA_MONITORING_PORT = 7001

@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 
-const PROGRAM = process.env.QLEASE_PROGRAM ?? "../../target/release/qlease";
+const PROGRAM = process.env.QLEASE_PROGRAM ?? "../../../target/release/qlease";
 
 /** Starts the program, and resolves when it has printed a console's URL and a line with `lastText`. */
 async function startProcess(args, lastText) {

@@ -1,4 +1,4 @@
-//! Fuzz targets. `tests/properties.rs` runs each on seeded mutations of its samples, and `fuzz/run`
+//! Fuzz targets. `tests/properties.rs` runs each on seeded mutations of its samples, and `testing/fuzz/libfuzzer/run`
 //! runs each under libFuzzer.
 
 mod archive;
@@ -13,7 +13,7 @@ use qlease_dst::Node;
 
 /// A property of arbitrary bytes.
 pub struct Target {
-    /// The name that `fuzz/run` takes.
+    /// The name that `testing/fuzz/libfuzzer/run` takes.
     pub name: &'static str,
     /// Panics if the input breaks the property. Returns whether the input was well formed.
     pub check_input: fn(&[u8]) -> bool,

@@ -1,4 +1,4 @@
-//! A database and a backup that the first release wrote, through `scripts/check-upgrade --fixture`.
+//! A database and a backup that the first release wrote, through `testing/upgrade/run --fixture`.
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -18,7 +18,7 @@ from audit.checker.model import Model
 from audit.checker.report import Report
 from audit.history import Event, History, Json
 
-ROOT = Path(__file__).parents[2]
+ROOT = Path(__file__).parents[3]
 VECTORS = ROOT / "spec/test-vectors"
 SECOND = 1_000_000
 GRANT: Json = {"site": "north", "zones": ["zone-0"], "key_hash": "key"}
