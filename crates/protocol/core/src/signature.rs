@@ -43,13 +43,13 @@ pub enum SignatureSuite {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum KeyError {
     /// No suite has this name.
-    #[error("unknown signature suite {0:?}, expected one of {names:?}", names = SignatureSuite::ALL.map(SignatureSuite::name))]
+    #[error("unknown signature suite {0:?}, expected one of {names:?}", names = SignatureSuite::ALL.map(SignatureSuite::get_name))]
     UnknownSuite(String),
     /// The text is not `SUITE:HEX`.
     #[error("public key is not of the form SUITE:HEX")]
     InvalidText,
     /// The key has the wrong size for its suite.
-    #[error("{0} public key has {1} bytes, expected {size}", size = .0.public_key_size())]
+    #[error("{0} public key has {1} bytes, expected {size}", size = .0.get_public_key_size())]
     InvalidSize(SignatureSuite, usize),
 }
 
