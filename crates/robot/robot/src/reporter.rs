@@ -31,7 +31,7 @@ const CHANGE_DELAY: Duration = Duration::from_millis(500);
 const OBSERVE_ONLY_SEQUENCE_OFFSET: u64 = 1000;
 
 #[derive(Clone, Debug)]
-struct Session {
+struct GatewaySession {
     key: ReportKey,
     last_sequence: u64,
 }
@@ -42,7 +42,7 @@ pub(crate) struct StatusReporter {
     robot_key: RobotKey,
     pub(crate) is_observe_only: bool,
     /// By gateway index.
-    sessions: Vec<Option<Session>>,
+    sessions: Vec<Option<GatewaySession>>,
     /// The request ID and gateway index of the latest datagram, until it is answered.
     pending_request: Option<(u32, usize)>,
     next_report_time: MonotonicTime,
@@ -159,7 +159,7 @@ impl StatusReporter {
                 let key = ReportKey::new(self.robot_key.decapsulate_secret(ciphertext));
                 if key.verify_tag(welcome, tag) {
                     (
-                        Some(Session {
+                        Some(GatewaySession {
                             key,
                             last_sequence: welcome.last_sequence,
                         }),

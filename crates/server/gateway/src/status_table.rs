@@ -22,7 +22,7 @@ use crate::catalog::Site;
 const RETENTION_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
-struct Session {
+struct ReporterSession {
     key_hash: Digest,
     key: ReportKey,
     last_sequence: u64,
@@ -38,7 +38,7 @@ struct ReceivedReport {
 
 #[derive(Debug, Default)]
 struct Entry {
-    session: Option<Session>,
+    session: Option<ReporterSession>,
     report: Option<ReceivedReport>,
     /// The latest address that started to renew in the robot's name. Anybody can set it.
     renewal_source: Option<SocketAddr>,
@@ -192,7 +192,7 @@ impl StatusTable {
             .session
             .take_if(|session| session.key_hash != key_hash);
         // Starting at the clock keeps the reports of an evicted session from being replayed.
-        let session = entry.session.get_or_insert(Session {
+        let session = entry.session.get_or_insert(ReporterSession {
             key_hash,
             key: ReportKey::new(shared_secret.into()),
             last_sequence: now.as_micros(),

@@ -17,7 +17,7 @@ use qlease_robot::Verdict;
 use qlease_robot::peer::MessageAuthenticator;
 
 pub use self::connection::{ClientError, Connection};
-use self::session::Session;
+use self::session::ApplicationSession;
 use self::subscription::Subscription;
 use crate::protocol::{
     ErrorCode, Motion, Request, RequestError, Response, Status, check_payload_size,
@@ -28,14 +28,14 @@ use crate::protocol::{
 #[derive(Debug)]
 pub struct AgentClient {
     subscription: Subscription,
-    session: Arc<Mutex<Session>>,
+    session: Arc<Mutex<ApplicationSession>>,
 }
 
 impl AgentClient {
     /// Connects to the running agent at `socket_path`.
     pub fn connect(socket_path: impl AsRef<Path>) -> Result<Self, ClientError> {
         let socket_path = std::path::absolute(socket_path)?;
-        let session = Arc::new(Mutex::new(Session::new(socket_path.clone())));
+        let session = Arc::new(Mutex::new(ApplicationSession::new(socket_path.clone())));
         Ok(Self {
             subscription: Subscription::start(socket_path, Arc::clone(&session))?,
             session,

@@ -10,13 +10,13 @@ use super::{ClientError, Connection};
 use crate::protocol::{Request, Response};
 
 #[derive(Debug)]
-pub(super) struct Session {
+pub(super) struct ApplicationSession {
     socket_path: PathBuf,
     connection: Option<Connection>,
     contacts: BTreeMap<RobotId, Request>,
 }
 
-impl Session {
+impl ApplicationSession {
     pub(super) fn new(socket_path: PathBuf) -> Self {
         Self {
             socket_path,

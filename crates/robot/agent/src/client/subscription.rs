@@ -12,7 +12,7 @@ use qlease_clock::read_monotonic_time;
 use qlease_core::{RobotId, ZoneId};
 use qlease_robot::{DistrustReason, Verdict};
 
-use super::session::Session;
+use super::session::ApplicationSession;
 use super::{ClientError, Connection, lock_mutex};
 use crate::protocol::{Mode, Motion, MotionReason, PeerState, Update};
 
@@ -71,14 +71,14 @@ struct Shared {
     mirror: RwLock<Mirror>,
     /// The stream that the thread reads. `None` tells the thread to exit.
     stream: Mutex<Option<UnixStream>>,
-    session: Arc<Mutex<Session>>,
+    session: Arc<Mutex<ApplicationSession>>,
     socket_path: PathBuf,
 }
 
 impl Subscription {
     pub(super) fn start(
         socket_path: PathBuf,
-        session: Arc<Mutex<Session>>,
+        session: Arc<Mutex<ApplicationSession>>,
     ) -> Result<Self, ClientError> {
         let (connection, stream, mirror) = open_subscription(&socket_path)?;
         let shared = Arc::new(Shared {

@@ -41,7 +41,7 @@ impl PeerHandle {
 }
 
 /// The fields that checks and searches read. Cache misses dominate the cost of both, so all other
-/// fields are in [`Session`] (`journal/robot-cost.md`).
+/// fields are in [`PeerSession`] (`journal/robot-cost.md`).
 pub(super) struct Contact {
     pub(super) handle: PeerHandle,
     /// The end of the key proof (R9). It refers to the key hash of `entry`.
@@ -60,11 +60,11 @@ pub(super) struct Contact {
     /// Transmissions since the last progress.
     pub(super) attempt_count: u8,
     pub(super) send_at: MonotonicTime,
-    pub(super) session: Box<Session>,
+    pub(super) session: Box<PeerSession>,
 }
 
 /// The fields of a contact that only its own datagrams need.
-pub(super) struct Session {
+pub(super) struct PeerSession {
     pub(super) last_sent_at: MonotonicTime,
     pub(super) address: SocketAddr,
     pub(super) robot_id: RobotId,
@@ -263,7 +263,7 @@ impl ContactTable {
             is_key_rejected: false,
             attempt_count: 0,
             send_at: MonotonicTime::ZERO,
-            session: Box::new(Session {
+            session: Box::new(PeerSession {
                 last_sent_at: MonotonicTime::ZERO,
                 address,
                 robot_id: robot_id.clone(),
