@@ -1,140 +1,11 @@
-//! Results on standard output; notes, progress and questions on standard error.
-//!
-//! Reasons and replica reports are untrusted text, so control characters are always escaped.
-//!
-//! Only a command whose purpose is its output fails on an output error. For any other, such an error
-//! changes neither the effect nor the exit code.
+//! Progress bars and questions on standard error, beside the output functions of [`qlease_terminal`].
 
-use std::fmt::Display;
-use std::io::{self, BufWriter, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 
-use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde::Serialize;
+pub use qlease_terminal::*;
 
 use crate::exit_code::CommandError;
-
-/// Most items that a preview or an error list shows in text form.
-const LISTED_ITEM_COUNT_MAX: usize = 20;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum OutputFormat {
-    #[default]
-    Text,
-    Json,
-}
-
-impl OutputFormat {
-    /// Prints `value` as JSON, or the result of `format_text`.
-    pub fn print_result(
-        self,
-        value: &impl Serialize,
-        format_text: impl FnOnce() -> String,
-    ) -> anyhow::Result<()> {
-        write_output(|output| {
-            match self {
-                Self::Text => output.write_all(format_text().as_bytes())?,
-                Self::Json => serde_json::to_writer_pretty(&mut *output, value)?,
-            }
-            writeln!(output)
-        })
-    }
-
-    /// Does [`Self::print_result`] for a command that has had an effect. An output error is a warning.
-    pub fn print_outcome(self, value: &impl Serialize, format_text: impl FnOnce() -> String) {
-        if let Err(error) = self.print_result(value, format_text) {
-            print_note(format_args!(
-                "warning: cannot write to standard output: {error}"
-            ));
-        }
-    }
-}
-
-/// Prints the outcome of a command that has only text output.
-pub fn print_message(message: impl Display) {
-    OutputFormat::Text.print_outcome(&(), || message.to_string());
-}
-
-/// Prints one line on standard error.
-pub fn print_note(note: impl Display) {
-    write_standard_error(&format!("{note}\n"));
-}
-
-fn write_standard_error(text: &str) {
-    // There is no other stream on which to report an error.
-    let _ = io::stderr().write_all(text.as_bytes());
-}
-
-/// Writes to standard output. A reader that stops early, such as `head`, is not an error.
-pub fn write_output(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> anyhow::Result<()> {
-    let mut output = BufWriter::new(io::stdout().lock());
-    match write(&mut output).and_then(|()| output.flush()) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
-}
-
-pub fn format_table<const N: usize>(
-    header: [&str; N],
-    rows: impl IntoIterator<Item = [String; N]>,
-) -> String {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(header);
-    table.add_rows(
-        rows.into_iter()
-            .map(|row| row.map(|cell| escape_text(&cell))),
-    );
-    table.column_iter_mut().for_each(|column| {
-        column.set_padding((0, 2));
-    });
-    table.trim_fmt()
-}
-
-/// Formats the first rows as a table, and the number of further rows.
-pub fn format_preview<const N: usize>(
-    header: [&str; N],
-    rows: impl ExactSizeIterator<Item = [String; N]>,
-) -> String {
-    let remainder = format_remainder(rows.len());
-    format_table(header, rows.take(LISTED_ITEM_COUNT_MAX)) + &remainder
-}
-
-/// Prints the first `items` on standard error, one on each line after `prefix`.
-pub fn print_notes(prefix: &str, items: &[impl Display]) {
-    let lines = items
-        .iter()
-        .take(LISTED_ITEM_COUNT_MAX)
-        .map(|item| escape_text(&format!("{prefix}: {item}")));
-    let lines: Vec<_> = lines.collect();
-    if !lines.is_empty() {
-        print_note(lines.join("\n") + &format_remainder(items.len()));
-    }
-}
-
-/// Formats a missing value as a dash.
-pub fn format_optional(value: Option<impl Display>) -> String {
-    value.map_or_else(|| "-".into(), |value| value.to_string())
-}
-
-/// Formats `count` with a noun whose plural ends in "s".
-pub fn format_count(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
-}
-
-/// Escapes control characters and the characters that reorder bidirectional text.
-pub fn escape_text(text: &str) -> String {
-    let mut escaped = String::with_capacity(text.len());
-    for character in text.chars() {
-        if character.is_control()
-            || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-        {
-            escaped.extend(character.escape_default());
-        } else {
-            escaped.push(character);
-        }
-    }
-    escaped
-}
 
 /// Creates a bar that is drawn only if standard error is a terminal.
 pub fn create_progress_bar(length: usize, unit: &'static str) -> ProgressBar {
@@ -177,12 +48,5 @@ impl Confirmation {
             "cancelled; nothing was submitted"
         );
         Ok(())
-    }
-}
-
-fn format_remainder(item_count: usize) -> String {
-    match item_count.saturating_sub(LISTED_ITEM_COUNT_MAX) {
-        0 => String::new(),
-        remaining_count => format!("\n... and {remaining_count} more"),
     }
 }

@@ -1,6 +1,5 @@
 //! One module for each subcommand.
 
-mod agent;
 mod client;
 mod completions;
 mod config;
@@ -40,7 +39,7 @@ pub enum Command {
     /// Run a site's gateway
     Gateway(server::ServerArguments),
     /// Set up, run and inspect the daemon of one robot
-    Agent(agent::AgentArguments),
+    Agent(qlease_agent_cli::AgentArguments),
     /// Run simulated robot fleets
     #[command(subcommand)]
     Sim(qlease_sim::SimCommand),
@@ -55,7 +54,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Doctor(arguments) => doctor::run_command(&arguments),
         Command::Config(command) => config::run_command(&command),
         Command::Completions(arguments) => completions::run_command(&arguments),
-        Command::Agent(arguments) => agent::run_command(arguments),
+        Command::Agent(arguments) => qlease_agent_cli::run_command(arguments),
         Command::Keygen(command) => keygen::run_command(command),
         Command::Init(command) => init::run_command(command),
         Command::Replica(arguments) => server::run_replica(&arguments),

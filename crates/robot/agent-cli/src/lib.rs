@@ -1,4 +1,9 @@
-//! `qlease agent`: sets up, runs and inspects the daemon of one robot.
+//! `qlease-agent` and `qlease agent`: sets up, runs and inspects the daemon of one robot.
+//!
+//! This is a separate crate so that the C and Python bindings link no command-line code.
+
+// The print macros panic on an output error; use the functions of `qlease_terminal`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -13,11 +18,11 @@ use qlease_config::{
     write_trust_bundle,
 };
 use qlease_core::{RobotId, ZoneId};
-
-use crate::terminal::{OutputFormat, format_optional, format_table};
+use qlease_terminal::{OutputFormat, format_optional, format_table};
 
 const CONFIG_FILE_NAME: &str = "agent.toml";
 
+/// Set up, run and inspect the daemon of one robot
 #[derive(clap::Args)]
 pub struct AgentArguments {
     #[command(subcommand)]
@@ -86,6 +91,7 @@ struct InitArguments {
     observe_only: bool,
 }
 
+/// Runs the subcommand that `arguments` selects.
 pub fn run_command(arguments: AgentArguments) -> anyhow::Result<()> {
     let output = arguments.output;
     match arguments.command {

@@ -1,0 +1,31 @@
+//! The `qlease-agent` command: `qlease agent` without the servers, console and simulator.
+
+#[cfg(qlease_insecure_signatures)]
+compile_error!("--cfg qlease_insecure_signatures is only for simulation and fuzzing");
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use qlease_agent_cli::{AgentArguments, run_command};
+use qlease_monitoring::LogArguments;
+
+#[derive(Parser)]
+#[command(name = "qlease-agent", version)]
+struct Cli {
+    #[command(flatten)]
+    logging: LogArguments,
+    #[command(flatten)]
+    arguments: AgentArguments,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let log_guard = cli.logging.install_logger();
+    let result = run_command(cli.arguments);
+    drop(log_guard);
+    if let Err(error) = result {
+        qlease_terminal::print_note(format_args!("error: {error:#}"));
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
+}
