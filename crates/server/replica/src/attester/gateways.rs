@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRefusal};
-use qlease_core::{ClockReading, Digest, Epoch, SiteId, TimeStatement};
+use qlease_core::{ClockReading, Digest, Epoch, MonotonicTime, SiteId, TimeStatement};
 use qlease_registry::GatewayKeys;
 
 use super::Attester;
@@ -120,10 +120,17 @@ impl Attester {
         }
     }
 
+    /// Returns when the next time statement may be signed. A capacity of one interval keeps a late
+    /// wake-up from lowering the rate.
+    pub(super) fn get_next_signature_time(&self) -> MonotonicTime {
+        self.time_signature_budget
+            .get_ready_time(TIME_SIGNATURE_INTERVAL)
+    }
+
     pub(super) fn answer_time_request(&mut self, now: ClockReading) {
         if let Some(signer) = &self.signer
             && self.clock.is_trusted()
-            && now.monotonic >= self.next_time_signature_at
+            && now.monotonic >= self.get_next_signature_time()
             && let Some(link) = self.time_requests.pop_front()
             && let Some(nonce_root) = self
                 .subscriptions
@@ -134,9 +141,8 @@ impl Attester {
                 .sign(&signer.attestation_key);
             self.outbox
                 .send_message(link, &FeedMessage::Time { nonce_root, time });
-            // Counting from the due time keeps a late wake-up from lowering the rate.
-            self.next_time_signature_at =
-                (self.next_time_signature_at + TIME_SIGNATURE_INTERVAL).max(now.monotonic);
+            self.time_signature_budget
+                .charge_cost(now.monotonic, TIME_SIGNATURE_INTERVAL);
             self.metrics.time_signatures.inc();
         }
     }

@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{ClockReading, Epoch, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle};
 use qlease_registry::{GatewayKeys, Receipt, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
@@ -65,7 +66,7 @@ pub(crate) struct Attester {
     receipts: ReceiptQueue,
     time_requests: VecDeque<LinkId>,
     next_tick_at: MonotonicTime,
-    next_time_signature_at: MonotonicTime,
+    time_signature_budget: TokenBucket,
     rng: ChaCha20Rng,
     outbox: Outbox,
     metrics: Arc<Metrics>,
@@ -90,7 +91,7 @@ impl Attester {
             receipts: ReceiptQueue::default(),
             time_requests: VecDeque::new(),
             next_tick_at: now.monotonic,
-            next_time_signature_at: now.monotonic,
+            time_signature_budget: TokenBucket::default(),
             rng: options.create_rng("attester"),
             outbox: Outbox::default(),
             metrics,
@@ -237,7 +238,7 @@ impl Attester {
         let timeouts = [
             self.events.poll_timeout(),
             self.receipts.poll_timeout(),
-            can_sign_time.then_some(self.next_time_signature_at),
+            can_sign_time.then_some(self.get_next_signature_time()),
             Some(self.clock.poll_timeout()),
         ];
         timeouts
