@@ -9,9 +9,11 @@ use std::mem;
 use std::time::Duration;
 
 use qlease_core::{MonotonicTime, ReplicaId};
-use qlease_registry::{Approval, RulesVersion, SignedDecision};
+use qlease_registry::{Approval, Registry, RulesVersion, SignedDecision};
 
-use super::Ledger;
+use super::context::Context;
+use super::mempool::Mempool;
+use super::peers::Peers;
 use crate::message::PeerMessage;
 
 /// The time between two broadcasts of an approval, and between two checks of the peers' approvals.
@@ -34,70 +36,72 @@ impl Activation {
             self.has_unchecked_approval = true;
         }
     }
-}
 
-impl Ledger {
     /// Sends this replica's approval, and adds the activation to the mempool once it has them all.
-    pub(super) fn advance_activation(&mut self, now: MonotonicTime) {
-        let replica_count = self.options.trust_bundle.replicas.len();
-        let is_due = self.is_active
-            && now >= self.activation.next_attempt_at
-            && self.count_supporters(now, RulesVersion::LATEST) == replica_count;
-        let Some(log) = self.log.as_ref().filter(|_| is_due) else {
+    pub(super) fn advance_activation(
+        &mut self,
+        context: &mut Context,
+        registry: &Registry,
+        mempool: &mut Mempool,
+        peers: &Peers,
+        now: MonotonicTime,
+    ) {
+        let replica_count = context.options.trust_bundle.replicas.len();
+        if now < self.next_attempt_at
+            || count_supporters(peers, now, RulesVersion::LATEST) != replica_count
+        {
+            return;
+        }
+        let Some(decision) = registry.create_activation() else {
             return;
         };
-        let Some(decision) = log.state.registry.create_activation() else {
-            return;
-        };
-        let activation = &mut self.activation;
-        activation.next_attempt_at = now + APPROVAL_INTERVAL;
-        activation.own.take_if(|own| own.decision != decision);
-        let own = activation
+        self.next_attempt_at = now + APPROVAL_INTERVAL;
+        self.own.take_if(|own| own.decision != decision);
+        let own = self
             .own
-            .get_or_insert_with(|| decision.clone().sign(&self.options.identity_key));
+            .get_or_insert_with(|| decision.clone().sign(&context.options.identity_key));
         let approval = own.approvals[0].clone();
-        activation.add_approval(self.options.id, approval.clone());
-        if mem::take(&mut activation.has_unchecked_approval) {
-            let approvals = activation.approvals.values().cloned().collect();
+        self.add_approval(context.options.id, approval.clone());
+        if mem::take(&mut self.has_unchecked_approval) {
+            let approvals = self.approvals.values().cloned().collect();
             let signed = SignedDecision {
                 decision,
                 approvals,
             };
-            self.mempool
-                .add_decision(now, &log.state.registry, signed)
-                .ok();
+            mempool.add_decision(now, registry, signed).ok();
         }
-        self.broadcast_message(&PeerMessage::ActivationApproval(approval));
+        context.broadcast_message(&PeerMessage::ActivationApproval(approval));
     }
+}
 
-    /// Fails if `signed` is an activation that no quorum could vote for. In the mempool, it would
-    /// invalidate this replica's proposals for the others, and theirs for this replica (R8).
-    pub(super) fn check_activation(
-        &self,
-        now: MonotonicTime,
-        signed: &SignedDecision,
-    ) -> Result<(), String> {
-        let command = &signed.decision.command;
-        if !command.activates_rules() {
-            return Ok(());
-        }
-        let version = command.get_rules_version();
-        let supporter_count = self.count_supporters(now, version);
-        let quorum_size = self.options.trust_bundle.get_quorum_size();
-        if supporter_count < quorum_size {
-            return Err(format!(
-                "{supporter_count} connected replicas support rules version {version}, expected at \
+/// Fails if `signed` is an activation that no quorum could vote for. In the mempool, it would
+/// invalidate this replica's proposals for the others, and theirs for this replica (R8).
+pub(super) fn check_activation(
+    context: &Context,
+    peers: &Peers,
+    now: MonotonicTime,
+    signed: &SignedDecision,
+) -> Result<(), String> {
+    let command = &signed.decision.command;
+    if !command.activates_rules() {
+        return Ok(());
+    }
+    let version = command.get_rules_version();
+    let supporter_count = count_supporters(peers, now, version);
+    let quorum_size = context.options.trust_bundle.get_quorum_size();
+    if supporter_count < quorum_size {
+        return Err(format!(
+            "{supporter_count} connected replicas support rules version {version}, expected at \
                  least {quorum_size}"
-            ));
-        }
-        Ok(())
+        ));
     }
+    Ok(())
+}
 
-    /// Counts this replica and the connected peers that report support for `version`.
-    fn count_supporters(&self, now: MonotonicTime, version: RulesVersion) -> usize {
-        let peers = self.peers.iter_connected(now);
-        1 + peers
-            .filter(|(_, heartbeat)| heartbeat.session.supports_rules(version))
-            .count()
-    }
+/// Counts this replica and the connected peers that report support for `version`.
+fn count_supporters(peers: &Peers, now: MonotonicTime, version: RulesVersion) -> usize {
+    let peers = peers.iter_connected(now);
+    1 + peers
+        .filter(|(_, heartbeat)| heartbeat.session.supports_rules(version))
+        .count()
 }

@@ -4,18 +4,10 @@
 use std::collections::BTreeMap;
 
 use qlease_consensus::Timeouts;
-use qlease_core::{Epoch, Height, MonotonicTime};
-use qlease_registry::DecisionDigest;
+use qlease_core::{MonotonicTime, ReplicaId};
 
-/// The messages that this replica repeats to one peer. A reconnection resets all of them.
-#[derive(Default)]
-pub(super) struct PeerBackoff {
-    pub(super) decision_requests: Backoff<DecisionDigest>,
-    /// By epoch and registration index.
-    pub(super) key_registrations: Backoff<(Epoch, u64)>,
-    /// By the open epoch and height of both replicas, which decide what is sent and what is usable.
-    pub(super) epoch_proofs: Backoff<[(Epoch, Height); 2]>,
-}
+/// The backoffs of one kind of message. A reconnection removes the peer's entry.
+pub(super) type PeerBackoffs<K> = BTreeMap<ReplicaId, Backoff<K>>;
 
 /// For each message, when it is due again and how often it has been sent.
 pub(super) struct Backoff<K>(BTreeMap<K, (MonotonicTime, u32)>);

@@ -1,4 +1,4 @@
-//! Chooses when to ask which peer for missing blocks.
+//! Asks peers for missing blocks, and answers their requests.
 //!
 //! A peer's height is only a claim. While the log does not advance, one more peer is asked after
 //! each short delay, so a Byzantine or slow peer costs that delay and not a request timeout.
@@ -8,7 +8,12 @@ use std::time::Duration;
 
 use qlease_core::{Height, MonotonicTime, ReplicaId};
 
+use super::context::Context;
 use super::peers::Peers;
+use super::state::read_blocks;
+use crate::ReplicaError;
+use crate::link::LinkId;
+use crate::message::PeerMessage;
 
 /// How long a replica that is one block behind waits for its own consensus instance to commit.
 const COMMIT_WAIT: Duration = Duration::from_millis(15);
@@ -34,8 +39,26 @@ pub(super) struct BlockSync {
 }
 
 impl BlockSync {
+    /// Requests the blocks after `height`, if a request is due.
+    pub(super) fn request_blocks(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        now: MonotonicTime,
+        height: Height,
+    ) {
+        if let Some(peer) = self.poll_request(now, height, peers) {
+            context.outbox.send_message(
+                LinkId::Replica(peer),
+                &PeerMessage::GetBlocks {
+                    first_height: height.next(),
+                },
+            );
+        }
+    }
+
     /// Returns the peer to ask now for the blocks after `height`.
-    pub(super) fn poll_request(
+    fn poll_request(
         &mut self,
         now: MonotonicTime,
         height: Height,
@@ -107,4 +130,22 @@ impl BlockSync {
     pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
         self.behind_since.map(|_| self.next_request_at)
     }
+}
+
+/// Sends `peer` the blocks from `first_height`, unless that block is missing.
+pub(super) fn send_blocks(
+    context: &mut Context,
+    peer: ReplicaId,
+    first_height: Height,
+) -> Result<(), ReplicaError> {
+    let blocks = read_blocks(&*context.storage.open_view()?, first_height)?;
+    if blocks
+        .first()
+        .is_some_and(|first| first.block.height == first_height)
+    {
+        context
+            .outbox
+            .send_message(LinkId::Replica(peer), &PeerMessage::Blocks(blocks));
+    }
+    Ok(())
 }

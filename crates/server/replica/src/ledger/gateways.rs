@@ -1,42 +1,49 @@
 //! What the ledger tells gateways, and what it knows of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::feed::FeedMessage;
 use qlease_core::{Digest, SiteId};
 
-use super::Ledger;
+use super::context::Context;
+use super::phase::Phase;
 use crate::event::LedgerEvent;
 use crate::link::{LinkId, Transmit};
 
-impl Ledger {
-    /// The snapshot leaves through the attester, in order with the updates that continue from it.
-    pub(super) fn send_site_snapshot(&mut self, link: LinkId) {
-        let message = self
-            .create_snapshot_message(link)
-            .unwrap_or(FeedMessage::UnknownSite);
-        self.events
-            .push_back(LedgerEvent::Forward(Transmit::new(link, &message)));
+#[derive(Default)]
+pub(super) struct Gateways {
+    sites: BTreeMap<LinkId, SiteId>,
+}
+
+impl Gateways {
+    pub(super) fn add_subscription(&mut self, link: LinkId, site: SiteId) {
+        self.sites.insert(link, site);
     }
 
-    /// Returns whether the key with `key_hash` may read the feed of some site.
-    pub(super) fn has_gateway_access(&self, key_hash: &Digest) -> bool {
-        self.log.as_ref().is_some_and(|log| {
-            let keys = log.state.registry.gateway_keys();
-            !keys.is_required() || keys.contains_key(key_hash)
-        })
+    pub(super) fn remove_subscription(&mut self, link: LinkId) {
+        self.sites.remove(&link);
+    }
+
+    /// The snapshot leaves through the attester, in order with the updates that continue from it.
+    pub(super) fn send_site_snapshot(&self, context: &mut Context, phase: &Phase, link: LinkId) {
+        let message = self
+            .create_snapshot_message(phase, link)
+            .unwrap_or(FeedMessage::UnknownSite);
+        context
+            .events
+            .push_back(LedgerEvent::Forward(Transmit::new(link, &message)));
     }
 
     /// Lists the site and key fingerprint of each subscription, whether it is served or refused.
     pub(super) fn list_subscriptions(&self) -> BTreeSet<(SiteId, Digest)> {
-        self.gateway_sites
+        self.sites
             .iter()
             .map(|(link, site)| (*site, link.get_key_hash()))
             .collect()
     }
 
-    fn create_snapshot_message(&self, link: LinkId) -> Option<FeedMessage> {
-        let (site, state) = (*self.gateway_sites.get(&link)?, &self.log.as_ref()?.state);
+    fn create_snapshot_message(&self, phase: &Phase, link: LinkId) -> Option<FeedMessage> {
+        let (site, state) = (*self.sites.get(&link)?, &phase.get_log()?.state);
         match state
             .registry
             .gateway_keys()
@@ -46,4 +53,12 @@ impl Ledger {
             Err(refusal) => Some(FeedMessage::Refused(refusal)),
         }
     }
+}
+
+/// Returns whether the key with `key_hash` may read the feed of some site.
+pub(super) fn has_gateway_access(phase: &Phase, key_hash: &Digest) -> bool {
+    phase.get_log().is_some_and(|log| {
+        let keys = log.state.registry.gateway_keys();
+        !keys.is_required() || keys.contains_key(key_hash)
+    })
 }

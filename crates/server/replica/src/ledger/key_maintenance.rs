@@ -4,40 +4,67 @@
 //! for example for lack of file descriptors. A failed operation is repeated at each heartbeat.
 
 use qlease_config::ConfigError;
-use qlease_core::SigningKey;
+use qlease_core::{ReplicaId, SigningKey, TrustBundle};
 
-use super::Ledger;
+use super::epochs::Epochs;
+use crate::ReplicaOptions;
+use crate::keys::KeyStore;
 
-/// The operations whose last attempt failed.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct KeyStoreFailures {
-    /// R11: the replica signs nothing until the bundle is stored and the retired keys are erased.
-    pub(super) has_update_failed: bool,
+pub(super) struct KeyMaintenance {
+    key_store: Box<dyn KeyStore>,
+    has_update_failed: bool,
     has_generation_failed: bool,
 }
 
-impl KeyStoreFailures {
-    pub(super) fn record_generation(
-        &mut self,
-        result: Result<SigningKey, ConfigError>,
-    ) -> Option<SigningKey> {
-        record_result(result, &mut self.has_generation_failed)
+impl KeyMaintenance {
+    pub(super) fn new(key_store: Box<dyn KeyStore>) -> Self {
+        Self {
+            key_store,
+            has_update_failed: false,
+            has_generation_failed: false,
+        }
     }
-}
 
-impl Ledger {
+    /// R11: the replica signs nothing until the bundle is stored and the retired keys are erased.
+    pub(super) fn has_update_failed(&self) -> bool {
+        self.has_update_failed
+    }
+
+    pub(super) fn find_key(&self, bundle: &TrustBundle, id: ReplicaId) -> Option<SigningKey> {
+        self.key_store.find_key(bundle, id)
+    }
+
+    /// Lists the keys that replica `id` has in no known epoch.
+    pub(super) fn list_unused_keys(&self, epochs: &Epochs, id: ReplicaId) -> Vec<SigningKey> {
+        let mut keys = self.key_store.list_keys();
+        keys.retain(|key| epochs.find_last_use(id, key.get_public_key()).is_none());
+        keys
+    }
+
+    /// Generates a key of the signature suite of `bundle`.
+    pub(super) fn generate_key(&mut self, bundle: &TrustBundle) -> Option<SigningKey> {
+        record_result(
+            self.key_store.generate_key(bundle.suite),
+            &mut self.has_generation_failed,
+        )
+    }
+
     /// Stores the certified bundle and erases the retired keys. The change that certifies the bundle
     /// must be durable first, because its closings cannot be signed again afterwards.
-    pub(super) fn update_key_store(&mut self) {
-        let result = self.store_certified_bundle().and(self.erase_retired_keys());
-        record_result(result, &mut self.key_store_failures.has_update_failed);
+    pub(super) fn update_key_store(&mut self, options: &ReplicaOptions, epochs: &Epochs) {
+        let result = self
+            .store_certified_bundle(options, epochs)
+            .and(self.erase_retired_keys(options, epochs));
+        record_result(result, &mut self.has_update_failed);
     }
 
-    fn store_certified_bundle(&mut self) -> Result<(), ConfigError> {
-        let certified = self.epochs.get_certified_bundle();
-        let stored = self
-            .key_store
-            .select_newest_bundle(&self.options.trust_bundle);
+    fn store_certified_bundle(
+        &mut self,
+        options: &ReplicaOptions,
+        epochs: &Epochs,
+    ) -> Result<(), ConfigError> {
+        let certified = epochs.get_certified_bundle();
+        let stored = self.key_store.select_newest_bundle(&options.trust_bundle);
         if certified.cluster == stored.cluster && certified.epoch > stored.epoch {
             self.key_store.store_bundle(certified)?;
         }
@@ -46,12 +73,14 @@ impl Ledger {
 
     /// A key stays until the change that ends its epoch is certified. Until then the closing may
     /// have to be signed again, after a restart or the loss of the data directory.
-    fn erase_retired_keys(&mut self) -> Result<(), ConfigError> {
-        let certified_epoch = self.epochs.get_certified_bundle().epoch;
+    fn erase_retired_keys(
+        &mut self,
+        options: &ReplicaOptions,
+        epochs: &Epochs,
+    ) -> Result<(), ConfigError> {
+        let certified_epoch = epochs.get_certified_bundle().epoch;
         for key in self.key_store.list_keys() {
-            let last_epoch = self
-                .epochs
-                .find_last_use(self.options.id, key.get_public_key());
+            let last_epoch = epochs.find_last_use(options.id, key.get_public_key());
             if last_epoch.is_some_and(|epoch| epoch < certified_epoch) {
                 self.key_store.erase_key(key.get_public_key())?;
             }

@@ -7,8 +7,10 @@ use qlease_consensus::Message;
 use qlease_core::{Digest, MonotonicTime, ReplicaId};
 use qlease_registry::DecisionDigest;
 
-use super::Ledger;
+use super::context::Context;
 use super::evidence::Violation;
+use super::mempool::Mempool;
+use super::phase::Phase;
 use crate::compact_proposal::{CompactProposal, ExpansionError};
 use crate::link::LinkId;
 use crate::message::PeerMessage;
@@ -20,47 +22,34 @@ const COMPACT_PAYLOAD_SIZE_MIN: usize = 12 << 10;
 /// A decision that arrived more recently is sent whole, because the peers may still be verifying it.
 const OMISSION_AGE: Duration = Duration::from_millis(30);
 
-impl Ledger {
-    pub(super) fn broadcast_consensus_message(&mut self, now: MonotonicTime, message: Message) {
+#[derive(Default)]
+pub(super) struct ProposalTransfer {
+    /// The last proposal that this replica sent, for peers that cannot expand it.
+    last_proposal: Option<Message>,
+}
+
+impl ProposalTransfer {
+    pub(super) fn broadcast_consensus_message(
+        &mut self,
+        context: &mut Context,
+        mempool: &Mempool,
+        now: MonotonicTime,
+        message: Message,
+    ) {
         if matches!(message, Message::Proposal { .. }) {
             self.last_proposal = Some(message.clone());
         }
-        self.broadcast_message(&compact_message(message, |digest| {
-            self.mempool
+        context.broadcast_message(&compact_message(message, |digest| {
+            mempool
                 .get_decision(digest)
                 .is_some_and(|pending| pending.received_at + OMISSION_AGE <= now)
         }));
     }
 
-    pub(super) fn handle_compact_proposal(&mut self, peer: ReplicaId, compact: &CompactProposal) {
-        let statement = compact.proposal.statement;
-        let (Some(log), Some(block_digest)) = (&mut self.log, statement.claim.get_block_digest())
-        else {
-            return;
-        };
-        if statement.height <= log.state.tip.height {
-            return;
-        }
-        match compact
-            .expand(|digest| Some(self.mempool.get_decision(digest)?.decision.get_signed()))
-        {
-            Ok(message) => log.voter.consensus.handle_message(peer, message),
-            Err(ExpansionError::Incomplete { known }) => self.outbox.send_message(
-                LinkId::Replica(peer),
-                &PeerMessage::GetProposal {
-                    block_digest,
-                    known,
-                },
-            ),
-            Err(error) => self
-                .evidence
-                .record_violation(peer, Violation::InvalidMessage, error),
-        }
-    }
-
     /// Repeats the last proposal, if it has `block_digest`, with all but the `known` decisions.
     pub(super) fn send_proposal(
-        &mut self,
+        &self,
+        context: &mut Context,
         peer: ReplicaId,
         block_digest: Digest,
         known: Vec<DecisionDigest>,
@@ -70,8 +59,40 @@ impl Ledger {
         {
             let known = BTreeSet::from_iter(known);
             let response = compact_message(message.clone(), |digest| known.contains(digest));
-            self.outbox.send_message(LinkId::Replica(peer), &response);
+            context
+                .outbox
+                .send_message(LinkId::Replica(peer), &response);
         }
+    }
+}
+
+pub(super) fn handle_compact_proposal(
+    context: &mut Context,
+    phase: &mut Phase,
+    mempool: &Mempool,
+    peer: ReplicaId,
+    compact: &CompactProposal,
+) {
+    let statement = compact.proposal.statement;
+    let (Some(log), Some(block_digest)) = (phase.get_log_mut(), statement.claim.get_block_digest())
+    else {
+        return;
+    };
+    if statement.height <= log.state.tip.height {
+        return;
+    }
+    match compact.expand(|digest| Some(mempool.get_decision(digest)?.decision.get_signed())) {
+        Ok(message) => log.voter.consensus.handle_message(peer, message),
+        Err(ExpansionError::Incomplete { known }) => context.outbox.send_message(
+            LinkId::Replica(peer),
+            &PeerMessage::GetProposal {
+                block_digest,
+                known,
+            },
+        ),
+        Err(error) => context
+            .evidence
+            .record_violation(peer, Violation::InvalidMessage, error),
     }
 }
 

@@ -4,72 +4,161 @@
 //! it. So nobody sees this replica's closing while it can still attest in the closed epoch.
 
 use qlease_core::feed::FeedMessage;
-use qlease_core::{Closing, ClosingStatement, Epoch, EpochChange, MonotonicTime, ReplicaId};
-use qlease_registry::KeyRegistration;
+use qlease_core::{
+    Closing, ClosingStatement, Epoch, EpochChange, Height, MonotonicTime, ReplicaId,
+};
+use qlease_registry::{KeyRegistration, Registry};
 
-use super::Ledger;
+use super::backoff::PeerBackoffs;
+use super::context::Context;
+use super::epochs::Epochs;
 use super::evidence::Violation;
-use super::mempool::PendingRegistration;
+use super::key_maintenance::KeyMaintenance;
+use super::mempool::{Mempool, PendingRegistration};
 use super::records::EPOCH_CHANGES;
 use crate::ReplicaError;
 use crate::event::LedgerEvent;
+use crate::keys::KeyStore;
 use crate::link::{LinkId, Transmit, encode_frame};
 use crate::message::PeerMessage;
 
-impl Ledger {
+/// A verified change that is not yet stored.
+pub(super) struct CertifiedChange {
+    closed_epoch: Epoch,
+    change: EpochChange,
+}
+
+pub(super) struct Reconfiguration {
+    epochs: Epochs,
+    keys: KeyMaintenance,
+    own_closing: Option<(Epoch, Closing)>,
+    /// By epoch and registration index.
+    registration_backoffs: PeerBackoffs<(Epoch, u64)>,
+    /// By the open epoch and height of both replicas, which decide what is sent and what is usable.
+    proof_backoffs: PeerBackoffs<[(Epoch, Height); 2]>,
+}
+
+impl Reconfiguration {
+    /// Loads the known epochs, and announces the stored changes to the attester.
+    pub(super) fn load(
+        context: &mut Context,
+        key_store: Box<dyn KeyStore>,
+    ) -> Result<Self, ReplicaError> {
+        let view = context.storage.open_view()?;
+        let epochs = Epochs::load(
+            &key_store.select_newest_bundle(&context.options.trust_bundle),
+            &*view,
+        )?;
+        for (closed_epoch, change) in EPOCH_CHANGES.read_series(&*view)? {
+            announce_change(context, closed_epoch, change);
+        }
+        Ok(Self {
+            epochs,
+            keys: KeyMaintenance::new(key_store),
+            own_closing: None,
+            registration_backoffs: PeerBackoffs::new(),
+            proof_backoffs: PeerBackoffs::new(),
+        })
+    }
+
+    pub(super) fn get_epochs(&self) -> &Epochs {
+        &self.epochs
+    }
+
+    pub(super) fn get_keys(&self) -> &KeyMaintenance {
+        &self.keys
+    }
+
+    pub(super) fn update_key_store(&mut self, context: &Context) {
+        self.keys.update_key_store(&context.options, &self.epochs);
+    }
+
+    pub(super) fn reset_backoff(&mut self, peer: ReplicaId) {
+        self.registration_backoffs.remove(&peer);
+        self.proof_backoffs.remove(&peer);
+    }
+
     /// Acts on the durable log having reached `log_epoch`, by a block, a snapshot or a restart.
+    /// Signing must be suspended.
     ///
     /// A replica that is still recovering closes the previous epoch too. It can never attest that
     /// epoch again, and with f faulty peers no quorum of closings exists without it.
-    pub(super) fn enter_log_epoch(&mut self, log_epoch: Epoch) -> Result<(), ReplicaError> {
-        self.suspend_signing();
-        self.epochs.load_log_bundles(&*self.storage.open_view()?)?;
-        self.update_key_store();
+    pub(super) fn enter_log_epoch(
+        &mut self,
+        context: &mut Context,
+        log_epoch: Epoch,
+    ) -> Result<Option<CertifiedChange>, ReplicaError> {
+        self.epochs
+            .load_log_bundles(&*context.storage.open_view()?)?;
+        self.update_key_store(context);
         let Some((bundle, next_bundle)) = self.epochs.find_transition(log_epoch) else {
-            return Ok(());
+            return Ok(None);
         };
-        let Some(key) = self.key_store.find_key(bundle, self.options.id) else {
-            return Ok(());
+        let Some(key) = self.keys.find_key(bundle, context.options.id) else {
+            return Ok(None);
         };
-        let (id, epoch) = (self.options.id, bundle.epoch);
+        let (id, epoch) = (context.options.id, bundle.epoch);
         let closing = ClosingStatement::new(bundle, id, next_bundle.compute_hash()).sign(&key);
         self.own_closing = Some((epoch, closing.clone()));
-        self.handle_closing(id, epoch, closing)
+        Ok(self.handle_closing(context, id, epoch, closing))
     }
 
     pub(super) fn handle_closing(
         &mut self,
+        context: &mut Context,
         sender: ReplicaId,
         epoch: Epoch,
         closing: Closing,
-    ) -> Result<(), ReplicaError> {
-        match self.epochs.add_closing(epoch, closing) {
-            Ok(Some(change)) => self.adopt_change(epoch, change)?,
-            Ok(None) => {}
-            Err(error) => self
-                .evidence
-                .record_violation(sender, Violation::InvalidMessage, error),
-        }
-        Ok(())
+    ) -> Option<CertifiedChange> {
+        let change =
+            record_invalid_message(context, sender, self.epochs.add_closing(epoch, closing))?;
+        Some(CertifiedChange {
+            closed_epoch: epoch,
+            change,
+        })
     }
 
     pub(super) fn handle_epoch_change(
-        &mut self,
+        &self,
+        context: &mut Context,
         sender: ReplicaId,
         change: EpochChange,
-    ) -> Result<(), ReplicaError> {
-        match self.epochs.verify_change(&change) {
-            Ok(Some(epoch)) => self.adopt_change(epoch, change)?,
-            Ok(None) => {}
-            Err(error) => self
-                .evidence
-                .record_violation(sender, Violation::InvalidMessage, error),
+    ) -> Option<CertifiedChange> {
+        let closed_epoch =
+            record_invalid_message(context, sender, self.epochs.verify_change(&change))?;
+        Some(CertifiedChange {
+            closed_epoch,
+            change,
+        })
+    }
+
+    /// Answers a heartbeat with the open epoch and height `peer_position`, if the backoff permits.
+    pub(super) fn repeat_epoch_proofs(
+        &mut self,
+        context: &mut Context,
+        now: MonotonicTime,
+        own_height: Height,
+        peer: ReplicaId,
+        peer_position: (Epoch, Height),
+    ) {
+        let own_position = (self.epochs.find_open_epoch(), own_height);
+        let backoff = self.proof_backoffs.entry(peer).or_default();
+        if backoff.poll_key(
+            now,
+            &context.options.timeouts,
+            [own_position, peer_position],
+        ) {
+            self.send_epoch_proofs(context, peer, peer_position.0);
         }
-        Ok(())
     }
 
     /// Sends `peer` what it needs to get past `open_epoch`: certified changes, or else our closing.
-    pub(super) fn send_epoch_proofs(&mut self, peer: ReplicaId, open_epoch: Epoch) {
+    pub(super) fn send_epoch_proofs(
+        &self,
+        context: &mut Context,
+        peer: ReplicaId,
+        open_epoch: Epoch,
+    ) {
         let mut messages: Vec<_> = self
             .epochs
             .list_changes(open_epoch)
@@ -83,7 +172,7 @@ impl Ledger {
                 .filter(|(epoch, _)| *epoch == open_epoch);
             messages.extend(closing.map(|(epoch, closing)| PeerMessage::Closing(epoch, closing)));
         }
-        self.events.extend(
+        context.events.extend(
             messages
                 .iter()
                 .map(|message| LedgerEvent::Forward(Transmit::new(LinkId::Replica(peer), message))),
@@ -91,62 +180,60 @@ impl Ledger {
     }
 
     /// Offers this replica's key for the next epoch to all replicas until the log contains it.
-    pub(super) fn register_next_key(&mut self, now: MonotonicTime) -> Result<(), ReplicaError> {
-        let Some(log) = self.log.as_ref().filter(|_| self.is_active) else {
-            return Ok(());
-        };
-        let (id, registry) = (self.options.id, &log.state.registry);
-        let mut unused_keys = self.key_store.list_keys();
-        unused_keys.retain(|key| {
-            self.epochs
-                .find_last_use(id, key.get_public_key())
-                .is_none()
-        });
+    pub(super) fn register_next_key(
+        &mut self,
+        context: &mut Context,
+        registry: &Registry,
+        mempool: &mut Mempool,
+        now: MonotonicTime,
+    ) {
+        let id = context.options.id;
+        let mut unused_keys = self.keys.list_unused_keys(&self.epochs, id);
         if unused_keys
             .iter()
             .any(|key| registry.get_next_attestation_key(id) == Some(key.get_public_key()))
         {
-            return Ok(());
+            return;
         }
-        let Some(key) = unused_keys.pop().or_else(|| {
-            let result = self
-                .key_store
-                .generate_key(registry.get_trust_bundle().suite);
-            self.key_store_failures.record_generation(result)
-        }) else {
-            return Ok(());
+        let Some(key) = unused_keys
+            .pop()
+            .or_else(|| self.keys.generate_key(registry.get_trust_bundle()))
+        else {
+            return;
         };
-        let entry = self.mempool.key_registrations.entry(id);
+        let entry = mempool.key_registrations.entry(id);
         let PendingRegistration { registration, .. } =
             entry.or_insert_with(|| PendingRegistration {
-                registration: KeyRegistration::sign(registry, id, &self.options.identity_key, &key),
+                registration: KeyRegistration::sign(
+                    registry,
+                    id,
+                    &context.options.identity_key,
+                    &key,
+                ),
                 received_at: now,
             });
         let backoff_key = (registration.epoch, registration.registration_index);
         let frame = encode_frame(&PeerMessage::KeyRegistration(registration.clone()));
-        let peers = self.list_peer_ids().filter(|peer| {
-            let backoff = &mut self.backoffs.entry(*peer).or_default().key_registrations;
-            backoff.poll_key(now, &self.options.timeouts, backoff_key)
+        let peers = context.list_peer_ids().filter(|peer| {
+            let backoff = self.registration_backoffs.entry(*peer).or_default();
+            backoff.poll_key(now, &context.options.timeouts, backoff_key)
         });
-        self.outbox.send_frame(peers.map(LinkId::Replica), &frame);
-        Ok(())
+        context
+            .outbox
+            .send_frame(peers.map(LinkId::Replica), &frame);
     }
 
-    pub(super) fn announce_change(&mut self, closed_epoch: Epoch, change: EpochChange) {
-        let frame = encode_frame(&FeedMessage::EpochChange(change));
-        self.events.push_back(LedgerEvent::EpochChanged {
-            closed_epoch,
-            frame,
-        });
-    }
-
-    fn adopt_change(
+    /// Stores a change, and returns the replicas whose identity keys it replaces. Signing must be
+    /// suspended.
+    pub(super) fn adopt_change(
         &mut self,
-        closed_epoch: Epoch,
-        change: EpochChange,
-    ) -> Result<(), ReplicaError> {
-        self.suspend_signing();
-        self.storage.commit(vec![
+        context: &mut Context,
+        CertifiedChange {
+            closed_epoch,
+            change,
+        }: CertifiedChange,
+    ) -> Result<Vec<ReplicaId>, ReplicaError> {
+        context.storage.commit(vec![
             EPOCH_CHANGES.create_epoch_write(closed_epoch, &(closed_epoch, &change)),
         ])?;
         tracing::info!(epoch = %change.next_bundle.epoch, "a quorum has certified the epoch");
@@ -156,16 +243,36 @@ impl Ledger {
             .replicas
             .iter()
             .zip(&self.epochs.get_certified_bundle().replicas);
-        for (id, (previous_keys, keys)) in previous.iter_replica_ids().zip(members) {
-            if previous_keys.identity_key != keys.identity_key {
-                // R6: nothing that a replaced key has sent counts towards recovery.
-                self.peers.remove_peer(id);
-                self.recovery.remove_reply(id);
-                self.download = None;
-            }
-        }
-        self.announce_change(closed_epoch, change);
-        self.update_key_store();
-        Ok(())
+        let replaced_ids = previous
+            .iter_replica_ids()
+            .zip(members)
+            .filter(|(_, (previous_keys, keys))| previous_keys.identity_key != keys.identity_key)
+            .map(|(id, _)| id)
+            .collect();
+        announce_change(context, closed_epoch, change);
+        self.update_key_store(context);
+        Ok(replaced_ids)
     }
+}
+
+fn announce_change(context: &mut Context, closed_epoch: Epoch, change: EpochChange) {
+    let frame = encode_frame(&FeedMessage::EpochChange(change));
+    context.events.push_back(LedgerEvent::EpochChanged {
+        closed_epoch,
+        frame,
+    });
+}
+
+/// Records an error in `result` as evidence against `sender`.
+fn record_invalid_message<T>(
+    context: &mut Context,
+    sender: ReplicaId,
+    result: Result<Option<T>, impl std::fmt::Display>,
+) -> Option<T> {
+    result.unwrap_or_else(|error| {
+        context
+            .evidence
+            .record_violation(sender, Violation::InvalidMessage, error);
+        None
+    })
 }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use aws_lc_rs::hmac;
-use qlease_core::{Digest, Height, ReplicaId, codec};
+use qlease_core::{Digest, Height, MonotonicTime, ReplicaId, TrustBundle, codec};
 
+use super::peers::Peers;
+use super::records::DiskStatus;
 use crate::ReplicaOptions;
 use crate::message::{Heartbeat, Nonce, Progress, ProgressMark};
 
@@ -17,6 +19,17 @@ pub(super) enum Stage {
     /// Waiting until the log has reached the heights that 2f peers reported in this session.
     CatchingUp,
     Recovered,
+}
+
+impl Stage {
+    /// Returns the first stage of a session on `disk`.
+    pub(super) fn from_disk_status(disk: &DiskStatus) -> Self {
+        if disk.has_votes {
+            Self::CatchingUp
+        } else {
+            Self::Rejoining
+        }
+    }
 }
 
 pub(super) struct Recovery {
@@ -62,10 +75,24 @@ impl Recovery {
     }
 
     /// Returns whether `heartbeat` was sent after the start of this session.
-    pub(super) fn is_reply(&self, heartbeat: &Heartbeat) -> bool {
+    fn is_reply(&self, heartbeat: &Heartbeat) -> bool {
         heartbeat
             .echo
             .is_some_and(|(session, _)| session == self.session)
+    }
+
+    /// R6: returns whether 2f peers report in this session that they know no later epoch. Among f + 1
+    /// peers one is correct only if none has been replaced while this replica was down.
+    pub(super) fn is_epoch_confirmed(
+        &self,
+        peers: &Peers,
+        bundle: &TrustBundle,
+        now: MonotonicTime,
+    ) -> bool {
+        let confirmations = peers.iter_connected(now).filter(|(_, heartbeat)| {
+            self.is_reply(heartbeat) && heartbeat.open_epoch <= bundle.epoch
+        });
+        confirmations.count() + 1 >= bundle.get_quorum_size()
     }
 
     pub(super) fn handle_heartbeat(&mut self, peer: ReplicaId, heartbeat: &Heartbeat) {

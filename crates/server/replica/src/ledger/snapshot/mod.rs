@@ -6,7 +6,8 @@
 //! is correct, and then checks every chunk against it.
 
 mod download;
+mod installer;
 mod server;
 
-pub(super) use download::Download;
+pub(super) use installer::{SnapshotInstaller, clear_state};
 pub(super) use server::SnapshotServer;

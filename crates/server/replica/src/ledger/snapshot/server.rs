@@ -36,11 +36,11 @@ const VIEW_LIFETIME_PER_CHUNK: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(in crate::ledger) struct SnapshotServer {
-    sessions: BTreeMap<ReplicaId, Session>,
+    uploads: BTreeMap<ReplicaId, Upload>,
     next_hash_at: MonotonicTime,
 }
 
-struct Session {
+struct Upload {
     request: SnapshotRequest,
     stage: Stage,
 }
@@ -77,7 +77,7 @@ struct Cursor {
 }
 
 impl SnapshotServer {
-    /// Starts, continues or ends the session of `peer` according to its heartbeat.
+    /// Starts, continues or ends the upload of `peer` according to its heartbeat.
     pub(in crate::ledger) fn handle_request(
         &mut self,
         now: MonotonicTime,
@@ -86,17 +86,17 @@ impl SnapshotServer {
         outbox: &mut Outbox,
     ) {
         let Some(request) = request else {
-            self.sessions.remove(&peer);
+            self.uploads.remove(&peer);
             return;
         };
         if self
-            .sessions
+            .uploads
             .get(&peer)
-            .is_none_or(|session| session.request.nonce != request.nonce)
+            .is_none_or(|upload| upload.request.nonce != request.nonce)
         {
-            self.sessions.insert(
+            self.uploads.insert(
                 peer,
-                Session {
+                Upload {
                     request,
                     stage: Stage::Waiting {
                         open_at: now + COMMIT_TIMEOUT,
@@ -113,12 +113,12 @@ impl SnapshotServer {
     /// before any other block is stored.
     pub(in crate::ledger) fn handle_block_nonces(&mut self, nonces: &[Nonce]) -> bool {
         let mut is_due = false;
-        for session in self
-            .sessions
+        for upload in self
+            .uploads
             .values_mut()
-            .filter(|session| nonces.contains(&session.request.nonce))
+            .filter(|upload| nonces.contains(&upload.request.nonce))
         {
-            if let Stage::Waiting { open_at } = &mut session.stage {
+            if let Stage::Waiting { open_at } = &mut upload.stage {
                 *open_at = MonotonicTime::ZERO;
                 is_due = true;
             }
@@ -133,7 +133,7 @@ impl SnapshotServer {
         state: &State,
         storage: &dyn Storage,
     ) -> Result<(), StorageError> {
-        for Session { request, stage } in self.sessions.values_mut() {
+        for Upload { request, stage } in self.uploads.values_mut() {
             match stage {
                 Stage::Waiting { open_at } if *open_at <= now => {
                     *stage = Stage::Open(Snapshot {
@@ -171,8 +171,8 @@ impl SnapshotServer {
             return Ok(());
         }
         self.next_hash_at = now;
-        for (peer, session) in &mut self.sessions {
-            if let Stage::Open(snapshot) = &mut session.stage
+        for (peer, upload) in &mut self.uploads {
+            if let Stage::Open(snapshot) = &mut upload.stage
                 && !snapshot.is_complete()
             {
                 snapshot.hash_next_chunk(storage)?;
@@ -204,7 +204,7 @@ impl SnapshotServer {
 
     pub(in crate::ledger) fn poll_timeout(&self) -> Option<MonotonicTime> {
         let mut snapshots = self
-            .sessions
+            .uploads
             .keys()
             .filter_map(|peer| self.get_snapshot(*peer));
         snapshots
@@ -213,7 +213,7 @@ impl SnapshotServer {
     }
 
     fn get_snapshot(&self, peer: ReplicaId) -> Option<&Snapshot> {
-        match &self.sessions.get(&peer)?.stage {
+        match &self.uploads.get(&peer)?.stage {
             Stage::Open(snapshot) => Some(snapshot),
             Stage::Waiting { .. } | Stage::Expired => None,
         }

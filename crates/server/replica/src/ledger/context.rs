@@ -1,0 +1,77 @@
+//! What all parts of the ledger share: its options, its storage and its outputs.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use qlease_core::{Height, ReplicaId};
+use rand_chacha::ChaCha20Rng;
+
+use super::evidence::EvidenceLog;
+use super::records::{DISK_STATUS, DiskStatus};
+use crate::event::{CommittedHeader, LedgerEvent};
+use crate::link::{LinkId, Outbox, encode_frame};
+use crate::message::PeerMessage;
+use crate::metrics::Metrics;
+use crate::storage::Storage;
+use crate::{ReplicaError, ReplicaOptions};
+
+pub(super) struct Context {
+    pub(super) options: ReplicaOptions,
+    pub(super) storage: Box<dyn Storage>,
+    pub(super) disk: DiskStatus,
+    pub(super) rng: ChaCha20Rng,
+    pub(super) outbox: Outbox,
+    pub(super) events: VecDeque<LedgerEvent>,
+    pub(super) evidence: EvidenceLog,
+    pub(super) metrics: Arc<Metrics>,
+}
+
+impl Context {
+    pub(super) fn load(
+        options: ReplicaOptions,
+        storage: Box<dyn Storage>,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self, ReplicaError> {
+        let disk = DISK_STATUS
+            .read_value(&*storage.open_view()?)?
+            .unwrap_or_default();
+        Ok(Self {
+            rng: options.create_rng("ledger"),
+            options,
+            storage,
+            disk,
+            outbox: Outbox::default(),
+            events: VecDeque::new(),
+            evidence: EvidenceLog::new(metrics.clone()),
+            metrics,
+        })
+    }
+
+    pub(super) fn store_disk_status(&mut self) -> Result<(), ReplicaError> {
+        Ok(self
+            .storage
+            .commit(vec![DISK_STATUS.create_write(&self.disk)])?)
+    }
+
+    pub(super) fn list_peer_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        let own_id = self.options.id;
+        self.options
+            .trust_bundle
+            .iter_replica_ids()
+            .filter(move |id| *id != own_id)
+    }
+
+    pub(super) fn broadcast_message(&mut self, message: &PeerMessage) {
+        self.outbox.send_frame(
+            self.list_peer_ids().map(LinkId::Replica),
+            &encode_frame(message),
+        );
+    }
+
+    /// Passes the site `versions` up to the durable `height` to the attester.
+    pub(super) fn publish_commit(&mut self, height: Height, versions: Vec<CommittedHeader>) {
+        self.events
+            .extend(versions.into_iter().map(LedgerEvent::SiteChanged));
+        self.events.push_back(LedgerEvent::Committed { height });
+    }
+}

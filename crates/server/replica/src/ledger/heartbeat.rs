@@ -1,0 +1,86 @@
+//! Schedules, builds and sends this replica's heartbeats.
+
+use std::time::Duration;
+
+use qlease_core::{Height, MonotonicTime, ReplicaId};
+
+use super::context::Context;
+use super::decision_transfer;
+use super::epochs::Epochs;
+use super::mempool::Mempool;
+use super::peers::Peers;
+use super::phase::Phase;
+use super::recovery::Recovery;
+use super::snapshot::SnapshotInstaller;
+use crate::link::LinkId;
+use crate::message::{Heartbeat, PeerMessage, Progress};
+
+/// The time between heartbeats of an idle replica, and thus between repetitions of a lost message.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct HeartbeatTimer {
+    due_at: MonotonicTime,
+}
+
+impl HeartbeatTimer {
+    /// Makes the next heartbeat due at once.
+    pub(super) fn request_heartbeat(&mut self) {
+        self.due_at = MonotonicTime::ZERO;
+    }
+
+    /// Returns whether a heartbeat is due at `now`, and if so schedules the next.
+    pub(super) fn poll_heartbeat(&mut self, now: MonotonicTime) -> bool {
+        let is_due = now >= self.due_at;
+        if is_due {
+            self.due_at = now + HEARTBEAT_INTERVAL;
+        }
+        is_due
+    }
+
+    pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        self.due_at
+    }
+}
+
+/// Creates the part of a heartbeat that is the same for all peers.
+pub(super) fn create_heartbeat(
+    context: &Context,
+    phase: &Phase,
+    recovery: &Recovery,
+    epochs: &Epochs,
+    mempool: &Mempool,
+    now: MonotonicTime,
+) -> Heartbeat {
+    let log = phase.get_log();
+    Heartbeat {
+        session: recovery.get_session(),
+        is_rejoining: !context.disk.has_votes,
+        height: phase.get_height().max(context.disk.minimum_height),
+        first_block_height: log.map_or(Height(u64::MAX), |log| log.state.first_block_height),
+        open_epoch: epochs.find_open_epoch(),
+        progress: recovery
+            .create_mark(log.map_or(Progress::default(), |log| log.voter.get_progress())),
+        echo: None,
+        snapshot_request: None,
+        pending: decision_transfer::list_announcements(mempool, now),
+    }
+}
+
+/// Completes `heartbeat` for each of `recipients`, and sends it.
+pub(super) fn send_heartbeat(
+    context: &mut Context,
+    peers: &Peers,
+    installer: &SnapshotInstaller,
+    mut heartbeat: Heartbeat,
+    recipients: impl IntoIterator<Item = ReplicaId>,
+) {
+    for peer in recipients {
+        heartbeat.echo = peers.get_echo(peer);
+        heartbeat.snapshot_request = installer.create_request(peer);
+        context.outbox.send_message(
+            LinkId::Replica(peer),
+            &PeerMessage::Heartbeat(heartbeat.clone()),
+        );
+    }
+}

@@ -1,0 +1,80 @@
+//! Reports the ledger's state to operators, in status responses and metrics.
+
+use qlease_core::MonotonicTime;
+use qlease_registry::{PeerStatus, ReplicaStatus};
+
+use super::activity::Inactivity;
+use super::context::Context;
+use super::mempool::Mempool;
+use super::peers::Peers;
+use super::phase::Phase;
+use super::recovery::Stage;
+
+pub(super) fn create_status(
+    context: &Context,
+    phase: &Phase,
+    peers: &Peers,
+    mempool: &Mempool,
+    stage: Stage,
+    inactivity: Option<Inactivity>,
+    now: MonotonicTime,
+) -> ReplicaStatus {
+    let peers = context.list_peer_ids().map(|replica_id| {
+        let heartbeat = peers.iter_connected(now).find(|(id, _)| *id == replica_id);
+        let height = heartbeat.map(|(_, heartbeat)| heartbeat.height);
+        PeerStatus {
+            replica_id,
+            is_connected: height.is_some(),
+            height,
+            ..PeerStatus::default()
+        }
+    });
+    let log = phase.get_log();
+    ReplicaStatus {
+        epoch: log.map_or(context.options.trust_bundle.epoch, |log| {
+            log.state.registry.get_trust_bundle().epoch
+        }),
+        height: phase.get_height(),
+        is_recovering: log.is_none() || stage != Stage::Recovered,
+        attestation_stop_reason: inactivity.map(|reason| reason.to_string()),
+        proposer: log.map(|log| log.voter.consensus.get_proposer()),
+        pending_decision_count: mempool.iter_decisions().len() as u32,
+        peers: peers.collect(),
+        evidence: context.evidence.list_entries(),
+        ..ReplicaStatus::default()
+    }
+}
+
+pub(super) fn update_metrics(
+    context: &Context,
+    phase: &Phase,
+    peers: &Peers,
+    mempool: &Mempool,
+    is_active: bool,
+    now: MonotonicTime,
+) {
+    context
+        .metrics
+        .audit_log_complete
+        .set(context.disk.has_audit_log.into());
+    context.metrics.active.set(is_active.into());
+    context.metrics.height.set(phase.get_height().0);
+    context
+        .metrics
+        .pending_decisions
+        .set(mempool.iter_decisions().len() as u64);
+    context
+        .metrics
+        .connected_peers
+        .set(peers.iter_connected(now).count() as u64);
+    if let Some(log) = phase.get_log() {
+        context
+            .metrics
+            .epoch
+            .set(log.state.registry.get_trust_bundle().epoch.0.into());
+        context
+            .metrics
+            .round
+            .set(log.voter.consensus.get_round().into());
+    }
+}
