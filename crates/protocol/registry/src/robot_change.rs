@@ -263,8 +263,10 @@ fn check_permission(
     record: &RobotRecord,
     action: &RobotAction,
 ) -> Result<(), EntryError> {
-    let needs_administrator = matches!(action, RobotAction::Reinstate { .. } | RobotAction::Retire)
-        && record.status != RobotStatus::Retired
+    let needs_administrator = matches!(
+        action,
+        RobotAction::Reinstate { .. } | RobotAction::LiftRevocation { .. } | RobotAction::Retire
+    ) && record.status != RobotStatus::Retired
         || matches!(action, RobotAction::Release { .. });
     match &record.enrolment {
         Some(Enrolment { site_id, .. }) if !role.can_change_site(*site_id) => {

@@ -166,3 +166,18 @@ fn a_released_id_accepts_only_a_later_enrolment_with_an_unused_key() {
         assert_eq!(fixture.apply_action("a", action), expected);
     }
 }
+
+#[test]
+fn a_site_operator_cannot_lift_the_block_of_an_administrator() {
+    let mut fixture = Fixture::new();
+    let signed = fixture.sign_changes(ADMINISTRATOR, &[("a", Block)]);
+    fixture.apply_decision(&signed);
+    let lift = LiftRevocation {
+        expected_version: 2,
+        digest: signed.compute_digest(),
+    };
+    assert_eq!(
+        fixture.apply_changes(NORTH_OPERATOR, &[("a", Block), ("a", lift)]),
+        [Ok(2), Err(AdministratorRequired)]
+    );
+}
