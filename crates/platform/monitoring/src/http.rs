@@ -9,14 +9,18 @@ use hyper_util::service::TowerToHyperService;
 use qlease_net::accept_sockets;
 use tokio::net::TcpListener;
 
-/// The time in which a new or idle connection must deliver the header of its next request.
+/// The time in which a connection must deliver the header of its request.
 const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Serves `router` until the future is dropped. Beyond `connection_count_max` connections, the host
 /// with the most loses its oldest.
+///
+/// Each response announces that it ends its connection. Closing an idle connection later would race
+/// with the client's next request, and most clients do not repeat a POST request.
 pub async fn serve_http(listener: TcpListener, router: Router, connection_count_max: usize) {
     accept_sockets(listener, connection_count_max, |socket, peer_address| {
         let connection = http1::Builder::new()
+            .keep_alive(false)
             .timer(TokioTimer::new())
             .header_read_timeout(REQUEST_HEADER_TIMEOUT)
             .serve_connection(
@@ -30,4 +34,27 @@ pub async fn serve_http(listener: TcpListener, router: Router, connection_count_
         }
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn response_announces_the_end_of_its_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve_http(listener, Router::new(), 8));
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket
+            .write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            .await
+            .unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.unwrap();
+        assert!(response.contains("connection: close"), "{response}");
+    }
 }
