@@ -35,6 +35,7 @@ export const createBanners = (overview) => [
   ...createClusterAlerts(overview),
   ...createGatewayAlerts(overview.sites),
   ...createPendingAlerts(overview),
+  ...overview.feed_warnings.map((warning) => createAlert("warning", `Gateway keys: ${warning}`)),
 ];
 
 /** @param {Schemas["Overview"]} overview */

@@ -210,13 +210,14 @@ components:
       properties: { name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, health, read_error, sites_time_ms, sites, pending_operations, pending_errors]
+      required: [time_ms, age_ms, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
         health: { $ref: "#/components/schemas/Health" }
         read_error: { type: [string, "null"], description: If set then sites come from an earlier poll }
         age_ms: { type: integer, description: The time since the poll began }
         sites_time_ms: { type: [integer, "null"], description: Unix time at which a quorum confirmed the sites. If null then they are unknown. }
+        feed_warnings: { type: array, items: { type: string }, description: Open feeds and missing or refused gateway keys }
         pending_operations:
           type: array
           description: The changes that timed out and that the console keeps sending

@@ -139,6 +139,16 @@ impl Monitor {
     }
 }
 
+/// Publishes the warnings about open feeds and gateway keys. Without a quorum, the last ones remain.
+pub(crate) async fn poll_feed_warnings(client: Client, sender: watch::Sender<Vec<String>>) {
+    loop {
+        if let Ok(access) = client.get_feed_access().await {
+            sender.send_replace(access.list_warnings());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Returns the Unix time in milliseconds.
 pub(crate) fn read_time_ms() -> u64 {
     qlease_clock::read_wall_time().as_micros() / 1000

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use crate::access::{require_local_origin, require_token};
 use crate::api::{ApiState, create_api_router};
 use crate::assets::get_asset;
-use crate::monitor::{Monitor, POLL_INTERVAL};
+use crate::monitor::{Monitor, POLL_INTERVAL, poll_feed_warnings};
 use crate::operation::{OperationTable, resend_kept_changes};
 use crate::registry_cache::{RegistryCache, follow_registry};
 use crate::{AccessToken, ConsoleError};
@@ -61,12 +61,15 @@ impl Console {
             operations.clone(),
             error_sender,
         ));
+        let (warning_sender, feed_warnings) = watch::channel(Vec::new());
+        tasks.spawn(poll_feed_warnings(client.clone(), warning_sender));
         let state = Arc::new(ApiState {
             client,
             snapshots,
             registry,
             operations,
             pending_errors,
+            feed_warnings,
         });
         let api = create_api_router(state).layer(from_fn_with_state(token.clone(), require_token));
         let router = Router::new()

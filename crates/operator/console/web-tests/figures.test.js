@@ -113,4 +113,13 @@ test("a console that starts without a quorum calls the sites unknown", async (co
   await stopProcess(server.child);
 });
 
+test("a feed warning of `qlease status` is a banner", async () => {
+  cluster.runProgram("site", "create", "west");
+  changeRobots("enrol", "west-1", "--site", "west", "--key-hash", "2".repeat(64));
+  const [warning] = cluster.runCommand("status").feed_warnings;
+  assert.match(warning, /no gateway key is registered for.*west/);
+  await page.goto(cluster.url);
+  await waitForText(warning);
+});
+
 test("no page raised an exception", () => assert.deepEqual(pageErrors, []));

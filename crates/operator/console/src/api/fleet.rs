@@ -19,6 +19,7 @@ pub(super) struct Overview {
     sites: Vec<SiteOverview>,
     pending_operations: Vec<PendingOperation>,
     pending_errors: Vec<String>,
+    feed_warnings: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -89,6 +90,7 @@ pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
         sites: sites.collect(),
         pending_operations: pending_operations.collect(),
         pending_errors: state.pending_errors.borrow().clone(),
+        feed_warnings: state.feed_warnings.borrow().clone(),
     })
 }
 

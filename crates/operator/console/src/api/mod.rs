@@ -31,6 +31,7 @@ pub(crate) struct ApiState {
     pub(crate) operations: Arc<OperationTable>,
     /// Why changes that are kept on disk cannot be read.
     pub(crate) pending_errors: watch::Receiver<Vec<String>>,
+    pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
 }
 
 impl ApiState {
