@@ -10,8 +10,8 @@ use qlease_registry::{
 };
 
 use crate::{
-    ChangePlan, ChangeReport, Client, ClientError, DecisionReport, EntryResult, Progress,
-    RobotOperation, Selector, UnappliedCause, format_time, read_decision_file,
+    ChangePlan, ChangeReport, Client, ClientError, DecisionFailure, DecisionReport, EntryResult,
+    Progress, RobotOperation, Selector, UnappliedCause, format_time, read_decision_file,
 };
 
 /// The signed decisions of one change, with what is known about each.
@@ -129,6 +129,11 @@ impl Client {
         change.create_report(&format_time(effective_at))
     }
 
+    /// Returns this operator's record of why the decision with `digest` can never commit.
+    pub fn find_decision_failure(&self, digest: DecisionDigest) -> Option<DecisionFailure> {
+        self.pending_store.as_ref()?.find_failure(digest)
+    }
+
     /// Says what this operator's records show about a decision that is not in the log.
     pub fn describe_uncommitted_decision(&self, digest: DecisionDigest) -> String {
         let store = self.pending_store.as_ref();
@@ -137,7 +142,9 @@ impl Client {
                 "The decision is not in the log. It is kept in {}; send it with `qlease decision resend`.",
                 path.display()
             )
-        } else if let Some(failure) = store.and_then(|store| store.find_failure(digest)) {
+        } else if let Some(DecisionFailure::Refused(failure) | DecisionFailure::NotSent(failure)) =
+            self.find_decision_failure(digest)
+        {
             format!("The decision is not in the log, and no replica can commit it: {failure}")
         } else {
             "The decision is not in the log. It can still commit only if a replica has accepted it and has not restarted.".into()
@@ -183,7 +190,8 @@ impl Client {
                 continue;
             };
             if matches!(state.result, AttemptResult::NotSent) && state.pending_file.is_none() {
-                store.set_failure(signed.compute_digest(), state.error.as_deref());
+                let failure = state.error.clone().map(DecisionFailure::NotSent);
+                store.set_failure(signed.compute_digest(), failure);
             }
             if !state.is_pending()
                 && let Some(path) = state.pending_file.take()
@@ -264,8 +272,10 @@ impl SignedChange {
             })
     }
 
-    /// Creates the test of whether an entry of an earlier decision would add nothing to this change.
-    fn create_superseded_predicate(&self) -> impl Fn(&RobotChange) -> bool {
+    /// Creates the test of whether an earlier decision would add nothing to this change.
+    ///
+    /// A revocation with another reason does add something: it outlasts the lifting of this one.
+    fn create_superseded_predicate(&self) -> impl Fn(&SignedDecision) -> bool {
         let applied_entries = self
             .list_entries()
             .filter(|(_, result)| matches!(result, EntryResult::Applied { .. }));
@@ -283,10 +293,17 @@ impl SignedChange {
                 actions.insert(&unapplied.id, &RobotAction::Revoke);
             }
         }
-        move |entry| {
-            actions
-                .get(entry.robot_id.as_str())
-                .is_some_and(|&action| *action == entry.action || *action == RobotAction::Retire)
+        move |earlier| {
+            let has_same_reason = self
+                .decisions
+                .first()
+                .is_none_or(|signed| signed.decision.reason == earlier.decision.reason);
+            let mut entries = earlier.decision.command.get_robot_changes().iter();
+            entries.all(|entry| match actions.get(entry.robot_id.as_str()) {
+                Some(RobotAction::Retire) => true,
+                Some(RobotAction::Revoke | RobotAction::Block) if !has_same_reason => false,
+                action => action == Some(&&entry.action),
+            })
         }
     }
 

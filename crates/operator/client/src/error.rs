@@ -104,6 +104,13 @@ pub enum InputError {
         "labels {0:?} are ambiguous; separate labels with semicolons, or put a value that contains \"=\" in double quotes"
     )]
     AmbiguousLabels(String),
+    #[error(
+        "no selected robot has a label with the key {key:?}; their keys include {known_keys:?}"
+    )]
+    UnknownLabelKey {
+        key: String,
+        known_keys: Vec<String>,
+    },
     #[error(transparent)]
     Label(#[from] LabelError),
 }

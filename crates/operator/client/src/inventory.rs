@@ -11,8 +11,8 @@ use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotAction, RobotChange, RobotStatus};
 use serde::Serialize;
 
-pub(crate) use self::csv_reader::read_id_column;
 pub use self::csv_reader::{CSV_SIZE_MAX, CsvError, decode_text, parse_inventory};
+pub(crate) use self::csv_reader::{PREAMBLE_ROW_COUNT_MAX, read_id_column};
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
 pub use self::restore::{ActiveRobots, RestorePlan, plan_restore_commands, plan_robot_restore};

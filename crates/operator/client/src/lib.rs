@@ -42,7 +42,7 @@ pub use feed_access::{FeedAccess, GatewayKeyView};
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
 pub use input::{parse_labels, split_robot_ids};
 pub use log::{DecisionState, DecisionStatus};
-pub use pending::read_decision_file;
+pub use pending::{DecisionFailure, read_decision_file};
 pub use plan::{
     ChangePlan, CorrectedId, PlanOptions, RevocationSummary, UnappliedCause, UnappliedId,
 };

@@ -8,14 +8,24 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::{ConfigError, FileAccess, read_file, write_file};
 use qlease_core::codec;
-use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX, RobotChange, SignedDecision};
+use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
 
 const DECISION_EXTENSION: &str = "decision";
 const FAILURE_EXTENSION: &str = "failure";
 /// Most failure records. The oldest ones are deleted.
 const FAILURE_COUNT_MAX: usize = 1000;
+
+/// Why no replica can commit a decision. Each variant holds the error message.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DecisionFailure {
+    /// A quorum refused the decision.
+    Refused(String),
+    /// The decision was written to no connection, and is not kept.
+    NotSent(String),
+}
 
 /// Reads a proposal file or a pending decision.
 pub fn read_decision_file(path: &Path) -> Result<SignedDecision, ConfigError> {
@@ -62,29 +72,25 @@ impl PendingStore {
         }
     }
 
-    /// Deletes the decisions of other processes whose every entry `is_superseded`.
+    /// Deletes the decisions of other processes for which `is_superseded` holds.
     /// Sending one later would revoke a robot that the operator has reinstated since.
-    pub(crate) fn remove_superseded_decisions(&self, is_superseded: impl Fn(&RobotChange) -> bool) {
+    pub(crate) fn remove_superseded_decisions(
+        &self,
+        is_superseded: impl Fn(&SignedDecision) -> bool,
+    ) {
         let mut paths = self.list_decision_files().unwrap_or_default();
         paths.retain(|path| !self.lock_own_files().contains(path));
         for path in paths {
-            if read_decision_file(&path).is_ok_and(|signed| {
-                signed
-                    .decision
-                    .command
-                    .get_robot_changes()
-                    .iter()
-                    .all(&is_superseded)
-            }) {
+            if read_decision_file(&path).is_ok_and(|signed| is_superseded(&signed)) {
                 self.remove_file(&path);
             }
         }
     }
 
     /// Replaces or deletes the failure record of `digest`. It is informational, so errors are logged.
-    pub(crate) fn set_failure(&self, digest: DecisionDigest, message: Option<&str>) {
+    pub(crate) fn set_failure(&self, digest: DecisionDigest, failure: Option<DecisionFailure>) {
         let path = self.get_path(digest, FAILURE_EXTENSION);
-        let Some(message) = message else {
+        let Some(failure) = failure else {
             return self.remove_file(&path);
         };
         let mut paths = self.list_files(FAILURE_EXTENSION).unwrap_or_default();
@@ -98,12 +104,12 @@ impl PendingStore {
                 .iter()
                 .for_each(|path| self.remove_file(path));
         }
-        if let Err(error) = write_file(&path, &codec::encode(message), FileAccess::Private) {
+        if let Err(error) = write_file(&path, &codec::encode(&failure), FileAccess::Private) {
             tracing::debug!(%error, "cannot record the failure of a decision");
         }
     }
 
-    pub(crate) fn find_failure(&self, digest: DecisionDigest) -> Option<String> {
+    pub(crate) fn find_failure(&self, digest: DecisionDigest) -> Option<DecisionFailure> {
         let bytes = read_file(
             &self.get_path(digest, FAILURE_EXTENSION),
             REQUEST_SIZE_MAX as u64,

@@ -6,6 +6,7 @@
 mod identification;
 mod reinstatement;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -22,6 +23,9 @@ use crate::{
 /// The longest time for which a revocation by ID waits for one read. Without a quorum it still
 /// reaches the remaining replicas, which stop attesting the site (R8) and commit it when they can.
 const REVOCATION_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Most label keys that an error lists.
+const LISTED_KEY_COUNT_MAX: usize = 20;
 
 /// The exceptions that an operator must ask for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -182,6 +186,9 @@ impl Client {
             }
             RobotOperation::Retire => check_retirement(&robots, selector)?,
             RobotOperation::Release => self.require_rules_version(RulesVersion::V2).await?,
+            RobotOperation::UpdateLabels { remove, .. } if !robots.is_empty() => {
+                check_label_keys(&robots, remove)?
+            }
             _ => {}
         }
         if robots.is_empty() && plan.not_applied.is_empty() {
@@ -344,4 +351,30 @@ fn check_retirement(
         return Err(InputError::BulkRetirement { active_count });
     }
     Ok(())
+}
+
+/// A key that no selected robot has is probably a typing error, so its removal must not succeed.
+fn check_label_keys(
+    robots: &[(RobotId, RobotRecord)],
+    removed_keys: &[String],
+) -> Result<(), InputError> {
+    let known_keys: BTreeSet<_> = robots
+        .iter()
+        .filter_map(|(_, record)| record.enrolment.as_ref())
+        .flat_map(|enrolment| enrolment.labels.iter().map(|(key, _)| key))
+        .collect();
+    match removed_keys
+        .iter()
+        .find(|key| !known_keys.contains(key.as_str()))
+    {
+        Some(key) => Err(InputError::UnknownLabelKey {
+            key: key.clone(),
+            known_keys: known_keys
+                .into_iter()
+                .take(LISTED_KEY_COUNT_MAX)
+                .map(String::from)
+                .collect(),
+        }),
+        None => Ok(()),
+    }
 }

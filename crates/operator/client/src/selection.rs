@@ -172,6 +172,9 @@ impl Client {
     }
 }
 
+const AMBIGUOUS_ROW_MESSAGE: &str = "this row may be a title or may hold robot IDs; \
+    delete a title, and put each ID in a row of its own below the header";
+
 impl Selector {
     /// Returns whether there is no condition, so that every robot matches.
     pub fn is_unconditional(&self) -> bool {
@@ -202,9 +205,13 @@ impl Selector {
             match RobotId::new(&word) {
                 Ok(robot_id) => robot_ids.push(robot_id),
                 Err(error) => invalid_ids.push(UnappliedId {
+                    message: if word.contains(char::is_whitespace) {
+                        AMBIGUOUS_ROW_MESSAGE.into()
+                    } else {
+                        error.to_string()
+                    },
                     id: word,
                     cause: UnappliedCause::Invalid,
-                    message: error.to_string(),
                     suggestions: Vec::new(),
                 }),
             }

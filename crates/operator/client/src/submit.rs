@@ -13,7 +13,9 @@ use qlease_registry::{
 };
 
 use crate::transport::ChannelEvent;
-use crate::{Client, ClientError, Progress, Submission, SubmissionEvent, SubmissionResult};
+use crate::{
+    Client, ClientError, DecisionFailure, Progress, Submission, SubmissionEvent, SubmissionResult,
+};
 
 /// Most bytes of entries in one batch. The rest of a decision holds the reason and one approval.
 const BATCH_SIZE_MAX: usize = DECISION_SIZE_MAX - 8192;
@@ -157,9 +159,9 @@ impl Client {
             }
             result => result?,
         }
-        let set_failure = |message: Option<&str>| {
+        let set_failure = |failure| {
             if let Some(store) = &self.pending_store {
-                store.set_failure(digest, message);
+                store.set_failure(digest, failure);
             }
         };
         set_failure(None);
@@ -172,7 +174,7 @@ impl Client {
             .run_submission(digest, create_submission, on_progress)
             .await;
         if let Err(error @ ClientError::Rejected(_)) = &result {
-            set_failure(Some(&error.to_string()));
+            set_failure(Some(DecisionFailure::Refused(error.to_string())));
         }
         result
     }

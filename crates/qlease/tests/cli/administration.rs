@@ -20,12 +20,17 @@ fn operator_changes_need_the_threshold_but_one_operator_can_revoke() {
         .run_command(&format!("{addition} --yes"))
         .assert_failure(2, "--propose");
     let apply_proposal = |arguments: &str| {
-        cluster.run_for_json(&format!("{arguments} --propose proposal"));
+        let proposal = cluster.run_for_json(&format!("{arguments} --propose proposal"));
         cluster
             .run_command("decision submit proposal")
             .assert_failure(3, "expected at least 2");
+        let status_command = format!("decision status {}", proposal["digest"].as_str().unwrap());
+        cluster
+            .run_command(&status_command)
+            .assert_failure(3, "was refused");
         cluster.run_for_json("decision approve proposal --yes --config ben.toml");
         cluster.run_for_json("decision submit proposal");
+        cluster.run_for_json(&status_command);
     };
     apply_proposal(addition);
     let revocation = "robot revoke a --block-unknown --reason test --yes --config eva.toml";

@@ -6,7 +6,7 @@ use serde_json::Value;
 use unicode_normalization::UnicodeNormalization;
 
 use super::{QUOTES, remove_invisible_characters};
-use crate::inventory::read_id_column;
+use crate::inventory::{PREAMBLE_ROW_COUNT_MAX, read_id_column};
 
 /// Separators, brackets and bullets. No robot ID contains one.
 const PUNCTUATION: &str = ",;|、()[]<>•◦‣⁃▪■●○·";
@@ -43,12 +43,20 @@ pub fn split_robot_ids(text: &str) -> Vec<String> {
         let name = line.replace(|character: char| !character.is_alphanumeric(), "");
         HEADER_NAMES.contains(&name.to_lowercase().as_str())
     };
-    let list = match text.trim().split_once('\n') {
-        Some((first_line, rest)) if is_header(first_line) => rest,
-        _ => text,
+    let lines = Vec::from_iter(text.lines().map(str::trim).filter(|line| !line.is_empty()));
+    let header_index = lines
+        .windows(2)
+        .take(PREAMBLE_ROW_COUNT_MAX)
+        .position(|pair| is_header(pair[0]));
+    // A row above the header stays whole, so that no word of a title selects a robot.
+    let (preamble, list) = match header_index {
+        Some(index) => (&lines[..index], &lines[index + 1..]),
+        None => lines.split_at(0),
     };
-    list.lines()
-        .flat_map(split_line)
+    preamble
+        .iter()
+        .copied()
+        .chain(list.iter().copied().flat_map(split_line))
         .map(String::from)
         .collect()
 }

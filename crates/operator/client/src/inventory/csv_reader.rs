@@ -13,7 +13,7 @@ use crate::input::{parse_labels, remove_invisible_characters};
 /// Largest file in bytes: 1,000,000 rows of about 250 bytes.
 pub const CSV_SIZE_MAX: u64 = 256 << 20;
 /// Most rows above the header, such as a title or Excel's `sep=` line.
-const PREAMBLE_ROW_COUNT_MAX: usize = 20;
+pub(crate) const PREAMBLE_ROW_COUNT_MAX: usize = 20;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Separators within the `zones` cell. No zone name contains one.
 const ZONE_SEPARATORS: [char; 4] = [';', ',', '|', '\n'];

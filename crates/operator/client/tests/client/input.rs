@@ -52,6 +52,10 @@ fn text_that_may_be_an_id_is_never_dropped() {
         ),
         ("n-1 active 1 n-2 active 1", &["n-1 active 1 n-2 active 1"]),
         ("id,site,zones,key_hash\n", &[]),
+        (
+            "Seen by n-9\r\n\r\nRobot ID\r\nn-1",
+            &["Seen by n-9", "n-1"],
+        ),
         ("id,robot\n1,n-1", &["id robot"]),
         ("1\n2\nand", &["1", "2", "and"]),
     ] {

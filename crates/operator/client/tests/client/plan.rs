@@ -1,7 +1,9 @@
 //! Planned changes under each rules version, with and without a quorum.
 
+use std::path::Path;
+
 use qlease_client::*;
-use qlease_registry::{RobotStatus, RulesVersion};
+use qlease_registry::{RobotAction, RobotChange, RobotStatus, RulesVersion};
 
 use crate::mock_cluster::Behaviour::*;
 use crate::mock_cluster::*;
@@ -14,6 +16,14 @@ async fn start_fleet(rules_version: RulesVersion) -> MockCluster {
         cluster.enrol_robot(id).await;
     }
     cluster
+}
+
+fn connect_with_pending_directory(cluster: &MockCluster, directory: &Path) -> Client {
+    Client::connect(ClientOptions {
+        pending_directory: Some(directory.into()),
+        ..cluster.options.clone()
+    })
+    .unwrap()
 }
 
 fn select_ids(text: &str) -> Selector {
@@ -157,13 +167,7 @@ async fn lifting_one_revocation_keeps_a_robot_that_another_one_covers_revoked() 
 async fn a_revocation_stays_on_disk_until_it_is_acknowledged_refused_or_repeated() {
     let cluster = start_fleet(RulesVersion::LATEST).await;
     let directory = tempfile::tempdir().unwrap();
-    let connect = || {
-        Client::connect(ClientOptions {
-            pending_directory: Some(directory.path().into()),
-            ..cluster.options.clone()
-        })
-        .unwrap()
-    };
+    let connect = || connect_with_pending_directory(&cluster, directory.path());
     cluster.lock_state().behaviours.fill(Silent);
     let offline_client = connect().with_timeout(SHORT_TIMEOUT / 10);
     for id in ["north-01", "north-02", "NORTH-03 north-99"] {
@@ -202,14 +206,33 @@ async fn a_revocation_stays_on_disk_until_it_is_acknowledged_refused_or_repeated
 async fn an_unwritable_pending_directory_does_not_hold_a_revocation_back() {
     let cluster = start_fleet(RulesVersion::LATEST).await;
     let file = tempfile::NamedTempFile::new().unwrap();
-    let client = Client::connect(ClientOptions {
-        pending_directory: Some(file.path().into()),
-        ..cluster.options.clone()
-    })
-    .unwrap();
+    let client = connect_with_pending_directory(&cluster, file.path());
     let report = apply_operation(&client, select_ids("twin"), RobotOperation::Revoke)
         .await
         .unwrap();
     assert_eq!(report.state, ChangeState::Acknowledged);
     assert!(report.decisions[0].storage_error.is_some());
+}
+
+#[tokio::test]
+async fn a_revocation_with_another_reason_does_not_delete_a_pending_one() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let directory = tempfile::tempdir().unwrap();
+    let connect = || connect_with_pending_directory(&cluster, directory.path());
+    let revocation = RobotChange {
+        robot_id: "north-01".parse().unwrap(),
+        action: RobotAction::Revoke,
+    };
+    let client = connect();
+    connect().sign_change(client.plan_entries(vec![revocation]).await, "stolen key");
+
+    apply_operation(
+        &client,
+        select_ids("north-01 north-02"),
+        RobotOperation::Revoke,
+    )
+    .await
+    .unwrap();
+    assert_eq!(list_active_ids(&cluster), "Twin north-03 twin");
+    assert_eq!(client.load_pending_changes().len(), 1);
 }

@@ -2,7 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use qlease_client::{ClientError, DecisionState, DecisionStatus, format_time, read_decision_file};
+use qlease_client::{
+    ClientError, DecisionFailure, DecisionState, DecisionStatus, format_time, read_decision_file,
+};
 use qlease_config::{FileAccess, write_file};
 use qlease_core::codec;
 use qlease_registry::{
@@ -63,8 +65,14 @@ pub async fn run_command(command: DecisionCommand, session: &Session) -> anyhow:
             session
                 .output
                 .print_outcome(&status, || format_status(&status, session));
-            match status.state {
-                DecisionState::Acknowledged => Ok(check_results(&status.results)?),
+            match (status.state, session.client.find_decision_failure(digest)) {
+                (DecisionState::Acknowledged, _) => Ok(check_results(&status.results)?),
+                (DecisionState::NotCommitted, Some(DecisionFailure::Refused(_))) => {
+                    Err(CommandError::Rejected("decision was refused".into()).into())
+                }
+                (DecisionState::NotCommitted, Some(DecisionFailure::NotSent(_))) => {
+                    Err(CommandError::NoQuorum("decision was not sent".into()).into())
+                }
                 _ => {
                     Err(CommandError::OutcomeUnknown("decision is not acknowledged".into()).into())
                 }

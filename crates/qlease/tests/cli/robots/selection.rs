@@ -73,6 +73,9 @@ fn check_overlapping_revocations(cluster: &TestCluster) {
 }
 
 fn check_label_changes(cluster: &TestCluster) {
+    cluster
+        .run_command("robot label r0 --remove party --yes")
+        .assert_failure(1, r#"key "party"; their keys include ["parity"]"#);
     for (arguments, expected) in [
         (
             "--set model=x2,firmware=2.1",
@@ -90,6 +93,14 @@ fn check_label_changes(cluster: &TestCluster) {
 }
 
 fn check_exports_as_id_files(cluster: &TestCluster) {
+    for text in ["Seen by r1\nid\nr0", "Seen by r1,\nid,site\nr0,north"] {
+        cluster.write_file("ids", text);
+        assert_not_applied(
+            cluster,
+            "revoke --ids-from ids --dry-run",
+            "Seen by r1: this row may be a title",
+        );
+    }
     for command in ["export", "list", "list --output json"] {
         let output = cluster.run_command(&format!("robot {command} --label parity=0"));
         cluster.write_file("ids", &output.assert_success().stdout);
