@@ -7,6 +7,7 @@ use crate::harness::Scenario;
 fn flood_of_a_site_operator_slows_no_robot() {
     let report = Scenario::read_file("chaos/decision-flood", "").check_promises();
     report.assert_at_most("conservative_percent", 0.0);
+    report.assert_at_most("degraded_percent", 0.1);
     report.assert_at_most("decision_ack_max_ms", 3000.0);
 }
 
