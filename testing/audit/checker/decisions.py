@@ -18,9 +18,14 @@ def check_outcomes(model: Model, report: Report) -> None:
         if event.request["operator"] == "viewer":
             report.check_condition("role_enforced", not record and outcome != "acknowledged", event)
             continue
-        if outcome == "not_submitted":
+        # Exit code 3 also means that the plan excluded the robot, so that nothing was signed.
+        output = event.response.get("output") or {}
+        is_excluded = outcome == "rejected" and output.get("decisions") == []
+        if is_excluded:
+            check_exclusion(model, report, event, event.request["target"])
+        if outcome == "not_submitted" or is_excluded:
             report.check_condition("error_has_no_effect", not record, event)
-        if outcome in DECIDED_OUTCOMES:
+        elif outcome in DECIDED_OUTCOMES:
             is_durable = record and matches_record(event, record)
             report.check_condition("outcome_durable", is_durable, (record, event))
         if record:
@@ -116,6 +121,20 @@ def check_reads(model: Model, report: Report) -> None:
     for event in model.history["preview"]:
         for previewed_robot in event.response.get("robots", []):
             check_robot_read(model, report, event, previewed_robot)
+        for excluded_robot in event.response.get("not_applied", []):
+            check_exclusion(model, report, event, excluded_robot["id"])
+
+
+def check_exclusion(model: Model, report: Report, event: Event, robot: str) -> None:
+    """A client leaves `robot` out only if a version that was current during `event` rejects it."""
+    versions = model.versions[robot]
+    is_justified = any(
+        version.submitted_us <= event.end_us
+        and not version.state.accepts_action(event.request["change"]["action"])
+        and all(later.acknowledged_us > event.start_us for later in versions[number + 1 :])
+        for number, version in enumerate(versions)
+    )
+    report.check_condition("exclusion_is_correct", is_justified, event)
 
 
 def check_robot_read(model: Model, report: Report, event: Event, robot: Json) -> None:

@@ -20,6 +20,7 @@ ROBOT_PREFIX = "audit-"
 CALL_TIMEOUT_S = 90
 CLI_OUTCOMES = {0: "acknowledged", 3: "rejected", 4: "unknown"}
 HTTP_OUTCOMES = {200: "acknowledged", 409: "rejected", 504: "unknown"}
+EXCLUDED_PREVIEW: Json = {"is_excluded": True}
 
 
 class CommandLine:
@@ -62,7 +63,8 @@ class CommandLine:
 
     def change_status(self, robot: str, action: str, operator: str = "auditor") -> str:
         change = {"action": action}
-        return self.submit_decision(robot, change, "robot", action, robot, operator=operator)
+        arguments = [robot, "--all-revocations"] if action == "reinstate" else [robot]
+        return self.submit_decision(robot, change, "robot", action, *arguments, operator=operator)
 
     def enrol_robot(self, robot: str, key_hash: str) -> None:
         zones = ["zone-0", "zone-1"]
@@ -127,13 +129,16 @@ class Console:
             return response.status, json.load(response)
 
     def preview_change(self, robot: str, change: Json) -> Json | None:
-        body = {"selector": {"ids": [robot]}, "change": change}
+        # Without the option, a robot that two clients revoked would never be reinstated.
+        body = {"selector": {"ids": [robot]}, "change": change, "lift_all_revocations": True}
         start_us = read_clock_us()
         status, operation = self._call_api("/operations", body)
         self._writer.record_event("preview", start_us, body, {"status": status, **operation})
-        # A preview names a robot whose state excludes the change, and has nothing to submit.
-        if status != 200 or [entry["id"] for entry in operation["not_applied"]] == [robot]:
+        if status != 200:
             return None
+        # A preview names a robot whose state excludes the change, and has nothing to submit.
+        if [entry["id"] for entry in operation["not_applied"]] == [robot]:
+            return EXCLUDED_PREVIEW
         return {
             "target": robot,
             "change": change,
@@ -144,6 +149,8 @@ class Console:
         }
 
     def submit_preview(self, preview: Json, kind: str = "decision") -> str:
+        if preview is EXCLUDED_PREVIEW:
+            return "rejected"
         start_us = read_clock_us()
         path = f"/operations/{preview['operation_id']}/submit"
         status, body = self._call_api(path, {"reason": preview["reason"]})

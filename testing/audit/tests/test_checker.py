@@ -60,6 +60,8 @@ class Example:
         self.add_event("decision", 32, request, {"outcome": "not_submitted"})
         robot = {"id": "a", "status": "active", "version": 1, **GRANT}
         self.read = self.add_event("read", 10, {}, {"code": 0, "output": [robot]})
+        response = {"not_applied": [{"id": "a"}]}
+        self.exclusion = self.add_event("preview", 15, {"change": {"action": "admit"}}, response)
         self.final_robot = {**robot, "status": "revoked", "version": 2}
         self.add_event("final_read", 40, {}, {"code": 0, "output": [self.final_robot]})
         self.add_event("final_log", 40, {}, {"output": self.log})
@@ -140,6 +142,8 @@ DEFECTS: list[tuple[str, Callable[[Example], object]]] = [
         lambda run: run.log[2]["entries"][0].update(result="applied", version=3),
     ),
     ("final_state_matches_log", lambda run: run.final_robot.update(version=1)),
+    ("exclusion_is_correct", lambda run: move_event(run.exclusion, 5)),
+    ("exclusion_is_correct", lambda run: run.reinstatement.response["output"].update(decisions=[])),
     ("read_is_fresh", lambda run: move_event(run.read, 11)),
     ("read_is_correct", lambda run: run.final_robot.update(status="active")),
     ("read_is_correct", lambda run: move_event(run.read, 0)),
