@@ -10,7 +10,7 @@ use qlease_config::read_trust_bundle;
 use qlease_core::TrustBundle;
 use serde_json::json;
 
-use super::session::{Session, SessionArguments};
+use super::session::{OperatorSession, SessionArguments};
 use crate::terminal::{OutputFormat, create_progress_bar, format_count};
 
 #[derive(clap::Args)]
@@ -40,7 +40,10 @@ impl ArchiveArguments {
 }
 
 /// Exports the log, then reads the file back and verifies it.
-pub async fn export_archive(arguments: &ExportArguments, session: &Session) -> anyhow::Result<()> {
+pub async fn export_archive(
+    arguments: &ExportArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let path = &arguments.output_file;
     let progress_bar = create_progress_bar(0, "decisions");
     let show_progress = |written_count, total_count| {

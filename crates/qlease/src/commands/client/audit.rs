@@ -4,7 +4,7 @@ use qlease_client::inventory::write_audit_csv;
 use qlease_client::{DecisionResult, DecisionSummary};
 
 use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
-use super::session::{Session, SessionArguments};
+use super::session::{OperatorSession, SessionArguments};
 use crate::terminal::{format_count, format_table, write_output};
 
 /// Decisions that a listing holds in memory between reads.
@@ -94,7 +94,10 @@ pub fn format_decisions(decisions: &[DecisionSummary]) -> String {
     )
 }
 
-async fn list_decisions(arguments: &ListArguments, session: &Session) -> anyhow::Result<()> {
+async fn list_decisions(
+    arguments: &ListArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let (first_sequence, limit) = arguments
         .first_sequence
         .map_or((1, arguments.limit), |first| (first.max(1), usize::MAX));

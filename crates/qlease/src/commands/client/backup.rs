@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
 use super::report::{check_report, check_results};
-use super::session::{Session, SessionArguments};
+use super::session::{OperatorSession, SessionArguments};
 use crate::terminal::{Confirmation, format_count, print_note};
 
 #[derive(clap::Subcommand)]
@@ -89,7 +89,7 @@ async fn restore_backup(
 async fn restore_sites_and_keys(
     backup: &Registry,
     reason: &str,
-    session: &Session,
+    session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let commands = plan_restore_commands(backup, &session.client.get_site_directory().await?);
     let decisions: Vec<_> = commands
@@ -113,7 +113,7 @@ async fn restore_robots(
     backup: &Registry,
     reason: &str,
     arguments: &RestoreArguments,
-    session: &Session,
+    session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let robot_ids: Vec<_> = backup
         .iter_robots()

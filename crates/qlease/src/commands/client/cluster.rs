@@ -8,7 +8,7 @@ use qlease_registry::ConfigurationChange;
 use serde_json::json;
 
 use super::decision::{ProposalArguments, propose_change};
-use super::session::Session;
+use super::session::OperatorSession;
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -32,7 +32,7 @@ pub enum ClusterCommand {
     },
 }
 
-pub async fn run_command(command: ClusterCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_command(command: ClusterCommand, session: &OperatorSession) -> anyhow::Result<()> {
     let configuration = session.client.get_configuration().await?;
     let (change, proposal) = match command {
         ClusterCommand::ReplaceReplica {
@@ -70,7 +70,10 @@ pub async fn run_command(command: ClusterCommand, session: &Session) -> anyhow::
 
 /// A new replica votes only after the others have committed its recovery nonce (R6), so they must
 /// form a quorum without it.
-async fn check_quorum_without(replica_id: ReplicaId, session: &Session) -> anyhow::Result<()> {
+async fn check_quorum_without(
+    replica_id: ReplicaId,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let health = session.client.get_cluster_health().await;
     let others = health
         .replicas

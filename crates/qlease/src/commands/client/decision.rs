@@ -15,7 +15,7 @@ use serde_json::json;
 use super::audit::format_decisions;
 use super::pending::{list_pending_decisions, resend_pending_decisions};
 use super::report::check_results;
-use super::session::{DecisionArguments, Session};
+use super::session::{DecisionArguments, OperatorSession};
 use crate::exit_code::CommandError;
 use crate::terminal::{Confirmation, escape_text, format_preview};
 
@@ -58,7 +58,10 @@ pub struct ProposalArguments {
     decision: DecisionArguments,
 }
 
-pub async fn run_command(command: DecisionCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_command(
+    command: DecisionCommand,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     match command {
         DecisionCommand::Status { digest } => {
             let status = session.client.get_decision_status(digest).await?;
@@ -106,7 +109,7 @@ pub async fn propose_change(
     change: ConfigurationChange,
     configuration: &Configuration,
     arguments: &ProposalArguments,
-    session: &Session,
+    session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let threshold = configuration.approval_threshold;
     if threshold > 1 && arguments.proposal_file.is_none() {
@@ -134,7 +137,7 @@ pub async fn propose_change(
     session.submit_decision(&signed).await
 }
 
-fn read_proposal(path: &Path, session: &Session) -> anyhow::Result<SignedDecision> {
+fn read_proposal(path: &Path, session: &OperatorSession) -> anyhow::Result<SignedDecision> {
     let signed = read_decision_file(path)?;
     let (actual, expected) = (
         signed.decision.cluster_id,
@@ -155,7 +158,7 @@ fn write_proposal(
     path: &Path,
     signed: &SignedDecision,
     configuration: &Configuration,
-    session: &Session,
+    session: &OperatorSession,
 ) -> anyhow::Result<()> {
     write_file(path, &codec::encode(signed), FileAccess::Public)?;
     let (approval_count, threshold) = (signed.approvals.len(), configuration.approval_threshold);
@@ -175,7 +178,7 @@ fn write_proposal(
 async fn describe_proposal(
     signed: &SignedDecision,
     configuration: &Configuration,
-    session: &Session,
+    session: &OperatorSession,
 ) -> anyhow::Result<String> {
     let decision = &signed.decision;
     let get_name = |fingerprint| {
@@ -208,7 +211,7 @@ async fn describe_proposal(
     ))
 }
 
-fn format_status(status: &DecisionStatus, session: &Session) -> String {
+fn format_status(status: &DecisionStatus, session: &OperatorSession) -> String {
     let state = match status.state {
         DecisionState::NotCommitted => {
             return escape_text(&session.client.describe_uncommitted_decision(status.digest));

@@ -8,7 +8,7 @@ use qlease_client::{FeedAccess, GatewayKeyView};
 use qlease_config::gateway_key::read_gateway_public_file;
 use qlease_registry::{Command, GatewayKey, GatewayKeyChange};
 
-use super::session::{DecisionArguments, Session};
+use super::session::{DecisionArguments, OperatorSession};
 use crate::exit_code::CommandError;
 use crate::terminal::{format_count, format_table, print_notes};
 
@@ -48,7 +48,10 @@ pub enum GatewayKeyCommand {
     },
 }
 
-pub async fn run_command(command: GatewayKeyCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_command(
+    command: GatewayKeyCommand,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let ((change, question), decision) = match command {
         GatewayKeyCommand::List => {
             let access = session.client.get_feed_access().await?;
@@ -93,7 +96,7 @@ pub async fn run_command(command: GatewayKeyCommand, session: &Session) -> anyho
 /// Returns the change and the question that confirms it. The question lists every key, because a
 /// file chooses the site that it may read.
 async fn plan_addition(
-    session: &Session,
+    session: &OperatorSession,
     public_files: &[PathBuf],
 ) -> anyhow::Result<(GatewayKeyChange, String)> {
     let sites = session.client.get_site_directory().await?;

@@ -4,7 +4,7 @@ use qlease_registry::{Command, LimitScope, RulesVersion};
 use serde_json::json;
 
 use super::operator::find_fingerprint;
-use super::session::{DecisionArguments, Session};
+use super::session::{DecisionArguments, OperatorSession};
 use crate::terminal::format_table;
 
 #[derive(clap::Subcommand)]
@@ -25,7 +25,7 @@ pub enum LimitCommand {
     },
 }
 
-pub async fn run_command(command: LimitCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_command(command: LimitCommand, session: &OperatorSession) -> anyhow::Result<()> {
     let LimitCommand::Reset {
         site,
         operator,
@@ -51,7 +51,7 @@ pub async fn run_command(command: LimitCommand, session: &Session) -> anyhow::Re
         .await
 }
 
-async fn list_limits(session: &Session) -> anyhow::Result<()> {
+async fn list_limits(session: &OperatorSession) -> anyhow::Result<()> {
     let client = &session.client;
     let (usages, sites, configuration) = tokio::try_join!(
         client.list_limit_usage(),

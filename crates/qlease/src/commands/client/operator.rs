@@ -9,7 +9,7 @@ use qlease_registry::{Configuration, ConfigurationChange, Operator, Role};
 use serde_json::json;
 
 use super::decision::{ProposalArguments, propose_change};
-use super::session::Session;
+use super::session::OperatorSession;
 use crate::exit_code::CommandError;
 use crate::terminal::{format_count, format_table};
 
@@ -59,7 +59,10 @@ pub enum RoleName {
     Viewer,
 }
 
-pub async fn run_command(command: OperatorCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_command(
+    command: OperatorCommand,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let configuration = session.client.get_configuration().await?;
     let (change, proposal) = match command {
         OperatorCommand::List => return list_operators(&configuration, session).await,
@@ -102,7 +105,7 @@ pub fn find_fingerprint(configuration: &Configuration, name: &str) -> anyhow::Re
 async fn resolve_role(
     role: RoleName,
     site_names: &[String],
-    session: &Session,
+    session: &OperatorSession,
 ) -> anyhow::Result<Role> {
     match (role, site_names) {
         (RoleName::Administrator, []) => Ok(Role::Administrator),
@@ -121,7 +124,10 @@ async fn resolve_role(
     }
 }
 
-async fn list_operators(configuration: &Configuration, session: &Session) -> anyhow::Result<()> {
+async fn list_operators(
+    configuration: &Configuration,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let sites = session.client.get_site_directory().await?;
     let mut rows: Vec<_> = configuration
         .operators

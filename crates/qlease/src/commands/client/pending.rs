@@ -6,13 +6,13 @@ use qlease_registry::DecisionDigest;
 use serde_json::json;
 
 use super::report::{check_report, format_report};
-use super::session::Session;
+use super::session::OperatorSession;
 use crate::exit_code::CommandError;
 use crate::terminal::{format_count, format_table, print_note};
 
 const CONCURRENT_DECISION_COUNT_MAX: usize = 32;
 
-pub fn list_pending_decisions(session: &Session) -> anyhow::Result<()> {
+pub fn list_pending_decisions(session: &OperatorSession) -> anyhow::Result<()> {
     let (changes, load_result) = load_changes(session);
     let (mut values, mut rows) = (Vec::new(), Vec::new());
     for signed in changes.iter().flat_map(|change| &change.decisions) {
@@ -42,7 +42,7 @@ pub fn list_pending_decisions(session: &Session) -> anyhow::Result<()> {
 
 pub async fn resend_pending_decisions(
     digests: &[DecisionDigest],
-    session: &Session,
+    session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let (mut changes, load_result) = load_changes(session);
     let compute_digest = |change: &SignedChange| change.decisions[0].compute_digest();
@@ -80,7 +80,7 @@ pub async fn resend_pending_decisions(
 }
 
 /// An unreadable file must not hold back the other decisions, so its error is returned beside them.
-fn load_changes(session: &Session) -> (Vec<SignedChange>, anyhow::Result<()>) {
+fn load_changes(session: &OperatorSession) -> (Vec<SignedChange>, anyhow::Result<()>) {
     let (mut changes, mut load_result) = (Vec::new(), Ok(()));
     for result in session.client.load_pending_changes() {
         match result {

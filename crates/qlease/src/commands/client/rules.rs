@@ -4,7 +4,7 @@ use qlease_registry::{ConfigurationChange, RulesVersion};
 use serde_json::json;
 
 use super::decision::{ProposalArguments, propose_change};
-use super::session::Session;
+use super::session::OperatorSession;
 use crate::terminal::format_table;
 
 #[derive(clap::Subcommand)]
@@ -18,7 +18,7 @@ pub enum RulesCommand {
     Activate(ProposalArguments),
 }
 
-pub async fn run_command(command: RulesCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_command(command: RulesCommand, session: &OperatorSession) -> anyhow::Result<()> {
     let client = &session.client;
     let (active, supported) =
         tokio::join!(client.get_rules_version(), client.list_supported_rules());

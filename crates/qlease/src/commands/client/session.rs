@@ -47,12 +47,12 @@ impl SessionArguments {
         Duration::from_secs(self.timeout_s)
     }
 
-    pub fn connect(&self) -> anyhow::Result<Session> {
+    pub fn connect(&self) -> anyhow::Result<OperatorSession> {
         let options = ClientOptions {
             timeout: self.get_timeout(),
             ..ClientOptions::from_config(&self.load_config()?)?
         };
-        Ok(Session {
+        Ok(OperatorSession {
             client: Client::connect(options)?,
             output: self.output,
         })
@@ -75,12 +75,12 @@ impl DecisionArguments {
     }
 }
 
-pub struct Session {
+pub struct OperatorSession {
     pub client: Client,
     pub output: OutputFormat,
 }
 
-impl Session {
+impl OperatorSession {
     /// Submits `signed` and prints its result. Fails unless every entry is acknowledged (R3).
     pub async fn submit_decision(&self, signed: &SignedDecision) -> anyhow::Result<()> {
         print_note(format_args!("Sending decision {}", signed.compute_digest()));

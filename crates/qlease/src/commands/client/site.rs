@@ -3,7 +3,7 @@
 use qlease_registry::{Command, SiteDefinition};
 use serde_json::json;
 
-use super::session::{DecisionArguments, Session};
+use super::session::{DecisionArguments, OperatorSession};
 use crate::terminal::format_table;
 
 #[derive(clap::Subcommand)]
@@ -50,7 +50,10 @@ pub enum ZoneCommand {
     },
 }
 
-pub async fn run_site_command(command: SiteCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_site_command(
+    command: SiteCommand,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     match command {
         SiteCommand::List => {
             let sites = session.client.list_sites().await?;
@@ -80,7 +83,10 @@ pub async fn run_site_command(command: SiteCommand, session: &Session) -> anyhow
     }
 }
 
-pub async fn run_zone_command(command: ZoneCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_zone_command(
+    command: ZoneCommand,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let sites = session.client.get_site_directory().await?;
     match command {
         ZoneCommand::List { site } => {

@@ -2,7 +2,7 @@
 
 use qlease_client::ClusterHealth;
 
-use super::session::Session;
+use super::session::OperatorSession;
 use crate::commands::doctor::health::{
     KEY_REFUSED_MESSAGE, check_availability, format_margin, list_feed_warnings,
     list_replica_problems,
@@ -17,7 +17,7 @@ struct ClusterStatus<'a> {
     feed_warnings: Vec<String>,
 }
 
-pub async fn show_status(session: &Session) -> anyhow::Result<()> {
+pub async fn show_status(session: &OperatorSession) -> anyhow::Result<()> {
     let health = session.client.probe_all_replicas().await;
     if health.is_key_refused() {
         return Err(CommandError::Rejected(KEY_REFUSED_MESSAGE.into()).into());

@@ -7,7 +7,7 @@ use qlease_registry::Labels;
 use super::inspect::{ROBOT_HEADER, format_robot};
 use super::selector::{SelectorArguments, merge_labels, parse_label};
 use crate::commands::client::report::print_selection_notes;
-use crate::commands::client::session::{DecisionArguments, Session};
+use crate::commands::client::session::{DecisionArguments, OperatorSession};
 use crate::exit_code::CommandError;
 use crate::terminal::{format_count, format_preview, print_note, print_notes};
 
@@ -122,7 +122,10 @@ pub struct TargetArguments {
     selector: SelectorArguments,
 }
 
-pub async fn change_robots(command: ChangeCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn change_robots(
+    command: ChangeCommand,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let options = PlanOptions {
         block_unknown_ids: matches!(
             command,
@@ -175,7 +178,7 @@ pub async fn change_robots(command: ChangeCommand, session: &Session) -> anyhow:
 }
 
 /// Fails as the change would, as far as the plan shows.
-fn print_plan(plan: &ChangePlan, session: &Session) -> anyhow::Result<()> {
+fn print_plan(plan: &ChangePlan, session: &OperatorSession) -> anyhow::Result<()> {
     print_notes("revocation to lift", &plan.revocations);
     session.output.print_result(&plan.robots, || {
         format_plan(plan, "Selected") + ". Nothing was submitted."

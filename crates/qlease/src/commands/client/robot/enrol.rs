@@ -4,7 +4,7 @@ use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotAction, RobotChange};
 
 use super::selector::{merge_labels, parse_label};
-use crate::commands::client::session::{DecisionArguments, Session};
+use crate::commands::client::session::{DecisionArguments, OperatorSession};
 
 #[derive(clap::Args)]
 pub struct EnrolArguments {
@@ -31,7 +31,10 @@ pub struct EnrolArguments {
     decision: DecisionArguments,
 }
 
-pub async fn enrol_robot(arguments: EnrolArguments, session: &Session) -> anyhow::Result<()> {
+pub async fn enrol_robot(
+    arguments: EnrolArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let (sites, record) = tokio::try_join!(
         session.client.get_site_directory(),
         session.client.get_robot(&arguments.id)

@@ -11,7 +11,7 @@ use qlease_config::read_file;
 use serde::Serialize;
 
 use crate::commands::client::report::{check_report, format_report};
-use crate::commands::client::session::{DecisionArguments, Session};
+use crate::commands::client::session::{DecisionArguments, OperatorSession};
 use crate::terminal::{format_count, print_notes};
 
 #[derive(clap::Args)]
@@ -36,7 +36,10 @@ struct ImportResult {
     report: Option<ChangeReport>,
 }
 
-pub async fn import_robots(arguments: &ImportArguments, session: &Session) -> anyhow::Result<()> {
+pub async fn import_robots(
+    arguments: &ImportArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
     let mut plan = create_plan(arguments, session).await?;
     print_notes("warning: ignored column", &plan.ignored_columns);
     print_notes("warning", &plan.skipped);
@@ -87,7 +90,10 @@ pub async fn import_robots(arguments: &ImportArguments, session: &Session) -> an
     Ok(result.report.as_ref().map_or(Ok(()), check_report)?)
 }
 
-async fn create_plan(arguments: &ImportArguments, session: &Session) -> anyhow::Result<ImportPlan> {
+async fn create_plan(
+    arguments: &ImportArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<ImportPlan> {
     let path = &arguments.file;
     let inventory = parse_inventory(&read_file(path, CSV_SIZE_MAX)?)
         .with_context(|| path.display().to_string())?;

@@ -8,14 +8,14 @@ use qlease_config::{FileAccess, write_file};
 use qlease_core::RobotId;
 use serde_json::json;
 
-use crate::commands::client::session::Session;
+use crate::commands::client::session::OperatorSession;
 use crate::terminal::{escape_text, format_count, format_optional, format_table, write_output};
 
 pub const ROBOT_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
 /// Most zone names in one table cell.
 const LISTED_ZONE_COUNT_MAX: usize = 6;
 
-pub async fn list_robots(selector: &Selector, session: &Session) -> anyhow::Result<()> {
+pub async fn list_robots(selector: &Selector, session: &OperatorSession) -> anyhow::Result<()> {
     let robots = session
         .client
         .select_robots(selector)
@@ -29,7 +29,7 @@ pub async fn list_robots(selector: &Selector, session: &Session) -> anyhow::Resu
 pub async fn export_robots(
     selector: &Selector,
     output_file: Option<&Path>,
-    session: &Session,
+    session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let robots = session
         .client
@@ -54,7 +54,7 @@ pub async fn export_robots(
     Ok(())
 }
 
-pub async fn explain_robot(robot_id: &RobotId, session: &Session) -> anyhow::Result<()> {
+pub async fn explain_robot(robot_id: &RobotId, session: &OperatorSession) -> anyhow::Result<()> {
     let explanation = session.client.explain_robot(robot_id).await?;
     session
         .output

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use qlease_core::RobotId;
 
 use self::selector::SelectorArguments;
-use super::session::Session;
+use super::session::OperatorSession;
 
 #[derive(clap::Subcommand)]
 pub enum RobotCommand {
@@ -40,7 +40,7 @@ pub enum RobotCommand {
     },
 }
 
-pub async fn run_command(command: RobotCommand, session: &Session) -> anyhow::Result<()> {
+pub async fn run_command(command: RobotCommand, session: &OperatorSession) -> anyhow::Result<()> {
     match command {
         RobotCommand::List(selector) => {
             inspect::list_robots(&selector.into_selector()?, session).await
