@@ -59,6 +59,10 @@ pub enum SimError {
         failure: String,
         log_tail: String,
     },
+    #[error("a replica core stopped: {0}")]
+    Replica(#[from] qlease_replica::ReplicaError),
+    #[error("{0} made no progress in virtual time")]
+    Stalled(String),
     #[error("the checker found {0} safety violations")]
     Violations(u64),
     #[error("interrupted by a signal")]

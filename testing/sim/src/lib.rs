@@ -18,6 +18,7 @@ mod resources;
 mod runner;
 pub mod scenario;
 mod time;
+mod virtual_time;
 mod world;
 
 pub use command::{ClusterArguments, PartArguments, ReportArguments, RunArguments, SimCommand};
@@ -30,4 +31,5 @@ pub use report::Report;
 pub use runner::{Extension, NoExtension, RunContext, RunOptions, run_scenario};
 pub use scenario::{Scenario, ScenarioError};
 pub use time::{RunClock, RunTime};
+pub use virtual_time::{ReplicaHook, ReplicaSecrets};
 pub use world::{Eligibility, RobotIndex, World};

@@ -5,6 +5,9 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use qlease_core::WallTime;
 
+/// The start of measurement in virtual time: 2027-01-15.
+const VIRTUAL_START_UNIX_US: i64 = 1_800_000_000_000_000;
+
 /// True time in microseconds since measurement began. It is negative during the warm-up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RunTime(pub i64);
@@ -53,7 +56,8 @@ impl Sub<Duration> for RunTime {
 /// the monotonic clock.
 #[derive(Clone, Copy, Debug)]
 pub struct RunClock {
-    anchor: Instant,
+    /// `None` in virtual time, where the clock stays at `anchor_time`.
+    anchor: Option<Instant>,
     anchor_time: RunTime,
     start_unix_us: i64,
 }
@@ -68,15 +72,27 @@ impl RunClock {
         };
         let start_unix_us = to_unix_us(start);
         Self {
-            anchor: Instant::now(),
+            anchor: Some(Instant::now()),
             anchor_time: RunTime(to_unix_us(SystemTime::now()) - start_unix_us),
             start_unix_us,
         }
     }
 
+    /// Creates the clock of a run in virtual time, stopped at `now`.
+    pub(crate) fn new_virtual(now: RunTime) -> Self {
+        Self {
+            anchor: None,
+            anchor_time: now,
+            start_unix_us: VIRTUAL_START_UNIX_US,
+        }
+    }
+
     /// Returns the current true time.
     pub fn now(&self) -> RunTime {
-        self.anchor_time + self.anchor.elapsed()
+        self.anchor_time
+            + self
+                .anchor
+                .map_or(Duration::ZERO, |anchor| anchor.elapsed())
     }
 
     /// Converts `time` to true wall time.

@@ -9,7 +9,7 @@ use qlease_core::{ClockReading, Digest, Lease, MonotonicTime, WallTime, ZoneId, 
 use qlease_robot::Robot;
 use qlease_robot::peer::is_peer_datagram;
 use qlease_robot::peer::message::{Challenge, PeerMessage, SessionMessage};
-use qlease_sim::{HookActions, RobotHook, RobotIndex, RunContext, RunTime};
+use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
 use super::forgery::{recombine_leases, rewrite_holder};
 use crate::evidence::FaultEvidence;
@@ -41,13 +41,12 @@ pub(super) struct CompromisedRobot {
 
 impl CompromisedRobot {
     pub(super) fn new(
-        context: &RunContext,
+        world: &World,
         robot: RobotIndex,
         behaviours: Vec<RobotBehaviour>,
         period: Range<RunTime>,
         evidence: FaultEvidence,
     ) -> Self {
-        let world = &context.world;
         Self {
             behaviours,
             period,

@@ -10,9 +10,8 @@ mod forgery;
 
 use std::net::SocketAddr;
 
-use qlease_cluster::Node;
 use qlease_robot::Robot;
-use qlease_sim::{HookActions, RobotHook, RobotIndex, RunContext, RunTime};
+use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
 use self::byzantine_gateway::ByzantineGateway;
 pub(crate) use self::compromised_robot::ACCEPTED_FORGERY_KEY;
@@ -23,11 +22,12 @@ use crate::scenario::{ChaosFault, ChaosKind};
 
 /// Returns the hook that applies every fault that concerns `robot` or one of its gateways.
 pub(crate) fn create_hook(
-    context: &RunContext,
+    world: &World,
+    gateways: &[SocketAddr],
     robot: RobotIndex,
     evidence: &EvidenceLog,
 ) -> Option<Box<dyn RobotHook>> {
-    let (world, mut hooks) = (&context.world, Vec::<Box<dyn RobotHook>>::new());
+    let mut hooks = Vec::<Box<dyn RobotHook>>::new();
     for fault in ChaosFault::list_faults(world) {
         let (period, evidence) = (
             fault.schedule.get_period(),
@@ -40,7 +40,7 @@ pub(crate) fn create_hook(
                     .any(|selected| selected == robot) =>
             {
                 hooks.push(Box::new(CompromisedRobot::new(
-                    context,
+                    world,
                     robot,
                     settings.behaviours,
                     period,
@@ -49,13 +49,12 @@ pub(crate) fn create_hook(
             }
             ChaosKind::ByzantineGateways(settings) => {
                 let (site, scenario) = (world.find_site(robot), world.get_scenario());
-                for index in 0..scenario.cluster.gateways_per_site.into() {
+                for (index, &address) in gateways.iter().enumerate() {
                     if settings
                         .gateways
                         .iter()
                         .any(|selector| selector.matches_gateway(&scenario.sites[site].name, index))
                     {
-                        let address = context.cluster.get_address(Node::Gateway { site, index });
                         hooks.push(Box::new(ByzantineGateway::new(
                             address,
                             &settings,

@@ -11,6 +11,7 @@ mod replicas;
 mod robots;
 mod signatures;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +21,8 @@ use qlease_checker::Promise;
 use qlease_cluster::LocalCluster;
 use qlease_sim::scenario::Fault;
 use qlease_sim::{
-    Evidence, Extension, ExtensionError, RobotHook, RobotIndex, RunContext, RunOutput, RunTime,
-    World,
+    Evidence, Extension, ExtensionError, RobotHook, RobotIndex, RunClock, RunContext, RunOutput,
+    RunTime, World,
 };
 
 use self::controller::Controller;
@@ -65,10 +66,11 @@ impl Extension for ChaosExtension {
 
     fn create_robot_hook(
         &self,
-        context: &RunContext,
+        world: &World,
+        gateways: &[SocketAddr],
         robot: RobotIndex,
     ) -> Option<Box<dyn RobotHook>> {
-        crate::radio::create_hook(context, robot, &self.controller.evidence)
+        crate::radio::create_hook(world, gateways, robot, &self.controller.evidence)
     }
 
     fn run_fault<'a>(
@@ -98,7 +100,33 @@ impl Extension for ChaosExtension {
             &self.controller.faulty_replicas.lock(),
             output,
         );
-        for ChaosFault { index, kind, .. } in ChaosFault::list_faults(&context.world) {
+        self.add_evidence(&context.world, context.clock, output);
+        Ok(())
+    }
+
+    fn prepare_virtual_fault(
+        &self,
+        world: &World,
+        fault: &Fault,
+    ) -> Result<Vec<RobotIndex>, ExtensionError> {
+        match ChaosFault::parse(world, fault)?.kind {
+            ChaosKind::ByzantineGateways(_) => Ok(Vec::new()),
+            ChaosKind::CompromisedRobots(settings) if settings.response.is_none() => {
+                Ok(world.select_robots(&settings.robots).collect())
+            }
+            _ => Err(format!("this fault of kind `{}` needs real time", fault.name).into()),
+        }
+    }
+
+    fn finish_virtual_run(&self, world: &World, clock: RunClock, output: &mut RunOutput) {
+        self.add_evidence(world, clock, output);
+    }
+}
+
+impl ChaosExtension {
+    /// Completes the fault records, and warns of each fault that had no effect.
+    fn add_evidence(&self, world: &World, clock: RunClock, output: &mut RunOutput) {
+        for ChaosFault { index, kind, .. } in ChaosFault::list_faults(world) {
             let record = &mut output.faults[index];
             record.evidence = self.controller.evidence.take_evidence(index);
             let delay_s = record.evidence.remove(START_DELAY_KEY).unwrap_or(0) as f64 / 1e3;
@@ -106,7 +134,7 @@ impl Extension for ChaosExtension {
             record.end_s = record
                 .end_s
                 .map(|end_s| end_s + delay_s)
-                .filter(|end_s| *end_s <= context.world.get_scenario().duration_s);
+                .filter(|end_s| *end_s <= world.get_scenario().duration_s);
             for key in kind.list_evidence_keys() {
                 if *record.evidence.entry(key.to_owned()).or_default() == 0 {
                     output.warnings.push(format!(
@@ -116,10 +144,7 @@ impl Extension for ChaosExtension {
                 }
             }
             if let Some(count @ 1..) = record.evidence.get(crate::radio::ACCEPTED_FORGERY_KEY) {
-                let at_us = context
-                    .clock
-                    .to_wall_time(RunTime::from_seconds(record.at_s))
-                    .0;
+                let at_us = clock.to_wall_time(RunTime::from_seconds(record.at_s)).0;
                 let description =
                     format!("the offline verifier accepted {count} recombined leases");
                 output
@@ -134,7 +159,6 @@ impl Extension for ChaosExtension {
                 ));
             }
         }
-        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -111,6 +111,19 @@ impl Wan {
             self.get_path(to, from),
         ));
         Ok(address)
+    }
+
+    /// Reserves capacity for `byte_count` bytes of a stream, and returns when they arrive. It is for
+    /// a caller without sockets, so `now` may be ahead of the clock.
+    pub fn schedule_arrival(
+        &self,
+        from: Node,
+        to: Node,
+        now: Instant,
+        byte_count: usize,
+    ) -> Instant {
+        let path = self.get_path(from, to);
+        path.schedule_arrival(now.into(), byte_count).into()
     }
 
     /// Stops delivering what `from` sends to `to`. As in a real partition, connections stay open

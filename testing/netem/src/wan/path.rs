@@ -46,10 +46,10 @@ impl Path {
         }
     }
 
-    /// Reserves capacity for `byte_count` bytes sent now, and returns when they arrive.
-    pub(super) fn schedule_arrival(&self, byte_count: usize) -> Instant {
+    /// Reserves capacity for `byte_count` bytes sent at `now`, and returns when they arrive.
+    pub(super) fn schedule_arrival(&self, now: Instant, byte_count: usize) -> Instant {
         let conditions = &self.conditions;
-        let mut arrival = Instant::now();
+        let mut arrival = now;
         for bottleneck in &conditions.bottlenecks {
             arrival = bottleneck.reserve_capacity(arrival, byte_count);
         }

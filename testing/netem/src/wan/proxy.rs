@@ -10,6 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 
 use super::path::Path;
 
@@ -52,7 +53,8 @@ async fn relay_connection(
 ) -> io::Result<()> {
     // The TCP handshake takes a round trip and needs both directions.
     for path in [&forward, &reverse] {
-        path.wait_for_delivery(path.schedule_arrival(0)).await;
+        path.wait_for_delivery(path.schedule_arrival(Instant::now(), 0))
+            .await;
     }
     let mut server = TcpStream::connect(target).await?;
     client.set_nodelay(true)?;
@@ -87,7 +89,7 @@ async fn relay_stream(
                 .await
                 .map_err(io::Error::other)?;
             let chunk = (
-                path.schedule_arrival(length),
+                path.schedule_arrival(Instant::now(), length),
                 buffer[..length].to_vec(),
                 permit,
             );

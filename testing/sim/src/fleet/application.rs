@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{MonotonicTime, SiteId, TrustBundle};
+use qlease_core::{Digest, MonotonicTime, SiteId, TrustBundle};
 use qlease_observer::RenewalContext;
 use qlease_robot::{ConservativeReason, Event, MotionMode, Renewal, Robot, RobotConfig, Transmit};
 
@@ -54,7 +53,9 @@ impl Application {
             world.derive_robot_key(profile.index),
             profile.read_clocks(context, now),
         );
-        let core = Robot::new(config, key, generate_random_bytes(), reading)
+        let boot = (world.get_scenario().seed, profile.index, reading.wall);
+        let seed = Digest::compute("simulated robot boot", &boot).0;
+        let core = Robot::new(config, key, seed, reading)
             .expect("the settings, gateway count and trust bundle were validated");
         Self {
             booted_at: now,
@@ -220,7 +221,7 @@ impl Application {
         renewal: &Renewal,
     ) {
         // The clock is read again, so that the latency includes the verification itself.
-        let verified_at = context.fleet.clock.now();
+        let verified_at = context.clock.now();
         context
             .recorder
             .add_count(self.profile.site, Counter::Renewals, 1);
@@ -228,7 +229,7 @@ impl Application {
         self.update_motion_mode(context, verified_at);
         if let Some(scheduled_at) = self.renewals.take_due(renewal.verified_at) {
             let scheduled_at = self.profile.clock.find_true_time(scheduled_at);
-            let start = scheduled_at.min(context.fleet.clock.to_run_time(renewal.issue_time));
+            let start = scheduled_at.min(context.clock.to_run_time(renewal.issue_time));
             self.record_renewal_latency(
                 context,
                 scheduled_at,

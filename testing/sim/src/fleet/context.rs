@@ -1,5 +1,7 @@
 //! What the robots of one worker thread have in common.
 
+use std::io;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,12 +12,17 @@ use super::FleetState;
 use super::cpu::CpuMeter;
 use super::link::Frame;
 use crate::metrics::{Counter, Recorder};
-use crate::time::RunTime;
+use crate::time::{RunClock, RunTime};
 use crate::world::RobotIndex;
+
+/// Sends a datagram that has crossed the radio, given its robot's slot and its destination.
+pub(super) type DatagramSink = Box<dyn FnMut(usize, SocketAddr, &[u8]) -> io::Result<()> + Send>;
 
 /// The radio and the instruments of one worker thread. It holds no protocol state.
 pub(super) struct WorkerContext {
     pub(super) fleet: Arc<FleetState>,
+    pub(super) clock: RunClock,
+    pub(super) sink: DatagramSink,
     pub(super) recorder: Recorder,
     pub(super) history: HistoryRecorder,
     pub(super) radio: Radio<Frame>,
@@ -23,7 +30,11 @@ pub(super) struct WorkerContext {
 }
 
 impl WorkerContext {
-    pub(super) fn new(fleet: Arc<FleetState>, robots: &Range<RobotIndex>) -> Self {
+    pub(super) fn new(
+        fleet: Arc<FleetState>,
+        robots: &Range<RobotIndex>,
+        sink: DatagramSink,
+    ) -> Self {
         let world = &fleet.world;
         let sites = world.find_sites(robots);
         let radio_seed = world.get_scenario().seed.rotate_left(32) ^ u64::from(robots.start);
@@ -33,6 +44,8 @@ impl WorkerContext {
                 .with_parameters(world.get_check_parameters()),
             radio: Radio::new(radio_seed),
             cpu_meter: CpuMeter::default(),
+            clock: fleet.clock,
+            sink,
             fleet,
         }
     }
@@ -50,6 +63,6 @@ impl WorkerContext {
 
     /// Converts `time` to the microseconds since the Unix epoch that history and radio use.
     pub(super) fn to_unix_us(&self, time: RunTime) -> u64 {
-        self.fleet.clock.to_wall_time(time).0
+        self.clock.to_wall_time(time).0
     }
 }

@@ -14,6 +14,8 @@ use crate::world::{RobotIndex, World};
 
 /// In a single process each robot has its own loopback address, counted from this one.
 const FIRST_LOOPBACK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
+/// The port of every robot in virtual time.
+const VIRTUAL_PORT: u16 = 7000;
 
 /// Where the robots of a fleet run, and which of them run in this process.
 #[derive(Clone, Debug)]
@@ -29,6 +31,21 @@ impl Placement {
         Self {
             local_robots: 0..world.count_robots(),
             shards: Vec::new(),
+        }
+    }
+
+    /// Gives each robot an address of its own, to which no socket is bound.
+    pub(super) fn in_memory(world: &World) -> Self {
+        let placement = Self::in_one_process(world);
+        let shards = placement.local_robots.clone().map(|robot| {
+            (
+                robot..robot + 1,
+                SocketAddr::new(placement.find_address(robot).ip(), VIRTUAL_PORT),
+            )
+        });
+        Self {
+            shards: shards.collect(),
+            ..placement
         }
     }
 

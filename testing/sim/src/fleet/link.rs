@@ -1,4 +1,4 @@
-//! One robot's UDP socket behind its emulated radio hop.
+//! One robot's emulated radio hop.
 //!
 //! A datagram crosses the sender's access point before it is sent, and the receiver's after it is
 //! received. Peer traffic is therefore delayed, dropped and counted twice.
@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 use qlease_netem::{StationId, Transmission, UDP_IP_HEADER_BYTES};
 
 use super::context::WorkerContext;
-use super::socket::RobotSocket;
 use crate::metrics::{Counter, Recorder};
 use crate::time::RunTime;
 
@@ -37,7 +36,6 @@ pub(super) enum Reach {
 }
 
 pub(super) struct Link {
-    pub(super) socket: RobotSocket,
     pub(super) slot: usize,
     pub(super) site: usize,
     /// `None` on a network without radio emulation.
@@ -56,7 +54,7 @@ impl Link {
         if let Some(payload) =
             self.start_hop(context, now, Direction::Outbound, destination, payload)
         {
-            self.write_socket(context, destination, &payload);
+            self.forward_datagram(context, destination, &payload);
         }
     }
 
@@ -103,13 +101,13 @@ impl Link {
         None
     }
 
-    pub(super) fn write_socket(
+    pub(super) fn forward_datagram(
         &self,
         context: &mut WorkerContext,
         destination: SocketAddr,
         payload: &[u8],
     ) {
-        if self.socket.send_datagram(destination, payload).is_err() {
+        if (context.sink)(self.slot, destination, payload).is_err() {
             context.recorder.measurements.generator.send_failure_count += 1;
         }
     }

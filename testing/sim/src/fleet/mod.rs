@@ -8,6 +8,7 @@ mod availability;
 mod context;
 mod cpu;
 mod directory;
+mod group;
 mod hook;
 mod link;
 mod neighbours;
@@ -16,6 +17,7 @@ mod prefetch;
 mod robot;
 mod socket;
 mod timers;
+mod virtual_fleet;
 mod worker;
 
 use std::io;
@@ -32,6 +34,7 @@ use directory::Directory;
 pub(crate) use directory::{Placement, raise_open_file_limit};
 pub use hook::{HookActions, RobotHook};
 use partition::split_robots;
+pub(crate) use virtual_fleet::{Datagram, VirtualFleet};
 use worker::Worker;
 
 use crate::error::SimError;
@@ -106,6 +109,24 @@ struct FleetState {
 }
 
 impl FleetState {
+    fn new(
+        world: Arc<World>,
+        options: FleetOptions,
+        clock: RunClock,
+        eligibility: Arc<Eligibility>,
+        directory: Directory,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            world,
+            options,
+            clock,
+            eligibility,
+            directory,
+            measurements: Mutex::default(),
+            is_stopping: false.into(),
+        })
+    }
+
     /// Returns the gateways nearest to `robot`. Those on its host come first, and the others are
     /// taken to be spread evenly over the site's robots.
     fn select_gateways(&self, robot: RobotIndex) -> Vec<SocketAddr> {
@@ -120,6 +141,15 @@ impl FleetState {
         selected.sort_by_key(|address| address.ip() != own_host);
         selected.truncate(self.world.get_scenario().fleet.gateways_per_robot.into());
         selected
+    }
+
+    fn take_measurements(&self) -> Measurements {
+        std::mem::take(
+            &mut self
+                .measurements
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner),
+        )
     }
 
     fn add_measurements(&self, addition: Measurements) {
@@ -166,22 +196,13 @@ impl PreparedFleet {
         } = self;
         let robots = options.placement.local_robots.clone();
         let thread_count = choose_thread_count(options.thread_count, robots.len())?;
-        let state = FleetState {
-            world,
-            options,
-            clock,
-            eligibility,
-            directory,
-            measurements: Mutex::default(),
-            is_stopping: false.into(),
-        };
         let mut fleet = Fleet {
-            state: state.into(),
+            state: FleetState::new(world, options, clock, eligibility, directory),
             workers: Vec::new(),
         };
-        let mut parts = sockets.into_iter().zip(robots.clone().map(create_hook));
+        let mut sockets = sockets.into_iter();
         for indexes in split_robots(&fleet.state.world, robots, thread_count) {
-            let worker = Worker::new(fleet.state.clone(), indexes, &mut parts)?;
+            let worker = Worker::new(fleet.state.clone(), indexes, &mut sockets, &create_hook)?;
             fleet.workers.push(
                 thread::Builder::new()
                     .name("fleet".into())
@@ -201,13 +222,7 @@ pub(crate) struct Fleet {
 impl Fleet {
     /// Returns what the workers have published since the last call. They do so every whole second.
     pub(crate) fn take_measurements(&self) -> Measurements {
-        std::mem::take(
-            &mut self
-                .state
-                .measurements
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner),
-        )
+        self.state.take_measurements()
     }
 
     /// Stops the robots and returns their history and measurements.

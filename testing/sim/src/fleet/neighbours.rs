@@ -123,7 +123,7 @@ impl Neighbours {
                 context,
                 profile,
                 core,
-                context.fleet.clock.now(),
+                context.clock.now(),
                 index..index + 1,
             );
         }

@@ -23,7 +23,7 @@ pub(super) struct RobotProfile {
 
 impl RobotProfile {
     pub(super) fn read_clocks(&self, context: &WorkerContext, time: RunTime) -> ClockReading {
-        self.clock.read_clocks(&context.fleet.clock, time)
+        self.clock.read_clocks(&context.clock, time)
     }
 }
 

@@ -59,13 +59,7 @@ pub(crate) async fn check_test_cluster(client: &Client, world: &World) -> Result
 }
 
 async fn create_site(client: &Client, site: &Site) -> Result<(), SimError> {
-    let zone_names = (0..site.zone_count)
-        .map(|zone| format!("zone-{zone}"))
-        .collect();
-    let command = Command::CreateSite(SiteDefinition {
-        name: site.name.clone(),
-        zone_names,
-    });
+    let command = Command::CreateSite(define_site(site));
     let acknowledgement = client.submit_command(command, "simulated site").await?;
     check_outcomes(
         &format!("site {}", site.name),
@@ -83,11 +77,29 @@ async fn enrol_robots(
         .map(|&robot| world.get_robot_id(robot))
         .collect();
     let records = client.get_robots(&robot_ids).await?;
-    let unknown = (robots, robot_ids, records)
+    let unknown = (robots, records)
         .into_par_iter()
-        .filter(|(_, _, record)| record.is_none());
-    let changes = unknown.map(|(&robot, robot_id, _)| RobotChange {
-        robot_id,
+        .filter(|(_, record)| record.is_none());
+    let changes = unknown
+        .map(|(&robot, _)| create_enrolment(world, robot))
+        .collect();
+    for acknowledgement in client.change_robots(changes, "simulated fleet").await? {
+        check_outcomes("an enrolment", &acknowledgement.record.outcomes)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn define_site(site: &Site) -> SiteDefinition {
+    let zones = 0..site.zone_count;
+    SiteDefinition {
+        name: site.name.clone(),
+        zone_names: zones.map(|zone| format!("zone-{zone}")).collect(),
+    }
+}
+
+pub(crate) fn create_enrolment(world: &World, robot: RobotIndex) -> RobotChange {
+    RobotChange {
+        robot_id: world.get_robot_id(robot),
         action: RobotAction::Enrol {
             expected_version: 0,
             key_hash: world.derive_robot_key(robot).get_key_hash(),
@@ -95,15 +107,10 @@ async fn enrol_robots(
             zones: world.get_working_zones(robot),
             labels: Labels::default(),
         },
-    });
-    let changes = changes.collect();
-    for acknowledgement in client.change_robots(changes, "simulated fleet").await? {
-        check_outcomes("an enrolment", &acknowledgement.record.outcomes)?;
     }
-    Ok(())
 }
 
-fn check_outcomes(subject: &str, outcomes: &[Outcome]) -> Result<(), SimError> {
+pub(crate) fn check_outcomes(subject: &str, outcomes: &[Outcome]) -> Result<(), SimError> {
     outcomes.iter().try_for_each(|outcome| match outcome {
         Outcome::Applied { .. } => Ok(()),
         Outcome::Rejected(cause) => Err(SimError::Rejected {

@@ -1,7 +1,6 @@
 //! A decision on one robot, in the forms that the cluster and the checker need.
 
 use qlease_checker::{Action, DecisionRecord, Outcome};
-use qlease_client::Client;
 use qlease_core::{SiteId, ZoneId};
 use qlease_registry::{Command, RobotAction, RobotChange, SignedDecision};
 
@@ -10,14 +9,14 @@ use crate::world::{RobotIndex, World};
 /// A signed decision with one entry. Submitting it again is a retry.
 #[derive(Clone)]
 pub struct SignedEntry {
-    pub(super) decision: SignedDecision,
+    pub(crate) decision: SignedDecision,
     /// The history record, without the time and outcome of an attempt.
     pub(super) record: DecisionRecord,
 }
 
 impl SignedEntry {
-    pub(super) fn new(
-        client: &Client,
+    pub(crate) fn new(
+        sign_command: impl FnOnce(Command, &str) -> SignedDecision,
         world: &World,
         robot: RobotIndex,
         action: Action,
@@ -52,8 +51,7 @@ impl SignedEntry {
             robot_id: world.get_robot_id(robot),
             action: robot_action,
         };
-        let decision =
-            client.sign_decision(Command::ChangeRobots(vec![change]), "simulated decision");
+        let decision = sign_command(Command::ChangeRobots(vec![change]), "simulated decision");
         let record = DecisionRecord {
             decision_id: u64::from_be_bytes(decision.compute_digest().get_prefix()),
             robot,

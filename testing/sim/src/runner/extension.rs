@@ -1,5 +1,6 @@
 //! The seam through which a test binary adds faults that must not be linked into the product.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -12,6 +13,7 @@ use crate::operator::Operator;
 use crate::output::{Evidence, RunOutput};
 use crate::scenario::{BUILT_IN_KINDS, Fault};
 use crate::time::RunClock;
+use crate::virtual_time::{ReplicaHook, ReplicaSecrets};
 use crate::world::{Eligibility, RobotIndex, World};
 
 /// What a fault can act on.
@@ -71,10 +73,11 @@ pub trait Extension: Send + Sync {
         Vec::new()
     }
 
-    /// Returns the hook on the traffic of `robot`.
+    /// Returns the hook on the traffic of `robot`, whose site has `gateways`.
     fn create_robot_hook(
         &self,
-        context: &RunContext,
+        world: &World,
+        gateways: &[SocketAddr],
         robot: RobotIndex,
     ) -> Option<Box<dyn RobotHook>> {
         None
@@ -98,6 +101,28 @@ pub trait Extension: Send + Sync {
     ) -> Result<(), ExtensionError> {
         Ok(())
     }
+
+    /// Replaces [`Self::run_fault`] in virtual time, where only hooks apply faults. It fails if they
+    /// cannot apply `fault`, and returns the robots that are dishonest during it.
+    fn prepare_virtual_fault(
+        &self,
+        world: &World,
+        fault: &Fault,
+    ) -> Result<Vec<RobotIndex>, ExtensionError> {
+        Err(format!("kind `{}` needs real time", fault.name).into())
+    }
+
+    /// Returns the hook on the frames of a replica in virtual time.
+    fn create_replica_hook(
+        &self,
+        world: &World,
+        secrets: &ReplicaSecrets,
+    ) -> Option<Box<dyn ReplicaHook>> {
+        None
+    }
+
+    /// Replaces [`Self::finish_run`] in virtual time.
+    fn finish_virtual_run(&self, world: &World, clock: RunClock, output: &mut RunOutput) {}
 }
 
 /// Only the built-in faults.

@@ -49,6 +49,9 @@ pub async fn run_scenario(
 ) -> Result<Report, SimError> {
     let world = Arc::new(World::new(scenario)?);
     validate_extension_faults(&world, &*extension)?;
+    if world.get_scenario().virtual_time {
+        return crate::virtual_time::run_on_thread(world, extension).await;
+    }
     options
         .data_directory
         .as_deref()

@@ -100,7 +100,12 @@ impl PreparedRobots {
         options: &RunOptions,
         extension: &dyn Extension,
     ) -> Result<Robots, SimError> {
-        let create_hook = |robot| extension.create_robot_hook(context, robot);
+        let create_hook = |robot| {
+            let gateways = context
+                .cluster
+                .get_gateway_addresses(context.world.find_site(robot));
+            extension.create_robot_hook(&context.world, &gateways, robot)
+        };
         match self {
             Self::InProcess(fleet) => Ok(Robots::InProcess(fleet.start_workers(
                 context.clock,

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub seed: u64,
     /// Measured time, after set-up and warm-up.
     pub duration_s: f64,
+    /// Whether the run uses a virtual clock and an in-memory network instead of processes.
+    pub virtual_time: bool,
     /// The emulated network.
     pub network: NetworkConfig,
     /// The sites. Robots are numbered through them in this order.
@@ -96,6 +98,7 @@ impl Default for Scenario {
         Self {
             seed: 1,
             duration_s: 30.0,
+            virtual_time: false,
             network: NetworkConfig::default(),
             sites: Vec::new(),
             neighbours: Neighbours::default(),

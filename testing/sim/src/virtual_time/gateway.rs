@@ -1,0 +1,81 @@
+//! The product's gateway core in virtual time.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use qlease_core::{ReplicaId, SiteId, TrustBundle, codec};
+use qlease_gateway::{Gateway, Outbox};
+
+use super::network::{Endpoint, Event};
+use super::server::{Input, Server, Step};
+use crate::error::SimError;
+use crate::fleet::Datagram;
+use crate::scenario::Scenario;
+
+/// Gateways are numbered from this address. No socket is bound to it.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 32, 0, 1);
+const PORT: u16 = 7000;
+
+/// Returns the addresses of the gateways of `site`.
+pub(super) fn list_gateway_addresses(scenario: &Scenario, site: usize) -> Vec<SocketAddr> {
+    let count = usize::from(scenario.cluster.gateways_per_site);
+    let addresses = (FIRST_ADDRESS.to_bits()..).skip(site * count).take(count);
+    addresses
+        .map(|bits| (Ipv4Addr::from_bits(bits), PORT).into())
+        .collect()
+}
+
+pub(super) struct VirtualGateway {
+    site: SiteId,
+    address: SocketAddr,
+    bundle: TrustBundle,
+    core: Gateway,
+}
+
+impl VirtualGateway {
+    pub(super) fn new(site: SiteId, address: SocketAddr, bundle: TrustBundle) -> Self {
+        Self {
+            core: Gateway::new(site, bundle.clone(), [0; 32]),
+            site,
+            address,
+            bundle,
+        }
+    }
+}
+
+impl Server for VirtualGateway {
+    fn handle_input(&mut self, step: &mut Step, input: Input) -> Result<(), SimError> {
+        let (core, now, mut outbox) = (&mut self.core, step.clocks.monotonic, Outbox::default());
+        match input {
+            Input::Start { seed } => *core = Gateway::new(self.site, self.bundle.clone(), seed),
+            Input::Connection(Endpoint::Replica(index), event) => match event {
+                Event::Connected => core.handle_connected(ReplicaId(index)),
+                Event::Disconnected => core.handle_disconnected(ReplicaId(index)),
+                Event::Frame(frame) => {
+                    // Byzantine replicas cause both kinds of error.
+                    let _ = codec::decode(&frame, frame.len())
+                        .map(|message| core.handle_feed_message(now, ReplicaId(index), message));
+                }
+            },
+            Input::Connection(..) => {}
+            Input::Datagram(datagram) => {
+                core.handle_datagram(now, datagram.source, &datagram.payload, &mut outbox);
+            }
+            Input::Timeout => core.handle_timeout(now, &mut outbox),
+        }
+        while let Some((replica, request)) = core.poll_feed_request() {
+            step.frames
+                .push((Endpoint::Replica(replica.0), codec::encode(&request).into()));
+        }
+        for (destination, payload) in outbox.iter_datagrams() {
+            step.datagrams.push(Datagram {
+                source: self.address,
+                destination,
+                payload: payload.to_vec(),
+            });
+        }
+        if let Some(deadline) = core.poll_timeout() {
+            step.request_timeout(deadline);
+        }
+        Ok(())
+    }
+}

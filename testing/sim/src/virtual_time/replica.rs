@@ -1,0 +1,147 @@
+//! The product's replica core in virtual time, with its disk in memory.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use qlease_config::AttestationConfig;
+use qlease_core::{ClockReading, Digest, ReplicaId, SigningKey, TrustBundle};
+use qlease_registry::Genesis;
+use qlease_replica::keys::MemoryKeyStore;
+use qlease_replica::storage::MemoryStorage;
+use qlease_replica::{
+    AttestationSchedule, ClientId, ConnectionId, LinkId, Replica, ReplicaOptions,
+    initialize_storage,
+};
+
+use super::network::{Endpoint, Event};
+use super::server::{Input, Server, Step};
+use crate::error::SimError;
+use crate::time::RunTime;
+
+/// The identity and private keys of a replica in virtual time.
+#[derive(Clone, Debug)]
+pub struct ReplicaSecrets {
+    /// The replica's index in `bundle`.
+    pub id: ReplicaId,
+    /// The cluster's trust bundle.
+    pub bundle: TrustBundle,
+    /// Signs votes and receipts.
+    pub identity_key: SigningKey,
+    /// Signs attestations and time.
+    pub attestation_key: SigningKey,
+}
+
+/// Sits between a replica's core and its connections in virtual time.
+pub trait ReplicaHook {
+    /// Sees the frame that the core has just received, if any, and alters the frames that it sends.
+    /// Returns the latest time of the next call, or [`RunTime::MAX`].
+    fn intercept_frames(
+        &mut self,
+        now: RunTime,
+        clocks: ClockReading,
+        inbound: Option<(LinkId, Bytes)>,
+        outbound: &mut Vec<(LinkId, Bytes)>,
+    ) -> RunTime;
+}
+
+pub(super) struct VirtualReplica {
+    options: ReplicaOptions,
+    operator_key_hash: Digest,
+    storage: MemoryStorage,
+    key_store: MemoryKeyStore,
+    core: Option<Replica>,
+    hook: Option<Box<dyn ReplicaHook>>,
+    links: BTreeMap<Endpoint, LinkId>,
+    connection_count: u64,
+}
+
+impl VirtualReplica {
+    pub(super) fn new(
+        secrets: ReplicaSecrets,
+        genesis: &Genesis,
+        attestation: AttestationConfig,
+        hook: Option<Box<dyn ReplicaHook>>,
+    ) -> Result<Self, SimError> {
+        let mut storage = MemoryStorage::default();
+        initialize_storage(&mut storage, genesis)?;
+        Ok(Self {
+            options: ReplicaOptions {
+                schedule: AttestationSchedule::new(
+                    attestation.interval_ms,
+                    attestation.chain_duration_ms,
+                ),
+                ..ReplicaOptions::new(secrets.id, secrets.identity_key, secrets.bundle, [0; 32])
+            },
+            operator_key_hash: genesis.operators[0].public_key.compute_fingerprint(),
+            storage,
+            key_store: MemoryKeyStore::new(secrets.attestation_key),
+            core: None,
+            hook,
+            links: BTreeMap::new(),
+            connection_count: 0,
+        })
+    }
+
+    fn add_link(&mut self, peer: Endpoint) {
+        self.connection_count += 1;
+        let identify_client = |key_hash| ClientId {
+            connection: ConnectionId(self.connection_count),
+            key_hash,
+        };
+        let link = match peer {
+            Endpoint::Replica(index) => LinkId::Replica(ReplicaId(index)),
+            Endpoint::Gateway { .. } => LinkId::Gateway(identify_client(peer.compute_key_hash())),
+            Endpoint::Operator => LinkId::Client(identify_client(self.operator_key_hash)),
+        };
+        self.links.insert(peer, link);
+    }
+}
+
+impl Server for VirtualReplica {
+    fn handle_input(&mut self, step: &mut Step, input: Input) -> Result<(), SimError> {
+        let (clocks, mut inbound) = (step.clocks, None);
+        if let Input::Start { seed } = input {
+            self.links.clear();
+            self.options.seed = seed;
+            let (storage, key_store) = (self.storage.clone(), self.key_store.clone());
+            self.core = Some(Replica::new(
+                clocks,
+                self.options.clone(),
+                Box::new(storage),
+                Box::new(key_store),
+            )?);
+        } else if let Input::Connection(peer, Event::Connected) = input {
+            self.add_link(peer);
+        }
+        let core = self.core.as_mut().expect("the first input is `Start`");
+        match input {
+            Input::Connection(Endpoint::Replica(index), Event::Connected) => {
+                core.handle_peer_connected(clocks, ReplicaId(index))?
+            }
+            Input::Connection(peer, Event::Disconnected) => {
+                if let Some(link) = self.links.remove(&peer) {
+                    core.handle_disconnected(clocks, link)?;
+                }
+            }
+            Input::Connection(peer, Event::Frame(frame)) => {
+                core.handle_frame(clocks, self.links[&peer], &frame)?;
+                inbound = Some((self.links[&peer], frame));
+            }
+            Input::Timeout => core.handle_timeout(clocks)?,
+            _ => {}
+        }
+        let transmits = std::iter::from_fn(|| core.poll_transmit());
+        let mut outbound: Vec<_> = transmits
+            .map(|transmit| (transmit.link, transmit.frame))
+            .collect();
+        if let Some(hook) = &mut self.hook {
+            step.timeout = hook.intercept_frames(step.now, clocks, inbound, &mut outbound);
+        }
+        step.request_timeout(core.poll_timeout());
+        for (link, frame) in outbound {
+            let receiver = self.links.iter().find(|(_, other)| **other == link);
+            step.frames.extend(receiver.map(|(&peer, _)| (peer, frame)));
+        }
+        Ok(())
+    }
+}
