@@ -48,6 +48,7 @@ struct Connection {
 
 pub(crate) struct Network {
     pub(crate) conditions: Conditions,
+    pub(crate) delay_min_ms: u64,
     pub(crate) partition: BTreeSet<Node>,
     /// Holds both directions of each cut link.
     pub(crate) cut_links: BTreeSet<(Node, Node)>,
@@ -62,6 +63,7 @@ impl Network {
     pub(crate) fn new(rng: ChaCha8Rng) -> Self {
         Self {
             conditions: Conditions::default(),
+            delay_min_ms: 1,
             partition: BTreeSet::new(),
             cut_links: BTreeSet::new(),
             connections: BTreeMap::new(),
@@ -159,7 +161,7 @@ impl Network {
     fn sample_delay(&mut self) -> Duration {
         Duration::from_micros(
             self.rng
-                .random_range(1000..=self.conditions.delay_max_ms * 1000),
+                .random_range(self.delay_min_ms * 1000..=self.conditions.delay_max_ms * 1000),
         )
     }
 

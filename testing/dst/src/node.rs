@@ -27,6 +27,8 @@ pub enum Node {
     Operator,
     /// An eavesdropper that every replica's feed for this site reaches, whatever the network does.
     Observer(u8),
+    /// A gateway or operator connection that a test of a [`ReplicaCluster`](crate::ReplicaCluster) scripts.
+    Client(u8),
 }
 
 impl Node {

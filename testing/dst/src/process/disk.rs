@@ -14,10 +14,11 @@ pub(super) enum PowerState {
     Failed,
 }
 
-/// Clones share their contents and power state.
+/// A replica's disk. Clones share their contents and power state.
 #[derive(Clone, Default)]
-pub(super) struct Disk {
-    pub(super) contents: MemoryStorage,
+pub struct Disk {
+    /// The tables and the vote log.
+    pub contents: MemoryStorage,
     power_state: Arc<Mutex<PowerState>>,
 }
 

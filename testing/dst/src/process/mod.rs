@@ -1,6 +1,6 @@
 //! Adapters that give the product's cores one interface. They stand in for the real runtimes.
 
-mod disk;
+pub(crate) mod disk;
 pub(crate) mod gateway;
 pub(crate) mod operator;
 pub(crate) mod replica;

@@ -15,12 +15,16 @@ use super::{Input, Peer, Process, StepContext, encode_frame};
 use crate::Node;
 use crate::node::{SITE_NAMES, to_site_id};
 
-pub(crate) struct ReplicaProcess {
-    options: ReplicaOptions,
+/// A replica. A value assigned to a public field takes effect at its next start.
+pub struct ReplicaProcess {
+    /// The configuration. Each start replaces its seed.
+    pub options: ReplicaOptions,
     operator_key_hash: Digest,
-    disk: Disk,
+    /// The durable state.
+    pub disk: Disk,
     backup: MemoryStorage,
-    key_store: MemoryKeyStore,
+    /// The attestation keys, which survive the loss of `disk`.
+    pub key_store: MemoryKeyStore,
     core: Option<Replica>,
     links: BTreeMap<Node, LinkId>,
     connection_count: u64,
@@ -136,12 +140,15 @@ impl ReplicaProcess {
                 key_hash: peer.node.compute_key_hash(),
             }),
         };
-        self.links.insert(peer.node, link);
+        self.insert_link(peer.node, link);
     }
-}
 
-impl Process for ReplicaProcess {
-    fn restart(&mut self, context: &mut StepContext, seed: [u8; 32]) -> Result<()> {
+    pub(crate) fn insert_link(&mut self, node: Node, link: LinkId) {
+        self.links.insert(node, link);
+    }
+
+    /// Starts a new core, without links, from the disk and the key store.
+    pub(crate) fn start_core(&mut self, clocks: ClockReading, seed: [u8; 32]) -> Result<()> {
         self.disk.set_power_state(PowerState::On);
         self.links.clear();
         let options = ReplicaOptions {
@@ -149,11 +156,18 @@ impl Process for ReplicaProcess {
             ..self.options.clone()
         };
         self.core = Some(Replica::new(
-            context.clocks,
+            clocks,
             options,
             Box::new(self.disk.clone()),
             Box::new(self.key_store.clone()),
         )?);
+        Ok(())
+    }
+}
+
+impl Process for ReplicaProcess {
+    fn restart(&mut self, context: &mut StepContext, seed: [u8; 32]) -> Result<()> {
+        self.start_core(context.clocks, seed)?;
         for site in 0..SITE_NAMES.len() as u8 {
             let observer = Peer {
                 node: Node::Observer(site),

@@ -27,13 +27,13 @@ pub(crate) struct RobotProcess {
     /// The site for the next start.
     pub(crate) site: u8,
     bundle: Arc<TrustBundle>,
-    session: Option<Session>,
+    session: Option<RunningRobot>,
     /// The history of earlier sessions.
     history: History,
 }
 
 /// The state from one start of the robot to the next.
-struct Session {
+struct RunningRobot {
     index: u8,
     site: u8,
     core: Robot,
@@ -111,7 +111,7 @@ impl Process for RobotProcess {
             .collect::<Result<_>>()?;
         self.history = self.take_history();
         let recorder = HistoryRecorder::new(0..u32::from(ROBOT_COUNT));
-        self.session = Some(Session {
+        self.session = Some(RunningRobot {
             index: self.index,
             site: self.site,
             core,
@@ -161,7 +161,7 @@ impl Process for RobotProcess {
     }
 }
 
-impl Session {
+impl RunningRobot {
     /// Returns the target, zone and `valid_until` of each trusting verdict.
     fn check_peers(&self, now: MonotonicTime) -> Vec<(u8, u16, MonotonicTime)> {
         let mut verdicts = Vec::new();

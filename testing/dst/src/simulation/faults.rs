@@ -15,33 +15,37 @@ use crate::{Fault, Node};
 impl Simulation {
     /// Applies `fault` at the current time.
     pub fn inject_fault(&mut self, fault: Fault) -> Result<()> {
-        tracing::info!(time = ?self.get_elapsed_time(), ?fault);
+        tracing::info!(time = ?self.event_loop.get_elapsed_time(), ?fault);
         match fault {
             Fault::Kill(node) => self.kill_node(node),
             Fault::Restart(node) => self.restart_node(node)?,
             Fault::Pause(node, duration) => {
-                self.get_machine(node).resume_time = self.now + duration
+                self.event_loop.get_machine(node).resume_time = self.event_loop.now + duration
             }
             Fault::SetVerificationTime(duration) => self.verification_time = duration,
-            Fault::Partition(nodes) => self.network.partition = nodes.into_iter().collect(),
+            Fault::Partition(nodes) => {
+                self.event_loop.network.partition = nodes.into_iter().collect()
+            }
             Fault::CutLink(first, second) => self
+                .event_loop
                 .network
                 .cut_links
                 .extend([(first, second), (second, first)]),
             Fault::HideCommits(node) => self.lagging_replicas.extend([node]),
             Fault::HealNetwork => {
-                self.network.partition.clear();
-                self.network.cut_links.clear();
+                self.event_loop.network.partition.clear();
+                self.event_loop.network.cut_links.clear();
                 self.lagging_replicas.clear();
             }
-            Fault::SetConditions(conditions) => self.network.conditions = conditions,
+            Fault::SetConditions(conditions) => self.event_loop.network.conditions = conditions,
             Fault::FloodDecisions(decision_count) => {
-                self.operator.queue_flood(self.now, decision_count);
+                self.operator
+                    .queue_flood(self.event_loop.now, decision_count);
                 self.run_step(Node::Operator, Input::Timeout)?;
             }
             Fault::SetBehaviour(behaviour) => self.adversary.behaviour = behaviour,
             Fault::SetClockOffset(node, offset_ms) => {
-                self.get_machine(node).clock_offset_ms = offset_ms
+                self.event_loop.get_machine(node).clock_offset_ms = offset_ms
             }
             Fault::InterruptWrite { node, is_durable } => {
                 self.update_replica(node, |replica| replica.interrupt_next_write(is_durable))
@@ -58,16 +62,9 @@ impl Simulation {
             return Ok(());
         }
         self.kill_node(node);
-        let (now, uptime_ms, seed) = (
-            self.now,
-            self.rng.random_range(0..100_000),
-            self.rng.random(),
-        );
-        let machine = self.get_machine(node);
-        machine.is_running = true;
-        machine.boot_time = now - Duration::from_millis(uptime_ms);
-        machine.resume_time = now;
-        machine.inputs.clear();
+        let uptime = Duration::from_millis(self.rng.random_range(0..100_000));
+        self.event_loop.boot_machine(node, uptime);
+        let seed = self.rng.random();
         self.run_step(node, Input::Start { seed })
     }
 
@@ -109,22 +106,25 @@ impl Simulation {
             for (node, replica_id, is_authentic) in
                 peers.chain(clients.map(|node| (node, ReplicaId(0), is_member)))
             {
-                let are_running =
-                    self.machines[&node].is_running && self.machines[&server.node].is_running;
-                let is_connected =
-                    is_authentic && are_running && self.network.is_reachable(node, server.node);
+                let are_running = self.event_loop.machines[&node].is_running
+                    && self.event_loop.machines[&server.node].is_running;
+                let is_connected = is_authentic
+                    && are_running
+                    && self.event_loop.network.is_reachable(node, server.node);
                 connections.push((is_connected, [server, Peer { node, replica_id }]));
             }
         }
         // A replaced replica's connections close before those of its replacement open.
         connections.sort_by_key(|(is_connected, _)| *is_connected);
         for (is_connected, ends) in connections {
-            self.network.set_connected(self.now, ends, is_connected);
+            self.event_loop
+                .network
+                .set_connected(self.event_loop.now, ends, is_connected);
         }
     }
 
     fn kill_node(&mut self, node: Node) {
-        self.get_machine(node).is_running = false;
+        self.event_loop.get_machine(node).is_running = false;
         self.update_connections();
     }
 

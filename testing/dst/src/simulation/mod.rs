@@ -1,32 +1,31 @@
-//! The event loop, which joins machines, processes, the network and the adversary.
+//! The whole system, which joins the event loop, the processes and the adversary.
 
 mod faults;
 mod setup;
 mod verdict;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use qlease_core::feed::FeedMessage;
-use qlease_core::fixtures::take_verification_count;
 use qlease_core::{SigningKey, WallTime};
+use qlease_fixtures::take_verification_count;
 use qlease_registry::{Command, Outcome};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::setup::Setup;
 pub use self::verdict::RunReport;
 use crate::adversary::{Adversary, reveals_commit};
-use crate::machine::Machine;
-use crate::network::Network;
+use crate::event_loop::EventLoop;
 use crate::observer::Observer;
 use crate::process::gateway::GatewayProcess;
 use crate::process::operator::OperatorProcess;
 use crate::process::replica::ReplicaProcess;
 use crate::process::robot::RobotProcess;
-use crate::process::{Input, Process, StepContext, decode_frame};
+use crate::process::{Input, Process, decode_frame};
 use crate::{Node, Operation, Recording};
 
 /// The time until a broken connection is opened again, or a machine is reconfigured.
@@ -34,8 +33,6 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest that [`Simulation::decide_command`] waits.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// More steps than this without time advancing mean that a core spins on an expired timeout.
-const STEPS_PER_INSTANT_MAX: u64 = 100_000;
 /// The CPU time in which a healthy replica verifies one signature. Other work takes no time.
 const VERIFICATION_TIME: Duration = Duration::from_micros(50);
 
@@ -43,14 +40,11 @@ const VERIFICATION_TIME: Duration = Duration::from_micros(50);
 pub struct Simulation {
     pub(crate) recording: Option<Recording>,
     setup: Setup,
-    /// True time.
-    now: WallTime,
-    machines: BTreeMap<Node, Machine>,
+    event_loop: EventLoop,
     replicas: Vec<ReplicaProcess>,
     gateways: Vec<GatewayProcess>,
     robots: Vec<RobotProcess>,
     operator: OperatorProcess,
-    network: Network,
     adversary: Adversary,
     observer: Observer,
     /// The targets of [`Fault::HideCommits`](crate::Fault::HideCommits).
@@ -68,9 +62,10 @@ pub struct Simulation {
 impl Simulation {
     /// Submits `operation`. The operator repeats it until it is acknowledged.
     pub fn submit_operation(&mut self, operation: Operation) -> Result<()> {
-        tracing::info!(time = ?self.get_elapsed_time(), ?operation);
+        tracing::info!(time = ?self.event_loop.get_elapsed_time(), ?operation);
         self.has_lost_votes |= matches!(operation, Operation::ReplaceReplica(_));
-        self.operator.submit_operation(self.now, operation);
+        self.operator
+            .submit_operation(self.event_loop.now, operation);
         self.run_step(Node::Operator, Input::Timeout)
     }
 
@@ -81,12 +76,13 @@ impl Simulation {
             self.count_pending_decisions() == 0,
             "another decision is pending"
         );
-        self.operator.submit_command(self.now, key, command);
+        self.operator
+            .submit_command(self.event_loop.now, key, command);
         self.run_step(Node::Operator, Input::Timeout)?;
-        let deadline = self.now + DECISION_TIMEOUT;
+        let deadline = self.event_loop.now + DECISION_TIMEOUT;
         while self.count_pending_decisions() > 0 {
             ensure!(
-                self.now < deadline,
+                self.event_loop.now < deadline,
                 "no acknowledgement within {DECISION_TIMEOUT:?}"
             );
             self.run_for(MAINTENANCE_INTERVAL)?;
@@ -101,65 +97,25 @@ impl Simulation {
 
     /// Advances virtual time. It fails if a core returns a fatal error or spins.
     pub fn run_for(&mut self, duration: Duration) -> Result<()> {
-        let end_time = self.now + duration;
-        let mut step_count_max = self.step_count + STEPS_PER_INSTANT_MAX;
+        let end_time = self.event_loop.now + duration;
         loop {
-            while let Some(delivery) = self.network.poll_delivery(self.now) {
-                self.get_machine(delivery.receiver)
-                    .inputs
-                    .push_back(delivery.input);
-            }
-            let timeouts = self
-                .machines
-                .iter()
-                .filter_map(|(node, machine)| Some((machine.poll_timeout()?, *node)));
-            let (timeout, node) = timeouts.min().context("no machine is running")?;
-            if timeout <= self.now {
-                ensure!(
-                    self.step_count < step_count_max,
-                    "{node:?} spins at {:?}",
-                    self.get_elapsed_time()
-                );
-                let input = self
-                    .get_machine(node)
-                    .inputs
-                    .pop_front()
-                    .unwrap_or(Input::Timeout);
+            let poll_end_time = end_time.min(self.next_maintenance_time);
+            if let Some((node, input)) = self.event_loop.poll_input(poll_end_time)? {
                 self.run_step(node, input)?;
-            } else if self.next_maintenance_time <= self.now {
-                self.next_maintenance_time = self.now + MAINTENANCE_INTERVAL;
+            } else if self.next_maintenance_time <= self.event_loop.now {
+                self.next_maintenance_time = self.event_loop.now + MAINTENANCE_INTERVAL;
                 self.reconfigure_machines()?;
                 self.update_connections();
-            } else if self.now < end_time {
-                self.now = timeout
-                    .min(self.network.poll_timeout().unwrap_or(end_time))
-                    .min(self.next_maintenance_time)
-                    .min(end_time);
-                step_count_max = self.step_count + STEPS_PER_INSTANT_MAX;
             } else {
                 return Ok(());
             }
         }
     }
 
-    fn get_elapsed_time(&self) -> Duration {
-        self.now.saturating_duration_since(setup::START_TIME)
-    }
-
-    fn get_machine(&mut self, node: Node) -> &mut Machine {
-        self.machines
-            .get_mut(&node)
-            .unwrap_or_else(|| panic!("{node:?} is not a machine of the topology"))
-    }
-
     fn run_step(&mut self, node: Node, input: Input) -> Result<()> {
-        let time = self.get_elapsed_time();
+        let time = self.event_loop.get_elapsed_time();
         let _span = tracing::info_span!("step", ?time, ?node).entered();
-        let mut context = StepContext {
-            clocks: self.machines[&node].read_clocks(self.now),
-            true_time: self.now,
-            messages: Vec::new(),
-        };
+        let mut context = self.event_loop.create_context(node);
         if let Some(recording) = self
             .recording
             .as_mut()
@@ -167,7 +123,7 @@ impl Simulation {
         {
             recording
                 .inputs
-                .push((context.clocks, self.now, input.clone()));
+                .push((context.clocks, self.event_loop.now, input.clone()));
         }
         if let (Node::Replica(index), Input::Start { .. }) = (node, &input) {
             // The observer needs every removal set, even if all replicas crash before sending it.
@@ -182,12 +138,12 @@ impl Simulation {
             Node::Gateway(index) => &mut self.gateways[usize::from(index)],
             Node::Robot(index) => &mut self.robots[usize::from(index)],
             Node::Operator => &mut self.operator,
-            Node::Observer(_) => unreachable!("an observer has no machine"),
+            Node::Observer(_) | Node::Client(_) => unreachable!("{node:?} has no machine"),
         };
         self.step_count += 1;
         take_verification_count();
         let result = process.run_step(&mut context, input);
-        let end_time = self.now + self.verification_time * take_verification_count();
+        let end_time = self.event_loop.now + self.verification_time * take_verification_count();
         let deadline = match (result.map(|()| process.poll_timeout()), node) {
             (Err(_), Node::Replica(index))
                 if self.replicas[usize::from(index)].has_lost_power() =>
@@ -197,19 +153,26 @@ impl Simulation {
             }
             (result, _) => result.with_context(|| format!("{node:?} stopped at {time:?}"))?,
         };
-        self.get_machine(node).set_deadline(deadline);
+        self.event_loop.get_machine(node).set_deadline(deadline);
         if matches!(node, Node::Replica(_)) {
-            self.get_machine(node).resume_time = end_time;
+            self.event_loop.get_machine(node).resume_time = end_time;
         }
         for (receiver, message) in context.messages {
             // Lengths, not contents: ML-DSA signatures differ between runs.
-            (self.now.0, node, receiver, message.len()).hash(&mut self.trace_hasher);
+            (self.event_loop.now.0, node, receiver, message.len()).hash(&mut self.trace_hasher);
             match (node, receiver) {
                 (Node::Replica(index), _) => self.route_replica_frame(index, receiver, message),
-                (_, Node::Replica(_)) => self.network.send_frame(self.now, node, receiver, message),
-                _ => self
-                    .network
-                    .send_datagram(self.now, node, receiver, message),
+                (_, Node::Replica(_)) => {
+                    self.event_loop
+                        .network
+                        .send_frame(self.event_loop.now, node, receiver, message)
+                }
+                _ => self.event_loop.network.send_datagram(
+                    self.event_loop.now,
+                    node,
+                    receiver,
+                    message,
+                ),
             }
         }
         Ok(())
@@ -222,7 +185,7 @@ impl Simulation {
             Node::Observer(site) => {
                 let message = decode_frame(&frame).expect("the core encodes valid feed messages");
                 return self.observer.record_message(
-                    self.now,
+                    self.event_loop.now,
                     (sender, site),
                     replica.get_bundle().epoch,
                     message,
@@ -240,12 +203,17 @@ impl Simulation {
             }
             _ => {}
         }
-        let send_time = self.machines[&sender].resume_time;
+        let send_time = self.event_loop.machines[&sender].resume_time;
         if !self.setup.byzantine_replicas.contains(&index) {
-            return self.network.send_frame(send_time, sender, receiver, frame);
+            return self
+                .event_loop
+                .network
+                .send_frame(send_time, sender, receiver, frame);
         }
         for frame in self.adversary.rewrite_frame(replica, receiver, frame) {
-            self.network.send_frame(send_time, sender, receiver, frame);
+            self.event_loop
+                .network
+                .send_frame(send_time, sender, receiver, frame);
         }
     }
 }

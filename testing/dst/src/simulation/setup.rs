@@ -5,15 +5,16 @@ use std::hash::DefaultHasher;
 use std::sync::LazyLock;
 
 use anyhow::Result;
-use qlease_core::fixtures::TestCluster;
-use qlease_core::{ReplicaId, SigningKey, WallTime};
-use qlease_registry::{GatewayKey, Genesis, Operator, Role, RulesVersion, SiteDefinition};
+use qlease_core::{ReplicaId, SigningKey};
+use qlease_fixtures::{TestCluster, create_genesis, create_site};
+use qlease_registry::{GatewayKey, Genesis};
 use qlease_replica::{AttestationSchedule, ReplicaOptions};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Simulation, VERIFICATION_TIME};
 use crate::adversary::Adversary;
+use crate::event_loop::{EventLoop, START_TIME};
 use crate::machine::Machine;
 use crate::network::Network;
 use crate::node::{
@@ -26,8 +27,6 @@ use crate::process::replica::ReplicaProcess;
 use crate::process::robot::RobotProcess;
 use crate::{Node, Operation};
 
-/// The true time at which every run starts: 2027-01-15.
-pub(super) const START_TIME: WallTime = WallTime::from_millis(1_800_000_000_000);
 const ATTESTATION_INTERVAL_MS: u16 = 50;
 
 static CLUSTER: LazyLock<TestCluster> = LazyLock::new(|| TestCluster::new(1));
@@ -91,16 +90,9 @@ impl Setup {
 
     /// Creates the initial state of the simulated cluster.
     pub fn create_genesis() -> Genesis {
-        let zone_names: Vec<_> = (0..ZONE_COUNT).map(|zone| format!("zone-{zone}")).collect();
+        let sites = SITE_NAMES
+            .map(|name| create_site(name, (0..ZONE_COUNT).map(|zone| format!("zone-{zone}"))));
         Genesis {
-            trust_bundle: CLUSTER.bundle.clone(),
-            operators: vec![Operator {
-                name: "administrator".to_owned(),
-                public_key: Self::get_operator_key().get_public_key().clone(),
-                role: Role::Administrator,
-            }],
-            approval_threshold: 1,
-            rules_version: RulesVersion::LATEST,
             gateway_keys: (0..)
                 .zip(GATEWAY_SITES)
                 .map(|(index, site)| (Node::Gateway(index), site))
@@ -112,12 +104,7 @@ impl Setup {
                     fingerprint: node.compute_key_hash(),
                 })
                 .collect(),
-            sites: SITE_NAMES
-                .map(|name| SiteDefinition {
-                    name: name.to_owned(),
-                    zone_names: zone_names.clone(),
-                })
-                .into(),
+            ..create_genesis(&CLUSTER.bundle, Self::get_operator_key(), sites)
         }
     }
 }
@@ -140,15 +127,16 @@ impl Simulation {
         );
         Ok(Self {
             recording: None,
-            now: START_TIME,
-            machines: create_machines(&mut rng),
+            event_loop: EventLoop::new(
+                create_machines(&mut rng),
+                Network::new(ChaCha8Rng::from_rng(&mut rng)),
+            ),
             replicas: (0..=REPLICA_COUNT)
                 .map(|index| setup.create_replica(index))
                 .collect::<Result<_>>()?,
             gateways: (0..GATEWAY_COUNT).map(Setup::create_gateway).collect(),
             robots: (0..ROBOT_COUNT).map(Setup::create_robot).collect(),
             operator,
-            network: Network::new(ChaCha8Rng::from_rng(&mut rng)),
             adversary: Adversary::new(ChaCha8Rng::from_rng(&mut rng)),
             observer: Observer::default(),
             lagging_replicas: BTreeSet::new(),
@@ -165,6 +153,7 @@ impl Simulation {
 
     pub(crate) fn start_machines(&mut self) -> Result<()> {
         let nodes = self
+            .event_loop
             .machines
             .keys()
             .filter(|node| **node != Node::REPLACEMENT);

@@ -56,7 +56,7 @@ impl Simulation {
         })?;
         // Answers that are already in flight may predate the last acknowledgement.
         self.run_for(Duration::from_millis(
-            2 * self.network.conditions.delay_max_ms,
+            2 * self.event_loop.network.conditions.delay_max_ms,
         ))?;
         self.operator.robot_records.clear();
         self.wait_until(Self::check_robots)
@@ -64,7 +64,8 @@ impl Simulation {
 
     /// Checks that the replica at `index` attests every site.
     pub fn check_attesting(&self, index: u8) -> Result<()> {
-        let clocks = self.machines[&Node::Replica(index)].read_clocks(self.now);
+        let clocks =
+            self.event_loop.machines[&Node::Replica(index)].read_clocks(self.event_loop.now);
         let status = self.replicas[usize::from(index)]
             .create_status(clocks)
             .with_context(|| format!("replica {index} has not started"))?;
@@ -110,7 +111,7 @@ impl Simulation {
         liveness?;
         let summary = report.summarize(&Filter::default());
         Ok(RunReport {
-            duration: self.get_elapsed_time(),
+            duration: self.event_loop.get_elapsed_time(),
             step_count: self.step_count,
             decision_count: self.operator.decision_count,
             revocation_count: summary.revocation_count,
@@ -126,8 +127,8 @@ impl Simulation {
         self.inject_fault(Fault::HealNetwork)?;
         self.inject_fault(Fault::SetVerificationTime(VERIFICATION_TIME))?;
         self.inject_fault(Fault::SetConditions(Conditions::default()))?;
-        for node in Vec::from_iter(self.machines.keys().copied()) {
-            let machine = self.get_machine(node);
+        for node in Vec::from_iter(self.event_loop.machines.keys().copied()) {
+            let machine = self.event_loop.get_machine(node);
             if machine.clock_offset_ms.abs() > node.get_clock_tolerance_ms() {
                 machine.clock_offset_ms = 0;
             }
@@ -148,11 +149,11 @@ impl Simulation {
     }
 
     fn wait_until(&mut self, check_condition: fn(&Self) -> Result<()>) -> Result<()> {
-        let deadline = self.now + RECOVERY_TIMEOUT;
+        let deadline = self.event_loop.now + RECOVERY_TIMEOUT;
         loop {
             self.run_for(POLL_INTERVAL)?;
             let result = check_condition(self);
-            if result.is_ok() || self.now >= deadline {
+            if result.is_ok() || self.event_loop.now >= deadline {
                 return result.with_context(|| {
                     let errors = self
                         .list_correct_members()
@@ -190,8 +191,8 @@ impl Simulation {
     fn check_robots(&self) -> Result<()> {
         let states = self.read_final_states()?;
         for ((index, robot), state) in (0..).zip(&self.robots).zip(&states) {
-            let now = self.machines[&Node::Robot(index)]
-                .read_clocks(self.now)
+            let now = self.event_loop.machines[&Node::Robot(index)]
+                .read_clocks(self.event_loop.now)
                 .monotonic;
             ensure!(
                 robot.is_moving_normally(now) == state.has_grant,

@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use qlease_core::Digest;
+use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{Request, SignedDecision};
 use qlease_replica::compact_proposal::{CompactProposal, ExpansionError};
 use qlease_replica::message::{PAYLOAD_DECISION_COUNT_MAX, PeerMessage};
 
-use crate::harness::{ALL, Cluster, create_revocation};
+use super::create_revocation;
 
 const DECISION_COUNT: usize = 40;
 
@@ -26,9 +27,9 @@ struct Transfer {
 /// Commits a burst that waited in the mempools. `alter` gives what [`OUTLIER`] is sent in place of
 /// each decision. Forwarding and block sync are cut, so it can commit only by expanding a proposal.
 fn commit_burst(
-    alter: impl Fn(&Cluster, usize, SignedDecision) -> Option<SignedDecision>,
+    alter: impl Fn(&ReplicaCluster, usize, SignedDecision) -> Option<SignedDecision>,
 ) -> Transfer {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.filter = Box::new(|_, _, message| {
         !matches!(
             message,

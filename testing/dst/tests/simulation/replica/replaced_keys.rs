@@ -1,15 +1,16 @@
 //! R6, R11: the key of a replaced replica has no part in another replica's recovery.
 
 use qlease_core::{Epoch, ReplicaId, ReplicaKeys, SignatureSuite, SigningKey};
+use qlease_dst::ReplicaCluster;
 use qlease_registry::{Command, ConfigurationChange};
 use qlease_replica::keys::{KeyStore, MemoryKeyStore};
 use qlease_replica::message::PeerMessage;
 use qlease_replica::storage::{MemoryStorage, Table};
 
-use crate::harness::{Cluster, create_enrolment};
+use super::create_enrolment;
 
 /// Gives the ID `index` to a replica with new keys, and waits until that attests.
-fn replace_replica(cluster: &mut Cluster, index: usize) {
+fn replace_replica(cluster: &mut ReplicaCluster, index: usize) {
     let [identity_key, attestation_key] = [100, 200]
         .map(|byte| SigningKey::from_seed(SignatureSuite::default(), [byte + index as u8; 32]));
     cluster.decide_command(Command::Configure {
@@ -22,26 +23,26 @@ fn replace_replica(cluster: &mut Cluster, index: usize) {
             },
         },
     });
-    let node = &mut cluster.nodes[index];
-    node.options.identity_key = identity_key;
-    node.options.trust_bundle = cluster.bundle.clone();
-    node.keys = MemoryKeyStore::new(attestation_key);
+    let replica = &mut cluster.replicas[index];
+    replica.options.identity_key = identity_key;
+    replica.options.trust_bundle = cluster.bundle.clone();
+    replica.key_store = MemoryKeyStore::new(attestation_key);
     restart_with_empty_disk(cluster, index);
     cluster.wait_until_attesting(&[index]);
 }
 
-fn restart_with_empty_disk(cluster: &mut Cluster, index: usize) {
-    cluster.nodes[index].storage = MemoryStorage::default();
+fn restart_with_empty_disk(cluster: &mut ReplicaCluster, index: usize) {
+    cluster.replicas[index].disk.contents = MemoryStorage::default();
     cluster.start_nodes(&[index]);
 }
 
 /// Empties replica 5 and lets it reach only holders of first-epoch keys, which offer a false state.
 /// Then requires that it recovers the true state from `cluster`.
-fn check_false_state_is_refused(cluster: &mut Cluster, unreachable_indexes: &[usize]) {
-    let mut fork = Cluster::new();
+fn check_false_state_is_refused(cluster: &mut ReplicaCluster, unreachable_indexes: &[usize]) {
+    let mut fork = ReplicaCluster::start();
     fork.decide_command(create_enrolment(666));
     fork.kill_nodes(unreachable_indexes);
-    std::mem::swap(&mut fork.nodes[5], &mut cluster.nodes[5]);
+    std::mem::swap(&mut fork.replicas[5], &mut cluster.replicas[5]);
     restart_with_empty_disk(&mut fork, 5);
     fork.run_millis(4000);
     assert!(
@@ -49,14 +50,14 @@ fn check_false_state_is_refused(cluster: &mut Cluster, unreachable_indexes: &[us
         "replica 5 installed the false state"
     );
 
-    std::mem::swap(&mut fork.nodes[5], &mut cluster.nodes[5]);
+    std::mem::swap(&mut fork.replicas[5], &mut cluster.replicas[5]);
     cluster.start_nodes(&[5]);
     cluster.wait_until_tables_match(5, 2);
 }
 
 #[test]
 fn r6_empty_disk_rejoins_after_all_peers_were_replaced() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     (1..7).for_each(|index| replace_replica(&mut cluster, index));
     restart_with_empty_disk(&mut cluster, 0);
     cluster.wait_until_attesting(&[0]);
@@ -65,7 +66,7 @@ fn r6_empty_disk_rejoins_after_all_peers_were_replaced() {
 
 #[test]
 fn r6_empty_disk_does_not_trust_two_replaced_keys_again() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     replace_replica(&mut cluster, 4);
     replace_replica(&mut cluster, 6);
     check_false_state_is_refused(&mut cluster, &[2, 3]);
@@ -73,7 +74,7 @@ fn r6_empty_disk_does_not_trust_two_replaced_keys_again() {
 
 #[test]
 fn r6_replica_that_missed_a_replacement_refuses_a_snapshot_of_three_peers() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.kill_nodes(&[5]);
     replace_replica(&mut cluster, 6);
     check_false_state_is_refused(&mut cluster, &[2, 3, 4]);
@@ -81,7 +82,7 @@ fn r6_replica_that_missed_a_replacement_refuses_a_snapshot_of_three_peers() {
 
 #[test]
 fn r6_manifests_from_before_a_replacement_are_discarded() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.filter =
         Box::new(|_, receiver, message| receiver != 5 || !matches!(message, PeerMessage::Chunk(_)));
     restart_with_empty_disk(&mut cluster, 5);
@@ -101,12 +102,15 @@ fn r6_manifests_from_before_a_replacement_are_discarded() {
 
 #[test]
 fn r11_bundle_that_is_only_in_the_database_is_stored_with_the_keys_at_start() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     replace_replica(&mut cluster, 6);
-    let key = cluster.nodes[0]
-        .keys
+    let key = cluster.replicas[0]
+        .key_store
         .find_key(&cluster.bundle, ReplicaId(0));
-    cluster.nodes[0].keys = MemoryKeyStore::new(key.unwrap());
+    cluster.replicas[0].key_store = MemoryKeyStore::new(key.unwrap());
     cluster.start_nodes(&[0]);
-    assert_eq!(cluster.nodes[0].keys.get_bundle().unwrap().epoch, Epoch(1));
+    assert_eq!(
+        cluster.replicas[0].key_store.get_bundle().unwrap().epoch,
+        Epoch(1)
+    );
 }

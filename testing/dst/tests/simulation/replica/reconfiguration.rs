@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use qlease_core::{Epoch, ReplicaId, ReplicaKeys, SignatureSuite, SigningKey};
+use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{Command, ConfigurationChange};
 use qlease_replica::keys::{KeyStore, MemoryKeyStore};
 use qlease_replica::message::PeerMessage;
 use qlease_replica::storage::MemoryStorage;
 
-use crate::harness::{ALL, Cluster, create_revocation};
+use super::create_revocation;
 
 fn create_rotation(expected_version: u64) -> Command {
     Command::Configure {
@@ -27,24 +28,31 @@ fn withhold_two_closings(sender: usize, _: usize, message: &mut PeerMessage) -> 
 
 #[test]
 fn r11_rotation_erases_old_keys_and_hardly_interrupts_attestation() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let old_bundle = cluster.bundle.clone();
     cluster.decide_command(create_rotation(0));
     assert_eq!(cluster.bundle.epoch, Epoch(1));
-    for (node, old_keys) in cluster.nodes.iter().zip(&old_bundle.replicas) {
+    for ((replica, output), old_keys) in cluster
+        .replicas
+        .iter()
+        .zip(&cluster.outputs)
+        .zip(&old_bundle.replicas)
+    {
         assert!(
-            node.keys
+            replica
+                .key_store
                 .list_keys()
                 .iter()
                 .all(|key| *key.get_public_key() != old_keys.attestation_key)
         );
         assert!(
-            node.attestations
+            output
+                .attestations
                 .windows(2)
                 .all(|pair| pair[1].0 <= pair[0].0 + Duration::from_millis(60))
         );
         assert_eq!(
-            node.attestations.last().unwrap().1.get_statement().epoch,
+            output.attestations.last().unwrap().1.get_statement().epoch,
             Epoch(1)
         );
     }
@@ -52,7 +60,7 @@ fn r11_rotation_erases_old_keys_and_hardly_interrupts_attestation() {
 
 #[test]
 fn r11_receipt_delay_starts_after_five_closings_even_across_a_restart() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     // Each replica has its own closing and those of three peers.
     cluster.filter = Box::new(|sender, receiver, message| {
         !matches!(message, PeerMessage::Closing(..)) || (receiver + 7 - sender) % 7 <= 3
@@ -60,7 +68,7 @@ fn r11_receipt_delay_starts_after_five_closings_even_across_a_restart() {
     let request = qlease_registry::Request::Submit(cluster.sign_command(create_rotation(0)));
     let id = cluster.send_request(&ALL, request.clone());
     cluster.wait_until(|cluster| cluster.list_responses(id).count() == 7);
-    let committed_at = cluster.now.wall;
+    let committed_at = cluster.get_time();
     cluster.run_millis(2000);
     assert_eq!(cluster.list_receipt_times(id), []);
 
@@ -84,13 +92,13 @@ fn r11_receipt_delay_starts_after_five_closings_even_across_a_restart() {
 
 #[test]
 fn r11_replicas_that_missed_three_epochs_recover_with_an_old_or_empty_disk() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.kill_nodes(&[5, 6]);
     for version in 0..3 {
         cluster.decide_command(create_rotation(version));
     }
-    cluster.nodes[6].storage = MemoryStorage::default();
-    let restarted_at = cluster.now.wall;
+    cluster.replicas[6].disk.contents = MemoryStorage::default();
+    let restarted_at = cluster.get_time();
     cluster.start_nodes(&[5, 6]);
     cluster.wait_until_attesting(&[5, 6]);
     for index in [5, 6] {
@@ -105,7 +113,7 @@ fn r11_replicas_that_missed_three_epochs_recover_with_an_old_or_empty_disk() {
 
 #[test]
 fn r11_replaced_replica_closes_its_epoch_and_its_successor_joins() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let [identity_key, attestation_key] =
         [1, 2].map(|byte| SigningKey::from_seed(SignatureSuite::default(), [byte; 32]));
     let keys = ReplicaKeys {
@@ -129,11 +137,11 @@ fn r11_replaced_replica_closes_its_epoch_and_its_successor_joins() {
             .contains("identity key is not in the trust bundle")
     );
 
-    let node = &mut cluster.nodes[6];
-    node.options.identity_key = identity_key;
-    node.options.trust_bundle = cluster.bundle.clone();
-    node.keys = MemoryKeyStore::new(attestation_key);
-    node.storage = MemoryStorage::default();
+    let replica = &mut cluster.replicas[6];
+    replica.options.identity_key = identity_key;
+    replica.options.trust_bundle = cluster.bundle.clone();
+    replica.key_store = MemoryKeyStore::new(attestation_key);
+    replica.disk.contents = MemoryStorage::default();
     cluster.start_nodes(&[6]);
     cluster.wait_until_attesting(&[6]);
     cluster.kill_nodes(&[0, 1]);
@@ -143,7 +151,7 @@ fn r11_replaced_replica_closes_its_epoch_and_its_successor_joins() {
 #[test]
 fn r11_replica_that_crosses_the_change_by_snapshot_supplies_the_fifth_closing() {
     for loses_disk in [false, true] {
-        let mut cluster = Cluster::with_options(|options| options.retained_block_count = 1);
+        let mut cluster = ReplicaCluster::with_options(|options| options.retained_block_count = 1);
         cluster.kill_nodes(&[6]);
         cluster.decide_command(create_revocation(0));
         cluster.filter = Box::new(withhold_two_closings);
@@ -151,7 +159,7 @@ fn r11_replica_that_crosses_the_change_by_snapshot_supplies_the_fifth_closing() 
         cluster.run_millis(1000);
         assert!(cluster.get_status(3).attestation_stop_reason.is_some());
         if loses_disk {
-            cluster.nodes[6].storage = MemoryStorage::default();
+            cluster.replicas[6].disk.contents = MemoryStorage::default();
         }
         cluster.start_nodes(&[6]);
         cluster.wait_until_attesting(&ALL);

@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use qlease_core::{SignatureSuite, SigningKey, SiteId};
+use qlease_dst::{ALL, ReplicaCluster};
+use qlease_fixtures::create_site_enrolment;
 use qlease_registry::{
     Command, ConfigurationChange, Operator, Query, Rejection, Request, Response, Role,
 };
 
-use crate::harness::{ALL, Cluster, create_revocation, create_site_enrolment};
+use super::create_revocation;
 
 const RECEIPT_DELAY: Duration = Duration::from_millis(700);
 
 /// Adds a second operator as the first configuration change, and returns its key.
-pub(crate) fn add_operator(cluster: &mut Cluster, role: Role) -> SigningKey {
+pub(crate) fn add_operator(cluster: &mut ReplicaCluster, role: Role) -> SigningKey {
     let key = SigningKey::from_seed(SignatureSuite::default(), [1; 32]);
     let change = ConfigurationChange::AddOperator(Operator {
         name: "second".into(),
@@ -28,7 +30,7 @@ pub(crate) fn add_operator(cluster: &mut Cluster, role: Role) -> SigningKey {
 
 #[test]
 fn r2_receipt_follows_the_commit_by_the_receipt_delay() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let id = cluster.submit_command(&ALL, create_revocation(0));
     cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 7);
     let responses: Vec<_> = cluster.list_responses(id).collect();
@@ -47,11 +49,11 @@ fn r2_receipt_follows_the_commit_by_the_receipt_delay() {
 
 #[test]
 fn r2_delay_starts_again_after_a_restart() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let request = Request::Submit(cluster.sign_command(create_revocation(0)));
     cluster.send_request(&ALL, request.clone());
     cluster.run_millis(600);
-    let (height, restarted_at) = (cluster.get_status(0).height, cluster.now.wall);
+    let (height, restarted_at) = (cluster.get_status(0).height, cluster.get_time());
     cluster.start_nodes(&ALL);
     let id = cluster.send_request(&ALL, request);
     cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 7);
@@ -70,7 +72,7 @@ fn r2_delay_starts_again_after_a_restart() {
 
 #[test]
 fn r8_decision_sent_to_one_replica_commits() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let index = usize::from(cluster.get_status(0).proposer.unwrap().0 + 3) % 7;
     let id = cluster.submit_command(&[index], create_revocation(0));
     assert!(
@@ -81,7 +83,7 @@ fn r8_decision_sent_to_one_replica_commits() {
 
 #[test]
 fn r8_revocation_is_proposed_before_waiting_enrolments() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let enrolment_ids = [1, 2, 3, 4, 5].map(|batch| {
         cluster.submit_command(
             &ALL,
@@ -95,7 +97,7 @@ fn r8_revocation_is_proposed_before_waiting_enrolments() {
 
 #[test]
 fn unknown_operator_is_rejected_and_changes_nothing() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let height = cluster.get_status(0).height;
     cluster.operator_key = SigningKey::from_seed(SignatureSuite::default(), [1; 32]);
     let expected = Response::Rejected(Rejection::UnknownOperator(
@@ -121,7 +123,7 @@ fn unknown_operator_is_rejected_and_changes_nothing() {
 
 #[test]
 fn knowing_a_decision_does_not_entitle_an_unknown_key_to_receipts() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let signed = cluster.sign_command(create_revocation(0));
     cluster.send_request(&ALL, Request::Submit(signed.clone()));
     cluster.operator_key = SigningKey::from_seed(SignatureSuite::default(), [1; 32]);
@@ -139,7 +141,7 @@ fn knowing_a_decision_does_not_entitle_an_unknown_key_to_receipts() {
 
 #[test]
 fn administrator_who_removed_their_own_key_can_repeat_the_submission() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     add_operator(&mut cluster, Role::Administrator);
     let change = ConfigurationChange::RemoveOperator(
         cluster.operator_key.get_public_key().compute_fingerprint(),
@@ -156,7 +158,7 @@ fn administrator_who_removed_their_own_key_can_repeat_the_submission() {
 
 #[test]
 fn r3_applied_decision_is_not_rejected_when_its_submitter_was_removed() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let second_key = add_operator(&mut cluster, Role::Administrator);
     let change =
         ConfigurationChange::RemoveOperator(second_key.get_public_key().compute_fingerprint());
@@ -180,7 +182,7 @@ fn r3_applied_decision_is_not_rejected_when_its_submitter_was_removed() {
 
 #[test]
 fn r8_operator_who_floods_the_mempool_blocks_neither_revocations_nor_their_removal() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let flood_key = add_operator(
         &mut cluster,
         Role::SiteOperator(vec![SiteId::from_name("south")]),
@@ -216,7 +218,7 @@ fn r8_operator_who_floods_the_mempool_blocks_neither_revocations_nor_their_remov
 
 #[test]
 fn r8_removals_are_proposed_before_a_backlog_that_fills_every_block() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let key = add_operator(&mut cluster, Role::Viewer);
     let change = ConfigurationChange::RemoveOperator(key.get_public_key().compute_fingerprint());
     let mut last_enrolment_id = 0;

@@ -2,6 +2,7 @@
 
 use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest};
 use qlease_core::{Digest, Epoch, SiteId};
+use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{
     ClientRequest, Command, EntryError, GatewayKey, GatewayKeyChange, Outcome, Query, Request,
     Response,
@@ -9,7 +10,7 @@ use qlease_registry::{
 use qlease_replica::storage::MemoryStorage;
 use qlease_replica::{ClientId, ConnectionId, LinkId};
 
-use crate::harness::{ALL, Cluster, create_enrolment};
+use super::create_enrolment;
 
 const NO_KEY: Digest = Digest::ZERO;
 const FIRST_KEY: Digest = Digest([1; 32]);
@@ -36,7 +37,7 @@ fn create_withdrawal(fingerprints: &[Digest]) -> Command {
 }
 
 /// Sends every kind of feed request to replica 0.
-fn request_feed(cluster: &mut Cluster, key_hash: Digest, site_name: &str) {
+fn request_feed(cluster: &mut ReplicaCluster, key_hash: Digest, site_name: &str) {
     for request in [
         FeedRequest::Subscribe {
             site: SiteId::from_name(site_name),
@@ -52,16 +53,21 @@ fn request_feed(cluster: &mut Cluster, key_hash: Digest, site_name: &str) {
 }
 
 /// Runs for several attestation intervals, and removes what the subscribers have received.
-fn take_messages(cluster: &mut Cluster, key_hash: Digest) -> Vec<FeedMessage> {
+fn take_messages(cluster: &mut ReplicaCluster, key_hash: Digest) -> Vec<FeedMessage> {
     cluster.run_millis(200);
-    let messages = cluster.nodes[0].subscriber_messages.drain(..);
+    let messages = cluster.outputs[0].subscriber_messages.drain(..);
     messages
         .filter_map(|(receiver, message)| (receiver == key_hash).then_some(message))
         .collect()
 }
 
 #[track_caller]
-fn assert_refused(cluster: &mut Cluster, key_hash: Digest, site_name: &str, expected: FeedRefusal) {
+fn assert_refused(
+    cluster: &mut ReplicaCluster,
+    key_hash: Digest,
+    site_name: &str,
+    expected: FeedRefusal,
+) {
     request_feed(cluster, key_hash, site_name);
     assert_eq!(
         take_messages(cluster, key_hash),
@@ -70,7 +76,7 @@ fn assert_refused(cluster: &mut Cluster, key_hash: Digest, site_name: &str, expe
 }
 
 #[track_caller]
-fn assert_served(cluster: &mut Cluster, key_hash: Digest) {
+fn assert_served(cluster: &mut ReplicaCluster, key_hash: Digest) {
     request_feed(cluster, key_hash, "north");
     let messages = take_messages(cluster, key_hash);
     assert!(
@@ -85,20 +91,20 @@ fn assert_served(cluster: &mut Cluster, key_hash: Digest) {
     );
 }
 
-fn is_rejected(cluster: &mut Cluster, key_hash: Digest, request: Request) -> bool {
+fn is_rejected(cluster: &mut ReplicaCluster, key_hash: Digest, request: Request) -> bool {
     let request = ClientRequest {
         id: u64::MAX,
         request,
     };
     cluster.deliver_message(0, LinkId::Client(create_client(key_hash)), &request);
-    let (_, message) = cluster.nodes[0].responses.pop().unwrap();
+    let (_, message) = cluster.outputs[0].responses.pop().unwrap();
     assert_eq!(message.id, request.id);
     matches!(message.response, Response::Rejected(_))
 }
 
 #[test]
 fn nothing_is_readable_without_a_key_of_the_site() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.decide_command(create_addition("south", &[FIRST_KEY]));
     for (key_hash, expected) in [
         (NO_KEY, FeedRefusal::UnknownKey),
@@ -120,7 +126,7 @@ fn nothing_is_readable_without_a_key_of_the_site() {
         }
     }
     cluster.decide_command(create_enrolment(1));
-    assert_eq!(cluster.nodes[0].subscriber_messages, []);
+    assert_eq!(cluster.outputs[0].subscriber_messages, []);
 
     request_feed(&mut cluster, FIRST_KEY, "south");
     take_messages(&mut cluster, FIRST_KEY);
@@ -129,7 +135,7 @@ fn nothing_is_readable_without_a_key_of_the_site() {
 
 #[test]
 fn subscription_starts_with_the_addition_and_ends_with_the_withdrawal() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     assert_refused(&mut cluster, FIRST_KEY, "north", FeedRefusal::UnknownKey);
     cluster.decide_command(create_addition("north", &[FIRST_KEY, SECOND_KEY]));
     let messages = take_messages(&mut cluster, FIRST_KEY);
@@ -152,13 +158,13 @@ fn subscription_starts_with_the_addition_and_ends_with_the_withdrawal() {
 #[test]
 fn replica_with_an_old_or_empty_disk_sends_a_withdrawn_key_no_later_grant() {
     for is_disk_empty in [false, true] {
-        let mut cluster = Cluster::new();
+        let mut cluster = ReplicaCluster::start();
         cluster.decide_command(create_addition("north", &[FIRST_KEY, SECOND_KEY]));
         cluster.kill_nodes(&[0]);
         cluster.decide_command(create_withdrawal(&[FIRST_KEY]));
         cluster.decide_command(create_enrolment(1));
         if is_disk_empty {
-            cluster.nodes[0].storage = MemoryStorage::default();
+            cluster.replicas[0].disk.contents = MemoryStorage::default();
         }
         cluster.start_nodes(&[0]);
         request_feed(&mut cluster, FIRST_KEY, "north");
@@ -177,7 +183,7 @@ fn replica_with_an_old_or_empty_disk_sends_a_withdrawn_key_no_later_grant() {
 
 #[test]
 fn change_with_one_invalid_key_changes_no_key() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let new_key = Digest([3; 32]);
     cluster.decide_command(create_addition("north", &[FIRST_KEY, SECOND_KEY]));
     cluster.decide_command(create_withdrawal(&[FIRST_KEY]));

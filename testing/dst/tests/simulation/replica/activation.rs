@@ -2,6 +2,7 @@
 
 use qlease_consensus::{CommittedBlock, Tip};
 use qlease_core::codec;
+use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{
     Command, ConfigurationChange, Genesis, LimitScope, Registry, Response, RulesVersion,
 };
@@ -9,7 +10,7 @@ use qlease_replica::initialize_storage;
 use qlease_replica::message::{Payload, PeerMessage};
 use qlease_replica::storage::{MemoryStorage, Storage, Table, Write};
 
-use crate::harness::{ALL, Cluster, create_enrolment, create_revocation};
+use super::{create_enrolment, create_revocation};
 
 const ACTIVATION: Command = Command::Configure {
     expected_version: 0,
@@ -17,17 +18,17 @@ const ACTIVATION: Command = Command::Configure {
 };
 
 /// Starts a cluster of rules version 1 in which `old_indexes` report no later version.
-fn start_cluster(old_indexes: &'static [usize]) -> Cluster {
-    let mut cluster = Cluster::new();
+fn start_cluster(old_indexes: &'static [usize]) -> ReplicaCluster {
+    let mut cluster = ReplicaCluster::start();
     let genesis = Genesis {
         rules_version: RulesVersion::V1,
         ..read_registry(&cluster, 0).get_genesis().clone()
     };
     cluster.kill_nodes(&ALL);
     cluster.run_millis(10);
-    for node in &mut cluster.nodes {
-        node.storage = MemoryStorage::default();
-        initialize_storage(&mut node.storage, &genesis).unwrap();
+    for replica in &mut cluster.replicas {
+        replica.disk.contents = MemoryStorage::default();
+        initialize_storage(&mut replica.disk.contents, &genesis).unwrap();
     }
     cluster.filter = Box::new(move |sender, receiver, message| {
         let is_old = |index| old_indexes.contains(&index);
@@ -47,11 +48,11 @@ fn start_cluster(old_indexes: &'static [usize]) -> Cluster {
     cluster
 }
 
-fn read_registry(cluster: &Cluster, index: usize) -> Registry {
+fn read_registry(cluster: &ReplicaCluster, index: usize) -> Registry {
     Registry::restore(cluster.read_table(index, Table::State)).unwrap()
 }
 
-fn read_blocks(cluster: &Cluster, index: usize) -> Vec<CommittedBlock> {
+fn read_blocks(cluster: &ReplicaCluster, index: usize) -> Vec<CommittedBlock> {
     let values = cluster.read_table(index, Table::Blocks).into_values();
     values
         .map(|value| codec::decode(&value, usize::MAX).unwrap())
@@ -122,7 +123,7 @@ fn a_replica_that_applied_the_activation_as_empty_follows_only_after_its_upgrade
         ),
         Write::Put(Table::Chain, b"tip".into(), codec::encode(&tip)),
     ]);
-    cluster.nodes[6].storage.commit(writes).unwrap();
+    cluster.replicas[6].disk.contents.commit(writes).unwrap();
     assert_eq!(successor.height, tip.next_height());
     assert_ne!(successor.parent, tip.digest);
 
@@ -142,8 +143,9 @@ fn a_proposer_cannot_commit_a_decision_that_the_previous_release_cannot_decode()
     let mut cluster = start_cluster(&[6]);
     let proposer = usize::from(cluster.get_status(0).proposer.unwrap().0);
     cluster.kill_nodes(&[proposer]);
-    cluster.nodes[proposer]
-        .storage
+    cluster.replicas[proposer]
+        .disk
+        .contents
         .commit(vec![Write::Put(Table::State, key, value)])
         .unwrap();
     cluster.start_nodes(&[proposer]);

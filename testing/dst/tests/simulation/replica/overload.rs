@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_consensus::{Block, Claim, Message, SignedStatement, Statement, ValidatorSet};
-use qlease_core::fixtures::take_verification_count;
 use qlease_core::{SigningKey, SiteId, codec};
+use qlease_dst::{ALL, ReplicaCluster};
+use qlease_fixtures::create_site_enrolment;
+use qlease_fixtures::take_verification_count;
 use qlease_registry::{Command, ConfigurationChange, Request, Response, Role, SignedDecision};
 use qlease_replica::message::{Nonce, Payload, PeerMessage};
 
-use crate::decisions::add_operator;
-use crate::harness::{ALL, Cluster, create_enrolment, create_revocation, create_site_enrolment};
+use super::decisions::add_operator;
+use super::{create_enrolment, create_revocation};
 
-fn add_south_operator(cluster: &mut Cluster) -> SigningKey {
+fn add_south_operator(cluster: &mut ReplicaCluster) -> SigningKey {
     add_operator(
         cluster,
         Role::SiteOperator(vec![SiteId::from_name("south")]),
@@ -23,7 +25,7 @@ fn add_south_operator(cluster: &mut Cluster) -> SigningKey {
 
 /// Signs, with `key`, a decision that revokes the robot `robot_index` `entry_count` times.
 fn sign_revocations(
-    cluster: &mut Cluster,
+    cluster: &mut ReplicaCluster,
     key: &SigningKey,
     robot_index: u32,
     entry_count: usize,
@@ -36,14 +38,18 @@ fn sign_revocations(
     decision.sign(key)
 }
 
-fn is_committed(cluster: &Cluster, id: u64) -> bool {
+fn is_committed(cluster: &ReplicaCluster, id: u64) -> bool {
     cluster
         .list_responses(id)
         .any(|(_, response)| matches!(response, Response::Committed(_)))
 }
 
 /// Returns the number of blocks until `command` commits.
-fn count_blocks_until_committed(cluster: &mut Cluster, indexes: &[usize], command: Command) -> u64 {
+fn count_blocks_until_committed(
+    cluster: &mut ReplicaCluster,
+    indexes: &[usize],
+    command: Command,
+) -> u64 {
     let first_height = cluster.get_status(6).height.0;
     let id = cluster.submit_command(indexes, command);
     cluster.wait_until(|cluster| is_committed(cluster, id));
@@ -58,9 +64,12 @@ fn create_rotation() -> Command {
 }
 
 /// Lets the current proposer, whose index it returns, change each payload that it sends.
-fn rewrite_payloads(cluster: &mut Cluster, rewrite: impl Fn(u64, &mut Payload) + 'static) -> usize {
+fn rewrite_payloads(
+    cluster: &mut ReplicaCluster,
+    rewrite: impl Fn(u64, &mut Payload) + 'static,
+) -> usize {
     let proposer = usize::from(cluster.get_status(6).proposer.unwrap().0);
-    let key = cluster.nodes[proposer].options.identity_key.clone();
+    let key = cluster.replicas[proposer].options.identity_key.clone();
     let mut bundle = cluster.bundle.clone();
     cluster.filter = Box::new(move |sender, _, message| {
         let (statement, block) = match message {
@@ -101,7 +110,7 @@ fn rewrite_payloads(cluster: &mut Cluster, rewrite: impl Fn(u64, &mut Payload) +
 /// Drops the messages that `is_dropped` accepts, and counts those from replica 0 to replica 1 that
 /// `is_counted` accepts.
 fn count_messages(
-    cluster: &mut Cluster,
+    cluster: &mut ReplicaCluster,
     is_dropped: fn(usize, &PeerMessage) -> bool,
     is_counted: fn(&PeerMessage) -> bool,
 ) -> Rc<Cell<u32>> {
@@ -118,7 +127,7 @@ fn count_messages(
 
 /// Asserts that a stalled cluster repeats a message about every 2 s, and verifies no repetition.
 #[track_caller]
-fn assert_backoff(cluster: &mut Cluster, message_count: &Cell<u32>) {
+fn assert_backoff(cluster: &mut ReplicaCluster, message_count: &Cell<u32>) {
     cluster.run_millis(4000);
     message_count.set(0);
     take_verification_count();
@@ -127,9 +136,9 @@ fn assert_backoff(cluster: &mut Cluster, message_count: &Cell<u32>) {
     assert!((4..=5).contains(&message_count.get()), "{message_count:?}");
 }
 
-/// The gateway of the harness verifies a signature whenever a hash chain starts.
-fn create_cluster_with_long_chains() -> Cluster {
-    Cluster::with_options(|options| {
+/// The scripted gateway verifies a signature whenever a hash chain starts.
+fn create_cluster_with_long_chains() -> ReplicaCluster {
+    ReplicaCluster::with_options(|options| {
         options.schedule = qlease_replica::AttestationSchedule::new(50, 200_000)
     })
 }
@@ -184,7 +193,7 @@ fn repeated_requests_for_a_decision_back_off() {
 #[test]
 fn backoff_does_not_delay_the_commit_after_an_outage() {
     for outage_ms in [10_000, 11_000] {
-        let mut cluster = Cluster::new();
+        let mut cluster = ReplicaCluster::start();
         cluster.filter = Box::new(|_, _, _| false);
         let id = cluster.submit_command(&ALL, create_enrolment(1));
         cluster.run_millis(outage_ms);
@@ -196,7 +205,7 @@ fn backoff_does_not_delay_the_commit_after_an_outage() {
 
 #[test]
 fn r8_backlog_of_one_author_delays_no_other_decision() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let key = add_south_operator(&mut cluster);
     let mut last_id = 0;
     for _ in 0..40 {
@@ -215,7 +224,7 @@ fn r8_backlog_of_one_author_delays_no_other_decision() {
 
 #[test]
 fn r8_backlog_of_one_author_does_not_keep_a_revocation_from_being_forwarded() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let key = add_south_operator(&mut cluster);
     cluster.filter = Box::new(|_, _, message| !matches!(message, PeerMessage::Consensus(_)));
     for _ in 0..200 {
@@ -234,7 +243,7 @@ fn r8_backlog_of_one_author_does_not_keep_a_revocation_from_being_forwarded() {
 
 #[test]
 fn r8_proposer_that_fills_its_blocks_from_one_author_is_replaced() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let key = add_south_operator(&mut cluster);
     // Each payload is full, and no other replica holds its decisions.
     let payloads = Vec::from_iter(
@@ -258,14 +267,14 @@ fn r8_proposer_that_fills_its_blocks_from_one_author_is_replaced() {
     });
     // All replicas pause between two blocks until the revocation is overdue.
     first_full_height.set(height + 1);
-    cluster.now = cluster.now + Duration::from_millis(600);
+    cluster.pause_all_nodes(Duration::from_millis(600));
     cluster.wait_until(|cluster| cluster.get_status(6).height.0 > height);
     assert!(is_committed(&cluster, id));
 }
 
 #[test]
 fn r8_deadline_covers_a_revocation_that_becomes_effective_behind_a_backlog() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let key = add_south_operator(&mut cluster);
     // Only replica 6 holds the revocations, so they stay pending.
     cluster.filter = Box::new(|_, _, message| !matches!(message, PeerMessage::GetDecisions(_)));
@@ -295,7 +304,7 @@ fn r8_deadline_covers_a_revocation_that_becomes_effective_behind_a_backlog() {
 
 #[test]
 fn r11_proposer_that_omits_key_registrations_is_replaced() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let proposer = rewrite_payloads(&mut cluster, |_, payload| payload.key_registrations.clear());
     cluster.decide_command(create_rotation());
     cluster.run_millis(1000);
@@ -311,7 +320,7 @@ fn r11_proposer_that_omits_key_registrations_is_replaced() {
 
 #[test]
 fn peer_that_shows_each_replica_another_nonce_rarely_replaces_a_correct_proposer() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let rounds = Rc::new(RefCell::new(Vec::new()));
     let (filter_rounds, mut nonce_count) = (rounds.clone(), 0u128);
     cluster.filter = Box::new(move |sender, _, message| {
@@ -337,7 +346,7 @@ fn peer_that_shows_each_replica_another_nonce_rarely_replaces_a_correct_proposer
 /// Returns whether replica 0 accuses replica 6 after every second heartbeat of `duration_ms` had an
 /// earlier session. Steady commits make heartbeats frequent, as in a burst of retransmissions.
 fn is_accused_after_alternation(duration_ms: u32) -> bool {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let mut is_earlier_session = false;
     cluster.filter = Box::new(move |sender, receiver, message| {
         if let (6, 0, PeerMessage::Heartbeat(heartbeat)) = (sender, receiver, message) {

@@ -5,13 +5,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qlease_core::{Height, WallTime};
+use qlease_dst::{ALL, ReplicaCluster};
+use qlease_fixtures::create_site_enrolment;
 use qlease_registry::{Query, Request, Response};
 use qlease_replica::message::PeerMessage;
 use qlease_replica::storage::{MemoryStorage, Table};
 
-use crate::harness::{ALL, Cluster, create_enrolment, create_revocation, create_site_enrolment};
+use super::{create_enrolment, create_revocation};
 
-fn commit_enrolments(cluster: &mut Cluster, count: u32) {
+fn commit_enrolments(cluster: &mut ReplicaCluster, count: u32) {
     for robot_index in 1..=count {
         let id = cluster.submit_command(&ALL, create_enrolment(robot_index));
         cluster.wait_until(|cluster| cluster.list_responses(id).count() >= 5);
@@ -19,7 +21,7 @@ fn commit_enrolments(cluster: &mut Cluster, count: u32) {
 }
 
 /// Waits until node 6 attests, and checks that it never attested an old header after `since`.
-fn check_first_attestation_is_current(cluster: &mut Cluster, since: WallTime) {
+fn check_first_attestation_is_current(cluster: &mut ReplicaCluster, since: WallTime) {
     cluster.wait_until_attesting(&[6]);
     assert_eq!(
         cluster.list_attestations(6, since)[0]
@@ -30,7 +32,7 @@ fn check_first_attestation_is_current(cluster: &mut Cluster, since: WallTime) {
 }
 
 /// Restarts node 6 with `storage`, and checks that status replies alone do not let it sign.
-fn check_rejoining_needs_a_block(mut cluster: Cluster, storage: MemoryStorage) {
+fn check_rejoining_needs_a_block(mut cluster: ReplicaCluster, storage: MemoryStorage) {
     let vote_count = Rc::new(Cell::new(0));
     let counter = vote_count.clone();
     cluster.filter = Box::new(move |sender, _, message| {
@@ -38,8 +40,8 @@ fn check_rejoining_needs_a_block(mut cluster: Cluster, storage: MemoryStorage) {
         counter.update(|count| count + u32::from(is_consensus && sender == 6));
         !is_consensus
     });
-    let restarted_at = cluster.now.wall;
-    cluster.nodes[6].storage = storage;
+    let restarted_at = cluster.get_time();
+    cluster.replicas[6].disk.contents = storage;
     cluster.start_nodes(&[6]);
     cluster.wait_until(|cluster| cluster.get_status(6).height == cluster.get_status(0).height);
     cluster.run_millis(2000);
@@ -57,28 +59,28 @@ fn check_rejoining_needs_a_block(mut cluster: Cluster, storage: MemoryStorage) {
 
 #[test]
 fn r6_empty_disk_signs_nothing_before_its_nonce_commits() {
-    check_rejoining_needs_a_block(Cluster::new(), MemoryStorage::default());
+    check_rejoining_needs_a_block(ReplicaCluster::start(), MemoryStorage::default());
 }
 
 #[test]
 fn r6_rolled_back_disk_is_detected() {
-    let mut cluster = Cluster::new();
-    let old_storage = cluster.nodes[6].storage.copy_contents();
+    let mut cluster = ReplicaCluster::start();
+    let old_storage = cluster.replicas[6].disk.contents.copy_contents();
     cluster.decide_command(create_revocation(0));
     check_rejoining_needs_a_block(cluster, old_storage);
 }
 
 #[test]
 fn r6_copy_of_another_replicas_disk_is_detected() {
-    let cluster = Cluster::new();
-    let foreign_storage = cluster.nodes[2].storage.copy_contents();
+    let cluster = ReplicaCluster::start();
+    let foreign_storage = cluster.replicas[2].disk.contents.copy_contents();
     check_rejoining_needs_a_block(cluster, foreign_storage);
 }
 
 #[test]
 fn r6_three_replies_do_not_end_recovery() {
-    let mut cluster = Cluster::new();
-    let restarted_at = cluster.now.wall;
+    let mut cluster = ReplicaCluster::start();
+    let restarted_at = cluster.get_time();
     cluster.kill_nodes(&ALL);
     cluster.start_nodes(&[0, 1, 2, 3]);
     cluster.run_millis(2000);
@@ -98,11 +100,11 @@ fn r6_three_replies_do_not_end_recovery() {
 fn r6_three_empty_disks_never_form_a_quorum() {
     const ERASED: [usize; 3] = [4, 5, 6];
     for restarted in [&ERASED[..], &ALL] {
-        let mut cluster = Cluster::new();
+        let mut cluster = ReplicaCluster::start();
         cluster.wait_until_tables_match(0, 6);
-        let (erased_at, height) = (cluster.now.wall, cluster.get_status(0).height);
+        let (erased_at, height) = (cluster.get_time(), cluster.get_status(0).height);
         let [.., intact_storage] =
-            ERASED.map(|index| std::mem::take(&mut cluster.nodes[index].storage));
+            ERASED.map(|index| std::mem::take(&mut cluster.replicas[index].disk.contents));
         cluster.start_nodes(restarted);
         let id = cluster.submit_command(&ALL, create_enrolment(1));
         cluster.run_millis(60_000);
@@ -114,7 +116,7 @@ fn r6_three_empty_disks_never_form_a_quorum() {
         }
 
         // With two empty disks, the same cluster recovers.
-        cluster.nodes[6].storage = intact_storage;
+        cluster.replicas[6].disk.contents = intact_storage;
         cluster.start_nodes(&[6]);
         cluster.wait_until_attesting(&ALL);
     }
@@ -122,7 +124,7 @@ fn r6_three_empty_disks_never_form_a_quorum() {
 
 #[test]
 fn restart_of_all_at_any_point_of_a_height_loses_nothing() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     for delay_ms in 0..12 {
         let request = Request::Submit(cluster.sign_command(create_enrolment(1 + delay_ms as u32)));
         cluster.send_request(&ALL, request.clone());
@@ -138,7 +140,7 @@ fn restart_of_all_at_any_point_of_a_height_loses_nothing() {
 
 #[test]
 fn r6_false_heights_marks_and_blocks_do_not_stall_recovery() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.kill_nodes(&[6]);
     commit_enrolments(&mut cluster, 100);
     cluster.filter = Box::new(|sender, receiver, message| {
@@ -157,10 +159,10 @@ fn r6_false_heights_marks_and_blocks_do_not_stall_recovery() {
         true
     });
     cluster.run_millis(100);
-    let (restarted_at, height) = (cluster.now.wall, cluster.get_status(3).height);
+    let (restarted_at, height) = (cluster.get_time(), cluster.get_status(3).height);
     cluster.start_nodes(&[6]);
     check_first_attestation_is_current(&mut cluster, restarted_at);
-    assert!(cluster.now.wall < restarted_at + Duration::from_millis(300));
+    assert!(cluster.get_time() < restarted_at + Duration::from_millis(300));
     let status = cluster.get_status(6);
     assert_eq!(
         status.height, height,
@@ -172,7 +174,7 @@ fn r6_false_heights_marks_and_blocks_do_not_stall_recovery() {
 #[test]
 fn pruned_blocks_are_replaced_by_a_snapshot_that_two_byzantine_replicas_cannot_falsify() {
     for corrupts_manifest in [false, true] {
-        let mut cluster = Cluster::with_options(|options| options.retained_block_count = 5);
+        let mut cluster = ReplicaCluster::with_options(|options| options.retained_block_count = 5);
         cluster.kill_nodes(&[6]);
         cluster.decide_command(create_site_enrolment("north", 100..10_100));
         commit_enrolments(&mut cluster, 10);
@@ -187,7 +189,7 @@ fn pruned_blocks_are_replaced_by_a_snapshot_that_two_byzantine_replicas_cannot_f
             }
             true
         });
-        let restarted_at = cluster.now.wall;
+        let restarted_at = cluster.get_time();
         cluster.start_nodes(&[6]);
         check_first_attestation_is_current(&mut cluster, restarted_at);
         cluster.run_millis(1500);
@@ -197,7 +199,7 @@ fn pruned_blocks_are_replaced_by_a_snapshot_that_two_byzantine_replicas_cannot_f
 
 #[test]
 fn replica_behind_the_pruned_log_restores_a_lost_quorum() {
-    let mut cluster = Cluster::with_options(|options| options.retained_block_count = 2);
+    let mut cluster = ReplicaCluster::with_options(|options| options.retained_block_count = 2);
     cluster.kill_nodes(&[6]);
     commit_enrolments(&mut cluster, 5);
     cluster.run_millis(100);
@@ -209,11 +211,11 @@ fn replica_behind_the_pruned_log_restores_a_lost_quorum() {
 
 #[test]
 fn crash_during_a_snapshot_transfer_only_restarts_it() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.filter = Box::new(
         |_, _, message| !matches!(message, PeerMessage::Chunk(chunk) if chunk.table == Table::Decisions),
     );
-    cluster.nodes[6].storage = MemoryStorage::default();
+    cluster.replicas[6].disk.contents = MemoryStorage::default();
     cluster.start_nodes(&[6]);
     cluster.wait_until(|cluster| !cluster.read_table(6, Table::Chain).is_empty());
     cluster.start_nodes(&[6]);
@@ -224,7 +226,7 @@ fn crash_during_a_snapshot_transfer_only_restarts_it() {
 
 #[test]
 fn peer_that_serves_one_block_at_a_time_does_not_slow_catch_up() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.kill_nodes(&[6]);
     commit_enrolments(&mut cluster, 100);
     cluster.run_millis(100);
@@ -241,7 +243,7 @@ fn peer_that_serves_one_block_at_a_time_does_not_slow_catch_up() {
 
 #[test]
 fn two_byzantine_replicas_and_an_empty_replica_do_not_make_a_current_replica_request_a_snapshot() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.filter = Box::new(|sender, _, message| {
         match (sender, message) {
             (0 | 1, PeerMessage::Heartbeat(heartbeat)) => {
@@ -256,7 +258,7 @@ fn two_byzantine_replicas_and_an_empty_replica_do_not_make_a_current_replica_req
         }
         true
     });
-    cluster.nodes[6].storage = MemoryStorage::default();
+    cluster.replicas[6].disk.contents = MemoryStorage::default();
     cluster.start_nodes(&[6]);
     cluster.run_millis(4000);
     cluster.wait_until_attesting(&[2, 3, 4, 5]);

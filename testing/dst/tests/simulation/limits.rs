@@ -3,6 +3,7 @@
 use anyhow::Result;
 use qlease_core::{Digest, SignatureSuite, SigningKey, SiteId};
 use qlease_dst::{Fault, Node, Setup, Simulation};
+use qlease_fixtures::create_enrol_action;
 use qlease_registry::limits::SITE_RETIRED_KEY_COUNT_MAX;
 use qlease_registry::{
     Command, ConfigurationChange, DECISION_ENTRY_COUNT_MAX, EntryError, LimitScope, Operator,
@@ -19,13 +20,11 @@ fn create_command(site_id: SiteId, actions: impl IntoIterator<Item = RobotAction
 
 /// The robot is revoked at once, because the checker knows no grant outside the fleet.
 fn create_enrolment(site_id: SiteId) -> Command {
-    let enrolment = RobotAction::Enrol {
-        expected_version: 0,
-        key_hash: Digest::compute("key", &site_id),
+    let enrolment = create_enrol_action(
+        Digest::compute("key", &site_id),
         site_id,
-        zones: Default::default(),
-        labels: Default::default(),
-    };
+        Default::default(),
+    );
     create_command(site_id, [enrolment, RobotAction::Revoke])
 }
 

@@ -5,22 +5,24 @@ use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{Digest, Epoch, SiteId};
+use qlease_dst::{ALL, ReplicaCluster};
+use qlease_fixtures::create_site_enrolment;
 use qlease_replica::AttestationSchedule;
 use qlease_replica::message::PeerMessage;
 
-use crate::harness::{ALL, Cluster, create_revocation, create_site_enrolment};
+use super::create_revocation;
 
-fn block_consensus(cluster: &mut Cluster) {
+fn block_consensus(cluster: &mut ReplicaCluster) {
     cluster.filter = Box::new(|_, _, message| !matches!(message, PeerMessage::Consensus(_)));
 }
 
 #[test]
 fn r1_expiry_is_at_most_one_interval_short_of_the_lease_duration() {
     for chain_duration_ms in [0, 1000] {
-        let mut cluster = Cluster::with_options(|options| {
+        let mut cluster = ReplicaCluster::with_options(|options| {
             options.schedule = AttestationSchedule::new(50, chain_duration_ms)
         });
-        let start = cluster.now.wall;
+        let start = cluster.get_time();
         cluster.run_millis(3000);
         for index in ALL {
             let attestations = cluster.list_attestations(index, start);
@@ -32,7 +34,7 @@ fn r1_expiry_is_at_most_one_interval_short_of_the_lease_duration() {
                 (attestations.len(), signature_count),
                 (60, if chain_duration_ms == 0 { 60 } else { 3 })
             );
-            for (sent_at, attestation) in &cluster.nodes[index].attestations {
+            for (sent_at, attestation) in &cluster.outputs[index].attestations {
                 let remaining_us = attestation
                     .get_expiry()
                     .saturating_duration_since(*sent_at)
@@ -48,15 +50,16 @@ fn r1_expiry_is_at_most_one_interval_short_of_the_lease_duration() {
 
 #[test]
 fn sites_tick_at_different_instants_on_which_all_replicas_agree() {
-    let mut cluster =
-        Cluster::with_options(|options| options.schedule = AttestationSchedule::new(200, 2000));
+    let mut cluster = ReplicaCluster::with_options(|options| {
+        options.schedule = AttestationSchedule::new(200, 2000)
+    });
     let offsets = ["north", "south"].map(|name| {
         let (site, epoch) = (SiteId::from_name(name), Epoch(0));
         cluster.reconnect_gateway(site);
         for index in ALL {
             cluster.send_feed_request(index, FeedRequest::Subscribe { site, epoch });
         }
-        let start = cluster.now.wall;
+        let start = cluster.get_time();
         cluster.run_millis(1000);
         ALL.into_iter()
             .flat_map(|index| cluster.list_attestations(index, start))
@@ -69,7 +72,7 @@ fn sites_tick_at_different_instants_on_which_all_replicas_agree() {
 
 /// Commits 200 revocations in one block that replica 6 does not receive, and runs for 100 ms more.
 /// Returns the last request's ID and the header before the block.
-fn commit_large_block_without_one_replica(cluster: &mut Cluster) -> (u64, Digest) {
+fn commit_large_block_without_one_replica(cluster: &mut ReplicaCluster) -> (u64, Digest) {
     let old_header = cluster.get_attested_header(0);
     cluster.filter = Box::new(|_, receiver, message| {
         receiver != 6 || matches!(message, PeerMessage::ClockReply { .. })
@@ -88,7 +91,7 @@ fn commit_large_block_without_one_replica(cluster: &mut Cluster) -> (u64, Digest
 
 #[test]
 fn replicas_change_to_the_headers_of_a_large_block_together() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let (_, old_header) = commit_large_block_without_one_replica(&mut cluster);
     cluster.remove_filter();
     cluster.start_nodes(&[6]);
@@ -102,11 +105,11 @@ fn replicas_change_to_the_headers_of_a_large_block_together() {
 
 #[test]
 fn r2_receipt_delay_starts_after_the_wait_for_a_slow_replica() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let (id, old_header) = commit_large_block_without_one_replica(&mut cluster);
     let wait = cluster.wait_until(|cluster| cluster.get_attested_header(0) != old_header);
     assert!(wait <= Duration::from_millis(500), "{wait:?}");
-    let changed_at = cluster.now.wall;
+    let changed_at = cluster.get_time();
     cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 6);
     assert!(
         cluster.list_receipt_times(id)[0] >= changed_at + cluster.bundle.timing.get_receipt_delay()
@@ -115,13 +118,13 @@ fn r2_receipt_delay_starts_after_the_wait_for_a_slow_replica() {
 
 #[test]
 fn r1_old_header_is_never_extended_after_a_commit() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let (old_header, old_height) = (cluster.get_attested_header(0), cluster.get_status(0).height);
     cluster.submit_command(&ALL, create_revocation(0));
     cluster.wait_until(|cluster| cluster.get_status(0).height > old_height);
     let new_header = cluster.get_attested_header(0);
     assert_ne!(new_header, old_header);
-    let committed_at = cluster.now.wall;
+    let committed_at = cluster.get_time();
     cluster.run_millis(500);
     let headers: Vec<_> = cluster
         .list_attestations(0, committed_at)
@@ -133,9 +136,10 @@ fn r1_old_header_is_never_extended_after_a_commit() {
 
 #[test]
 fn site_snapshot_ends_with_the_attested_header() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.send_feed_request(0, FeedRequest::GetSnapshot);
-    let Some(FeedMessage::Snapshot(snapshot)) = cluster.nodes[0].other_feed_messages.last() else {
+    let Some(FeedMessage::Snapshot(snapshot)) = cluster.outputs[0].other_feed_messages.last()
+    else {
         panic!("expected a snapshot")
     };
     assert_eq!((snapshot.headers.len(), snapshot.grants.len()), (2, 1));
@@ -148,35 +152,35 @@ fn site_snapshot_ends_with_the_attested_header() {
 #[test]
 fn r7_stepped_clock_signs_no_attestation_or_time_until_it_is_corrected() {
     for step in [Duration::from_millis(250), Duration::from_secs(3600)] {
-        let mut cluster = Cluster::new();
-        let (stepped_at, nonce_root) = (cluster.now.wall, Digest([7; 32]));
-        cluster.nodes[3].clock_offset = step;
-        cluster.nodes[3].other_feed_messages.clear();
+        let mut cluster = ReplicaCluster::start();
+        let (stepped_at, nonce_root) = (cluster.get_time(), Digest([7; 32]));
+        cluster.set_clock_offset(3, step);
+        cluster.outputs[3].other_feed_messages.clear();
         cluster.send_feed_request(3, FeedRequest::GetTime { nonce_root });
         cluster.run_millis(2000);
         assert_eq!(cluster.list_attestations(3, stepped_at), []);
-        assert_eq!(cluster.nodes[3].other_feed_messages, []);
+        assert_eq!(cluster.outputs[3].other_feed_messages, []);
 
-        cluster.nodes[3].clock_offset = Duration::ZERO;
+        cluster.set_clock_offset(3, Duration::ZERO);
         cluster.wait_until_attesting(&[3]);
-        let [FeedMessage::Time { time, .. }] = &cluster.nodes[3].other_feed_messages[..] else {
+        let [FeedMessage::Time { time, .. }] = &cluster.outputs[3].other_feed_messages[..] else {
             panic!("expected signed time")
         };
         time.verify(&cluster.bundle, nonce_root).unwrap();
-        assert_eq!(time.time, cluster.now.wall);
+        assert_eq!(time.time, cluster.get_time());
     }
 }
 
 #[test]
 fn r8_uncommitted_revocation_at_one_replica_stops_its_site_on_all() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     let old_header = cluster.get_attested_header(0);
     block_consensus(&mut cluster);
     cluster.submit_command(&[4], create_revocation(0));
     cluster.run_millis(2900);
     cluster.wait_until_attesting(&ALL);
     cluster.run_millis(500);
-    let overdue_at = cluster.now.wall;
+    let overdue_at = cluster.get_time();
     cluster.run_millis(1000);
     for index in ALL {
         assert_eq!(cluster.list_attestations(index, overdue_at), []);
@@ -194,7 +198,7 @@ fn r8_uncommitted_revocation_at_one_replica_stops_its_site_on_all() {
 
 #[test]
 fn r8_revocation_in_another_site_or_of_an_unknown_robot_does_not_stop_a_site() {
-    let mut cluster = Cluster::new();
+    let mut cluster = ReplicaCluster::start();
     cluster.decide_command(create_site_enrolment("south", 1..2));
     block_consensus(&mut cluster);
     cluster.submit_command(&ALL, create_revocation(1));
