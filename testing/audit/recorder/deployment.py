@@ -131,10 +131,8 @@ def create_deployment(deployment: Deployment) -> None:
     public_keys = [directory / replica / "replica.pub" for replica in REPLICAS]
     admins = [f"--admin={name}={directory / name}/operator.pub" for name in ("auditor", "fleet")]
     gateway_keys = [directory / gateway / "gateway.pub" for gateway in GATEWAYS]
-    run_qlease(
-        *("init", "cluster", "--out-dir", directory, *admins),
-        *("--replica", *public_keys, "--gateway", *gateway_keys),
-    )
+    key_options: list[str | Path] = ["--replica", *public_keys, "--gateway", *gateway_keys]
+    run_qlease("init", "cluster", "--out-dir", directory, *admins, *key_options)
     for replica in REPLICAS:
         config = deployment.get_config_path(replica)
         run_qlease("init", "replica", "--config", config, "--genesis", directory / "genesis.bin")
