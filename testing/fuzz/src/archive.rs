@@ -3,9 +3,9 @@
 use std::sync::LazyLock;
 
 use qlease_client::archive::{ArchiveError, MAGIC, verify_archive};
-use qlease_core::fixtures::TestCluster;
 use qlease_core::{Height, codec};
 use qlease_dst::Setup;
+use qlease_fixtures::TestCluster;
 use qlease_registry::{
     Acknowledgement, Command, DecisionRecord, Genesis, MemoryRecords, Receipt, ReceiptSignature,
     Registry, find_log_entry,

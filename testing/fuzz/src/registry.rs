@@ -3,11 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle, WallTime, ZoneId, ZoneSet, codec};
+use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle, WallTime, codec};
 use qlease_dst::Setup;
+use qlease_fixtures::{create_enrol_action, create_zones};
 use qlease_registry::{
-    Command, ConfigurationChange, Decision, Labels, MemoryRecords, Query, RecordChange, Registry,
-    RobotAction, RobotChange, RobotFilter, SignedDecision, Table,
+    Command, ConfigurationChange, MemoryRecords, Query, RecordChange, Registry, RobotAction,
+    RobotChange, RobotFilter, SignedDecision, Table,
 };
 
 pub(crate) fn check_commands(input: &[u8]) -> bool {
@@ -80,23 +81,16 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
 pub(crate) fn create_robot_changes() -> [RobotChange; 8] {
     let robot_id = RobotId::new("a").expect("a letter is a valid robot ID");
     let site_id = SiteId::from_name("north");
-    let create_zones = |zone| ZoneSet::from_iter([ZoneId(zone)]);
     let actions = [
-        RobotAction::Enrol {
-            expected_version: 0,
-            key_hash: Digest([1; 32]),
-            site_id,
-            zones: create_zones(0),
-            labels: Labels::default(),
-        },
+        create_enrol_action(Digest([1; 32]), site_id, create_zones(&[0])),
         RobotAction::Admit {
             expected_version: 1,
             site_id,
-            zones: create_zones(1),
+            zones: create_zones(&[1]),
         },
         RobotAction::RemoveZones {
             site_id,
-            zones: create_zones(0),
+            zones: create_zones(&[0]),
         },
         RobotAction::Revoke,
         RobotAction::Reinstate {
@@ -105,7 +99,7 @@ pub(crate) fn create_robot_changes() -> [RobotChange; 8] {
         RobotAction::Move {
             expected_version: 5,
             site_id: SiteId::from_name("south"),
-            zones: create_zones(0),
+            zones: create_zones(&[0]),
         },
         RobotAction::RotateKey {
             expected_version: 6,
@@ -125,15 +119,7 @@ pub(crate) fn sign_command(
     command: Command,
 ) -> SignedDecision {
     let key = Setup::get_operator_key();
-    let decision = Decision {
-        cluster_id: bundle.cluster,
-        request_id: u128::from(request_index).to_le_bytes(),
-        created_at: WallTime::ZERO,
-        author: key.get_public_key().compute_fingerprint(),
-        reason: "fuzzing".to_owned(),
-        command,
-    };
-    decision.sign(key)
+    qlease_fixtures::sign_command(bundle, key, request_index, WallTime::ZERO, command)
 }
 
 #[derive(Default)]

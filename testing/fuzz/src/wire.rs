@@ -6,13 +6,13 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::fixtures::TestCluster;
 use qlease_core::radio::{GatewayMessage, LeaseUpdate, RobotMessage};
 use qlease_core::status::{SiteStatusRequest, SiteStatusResponse, StatusReply, StatusRequest};
 use qlease_core::{
     ClockReading, EpochChange, Lease, MonotonicTime, TimeCertificate, WallTime, codec,
 };
 use qlease_dst::Node;
+use qlease_fixtures::TestCluster;
 use qlease_registry::{ClientRequest, ClientResponse, LogEntry};
 use qlease_replica::message::{Payload, PeerMessage};
 

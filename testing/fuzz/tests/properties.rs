@@ -1,8 +1,8 @@
 //! Runs every fuzz target on seeded mutations of its samples.
 
-use qlease_dst::corrupt_message;
+use qlease_fixtures::mutate_bytes;
 use qlease_fuzz::find_target;
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 fn check_mutations(target_name: &str, mutation_count: u64) {
@@ -13,7 +13,7 @@ fn check_mutations(target_name: &str, mutation_count: u64) {
     }
     let mut well_formed_count = 0;
     for (seed, sample) in (0..mutation_count).zip(samples.iter().cycle()) {
-        let input = mutate_sample(sample, &mut ChaCha8Rng::seed_from_u64(seed));
+        let input = mutate_bytes(sample, &mut ChaCha8Rng::seed_from_u64(seed));
         let result = std::panic::catch_unwind(|| (target.check_input)(&input));
         well_formed_count +=
             u64::from(result.unwrap_or_else(|_| panic!("mutation seed {seed} failed")));
@@ -22,18 +22,6 @@ fn check_mutations(target_name: &str, mutation_count: u64) {
         well_formed_count > mutation_count / 20,
         "only {well_formed_count} mutations were well formed"
     );
-}
-
-/// Flips a bit, truncates, or sets up to eight bytes to an extreme value.
-fn mutate_sample(sample: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
-    if rng.random() {
-        return corrupt_message(sample, rng).to_vec();
-    }
-    let mut input = sample.to_vec();
-    let start = rng.random_range(0..input.len().min(256));
-    let end = input.len().min(start + rng.random_range(1..=8));
-    input[start..end].fill(if rng.random() { u8::MAX } else { 0 });
-    input
 }
 
 #[test]

@@ -334,7 +334,7 @@ impl ClusterHealth {
 
 #[cfg(test)]
 mod tests {
-    use qlease_core::fixtures::TestCluster;
+    use qlease_fixtures::TestCluster;
     use qlease_registry::Evidence;
 
     use super::*;

@@ -88,7 +88,7 @@ impl RejectionCollector {
 #[cfg(test)]
 mod tests {
     use qlease_core::Epoch;
-    use qlease_core::fixtures::TestCluster;
+    use qlease_fixtures::TestCluster;
 
     use super::*;
 

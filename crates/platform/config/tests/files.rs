@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use qlease_config::keys::generate_operator_key;
 use qlease_config::*;
-use qlease_core::fixtures::TestCluster;
+use qlease_fixtures::TestCluster;
 use tempfile::tempdir;
 
 const GATEWAY_CONFIG: &str = "site = \"north\"\nlisten_address = \"0.0.0.0:7401\"\n\

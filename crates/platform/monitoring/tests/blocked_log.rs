@@ -1,9 +1,9 @@
 //! A log reader that stops reading must not block the process that logs.
 
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
 
 use clap::Parser;
+use qlease_fixtures::wait_until;
 use qlease_monitoring::LogArguments;
 
 const CHILD_VARIABLE: &str = "QLEASE_TEST_LOG_WRITER";
@@ -31,15 +31,12 @@ fn logging_continues_when_standard_error_is_full() {
         .stderr(Stdio::piped())
         .spawn()
         .unwrap();
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    child.kill().unwrap();
+    // After a timeout, the pipe closes, which unblocks the child.
+    wait_until("the child exits", || child.try_wait().unwrap().is_some());
     let output = child.wait_with_output().unwrap();
     assert!(
         output.status.success(),
-        "the child blocked: {}",
+        "the child failed: {}",
         output.status
     );
     assert!(!output.stderr.is_empty());

@@ -4,9 +4,9 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
 
 use qlease_core::{SignatureSuite, SigningKey};
+use qlease_fixtures::wait_for_ok_async;
 use qlease_net::{Endpoint, Identity, Listener, Protocol, ServerKey, connect};
 
 #[tokio::test]
@@ -44,17 +44,16 @@ async fn client_finds_the_expected_server_among_all_addresses_during_a_dns_outag
         server_key: ServerKey::Pinned(keys[1].get_public_key().clone()),
         identity: None,
     };
-    let connect_repeatedly = async {
-        while lookup_count.load(Ordering::Relaxed) < 3 {
-            assert_eq!(
-                connect(&endpoint).await.unwrap().get_peer_address(),
-                addresses[2]
-            );
-            listeners[1].accept().await;
-            tokio::time::sleep(Duration::from_millis(100)).await;
+    wait_for_ok_async(async || {
+        assert_eq!(
+            connect(&endpoint).await.unwrap().get_peer_address(),
+            addresses[2]
+        );
+        listeners[1].accept().await;
+        match lookup_count.load(Ordering::Relaxed) {
+            count @ 0..3 => Err(format!("only {count} lookups")),
+            _ => Ok(()),
         }
-    };
-    tokio::time::timeout(Duration::from_secs(60), connect_repeatedly)
-        .await
-        .unwrap();
+    })
+    .await;
 }

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::process::{Child, Command};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qlease_agent::protocol::{Mode, Status};
 use qlease_agent::{AgentClient, AgentConfig, ProbeError, probe_gateways};
 use qlease_config::ConfigFile;
 use qlease_core::{Epoch, Lease};
+use qlease_fixtures::wait_for_ok;
 
 use crate::harness::{PROGRAM, TestCluster};
 
@@ -24,20 +25,18 @@ impl Drop for AgentProcess {
 impl AgentProcess {
     #[track_caller]
     fn wait_for_lease(&mut self, config: &AgentConfig, is_expected: impl Fn(&Status) -> bool) {
-        let start = Instant::now();
-        loop {
+        wait_for_ok(|| {
             let status =
                 AgentClient::connect(&config.socket_path).and_then(|client| client.fetch_status());
             if status
                 .as_ref()
                 .is_ok_and(|status| status.motion.mode == Mode::Normal && is_expected(status))
             {
-                return;
+                return Ok(());
             }
             assert_eq!(self.0.try_wait().unwrap(), None, "the agent exited");
-            assert!(start.elapsed() < TIMEOUT, "unexpected status: {status:?}");
-            std::thread::sleep(Duration::from_millis(50));
-        }
+            Err(format!("unexpected status: {status:?}"))
+        });
     }
 }
 

@@ -3,13 +3,11 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Child, Command};
-use std::time::{Duration, Instant};
 
 use qlease_client::DEFAULT_TIMEOUT;
+use qlease_fixtures::wait_until;
 
 use crate::harness::{PROGRAM, acquire_cluster_lock, run_with_timeout};
-
-const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Kills `qlease dev` when a test fails, which also ends its children.
 struct DevProcess(Child);
@@ -18,17 +16,6 @@ impl Drop for DevProcess {
     fn drop(&mut self) {
         self.0.kill().unwrap();
         self.0.wait().unwrap();
-    }
-}
-
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(
-            Instant::now() < deadline,
-            "timeout waiting until {description}"
-        );
-        std::thread::sleep(Duration::from_millis(50));
     }
 }
 

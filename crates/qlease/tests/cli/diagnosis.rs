@@ -6,9 +6,10 @@ use std::path::Path;
 
 use qlease_cluster::Node;
 use qlease_config::write_trust_bundle;
+use qlease_fixtures::wait_until;
 use qlease_netem::{NetworkConfig, Wan};
 
-use crate::environment::{Mount, TestAgent, assert_contains, wait_until, write_setting};
+use crate::environment::{Mount, TestAgent, assert_contains, write_setting};
 use crate::harness::TestCluster;
 
 const AGENT_CONFIG: &str = "robot/agent.toml";
@@ -131,7 +132,7 @@ fn check_agent_faults(cluster: &TestCluster) {
 
     let other_program = UdpSocket::bind("127.0.0.1:0").unwrap();
     let address = other_program.local_addr().unwrap().to_string();
-    let other_bundle = qlease_core::fixtures::TestCluster::new(1).bundle;
+    let other_bundle = qlease_fixtures::TestCluster::new(1).bundle;
     write_trust_bundle(&agent.directory.join("other.toml"), &other_bundle).unwrap();
     cluster.run_for_json("agent init robot --dir other --site north");
     for (key, value, expected) in [

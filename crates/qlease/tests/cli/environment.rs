@@ -1,27 +1,13 @@
-//! Agents, mounts and polling for the tests of diagnosis and of the runbook.
+//! Agents and mounts for the tests of diagnosis and of the runbook.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use qlease_cluster::ChildProcess;
+use qlease_fixtures::wait_until;
 
 use crate::harness::{PROGRAM, TestCluster, run_qlease};
-
-const CONDITION_TIMEOUT: Duration = Duration::from_secs(60);
-
-#[track_caller]
-pub(crate) fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
-    let deadline = Instant::now() + CONDITION_TIMEOUT;
-    while !is_met() {
-        assert!(
-            Instant::now() < deadline,
-            "timed out waiting until {description}"
-        );
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
 
 #[track_caller]
 pub(crate) fn assert_contains(text: &str, expected: &str) {

@@ -3,12 +3,13 @@
 use std::net::UdpSocket;
 use std::path::Path;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qlease_client::{Client, ClientOptions, SiteStatus};
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_cluster::{ClusterSpec, LocalCluster, Node};
 use qlease_core::{RobotId, SignatureSuite, SigningKey, SiteId};
+use qlease_fixtures::{create_enrol_action, create_robot_id, create_zones, wait_for_ok_async};
 use qlease_registry::{
     Command, ConfigurationChange, Operator, RobotAction, RobotChange, Role, SiteDefinition,
 };
@@ -25,17 +26,11 @@ const TIMEOUT: Duration = Duration::from_secs(90);
 /// Starts a robot on a thread that ends with `owner`, and returns its enrolment.
 fn spawn_robot(cluster: &LocalCluster, index: usize, owner: Weak<()>) -> RobotChange {
     let (robot_id, key) = (
-        RobotId::new(&format!("robot-{index}")).unwrap(),
+        create_robot_id(index as u32),
         RobotKey::from_seed(&[index as u8; 32]),
     );
     let site_id = SiteId::from_name(SITE_NAME);
-    let action = RobotAction::Enrol {
-        expected_version: 0,
-        key_hash: key.get_key_hash(),
-        site_id,
-        zones: Default::default(),
-        labels: Default::default(),
-    };
+    let action = create_enrol_action(key.get_key_hash(), site_id, create_zones(&[]));
     let config = RobotConfig {
         robot_id: robot_id.clone(),
         site: site_id,
@@ -60,15 +55,14 @@ async fn wait_for_status(
     robot: Option<&RobotId>,
     is_expected: impl Fn(&SiteStatus) -> bool,
 ) {
-    let (gateways, start) = ([cluster.get_address(GATEWAY).into()], Instant::now());
-    loop {
+    let gateways = [cluster.get_address(GATEWAY).into()];
+    wait_for_ok_async(async || {
         let status = client.fetch_site_status(&gateways, robot, TIMEOUT).await;
-        if is_expected(&status) {
-            return;
-        }
-        assert!(start.elapsed() < TIMEOUT, "unexpected status: {status:?}");
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+        is_expected(&status)
+            .then_some(())
+            .ok_or_else(|| format!("unexpected status: {status:?}"))
+    })
+    .await;
 }
 
 /// Checks that a key reads no report until it is an operator's.
@@ -106,11 +100,19 @@ async fn check_report_access(cluster: &LocalCluster, administrator: &Client) {
 /// Checks a gateway whose first status request arrives after it has lost the replicas.
 async fn check_reports_during_outage(cluster: &LocalCluster, client: &Client, directory: &Path) {
     cluster.kill_nodes(&[GATEWAY]);
+    let log_file = cluster.get_layout().get_log_file(GATEWAY);
+    std::fs::remove_file(&log_file).unwrap();
     cluster.start_nodes(&[GATEWAY]).unwrap();
     cluster.write_operator_config().unwrap();
     run_qlease(directory, "lease fetch robot-1 --out lease").assert_success();
-    // Once it serves leases, the gateway starts to fetch the keys within 1 s, with a timeout of 1 s.
-    tokio::time::sleep(Duration::from_secs(4)).await;
+    // A status request would itself make the gateway fetch the keys, so the test reads the log.
+    wait_for_ok_async(async || {
+        let log = std::fs::read_to_string(&log_file).unwrap();
+        log.contains("fetched the operator keys")
+            .then_some(())
+            .ok_or(log)
+    })
+    .await;
     cluster.kill_nodes(&Vec::from_iter((0..7).map(Node::Replica)));
     let gateways = [cluster.get_address(GATEWAY).into()];
     let status = client.fetch_site_status(&gateways, None, TIMEOUT).await;

@@ -4,10 +4,11 @@ use qlease_cluster::{ClusterSpec, Node};
 use qlease_config::{ConfigFile, GatewayConfig};
 use qlease_core::ReplicaId;
 use qlease_core::feed::FeedRefusal;
+use qlease_fixtures::wait_for_ok_async;
 use qlease_gateway::{FeedError, ProbeError, probe_feed};
 use qlease_registry::RulesVersion;
 
-use crate::harness::{LIVENESS_TIMEOUT, PROGRAM, TestCluster};
+use crate::harness::{PROGRAM, TestCluster};
 
 const GATEWAY: Node = Node::Gateway { site: 0, index: 0 };
 
@@ -15,21 +16,16 @@ const GATEWAY: Node = Node::Gateway { site: 0, index: 0 };
 #[tokio::main(flavor = "current_thread")]
 async fn wait_for_access(config: &GatewayConfig, expected: Result<(), FeedRefusal>) {
     for replica in (0..7).map(ReplicaId) {
-        let poll_replica = async {
-            loop {
-                match probe_feed(config, replica).await {
-                    Ok(()) if expected.is_ok() => return,
-                    Err(ProbeError::Feed(FeedError::Refused(refusal)))
-                        if expected == Err(refusal) =>
-                    {
-                        return;
-                    }
-                    _ => tokio::time::sleep(std::time::Duration::from_millis(100)).await,
-                }
+        wait_for_ok_async(async || match probe_feed(config, replica).await {
+            Ok(()) if expected.is_ok() => Ok(()),
+            Err(ProbeError::Feed(FeedError::Refused(refusal))) if expected == Err(refusal) => {
+                Ok(())
             }
-        };
-        let result = tokio::time::timeout(LIVENESS_TIMEOUT, poll_replica).await;
-        assert!(result.is_ok(), "replica {replica} never gave {expected:?}");
+            result => Err(format!(
+                "replica {replica}: {result:?}, expected {expected:?}"
+            )),
+        })
+        .await;
     }
 }
 

@@ -3,9 +3,10 @@
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qlease_cluster::{ClusterSpec, LocalCluster};
+use qlease_fixtures::wait_for_ok;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -139,20 +140,13 @@ impl TestCluster {
 
     #[track_caller]
     pub(crate) fn wait_until_success(&self, arguments: &str) {
-        let deadline = Instant::now() + LIVENESS_TIMEOUT;
-        loop {
+        wait_for_ok(|| {
             let output = self.run_command(arguments);
-            if output.exit_code == 0 {
-                return;
+            match output.exit_code {
+                0 => Ok(()),
+                _ => Err(output.stdout + &output.stderr),
             }
-            assert!(
-                Instant::now() < deadline,
-                "{}{}",
-                output.stdout,
-                output.stderr
-            );
-            std::thread::sleep(Duration::from_millis(200));
-        }
+        });
     }
 
     /// Returns the IDs that `selector` matches, separated by spaces.

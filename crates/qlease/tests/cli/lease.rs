@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qlease_clock::read_wall_time;
-use qlease_core::fixtures::TestCluster;
+use qlease_fixtures::TestCluster;
 
 use crate::harness::{self, run_qlease, run_with_timeout};
 

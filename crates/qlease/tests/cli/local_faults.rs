@@ -5,9 +5,10 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qlease_cluster::{ChildProcess, Node};
+use qlease_fixtures::{wait_for_ok, wait_until};
 
 use crate::harness::{PROGRAM, TestCluster};
 
@@ -22,15 +23,11 @@ fn read_readiness(address: SocketAddr) -> std::io::Result<String> {
 
 #[track_caller]
 fn wait_for_readiness(cluster: &TestCluster, node: Node, expected: &str) {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        let response = read_readiness(cluster.nodes.get_monitoring_address(node));
-        if response.as_ref().is_ok_and(|text| text.contains(expected)) {
-            return;
-        }
-        assert!(Instant::now() < deadline, "{node:?}: {response:?}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    let address = cluster.nodes.get_monitoring_address(node);
+    wait_for_ok(|| match read_readiness(address) {
+        Ok(text) if text.contains(expected) => Ok(()),
+        response => Err(format!("{node:?}: {response:?}")),
+    });
 }
 
 fn open_connections(address: SocketAddr, connection_count: usize) -> Vec<TcpStream> {
@@ -110,14 +107,13 @@ fn every_server_is_ready_after_a_key_rotation_despite_a_local_fault() {
     handshakes[0]
         .set_read_timeout(Some(Duration::from_millis(20)))
         .unwrap();
-    let deadline = Instant::now() + TIMEOUT;
-    while handshakes[0].peek(&mut [0]).is_err() {
-        assert_descriptor_count_below(process.get_pid(), 190);
-        assert!(
-            Instant::now() < deadline,
-            "the oldest handshake is still open"
-        );
-    }
+    wait_until("the oldest handshake is closed", || {
+        let is_closed = handshakes[0].peek(&mut [0]).is_ok();
+        if !is_closed {
+            assert_descriptor_count_below(process.get_pid(), 190);
+        }
+        is_closed
+    });
 
     // A directory under this name makes the erasure of the retired key fail, even for root.
     let erasure_path = get_path(blocked, "attestation.key.erasing");

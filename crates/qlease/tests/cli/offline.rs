@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
 use qlease_config::write_trust_bundle;
-use qlease_core::fixtures::TestCluster;
+use qlease_fixtures::TestCluster;
 
 use crate::harness::run_qlease;
 

@@ -7,11 +7,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use qlease_config::{FileAccess, write_file, write_trust_bundle};
-use qlease_core::fixtures::TestCluster;
 use qlease_core::{
     AttestationStatement, CertificateEntry, ChainExtension, Digest, Epoch, GrantIndex, Lease,
     ReplicaId, WallTime, ZoneId,
 };
+use qlease_fixtures::TestCluster;
 use serde_json::json;
 
 const NOW: WallTime = WallTime::from_millis(1_800_000_000_000);

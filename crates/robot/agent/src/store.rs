@@ -177,7 +177,7 @@ fn allow_absent<T>(result: Result<T, ConfigError>) -> Result<Option<T>, ConfigEr
 mod tests {
     use std::fs;
 
-    use qlease_core::fixtures::TestCluster;
+    use qlease_fixtures::TestCluster;
 
     use super::*;
 

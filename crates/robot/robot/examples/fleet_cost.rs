@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use qlease_core::fixtures::create_grant;
 use qlease_core::{ClockReading, Digest, MonotonicTime, ZoneId};
+use qlease_fixtures::create_grant;
 use qlease_robot::peer::is_peer_datagram;
 use qlease_robot::{PairKeyRecord, PeerHandle, Robot, Transmit};
 use rand::{RngExt, SeedableRng};

@@ -18,6 +18,7 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{
     ClusterId, Epoch, SignatureSuite, SigningKey, SiteId, Timing, TrustBundle, codec,
 };
+use qlease_fixtures::{create_genesis, wait_until};
 use qlease_net::{Endpoint, FrameReader, FrameWriter, Identity, Protocol, ServerKey, connect};
 use qlease_registry::{
     ClientRequest, Command, ConfigurationChange, GatewayKey, Genesis, Operator, Query, Request,
@@ -80,10 +81,9 @@ impl StorageFile for DiskFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let start = std::time::Instant::now();
-        while self.1.is_blocked.load(Ordering::Relaxed) && start.elapsed() < TIMEOUT {
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        wait_until("the disk is unblocked", || {
+            !self.1.is_blocked.load(Ordering::Relaxed)
+        });
         self.0.sync()
     }
 }
@@ -165,27 +165,20 @@ fn create_cluster(directory: &Path, operator_key: &SigningKey) -> (Genesis, Vec<
     let replicas = (0..4)
         .map(|index| generate_replica_keys(&directory.join(index.to_string()), suite).unwrap())
         .collect();
+    let bundle = TrustBundle {
+        cluster: ClusterId(generate_random_bytes()),
+        epoch: Epoch(0),
+        suite,
+        timing: Timing::default(),
+        replicas,
+    };
     let genesis = Genesis {
-        trust_bundle: TrustBundle {
-            cluster: ClusterId(generate_random_bytes()),
-            epoch: Epoch(0),
-            suite,
-            timing: Timing::default(),
-            replicas,
-        },
-        operators: vec![Operator {
-            name: "admin".into(),
-            public_key: operator_key.get_public_key().clone(),
-            role: Role::Administrator,
-        }],
-        approval_threshold: 1,
-        rules_version: qlease_registry::RulesVersion::LATEST,
         gateway_keys: vec![GatewayKey::new(
             "north",
             "gateway",
             create_gateway_key().get_public_key(),
         )],
-        sites: Vec::new(),
+        ..create_genesis(&bundle, operator_key, [])
     };
     let trust_bundle_file = directory.join("bundle.toml");
     write_trust_bundle(&trust_bundle_file, &genesis.trust_bundle).unwrap();

@@ -2,7 +2,7 @@
 
 use qlease_client::archive::{ArchiveError, verify_archive};
 use qlease_client::inventory::{ActiveRobots, plan_restore_commands, plan_robot_restore};
-use qlease_core::fixtures::TestCluster;
+use qlease_fixtures::{TestCluster, create_robot_command};
 use qlease_registry::RobotStatus::{Active, Revoked};
 use qlease_registry::{EntryError, Outcome, RobotAction};
 
@@ -113,7 +113,7 @@ async fn a_restore_activates_a_robot_only_on_request_and_never_a_revoked_one() {
 async fn r5_a_key_that_was_replaced_before_the_backup_stays_unusable() {
     let (source, target) = (MockCluster::start().await, MockCluster::start().await);
     let create_rotation = |id, key_name| {
-        create_command(
+        create_robot_command(
             id,
             RobotAction::RotateKey {
                 expected_version: 1,

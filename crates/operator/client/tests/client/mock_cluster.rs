@@ -4,9 +4,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use qlease_client::{Client, ClientOptions};
-use qlease_core::fixtures::TestCluster;
-use qlease_core::{
-    Digest, EpochChange, Height, ReplicaId, SignatureSuite, SigningKey, SiteId, ZoneId, codec,
+use qlease_core::{Digest, EpochChange, Height, ReplicaId, SiteId, codec};
+use qlease_fixtures::{
+    TestCluster, create_enrol_action, create_genesis, create_key, create_robot_command,
+    create_site, create_zones,
 };
 use qlease_net::{Connection, Identity, Listener};
 use qlease_registry::*;
@@ -39,6 +40,7 @@ pub(crate) struct ClusterState {
     pub(crate) registry: Registry,
     /// The number of signed decisions that reached any replica.
     pub(crate) submission_count: usize,
+    pub(crate) request_counts: [usize; 7],
     keys: TestCluster,
     records: MemoryRecords,
     epoch_changes: Vec<EpochChange>,
@@ -52,26 +54,17 @@ impl MockCluster {
 
     pub(crate) async fn with_rules_version(rules_version: RulesVersion) -> Self {
         let keys = TestCluster::new(CLUSTER_SEED);
-        let signing_key = SigningKey::from_seed(SignatureSuite::MlDsa44, [1; 32]);
+        let signing_key = create_key(1);
+        let sites = [create_site("north", ["dock", "lift"])];
         let genesis = Genesis {
-            trust_bundle: keys.bundle.clone(),
-            operators: vec![Operator {
-                name: "ana".into(),
-                public_key: signing_key.get_public_key().clone(),
-                role: Role::Administrator,
-            }],
-            approval_threshold: 1,
             rules_version,
-            gateway_keys: Vec::new(),
-            sites: vec![SiteDefinition {
-                name: "north".into(),
-                zone_names: vec!["dock".into(), "lift".into()],
-            }],
+            ..create_genesis(&keys.bundle, &signing_key, sites)
         };
         let state = Arc::new(Mutex::new(ClusterState {
             behaviours: [Behaviour::Correct; 7],
             registry: Registry::create(&genesis).unwrap().0,
             submission_count: 0,
+            request_counts: [0; 7],
             keys: keys.clone(),
             records: MemoryRecords::default(),
             epoch_changes: Vec::new(),
@@ -111,22 +104,17 @@ impl MockCluster {
 
     /// Enrols `id` in the zone `dock`.
     pub(crate) async fn enrol_robot(&self, id: &str) {
-        let action = RobotAction::Enrol {
-            expected_version: 0,
-            key_hash: hash_key(id),
-            site_id: SiteId::from_name("north"),
-            zones: [ZoneId(0)].into_iter().collect(),
-            labels: Labels::default(),
-        };
+        let action =
+            create_enrol_action(hash_key(id), SiteId::from_name("north"), create_zones(&[0]));
         self.client
-            .submit_command(create_command(id, action), "")
+            .submit_command(create_robot_command(id, action), "")
             .await
             .unwrap();
     }
 
     pub(crate) async fn revoke_robot(&self, id: &str) {
         self.client
-            .submit_command(create_command(id, RobotAction::Revoke), "suspect")
+            .submit_command(create_robot_command(id, RobotAction::Revoke), "suspect")
             .await
             .unwrap();
     }
@@ -149,13 +137,6 @@ impl MockCluster {
 
 pub(crate) fn hash_key(name: &str) -> Digest {
     Digest::compute("test", name)
-}
-
-pub(crate) fn create_command(id: &str, action: RobotAction) -> Command {
-    Command::ChangeRobots(vec![RobotChange {
-        robot_id: id.parse().unwrap(),
-        action,
-    }])
 }
 
 async fn serve_connection(connection: Connection, index: usize, state: Arc<Mutex<ClusterState>>) {
@@ -186,6 +167,7 @@ impl ClusterState {
         request: Request,
     ) -> Option<Response> {
         let behaviour = self.behaviours[index];
+        self.request_counts[index] += 1;
         self.submission_count += usize::from(matches!(request, Request::Submit(_)));
         Some(match (behaviour, request) {
             (Behaviour::Silent, _) => return None,

@@ -5,6 +5,7 @@ use qlease_client::{
     Selector,
 };
 use qlease_core::{Epoch, SignatureSuite, SigningKey};
+use qlease_fixtures::{create_robot_command, wait_for_ok_async};
 use qlease_registry::{Rejection, RobotAction, RobotStatus};
 
 use crate::mock_cluster::Behaviour::*;
@@ -19,7 +20,7 @@ async fn r3_four_matching_receipts_leave_the_outcome_unknown() {
     ];
     let signed = cluster
         .client
-        .sign_decision(create_command("a", RobotAction::Revoke), "");
+        .sign_decision(create_robot_command("a", RobotAction::Revoke), "");
     let result = cluster
         .client
         .with_timeout(SHORT_TIMEOUT)
@@ -48,7 +49,7 @@ async fn only_a_quorum_of_rejections_is_a_rejection() {
     ];
     let signed = cluster
         .client
-        .sign_decision(create_command("a", RobotAction::Revoke), "");
+        .sign_decision(create_robot_command("a", RobotAction::Revoke), "");
     let result = cluster
         .client
         .with_timeout(SHORT_TIMEOUT)
@@ -68,7 +69,14 @@ async fn a_decision_is_repeated_until_the_replicas_are_available() {
     let cluster = MockCluster::start().await;
     cluster.lock_state().behaviours = [Unavailable; 7];
     tokio::join!(cluster.revoke_robot("a"), async {
-        tokio::time::sleep(SHORT_TIMEOUT).await;
+        wait_for_ok_async(async || {
+            let counts = cluster.lock_state().request_counts;
+            let is_repeated = counts.iter().all(|&count| count >= 2);
+            is_repeated
+                .then_some(())
+                .ok_or(format!("request counts are {counts:?}"))
+        })
+        .await;
         cluster.lock_state().behaviours = [Correct; 7];
     });
     assert_eq!(cluster.lock_state().registry.log_head().sequence, 1);
@@ -93,7 +101,11 @@ async fn two_byzantine_and_two_lagging_replicas_cannot_hide_a_revocation() {
     cluster.lock_state().behaviours[5..].fill(Correct);
     let explanation = cluster.client.explain_robot(&robot_id).await.unwrap();
     assert_eq!(explanation.robot.status, RobotStatus::Revoked);
-    assert!(explanation.findings[0].message.contains("revoked by ana"));
+    assert!(
+        explanation.findings[0]
+            .message
+            .contains("revoked by administrator")
+    );
     assert_eq!(explanation.history.len(), 2);
 }
 
@@ -197,7 +209,7 @@ async fn after_a_timeout_only_revocations_are_still_submitted() {
     .into_iter()
     .chain([RobotAction::Revoke]);
     let decisions: Vec<_> = actions
-        .map(|action| client.sign_decision(create_command("a", action), ""))
+        .map(|action| client.sign_decision(create_robot_command("a", action), ""))
         .collect();
     let results = client.submit_decisions(&decisions, |_, _| ()).await;
     assert!(matches!(results[19], Err(ClientError::NotSubmitted)));
@@ -218,7 +230,7 @@ async fn r3_a_decision_of_an_unknown_key_reaches_no_replica() {
     })
     .unwrap();
     let result = client
-        .submit_command(create_command("a", RobotAction::Retire), "")
+        .submit_command(create_robot_command("a", RobotAction::Retire), "")
         .await;
     assert!(matches!(
         result,

@@ -2,11 +2,12 @@
 
 use qlease_client::ClientError;
 use qlease_core::RobotId;
+use qlease_fixtures::create_robot_command;
 use qlease_registry::{
     Command, ConfigurationChange, RobotAction, RobotFilter, RobotRecord, RulesVersion,
 };
 
-use crate::mock_cluster::{MockCluster, create_command};
+use crate::mock_cluster::MockCluster;
 
 /// Returns the sequences of each robot's revocations, and whether some cannot be lifted alone.
 async fn list_revocations(
@@ -30,7 +31,7 @@ async fn revocations_of_both_rules_versions_are_those_of_the_record_that_was_rea
     cluster.enrol_robot("a").await;
     cluster.enrol_robot("b").await;
     cluster.revoke_robot("a").await;
-    let reinstatement = create_command(
+    let reinstatement = create_robot_command(
         "a",
         RobotAction::Reinstate {
             expected_version: 2,

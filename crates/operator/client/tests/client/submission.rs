@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_client::{Progress, Submission, SubmissionEvent, SubmissionResult};
-use qlease_core::fixtures::TestCluster;
 use qlease_core::{MonotonicTime, ReplicaId, WallTime};
+use qlease_fixtures::{TestCluster, create_robot_command};
 use qlease_registry::{Decision, Request, Response, RobotAction};
 
-use crate::mock_cluster::{create_command, hash_key};
+use crate::mock_cluster::hash_key;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -21,7 +21,7 @@ fn start_submission(is_key_confirmed: bool) -> Submission {
         created_at: WallTime::ZERO,
         author: hash_key("ana"),
         reason: String::new(),
-        command: create_command("a", RobotAction::Revoke),
+        command: create_robot_command("a", RobotAction::Revoke),
     };
     let signed = decision.sign(&keys.identity_keys[0]);
     Submission::new(

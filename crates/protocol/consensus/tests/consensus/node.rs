@@ -8,8 +8,8 @@ use qlease_consensus::{
     Application, Block, Claim, CommittedBlock, Consensus, Message, Output, PayloadVerdict,
     SignedStatement, Statement, Timeouts, Tip, ValidatorSet, VoteLogEntry,
 };
-use qlease_core::fixtures::TestCluster;
 use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
+use qlease_fixtures::TestCluster;
 
 /// A payload is a list of one-byte requests, and is invalid if it contains this one.
 pub(crate) const INVALID_REQUEST: u8 = u8::MAX;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use qlease_core::bundle::BundleError;
-use qlease_core::fixtures::TestCluster;
 use qlease_core::*;
+use qlease_fixtures::TestCluster;
 
 #[test]
 fn receipt_delay_follows_from_the_lease_duration() {

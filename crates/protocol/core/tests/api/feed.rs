@@ -4,9 +4,9 @@ use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::feed::{
     FEED_MESSAGE_SIZE_MAX, FeedMessage, SNAPSHOT_HEADER_COUNT_MAX, SiteSnapshot, SiteUpdate,
 };
-use qlease_core::fixtures::TestCluster;
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::{GrantIndex, SiteHeader, SiteId, codec};
+use qlease_fixtures::TestCluster;
 
 #[track_caller]
 fn assert_count_limit(count_max: usize, create_message: impl Fn(usize) -> FeedMessage) {

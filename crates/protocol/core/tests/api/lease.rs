@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use qlease_core::codec::DecodeError;
-use qlease_core::fixtures::TestCluster;
 use qlease_core::lease::LEASE_SIZE_MAX;
 use qlease_core::*;
+use qlease_fixtures::TestCluster;
 
 const EXPIRY: WallTime = WallTime::from_millis(1_003_000);
 

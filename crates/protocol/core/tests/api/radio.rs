@@ -1,7 +1,6 @@
 //! The radio format: sizes, fragmentation and agreement between encoders and decoders.
 
 use qlease_core::codec::{decode, encode};
-use qlease_core::fixtures::{TestCluster, create_grant};
 use qlease_core::radio::{
     Cookie, CookieReply, DATAGRAM_SIZE_MAX, FRAGMENT_PAYLOAD_SIZE, Fragment, GatewayMessage,
     HEADER_COUNT_MAX, LeaseUpdate, OBJECT_SIZE_MAX, ObjectSizeError, Query, Request, RobotMessage,
@@ -10,6 +9,7 @@ use qlease_core::radio::{
 use qlease_core::{
     Digest, Epoch, GrantIndex, MerkleProof, SiteHeader, SiteId, SiteVersion, WallTime,
 };
+use qlease_fixtures::{TestCluster, create_grant};
 
 fn select_fragments(selection: Selection, object: &[u8]) -> Vec<Fragment> {
     let mut output = Vec::new();

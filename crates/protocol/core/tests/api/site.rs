@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use qlease_core::codec::{decode, encode};
-use qlease_core::fixtures::create_grant;
 use qlease_core::merkle::{GrantIndexError, LEAF_COUNT_MAX};
 use qlease_core::*;
+use qlease_fixtures::create_grant;
 
 fn compute_model_root(leaves: &BTreeMap<u32, Digest>, start: u32, width: u32) -> Digest {
     match leaves.range(start..start + width).next() {

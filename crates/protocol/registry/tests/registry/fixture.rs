@@ -1,9 +1,10 @@
 //! A registry with two sites, four operators and a store in memory.
 
-use qlease_core::fixtures::TestCluster;
-use qlease_core::{
-    Digest, ReplicaId, RobotId, SignatureSuite, SigningKey, SiteId, WallTime, ZoneId, ZoneSet,
+use qlease_core::{Digest, ReplicaId, RobotId, SiteId, WallTime, ZoneSet};
+use qlease_fixtures::{
+    TestCluster, create_enrol_action, create_robot_change, create_site, sign_command,
 };
+pub(crate) use qlease_fixtures::{create_key, create_zones};
 use qlease_registry::*;
 
 pub(crate) const ADMINISTRATOR: u8 = 1;
@@ -15,7 +16,7 @@ pub(crate) struct Fixture {
     pub(crate) cluster: TestCluster,
     pub(crate) registry: Registry,
     pub(crate) records: MemoryRecords,
-    request_count: u128,
+    request_count: u64,
 }
 
 impl Fixture {
@@ -42,15 +43,13 @@ impl Fixture {
 
     pub(crate) fn sign_command(&mut self, operator: u8, command: Command) -> SignedDecision {
         self.request_count += 1;
-        let decision = Decision {
-            cluster_id: self.cluster.bundle.cluster,
-            request_id: self.request_count.to_le_bytes(),
-            created_at: WallTime(1),
-            author: get_fingerprint(operator),
-            reason: "test".into(),
+        sign_command(
+            &self.cluster.bundle,
+            &create_key(operator),
+            self.request_count,
+            WallTime(1),
             command,
-        };
-        decision.sign(&create_key(operator))
+        )
     }
 
     pub(crate) fn sign_changes(
@@ -58,10 +57,9 @@ impl Fixture {
         operator: u8,
         changes: &[(&str, RobotAction)],
     ) -> SignedDecision {
-        let changes = changes.iter().map(|(id, action)| RobotChange {
-            robot_id: parse_id(id),
-            action: action.clone(),
-        });
+        let changes = changes
+            .iter()
+            .map(|(id, action)| create_robot_change(id, action.clone()));
         self.sign_command(operator, Command::ChangeRobots(changes.collect()))
     }
 
@@ -195,12 +193,8 @@ impl Fixture {
 }
 
 pub(crate) fn create_genesis(cluster: &TestCluster) -> Genesis {
-    let create_site = |name: &str| SiteDefinition {
-        name: name.into(),
-        zone_names: ["dock", "aisle", "lift"].map(String::from).into(),
-    };
+    let sites = ["north", "south"].map(|name| create_site(name, ["dock", "aisle", "lift"]));
     Genesis {
-        trust_bundle: cluster.bundle.clone(),
         operators: vec![
             create_operator(ADMINISTRATOR, Role::Administrator),
             create_operator(SECOND_ADMINISTRATOR, Role::Administrator),
@@ -211,14 +205,8 @@ pub(crate) fn create_genesis(cluster: &TestCluster) -> Genesis {
             create_operator(VIEWER, Role::Viewer),
         ],
         approval_threshold: 2,
-        rules_version: RulesVersion::LATEST,
-        gateway_keys: Vec::new(),
-        sites: vec![create_site("north"), create_site("south")],
+        ..qlease_fixtures::create_genesis(&cluster.bundle, &create_key(ADMINISTRATOR), sites)
     }
-}
-
-pub(crate) fn create_key(seed: u8) -> SigningKey {
-    SigningKey::from_seed(SignatureSuite::MlDsa44, [seed; 32])
 }
 
 pub(crate) fn get_fingerprint(seed: u8) -> Digest {
@@ -241,19 +229,13 @@ pub(crate) fn hash_key(name: &str) -> Digest {
     Digest::compute("test", name)
 }
 
-pub(crate) fn create_zones(indexes: &[u16]) -> ZoneSet {
-    indexes.iter().copied().map(ZoneId).collect()
-}
-
 /// Enrols a new ID in zones 0 and 1.
 pub(crate) fn create_enrolment(key_name: &str, site: &str) -> RobotAction {
-    RobotAction::Enrol {
-        expected_version: 0,
-        key_hash: hash_key(key_name),
-        site_id: SiteId::from_name(site),
-        zones: create_zones(&[0, 1]),
-        labels: Labels::default(),
-    }
+    create_enrol_action(
+        hash_key(key_name),
+        SiteId::from_name(site),
+        create_zones(&[0, 1]),
+    )
 }
 
 pub(crate) fn create_admission(expected_version: u64, site: &str, zone: u16) -> RobotAction {

@@ -12,10 +12,11 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use qlease_fixtures::wait_until;
 use serde_json::Value;
 
 use self::page::{Section, list_headings};
-use crate::environment::{assert_contains, wait_until};
+use crate::environment::assert_contains;
 use crate::harness::{PROGRAM, TestCluster};
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");

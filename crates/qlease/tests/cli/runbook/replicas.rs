@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use qlease_cluster::{ChildProcess, Node};
 use qlease_config::{ConfigFile, ReplicaConfig};
 use qlease_core::ClockReading;
+use qlease_fixtures::wait_until;
 use qlease_replica::Environment;
 use serde_json::Value;
 
 use super::Incident;
 use super::page::Section;
-use crate::environment::{Mount, assert_contains, copy_directory, wait_until, write_setting};
+use crate::environment::{Mount, assert_contains, copy_directory, write_setting};
 use crate::harness::PROGRAM;
 
 const DEPLOYMENT: &str = include_str!("../../../../../docs/deployment.md");

@@ -5,9 +5,10 @@ use std::fs;
 use qlease_agent::AgentClient;
 use qlease_cluster::Node;
 use qlease_core::ZoneId;
+use qlease_fixtures::wait_until;
 
 use super::{Incident, find_digest};
-use crate::environment::{TestAgent, assert_contains, wait_until, write_setting};
+use crate::environment::{TestAgent, assert_contains, write_setting};
 
 #[test]
 #[ignore = "run by .ci/steps/52-runbook"]

@@ -2,11 +2,9 @@
 
 use std::net::UdpSocket;
 use std::os::unix::net::UnixStream;
-use std::thread;
-use std::time::{Duration, Instant};
 
 use qlease_agent::{AgentClient, AgentConfig, StateDirectory, run_agent};
-use qlease_core::fixtures::TestCluster;
+use qlease_fixtures::{TestCluster, wait_until};
 use qlease_robot::RobotSettings;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -53,20 +51,13 @@ impl Fixture {
             .build()
             .unwrap();
         runtime.spawn(run_agent(self.config.clone(), std::future::pending()));
-        wait_until(|| UnixStream::connect(&self.config.socket_path).is_ok());
+        wait_until("the agent listens", || {
+            UnixStream::connect(&self.config.socket_path).is_ok()
+        });
         runtime
     }
 
     pub(crate) fn connect_client(&self) -> AgentClient {
         AgentClient::connect(&self.config.socket_path).unwrap()
-    }
-}
-
-#[track_caller]
-pub(crate) fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while !condition() {
-        assert!(Instant::now() < deadline, "condition is false after 30 s");
-        thread::sleep(Duration::from_millis(5));
     }
 }

@@ -10,11 +10,12 @@ use qlease_agent::protocol::{ErrorCode, Mode, MotionReason};
 use qlease_agent::{AgentError, ClientError, run_agent};
 use qlease_clock::read_monotonic_time;
 use qlease_core::ZoneId;
+use qlease_fixtures::wait_until;
 use qlease_robot::peer::CONTACT_COUNT_MAX;
 use qlease_robot::{DistrustReason, Verdict};
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, wait_until};
+use crate::fixture::Fixture;
 
 #[test]
 fn invalid_requests_get_errors_that_name_the_cause() {
@@ -74,11 +75,11 @@ fn contact_lasts_until_its_last_owner_ends_it_or_disconnects() {
     second.begin_contact(&peer, None).unwrap();
     first.end_contact(&peer).unwrap();
     assert!(first.fetch_status().unwrap().peers.contains_key(&peer));
-    wait_until(|| {
+    wait_until("the contact begins", || {
         first.check_peer("peer", ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoKeyProof)
     });
     drop(second);
-    wait_until(|| {
+    wait_until("the contact ends", || {
         first.check_peer("peer", ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoContact)
     });
 }
@@ -119,7 +120,7 @@ fn subscriber_that_stops_reading_delays_no_other_client() {
     for index in 0..CONTACT_COUNT {
         let peer = format!("peer-{index}");
         client.begin_contact(&peer.parse().unwrap(), None).unwrap();
-        wait_until(|| {
+        wait_until("the contact begins", || {
             client.check_peer(&peer, ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoKeyProof)
         });
     }
@@ -145,10 +146,12 @@ fn client_is_conservative_without_its_agent_and_restores_contacts_after_a_restar
         .begin_contact(&"peer".parse().unwrap(), None)
         .unwrap();
     drop(agent);
-    wait_until(|| client.get_motion().reason == Some(MotionReason::AgentUnavailable));
+    wait_until("the agent is unavailable", || {
+        client.get_motion().reason == Some(MotionReason::AgentUnavailable)
+    });
     assert_eq!(client.get_motion().speed_limit_m_s, Some(0.2));
     let _agent = fixture.start_agent();
-    wait_until(|| {
+    wait_until("the client restores the contact", || {
         client.check_peer("peer", ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoKeyProof)
     });
 }
@@ -195,7 +198,7 @@ fn answers_of_a_frozen_agent_end_at_their_deadline() {
     });
     let client = fixture.connect_client();
     let _stream = frozen_agent.join().unwrap();
-    wait_until(|| {
+    wait_until("the state expires", || {
         let is_expired = read_monotonic_time() >= deadline;
         let answers = [
             client.get_motion().mode == Mode::Normal,

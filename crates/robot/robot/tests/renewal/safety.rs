@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::fixtures::{TestCluster, create_grant};
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::radio::{
     DATAGRAM_SIZE_MAX, FRAGMENT_PAYLOAD_SIZE, GatewayMessage, Hint, LeaseUpdate, Query, Selection,
@@ -16,6 +15,7 @@ use qlease_core::{
     Digest, GrantIndex, MerkleProof, MonotonicTime, RemovalSet, SiteId, SiteVersion, VerifyError,
     WallTime, codec,
 };
+use qlease_fixtures::{TestCluster, create_grant};
 use qlease_robot::{
     ConfigError, ConservativeReason, DatagramError, MotionMode, ObjectError, Robot, RobotConfig,
 };

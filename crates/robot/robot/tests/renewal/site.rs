@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRequest, SiteSnapshot, SiteUpdate};
-use qlease_core::fixtures::{TestCluster, create_grant};
 use qlease_core::{
     AttestationStatement, Digest, Grant, GrantIndex, GrantTree, HashChain, MonotonicTime,
     ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
 };
+use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{Gateway, Outbox};
 use qlease_robot::peer::RobotKey;
 use qlease_robot::{RobotConfig, RobotSettings};

@@ -150,7 +150,7 @@ impl KeyCache {
 
 #[cfg(test)]
 mod tests {
-    use qlease_core::fixtures::TestCluster;
+    use qlease_fixtures::TestCluster;
 
     use super::*;
 

@@ -230,7 +230,7 @@ fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, Instant};
+    use qlease_fixtures::{WAIT_TIMEOUT, wait_until};
 
     use super::*;
 
@@ -255,7 +255,6 @@ mod tests {
     /// A connected socket, like a stateful firewall, accepts datagrams only from its peer's address.
     #[test]
     fn wildcard_socket_replies_from_the_address_of_each_request() {
-        const TIMEOUT: Duration = Duration::from_secs(10);
         let ipv4_hosts = ["127.0.0.2", "127.0.0.1", "127.0.0.3", "127.0.0.2"];
         let mut cases = vec![("0.0.0.0:0", ipv4_hosts.to_vec())];
         if UdpSocket::bind("[::1]:0").is_ok() {
@@ -270,17 +269,18 @@ mod tests {
             let clients = Vec::from_iter(hosts.iter().map(|&host| {
                 let local_host = if host == "::1" { host } else { "127.0.0.1" };
                 let client = UdpSocket::bind((local_host, 0)).unwrap();
-                client.set_read_timeout(Some(TIMEOUT)).unwrap();
+                client.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
                 client.connect((host, port)).unwrap();
                 client.send(&[0]).unwrap();
                 client
             }));
-            let (mut outbox, start) = (Outbox::default(), Instant::now());
-            while outbox.iter_chunks(2).count() < clients.len() && start.elapsed() < TIMEOUT {
+            let mut outbox = Outbox::default();
+            wait_until("every request arrives", || {
                 for (source, _) in server.receive_batch().unwrap() {
                     outbox.write_burst(source, |output| output.extend([0; DATAGRAM_SIZE_MAX + 1]));
                 }
-            }
+                outbox.iter_chunks(2).count() >= clients.len()
+            });
             assert_eq!(server.send_all(&mut outbox), 0);
             for client in clients {
                 let sizes = [0; 2].map(|_| client.recv(&mut [0; RECEIVE_BUFFER_SIZE]).ok());
@@ -320,15 +320,16 @@ mod tests {
                 .collect();
             assert_eq!(sender.send_all(&mut outbox), 1);
 
-            let (mut actual, start) = (Vec::new(), Instant::now());
-            while actual.len() < expected.len() && start.elapsed() < Duration::from_secs(10) {
+            let mut actual = Vec::new();
+            wait_until(&format!("every datagram arrives with {config:?}"), || {
                 actual.extend(
                     receiver
                         .receive_batch()
                         .unwrap()
                         .map(|(source, bytes)| (source.remote, bytes.to_vec())),
                 );
-            }
+                actual.len() >= expected.len()
+            });
             assert!(
                 actual == expected,
                 "{config:?}: received {} datagrams",

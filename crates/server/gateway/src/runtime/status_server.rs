@@ -72,6 +72,7 @@ impl StatusServer {
             }
             let bundle = self.get_newest_bundle();
             if self.operator_keys.fill_empty_cache(&bundle).await {
+                tracing::info!("fetched the operator keys");
                 return;
             }
             delay = (delay * 2).min(PREFETCH_DELAY_MAX);

@@ -1,9 +1,9 @@
 use ml_kem::ml_kem_512::DecapsulationKey;
 use ml_kem::{Decapsulate, KeyExport};
-use qlease_core::fixtures::create_grant;
 use qlease_core::radio::Cookie;
 use qlease_core::status::ObserveOnlyReport;
 use qlease_core::{Grant, GrantIndex, SiteId};
+use qlease_fixtures::create_grant;
 
 use super::*;
 use crate::catalog::SiteTransition;

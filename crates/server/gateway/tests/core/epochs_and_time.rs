@@ -1,13 +1,13 @@
 //! Quorum time (R7) and epoch changes (R11).
 
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::fixtures::TestCluster;
 use qlease_core::radio::{
     GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason, Request, Selection,
 };
 use qlease_core::{
     Digest, Epoch, ReplicaId, TimeCertificate, TimeNonce, TimeStatement, WallTime, codec,
 };
+use qlease_fixtures::TestCluster;
 
 use crate::harness::{ALL, Harness, TestRobot};
 

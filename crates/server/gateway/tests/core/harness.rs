@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRequest, SiteSnapshot, SiteUpdate};
-use qlease_core::fixtures::{TestCluster, create_grant};
 use qlease_core::radio::{
     AttestationTag, Cookie, GatewayMessage, LeaseQuery, LeaseUpdate, OBJECT_SIZE_MAX, Query,
     RefusalReason, Request, RobotMessage, Selection, Summary,
@@ -14,6 +13,7 @@ use qlease_core::{
     AttestationStatement, Digest, Grant, GrantIndex, GrantTree, HashChain, MonotonicTime,
     ReplicaId, SiteHeader, SiteId, VerifiedAttestation, VerifiedCertificate, WallTime, codec,
 };
+use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{FeedError, Gateway, Outbox, Outcome};
 
 pub(crate) const STEP_MS: u64 = 50;

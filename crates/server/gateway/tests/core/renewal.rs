@@ -1,10 +1,10 @@
 //! Lease updates, retransmission and hints.
 
-use qlease_core::fixtures::create_grant;
 use qlease_core::radio::{
     FRAGMENT_PAYLOAD_SIZE, GatewayMessage, Hint, RefusalReason, Request, RobotMessage, Selection,
 };
 use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion, codec};
+use qlease_fixtures::create_grant;
 use qlease_gateway::{AddressPair, NotReady, Outbox};
 
 use crate::harness::{ALL, Harness, STEP_MS, TestRobot};

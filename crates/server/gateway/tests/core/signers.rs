@@ -1,8 +1,8 @@
 //! The choice of signers when replicas lag, churn or forge.
 
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::fixtures::TestCluster;
 use qlease_core::{ChainExtension, Digest, ReplicaId, VerifyError};
+use qlease_fixtures::TestCluster;
 use qlease_gateway::{FeedError, NotReady};
 
 use crate::harness::{Harness, STEP_MS, TestRobot};

@@ -1,9 +1,9 @@
 //! Rebuilding the grants from updates and snapshots.
 
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::fixtures::create_grant;
 use qlease_core::radio::{RefusalReason, Selection};
 use qlease_core::{Digest, Grant, GrantIndex, ReplicaId, SiteVersion};
+use qlease_fixtures::create_grant;
 use qlease_gateway::FeedError;
 
 use crate::harness::{ALL, Harness, TestRobot};

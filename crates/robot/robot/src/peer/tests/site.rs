@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use qlease_core::fixtures::{TestCluster, create_grant};
 use qlease_core::radio::{HeaderEntry, Membership};
 use qlease_core::{
     ClockReading, Digest, Grant, GrantIndex, GrantTree, MonotonicTime, RobotId, SiteId,
     SiteVersion, TrustBundle, ZoneId,
 };
+use qlease_fixtures::{TestCluster, create_grant};
 
 use crate::peer::is_peer_datagram;
 use crate::renewal::LeaseChange;
