@@ -6,6 +6,7 @@
 //! monotonic clock.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -50,12 +51,15 @@ pub struct Radio<T> {
     in_flight: BTreeMap<(u64, u64), T>,
     next_sequence: u64,
     queue_drop_count: u64,
+    used_airtime_us: u64,
 }
 
 #[derive(Debug)]
 struct AccessPoint {
     config: RadioConfig,
     busy_until_us: u64,
+    /// Periods in which the stations get only a fraction of the channel's time.
+    capacity_limits: Vec<(Range<u64>, f64)>,
 }
 
 #[derive(Debug)]
@@ -78,6 +82,7 @@ impl<T: Clone> Radio<T> {
             in_flight: BTreeMap::new(),
             next_sequence: 0,
             queue_drop_count: 0,
+            used_airtime_us: 0,
         }
     }
 
@@ -86,8 +91,26 @@ impl<T: Clone> Radio<T> {
         self.access_points.push(AccessPoint {
             config,
             busy_until_us: 0,
+            capacity_limits: Vec::new(),
         });
         AccessPointId(self.access_points.len() - 1)
+    }
+
+    /// Gives `access_point` only `fraction` of its channel during `period_us`, so that every frame
+    /// takes longer. Overlapping limits multiply.
+    pub fn limit_capacity(
+        &mut self,
+        access_point: AccessPointId,
+        period_us: Range<u64>,
+        fraction: f64,
+    ) {
+        let limits = &mut self.access_points[access_point.0].capacity_limits;
+        limits.push((period_us, fraction));
+    }
+
+    /// Associates `station` with another access point.
+    pub fn move_station(&mut self, station: StationId, access_point: AccessPointId) {
+        self.stations[station.0].access_point = access_point;
     }
 
     /// Adds a station with a random roaming phase to `access_point`.
@@ -127,8 +150,12 @@ impl<T: Clone> Radio<T> {
             return Transmission::Roaming;
         }
         let ip_bytes = (payload_length + UDP_IP_HEADER_BYTES) as u64;
-        let airtime_us = (config.frame_overhead_us + ip_bytes as f64 * 8.0 / config.capacity_mbit_s)
-            .round() as u64;
+        let frame_us = config.frame_overhead_us + ip_bytes as f64 * 8.0 / config.capacity_mbit_s;
+        let limits = access_point.capacity_limits.iter();
+        let active_limits = limits.filter(|(period_us, _)| period_us.contains(&start_us));
+        let fraction: f64 = active_limits.map(|(_, fraction)| fraction).product();
+        let airtime_us = (frame_us / fraction).round() as u64;
+        self.used_airtime_us += airtime_us;
         let sent_at_us = start_us + airtime_us;
         access_point.busy_until_us = sent_at_us;
         if station.sample_loss(&config, &mut self.random) {
@@ -152,6 +179,11 @@ impl<T: Clone> Radio<T> {
         self.in_flight
             .first_key_value()
             .map(|((arrival_us, _), _)| *arrival_us)
+    }
+
+    /// Returns the channel time of all frames so far, on all access points.
+    pub fn get_used_airtime_us(&self) -> u64 {
+        self.used_airtime_us
     }
 
     /// Returns how many frames were dropped at a full queue.

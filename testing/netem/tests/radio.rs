@@ -118,3 +118,27 @@ fn frames_are_duplicated_and_reordered_at_their_rates() {
         .count();
     assert_within_ten_percent(held_count as f64, delays_us.len() as f64 * 0.05);
 }
+
+#[test]
+fn capacity_limit_lengthens_frames_only_during_its_period() {
+    let mut radio = Radio::new(1);
+    let config = RadioConfig {
+        frame_overhead_us: 100.0,
+        ..RadioConfig::IDEAL
+    };
+    let [limited, other] = [(); 2].map(|()| radio.add_access_point(config));
+    let station = radio.add_station(other);
+    radio.limit_capacity(limited, 1000..3000, 0.25);
+    let totals_us = [
+        (0, limited),
+        (1000, limited),
+        (2000, other),
+        (3000, limited),
+    ]
+    .map(|(now_us, access_point)| {
+        radio.move_station(station, access_point);
+        radio.transmit(now_us, station, 0, ());
+        radio.get_used_airtime_us()
+    });
+    assert_eq!(totals_us, [100, 500, 600, 700]);
+}

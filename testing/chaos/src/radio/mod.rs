@@ -16,9 +16,9 @@ use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 use self::byzantine_gateway::ByzantineGateway;
 pub(crate) use self::compromised_robot::ACCEPTED_FORGERY_KEY;
 use self::compromised_robot::CompromisedRobot;
-pub(crate) use self::flood::RequestFlood;
+pub(crate) use self::flood::{RadioFlood, RequestFlood};
 use crate::evidence::EvidenceLog;
-use crate::scenario::{ChaosFault, ChaosKind};
+use crate::scenario::{ChaosFault, ChaosKind, RobotBehaviour};
 
 /// Returns the hook that applies every fault that concerns `robot` or one of its gateways.
 pub(crate) fn create_hook(
@@ -39,6 +39,18 @@ pub(crate) fn create_hook(
                     .select_robots(&settings.robots)
                     .any(|selected| selected == robot) =>
             {
+                if settings.behaviours.contains(&RobotBehaviour::FloodRequests)
+                    && RadioFlood::applies_to(world, robot)
+                {
+                    hooks.push(Box::new(RadioFlood::new(
+                        world,
+                        gateways,
+                        robot,
+                        settings.flood_rate_per_s,
+                        period.clone(),
+                        evidence.clone(),
+                    )));
+                }
                 hooks.push(Box::new(CompromisedRobot::new(
                     world,
                     robot,

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use qlease_checker::Action;
 
 use super::FaultRun;
-use crate::radio::RequestFlood;
+use crate::radio::{RadioFlood, RequestFlood};
 use crate::scenario::{CompromisedRobots, OperatorResponse, RobotBehaviour};
 
 impl FaultRun<'_> {
@@ -17,8 +17,16 @@ impl FaultRun<'_> {
         robots
             .iter()
             .for_each(|&robot| context.eligibility.set_honest_since(robot, None));
-        let start_flood =
-            || RequestFlood::start(context, &robots, fault.flood_rate_per_s, &self.evidence);
+        let mut wired_robots = robots.clone();
+        wired_robots.retain(|&robot| !RadioFlood::applies_to(&context.world, robot));
+        let start_flood = || {
+            RequestFlood::start(
+                context,
+                &wired_robots,
+                fault.flood_rate_per_s,
+                &self.evidence,
+            )
+        };
         let flood = fault
             .behaviours
             .contains(&RobotBehaviour::FloodRequests)

@@ -62,7 +62,7 @@ impl Application {
             core_timeout: core.poll_timeout(),
             next_check_at: find_next_check(&profile, now),
             renewals: RenewalTracker::new(core.get_next_renewal_time(), renewal_interval),
-            neighbours: Neighbours::new(world.schedule_meetings(profile.index, now)),
+            neighbours: Neighbours::new(world, profile.index, now),
             availability: Availability::new(profile.site, now),
             core,
             profile,
@@ -158,9 +158,19 @@ impl Application {
             .fleet
             .eligibility
             .is_eligible(self.profile.index, now);
-        self.availability.distrusts_neighbour =
+        let (trusted_count, distrusted_count) =
             self.neighbours
                 .check_all(context, &self.profile, &self.core, now);
+        self.availability.distrusts_neighbour = distrusted_count > 0;
+        if self.availability.is_eligible {
+            let (recorder, site) = (&mut context.recorder, self.profile.site);
+            recorder.add_count(
+                site,
+                Counter::SettledChecks,
+                trusted_count + distrusted_count,
+            );
+            recorder.add_count(site, Counter::DistrustingChecks, distrusted_count);
+        }
 
         let uptime = now.duration_since(self.booted_at);
         if uptime < BootCurve::LENGTH && context.fleet.eligibility.is_admitted(self.profile.index) {

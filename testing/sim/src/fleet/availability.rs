@@ -56,6 +56,9 @@ impl Availability {
                     ModeCounts {
                         eligible,
                         conservative,
+                        degraded: (self.is_eligible
+                            && (is_conservative || self.distrusts_neighbour))
+                            .into(),
                     },
                 );
             }

@@ -1,12 +1,13 @@
 //! What the robots of one worker thread have in common.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
 use qlease_checker::HistoryRecorder;
-use qlease_netem::Radio;
+use qlease_netem::{AccessPointId, Radio};
 
 use super::FleetState;
 use super::cpu::CpuMeter;
@@ -26,6 +27,8 @@ pub(super) struct WorkerContext {
     pub(super) recorder: Recorder,
     pub(super) history: HistoryRecorder,
     pub(super) radio: Radio<Frame>,
+    /// By the index of their first robot.
+    pub(super) access_points: BTreeMap<RobotIndex, AccessPointId>,
     cpu_meter: CpuMeter,
 }
 
@@ -43,6 +46,7 @@ impl WorkerContext {
             history: HistoryRecorder::new(fleet.options.watched_robots.iter().copied())
                 .with_parameters(world.get_check_parameters()),
             radio: Radio::new(radio_seed),
+            access_points: BTreeMap::new(),
             cpu_meter: CpuMeter::default(),
             clock: fleet.clock,
             sink,

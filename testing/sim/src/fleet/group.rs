@@ -77,14 +77,18 @@ impl RobotGroup {
         let mut access_point = None;
         for (slot, index) in indexes.enumerate() {
             let (site, radio) = (world.find_site(index), &mut group.context.radio);
-            if find_access_point_start(&world, index) == index {
+            let first_robot = find_access_point_start(&world, index);
+            if first_robot == index {
                 let config = scenario.network.get_radio(&scenario.sites[site].name);
                 access_point = config.map(|config| radio.add_access_point(config));
+                let entry = access_point.map(|access_point| (index, access_point));
+                group.context.access_points.extend(entry);
             }
             group.links.push(Link {
                 slot,
                 site,
                 station: access_point.map(|access_point| radio.add_station(access_point)),
+                access_point: first_robot,
                 reach: Reach::Nobody,
             });
             group.robots.push(SimulatedRobot::new(

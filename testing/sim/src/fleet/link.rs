@@ -8,8 +8,10 @@ use std::net::SocketAddr;
 use qlease_netem::{StationId, Transmission, UDP_IP_HEADER_BYTES};
 
 use super::context::WorkerContext;
+use super::partition::find_access_point_start;
 use crate::metrics::{Counter, Recorder};
 use crate::time::RunTime;
+use crate::world::RobotIndex;
 
 /// A datagram between a robot and its access point.
 #[derive(Clone, Debug)]
@@ -40,10 +42,21 @@ pub(super) struct Link {
     pub(super) site: usize,
     /// `None` on a network without radio emulation.
     pub(super) station: Option<StationId>,
+    /// The first robot of the station's access point.
+    pub(super) access_point: RobotIndex,
     pub(super) reach: Reach,
 }
 
 impl Link {
+    /// Associates the station with the access point at which `robot` starts.
+    pub(super) fn move_station(&mut self, context: &mut WorkerContext, robot: RobotIndex) {
+        if let Some(station) = self.station {
+            self.access_point = find_access_point_start(&context.fleet.world, robot);
+            let access_point = context.access_points[&self.access_point];
+            context.radio.move_station(station, access_point);
+        }
+    }
+
     pub(super) fn send_datagram(
         &self,
         context: &mut WorkerContext,
@@ -93,10 +106,15 @@ impl Link {
             payload: payload.into(),
         };
         let now_us = context.to_unix_us(now);
+        let used_before_us = context.radio.get_used_airtime_us();
         if let Transmission::Scheduled | Transmission::Lost =
             context.radio.transmit(now_us, station, length, frame)
         {
             count_frame(&mut context.recorder);
+            let airtime_us = context.radio.get_used_airtime_us() - used_before_us;
+            context
+                .recorder
+                .add_airtime(self.site, self.access_point, airtime_us);
         }
         None
     }

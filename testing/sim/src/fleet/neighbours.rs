@@ -7,15 +7,14 @@ use std::time::Duration;
 use qlease_checker::TrustObservation;
 use qlease_core::{MonotonicTime, ZoneId};
 use qlease_robot::Robot;
-use qlease_robot::peer::{PairKeyRecord, PeerHandle, Verdict};
+use qlease_robot::peer::{CACHED_PEER_COUNT_MAX, PairKeyRecord, PeerHandle, Verdict};
 use smallvec::SmallVec;
 
 use super::context::WorkerContext;
 use super::robot::RobotProfile;
 use crate::metrics::{Counter, Latency};
-use crate::scenario::PairKeys;
 use crate::time::RunTime;
-use crate::world::{Meeting, MeetingSchedule, RobotIndex};
+use crate::world::{Meeting, MeetingSchedule, RobotIndex, World};
 
 /// A robot is degraded if it does not trust an eligible neighbour after this much contact.
 const CONTACT_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -23,7 +22,10 @@ const CONTACT_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const INLINE_CONTACT_COUNT: usize = 20;
 
 pub(super) struct Neighbours {
-    meetings: Option<Peekable<MeetingSchedule>>,
+    meetings: Peekable<MeetingSchedule>,
+    meeting_count: usize,
+    /// How long before a meeting its contact begins.
+    notice: Duration,
     /// The peer whose pair key was imported last.
     imported_peer: Option<RobotIndex>,
     contacts: SmallVec<[Contact; INLINE_CONTACT_COUNT]>,
@@ -33,6 +35,7 @@ struct Contact {
     peer: RobotIndex,
     /// `None` if the core refused the contact, in which case the peer stays untrusted.
     handle: Option<PeerHandle>,
+    /// From when the peer is near, or [`RunTime::MAX`] if it never is, to the end of the contact.
     period: Range<RunTime>,
     /// The zone in which the peer is, and for which it is checked.
     zone: ZoneId,
@@ -43,20 +46,21 @@ struct Contact {
 }
 
 impl Neighbours {
-    pub(super) fn new(meetings: Option<MeetingSchedule>) -> Self {
+    pub(super) fn new(world: &World, robot: RobotIndex, now: RunTime) -> Self {
         Self {
-            meetings: meetings.map(Iterator::peekable),
+            meetings: world.schedule_meetings(robot, now).peekable(),
+            meeting_count: 0,
+            notice: Duration::from_secs_f64(world.get_scenario().neighbours.notice_s),
             imported_peer: None,
             contacts: SmallVec::new(),
         }
     }
 
-    /// Returns when the next meeting starts.
+    /// Returns when the next contact begins.
     pub(super) fn poll_timeout(&mut self) -> RunTime {
         self.meetings
-            .as_mut()
-            .and_then(Peekable::peek)
-            .map_or(RunTime::MAX, |meeting| meeting.start)
+            .peek()
+            .map_or(RunTime::MAX, |meeting| meeting.start - self.notice)
     }
 
     /// Ends the contacts that are over, and begins and checks those that have started.
@@ -67,14 +71,20 @@ impl Neighbours {
         core: &mut Robot,
         now: RunTime,
     ) {
-        while let Some(meeting) = self.poll_meeting(context, profile, core, now) {
-            self.end_contacts(context, profile, core, meeting.start);
+        while let Some(mut meeting) = self.poll_meeting(context, profile, core, now) {
+            self.end_contacts(context, profile, core, meeting.start - self.notice);
+            if !meeting.is_near {
+                meeting.start = RunTime::MAX;
+            }
             match self
                 .contacts
                 .iter_mut()
                 .find(|contact| contact.peer == meeting.peer)
             {
-                Some(contact) => contact.period.end = contact.period.end.max(meeting.end),
+                Some(contact) => {
+                    let period = &mut contact.period;
+                    *period = period.start.min(meeting.start)..period.end.max(meeting.end);
+                }
                 None => {
                     self.contacts
                         .push(Contact::begin(context, profile, core, now, meeting));
@@ -91,19 +101,25 @@ impl Neighbours {
         self.end_contacts(context, profile, core, now);
     }
 
-    /// Checks every neighbour, and returns whether an eligible one is overdue for trust.
+    /// Checks every neighbour, and counts those that should be trusted by `now`: the trusted ones,
+    /// and the eligible ones that are not.
     pub(super) fn check_all(
         &mut self,
         context: &mut WorkerContext,
         profile: &RobotProfile,
         core: &Robot,
         now: RunTime,
-    ) -> bool {
+    ) -> (u64, u64) {
         self.check_contacts(context, profile, core, now, 0..self.contacts.len());
-        let mut untrusted = self
-            .list_settled_contacts(now)
-            .filter(|contact| contact.trusted_until.is_none());
-        untrusted.any(|contact| context.fleet.eligibility.is_eligible(contact.peer, now))
+        let (mut trusted_count, mut distrusted_count) = (0, 0);
+        for contact in self.list_settled_contacts(now) {
+            if contact.trusted_until.is_some() {
+                trusted_count += 1;
+            } else if context.fleet.eligibility.is_eligible(contact.peer, now) {
+                distrusted_count += 1;
+            }
+        }
+        (trusted_count, distrusted_count)
     }
 
     /// Checks the neighbour whose verdict the core reported as changed.
@@ -152,10 +168,13 @@ impl Neighbours {
         core: &mut Robot,
         now: RunTime,
     ) -> Option<Meeting> {
-        let meetings = self.meetings.as_mut()?;
-        let (peer, world) = (meetings.peek()?.peer, &context.fleet.world);
-        if world.get_scenario().neighbours.pair_keys == PairKeys::Cached
-            && self.imported_peer.replace(peer) != Some(peer)
+        let (peer, world) = (self.meetings.peek()?.peer, &context.fleet.world);
+        if self.imported_peer.replace(peer) != Some(peer)
+            && world.has_cached_pair_key(
+                [profile.index, peer],
+                CACHED_PEER_COUNT_MAX,
+                self.meeting_count,
+            )
         {
             let entry = context.fleet.directory.get_entry(peer);
             let record = PairKeyRecord {
@@ -166,7 +185,10 @@ impl Neighbours {
             };
             context.call_core(profile.site, || core.import_pair_key(&record));
         }
-        meetings.next_if(|meeting| meeting.start <= now)
+        let is_due = |meeting: &Meeting| meeting.start <= now + self.notice;
+        self.meetings
+            .next_if(is_due)
+            .inspect(|_| self.meeting_count += 1)
     }
 
     fn list_settled_contacts(&self, now: RunTime) -> impl Iterator<Item = &Contact> {

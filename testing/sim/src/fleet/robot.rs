@@ -1,6 +1,7 @@
 //! One simulated robot as a machine: its power state, clocks and network interface.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use qlease_core::{ClockReading, TrustBundle};
@@ -162,10 +163,7 @@ impl SimulatedRobot {
         let (mut power, mut reach) = (Power::On, Reach::Everybody);
         for fault in context.fleet.world.list_robot_faults(self.profile.index) {
             let period = fault.get_period();
-            let later_bounds = [period.start, period.end]
-                .into_iter()
-                .filter(|&bound| bound > time);
-            self.next_transition_at = later_bounds.fold(self.next_transition_at, Ord::min);
+            self.schedule_transition(&period, time);
             let (power_limit, reach_limit) = match fault.kind {
                 _ if !period.contains(&time) => continue,
                 FaultKind::StopRobots { .. } => (Power::Off, Reach::Nobody),
@@ -178,8 +176,23 @@ impl SimulatedRobot {
             };
             (power, reach) = (power.min(power_limit), reach.min(reach_limit));
         }
+        let mut location = self.profile.index;
+        for crowd in context.fleet.world.iter_crowds(self.profile.index) {
+            self.schedule_transition(&crowd.period, time);
+            if crowd.period.contains(&time) {
+                location = crowd.robots.start;
+            }
+        }
+        link.move_station(context, location);
         link.reach = reach;
         self.set_power(context, now, power);
+    }
+
+    fn schedule_transition(&mut self, period: &Range<RunTime>, after: RunTime) {
+        let later_bounds = [period.start, period.end]
+            .into_iter()
+            .filter(|&bound| bound > after);
+        self.next_transition_at = later_bounds.fold(self.next_transition_at, Ord::min);
     }
 
     fn set_power(&mut self, context: &mut WorkerContext, now: RunTime, power: Power) {

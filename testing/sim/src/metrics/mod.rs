@@ -20,6 +20,7 @@ pub(crate) use renewal::RenewalTracker;
 
 use crate::scenario::Scenario;
 use crate::time::RunTime;
+use crate::world::RobotIndex;
 
 /// A check that runs later than this shows that the load generator is behind. It is a fifth of the
 /// check interval, and would be visible in a renewal latency of 50 ms.
@@ -48,6 +49,11 @@ pub(crate) enum Counter {
     GatewayBytes,
     PeerBytes,
     Frames,
+    AirtimeUs,
+    /// Checks by an eligible robot of a trusted or eligible neighbour after 500 ms of contact.
+    SettledChecks,
+    /// Those of [`Self::SettledChecks`] that were not trusting.
+    DistrustingChecks,
     RobotCpuNs,
 }
 
@@ -91,7 +97,7 @@ impl<const PRECISION_BITS: u32> Aggregate<PRECISION_BITS> {
     }
 
     /// Returns `numerator / denominator`, or zero if `denominator` is zero.
-    fn compute_ratio(&self, numerator: Counter, denominator: Counter) -> f64 {
+    pub(crate) fn compute_ratio(&self, numerator: Counter, denominator: Counter) -> f64 {
         match self.get_count(denominator) {
             0 => 0.0,
             total => self.get_count(numerator) as f64 / total as f64,
@@ -118,6 +124,8 @@ pub(crate) struct SiteMeasurements {
     /// By index into [`Periods::windows`].
     pub(crate) windows: BTreeMap<usize, Aggregate>,
     pub(crate) mode_series: ModeSeries,
+    /// Channel time by window and by the first robot of each access point.
+    pub(crate) airtime_us: BTreeMap<(usize, RobotIndex), u64>,
 }
 
 /// How well the load generator kept its schedule.
@@ -163,6 +171,9 @@ impl Measurements {
         for (index, addition) in other.sites {
             let site = self.sites.entry(index).or_default();
             site.mode_series.merge(&addition.mode_series);
+            for (key, airtime_us) in addition.airtime_us {
+                *site.airtime_us.entry(key).or_default() += airtime_us;
+            }
             for (window, aggregate) in addition.windows {
                 site.windows.entry(window).or_default().merge(&aggregate);
             }

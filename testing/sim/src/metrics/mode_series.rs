@@ -1,4 +1,4 @@
-//! How many of a site's robots are eligible, and how many of those are in conservative mode.
+//! How many of a site's robots are eligible, and how many of those are degraded.
 //!
 //! Only changes are stored, so a healthy run takes a few entries and shards merge by addition.
 
@@ -13,7 +13,7 @@ use crate::time::RunTime;
 /// Resolution of `recovery_ms`. Times are rounded up.
 const TICK_US: i64 = 10_000;
 
-/// A site has recovered when this percentage of its eligible robots is in normal mode.
+/// A site has recovered when this percentage of its eligible robots is not degraded.
 const RECOVERED_PERCENT: i64 = 99;
 
 /// Robot counts, or a change in them.
@@ -22,16 +22,19 @@ pub(crate) struct ModeCounts {
     pub(crate) eligible: i32,
     /// Eligible robots in conservative mode.
     pub(crate) conservative: i32,
+    /// Eligible robots in conservative mode or failing to trust an eligible neighbour.
+    pub(crate) degraded: i32,
 }
 
 impl ModeCounts {
     fn add_change(&mut self, change: Self) {
         self.eligible += change.eligible;
         self.conservative += change.conservative;
+        self.degraded += change.degraded;
     }
 
     fn is_recovered(self) -> bool {
-        i64::from(self.eligible - self.conservative) * 100
+        i64::from(self.eligible - self.degraded) * 100
             >= i64::from(self.eligible) * RECOVERED_PERCENT
     }
 }
@@ -50,6 +53,7 @@ impl ModeSeries {
             .add_change(ModeCounts {
                 eligible: after.eligible - before.eligible,
                 conservative: after.conservative - before.conservative,
+                degraded: after.degraded - before.degraded,
             });
     }
 
@@ -61,20 +65,24 @@ impl ModeSeries {
 
     /// Returns the site's worst recovery time in milliseconds after the given `fault_ends`.
     ///
-    /// Robots can still lapse up to `lease_duration` after a fault has ended, so an outage that
-    /// begins by then counts too. It is measured from the last fault that ended before it did. An
-    /// outage that lasts to the end of the run is infinite.
+    /// A site has recovered once it stays so for `lease_duration`, in which every lease and key proof
+    /// is replaced. An outage is measured from the last fault that ended before it did. One that lasts
+    /// to the end of the run is infinite.
     pub(crate) fn find_recovery_ms(
         &self,
         fault_ends: &[RunTime],
         window: &Range<RunTime>,
         lease_duration: Duration,
     ) -> f64 {
+        let mut recovered_at = RunTime::MIN;
         let measure_outage = |outage: Range<RunTime>| {
             let fault_end = *fault_ends.iter().filter(|&&end| end <= outage.end).max()?;
-            if !window.contains(&fault_end) || outage.start > fault_end + lease_duration {
+            if !window.contains(&fault_end)
+                || outage.start > fault_end.max(recovered_at) + lease_duration
+            {
                 return None;
             }
+            recovered_at = outage.end;
             Some(match outage.end {
                 RunTime::MAX => f64::INFINITY,
                 end => (end.0 - fault_end.0) as f64 / 1e3,
@@ -109,10 +117,12 @@ mod tests {
     const NORMAL: ModeCounts = ModeCounts {
         eligible: 1,
         conservative: 0,
+        degraded: 0,
     };
-    const CONSERVATIVE: ModeCounts = ModeCounts {
+    const DISTRUSTING: ModeCounts = ModeCounts {
         eligible: 1,
-        conservative: 1,
+        conservative: 0,
+        degraded: 1,
     };
 
     /// Measures a site of 100 robots in which one robot lapses for each of `lapses_s`.
@@ -122,9 +132,9 @@ mod tests {
             mode_series.record_change(RunTime(-1), ModeCounts::default(), NORMAL);
         }
         for &(start_s, end_s) in lapses_s {
-            mode_series.record_change(RunTime::from_seconds(start_s), NORMAL, CONSERVATIVE);
+            mode_series.record_change(RunTime::from_seconds(start_s), NORMAL, DISTRUSTING);
             if let Some(end_s) = end_s {
-                mode_series.record_change(RunTime::from_seconds(end_s), CONSERVATIVE, NORMAL);
+                mode_series.record_change(RunTime::from_seconds(end_s), DISTRUSTING, NORMAL);
             }
         }
         let fault_ends: Vec<_> = fault_ends_s
@@ -150,6 +160,12 @@ mod tests {
     #[test]
     fn lapse_that_begins_after_the_fault_ends_counts() {
         assert_eq!(measure_recovery_ms(&[(5.5, Some(6.0)); 2], &[5.0]), 1_000.0);
+    }
+
+    #[test]
+    fn relapses_count_until_the_site_stays_recovered() {
+        let lapses_s = [(4.0, Some(7.0)), (9.0, Some(10.0)), (14.0, Some(15.0))];
+        assert_eq!(measure_recovery_ms(&lapses_s.repeat(2), &[5.0]), 5_000.0);
     }
 
     #[test]

@@ -1,10 +1,12 @@
 //! Files one thread's observations under their site, windows and timeline interval.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use super::{CHECK_LAG_MAX, Counter, Counters, Latency, Measurements, ModeCounts, Periods};
 use crate::time::RunTime;
+use crate::world::RobotIndex;
 
 /// Counters are buffered for this long, so that counting is one addition.
 const FLUSH_INTERVAL_US: i64 = 10_000;
@@ -15,6 +17,8 @@ pub(crate) struct Recorder {
     first_site: usize,
     /// By site, from `first_site`.
     buffered_counters: Vec<Counters>,
+    /// By site and access point.
+    buffered_airtime_us: BTreeMap<(usize, RobotIndex), u64>,
     pub(crate) measurements: Measurements,
 }
 
@@ -25,6 +29,7 @@ impl Recorder {
             buffer_start: RunTime::MIN,
             first_site: sites.start,
             buffered_counters: vec![Counters::default(); sites.len()],
+            buffered_airtime_us: BTreeMap::new(),
             measurements: Measurements::default(),
         }
     }
@@ -45,6 +50,14 @@ impl Recorder {
 
     pub(crate) fn add_count(&mut self, site: usize, counter: Counter, amount: u64) {
         self.buffered_counters[site - self.first_site][counter as usize] += amount;
+    }
+
+    pub(crate) fn add_airtime(&mut self, site: usize, access_point: RobotIndex, airtime_us: u64) {
+        self.add_count(site, Counter::AirtimeUs, airtime_us);
+        *self
+            .buffered_airtime_us
+            .entry((site, access_point))
+            .or_default() += airtime_us;
     }
 
     /// Records the duration of something that began at `start`. `None` is infinite.
@@ -108,6 +121,12 @@ impl Recorder {
     }
 
     fn flush_counters(&mut self) {
+        for ((site, access_point), airtime_us) in std::mem::take(&mut self.buffered_airtime_us) {
+            for window in self.periods.find_windows(self.buffer_start) {
+                let site = self.measurements.sites.entry(site).or_default();
+                *site.airtime_us.entry((window, access_point)).or_default() += airtime_us;
+            }
+        }
         let interval = self.periods.find_interval(self.buffer_start);
         let buffered = self.buffered_counters.iter_mut().map(std::mem::take);
         for (site, counters) in (self.first_site..).zip(buffered) {

@@ -22,10 +22,13 @@ pub struct Figures {
     pub renewal_max_ms: Milliseconds,
     pub degraded_percent: f64,
     pub conservative_percent: f64,
+    pub distrusted_neighbour_percent: f64,
     pub slowdown_count: u64,
     pub radio_bytes_per_robot_s: f64,
     pub peer_radio_bytes_per_robot_s: f64,
     pub radio_frames_per_robot_s: f64,
+    pub airtime_us_per_robot_s: f64,
+    pub busiest_access_point_percent: f64,
     pub robot_cpu_us_per_s: f64,
     /// `None` if no server was observed or no renewal took place.
     pub server_cpu_us_per_renewal: Option<f64>,
@@ -37,9 +40,11 @@ pub struct Figures {
     pub trust_after_submit_p99_ms: Milliseconds,
     pub recovery_ms: Milliseconds,
     pub renewal_count: u64,
+    pub scheduled_renewal_count: u64,
     pub missing_renewal_count: u64,
     pub peer_check_count: u64,
     pub contact_count: u64,
+    pub untrusted_contact_count: u64,
     pub decision_count: u64,
     pub unacknowledged_decision_count: u64,
     pub eligible_robot_s: f64,
@@ -65,6 +70,8 @@ impl FigureSource<'_> {
         let get_quantile = |latency, quantile| {
             Milliseconds(aggregate.get_histogram(latency).get_quantile_ms(quantile))
         };
+        let count_samples = |latency| aggregate.get_histogram(latency).count_samples();
+        let count_infinite = |latency| aggregate.get_histogram(latency).count_infinite_samples();
         let period = &self.periods.windows[window];
         let [start, end] = [period.start, period.end].map(|time| self.clock.to_wall_time(time).0);
         // A violation during the warm-up or after the last fault counts for the whole run too.
@@ -76,11 +83,15 @@ impl FigureSource<'_> {
             renewal_max_ms: get_quantile(Latency::Renewal, 1.0),
             degraded_percent: aggregate.compute_eligible_percent(Counter::DegradedUs),
             conservative_percent: aggregate.compute_eligible_percent(Counter::ConservativeUs),
+            distrusted_neighbour_percent: 100.0
+                * aggregate.compute_ratio(Counter::DistrustingChecks, Counter::SettledChecks),
             slowdown_count: aggregate.get_count(Counter::Slowdowns),
             radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::GatewayBytes)
                 + aggregate.compute_robot_rate(Counter::PeerBytes),
             peer_radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::PeerBytes),
             radio_frames_per_robot_s: aggregate.compute_robot_rate(Counter::Frames),
+            airtime_us_per_robot_s: aggregate.compute_robot_rate(Counter::AirtimeUs),
+            busiest_access_point_percent: self.compute_busiest_percent(site, window),
             robot_cpu_us_per_s: aggregate.compute_robot_rate(Counter::RobotCpuNs) / 1e3,
             server_cpu_us_per_renewal: self.compute_server_cpu(site, window),
             decision_ack_p50_ms: get_quantile(Latency::DecisionAck, 0.5),
@@ -91,19 +102,13 @@ impl FigureSource<'_> {
             trust_after_submit_p99_ms: self.compute_trust_after_submit_p99(site, window),
             recovery_ms: self.compute_recovery(site, window),
             renewal_count: aggregate.get_count(Counter::Renewals),
-            missing_renewal_count: aggregate
-                .get_histogram(Latency::Renewal)
-                .count_infinite_samples(),
+            scheduled_renewal_count: count_samples(Latency::Renewal),
+            missing_renewal_count: count_infinite(Latency::Renewal),
             peer_check_count: aggregate.get_count(Counter::PeerChecks),
-            contact_count: aggregate
-                .get_histogram(Latency::ContactToTrust)
-                .count_samples(),
-            decision_count: aggregate
-                .get_histogram(Latency::DecisionAck)
-                .count_samples(),
-            unacknowledged_decision_count: aggregate
-                .get_histogram(Latency::DecisionAck)
-                .count_infinite_samples(),
+            contact_count: count_samples(Latency::ContactToTrust),
+            untrusted_contact_count: count_infinite(Latency::ContactToTrust),
+            decision_count: count_samples(Latency::DecisionAck),
+            unacknowledged_decision_count: count_infinite(Latency::DecisionAck),
             eligible_robot_s: aggregate.get_count(Counter::EligibleUs) as f64 / 1e6,
             generator_late_percent: aggregate.compute_robot_rate(Counter::LateUs) / 1e4,
             safety: self.check.summarize(&Filter {
@@ -111,6 +116,19 @@ impl FigureSource<'_> {
                 window: checked_period,
             }),
         }
+    }
+
+    fn compute_busiest_percent(&self, site: Option<usize>, window: usize) -> f64 {
+        let (sites, period) = (
+            self.measurements.select_sites(site),
+            &self.periods.windows[window],
+        );
+        let access_points =
+            sites.flat_map(|site| site.airtime_us.range((window, 0)..(window + 1, 0)));
+        let airtime_us = access_points.map(|(_, &airtime_us)| airtime_us).max();
+        airtime_us.map_or(0.0, |airtime_us| {
+            100.0 * airtime_us as f64 / (period.end.0 - period.start.0) as f64
+        })
     }
 
     /// A site pays for its own gateways, and for the replicas in proportion to its renewals.

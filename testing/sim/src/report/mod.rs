@@ -36,6 +36,8 @@ pub struct Report {
     pub seed: u64,
     /// The measured time.
     pub duration_s: f64,
+    /// Whether the run was in virtual time.
+    pub virtual_time: bool,
     /// The name of the emulated network.
     pub network: String,
     /// Whether pair keys were cached.
@@ -148,6 +150,7 @@ impl Report {
             run,
             seed: scenario.seed,
             duration_s: scenario.duration_s,
+            virtual_time: scenario.virtual_time,
             network: scenario.network.get_name(),
             pair_keys: scenario.neighbours.pair_keys,
             robot_count,

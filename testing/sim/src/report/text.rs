@@ -20,6 +20,7 @@ impl Report {
             ("decisions", format!("{} ({} unacknowledged), acknowledgement p99 {}", fleet.decision_count, fleet.unacknowledged_decision_count, fleet.decision_ack_p99_ms)),
             ("revoked trust", format!("at most {:.0} ms after acknowledgement, {:.0} ms after submission", safety.trust_after_ack_max_ms, safety.trust_after_submit_max_ms)),
             ("radio", format!("{:.0} B/s per robot ({:.0} with peers, {} pair keys)", fleet.radio_bytes_per_robot_s, fleet.peer_radio_bytes_per_robot_s, format!("{:?}", self.pair_keys).to_lowercase())),
+            ("airtime", format!("{:.0} us per robot-second, {:.1}% of the busiest access point", fleet.airtime_us_per_robot_s, fleet.busiest_access_point_percent)),
             ("robot CPU", format!("{:.1} us per second", fleet.robot_cpu_us_per_s)),
             ("server CPU", server_cpu.unwrap_or_else(|| "not measured".into())),
             ("generator", format!("{:.2} cores in {} threads, lag p99 {}", generator.cpu_cores, generator.thread_count, generator.lag_p99_ms)),

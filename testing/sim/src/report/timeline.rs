@@ -26,6 +26,8 @@ pub struct TimelinePoint {
     pub gateway_radio_bytes_per_robot_s: f64,
     /// Radio traffic with neighbours, counted on both hops.
     pub peer_radio_bytes_per_robot_s: f64,
+    /// Channel time, with frame overhead and retries.
+    pub airtime_us_per_robot_s: f64,
     /// Resident memory of the largest replica.
     pub replica_memory_mib: f64,
     /// Resident memory of the largest gateway.
@@ -55,6 +57,7 @@ impl TimelinePoint {
             degraded_percent: aggregate.compute_eligible_percent(Counter::DegradedUs),
             gateway_radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::GatewayBytes),
             peer_radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::PeerBytes),
+            airtime_us_per_robot_s: aggregate.compute_robot_rate(Counter::AirtimeUs),
             replica_memory_mib: 0.0,
             gateway_memory_mib: 0.0,
         }

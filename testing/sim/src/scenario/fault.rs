@@ -7,7 +7,7 @@ use serde::Deserialize;
 use crate::time::RunTime;
 
 /// The values of `kind` that [`FaultKind`] parses. Others belong to an [`crate::Extension`].
-pub(crate) const BUILT_IN_KINDS: [&str; 8] = [
+pub(crate) const BUILT_IN_KINDS: [&str; 10] = [
     "kill",
     "pause",
     "restart_all",
@@ -15,6 +15,8 @@ pub(crate) const BUILT_IN_KINDS: [&str; 8] = [
     "pause_robots",
     "disconnect_robots",
     "step_robot_clocks",
+    "crowd_robots",
+    "limit_radio",
     "external",
 ];
 
@@ -85,6 +87,21 @@ pub enum FaultKind {
         /// Size of the step. A negative value sets the clock back.
         step_ms: i32,
     },
+    /// Gathers robots at the access point of the first of them, where they also meet each other.
+    CrowdRobots {
+        /// The affected robots. They stay eligible.
+        #[serde(default)]
+        robots: RobotSelector,
+        /// Mean number of further neighbours of each.
+        mean_count: f64,
+    },
+    /// Leaves the fleet only a part of each access point's channel time.
+    LimitRadio {
+        /// The affected site. By default, all.
+        site: Option<String>,
+        /// The part that remains.
+        capacity_percent: f64,
+    },
     /// A fault that something other than the simulator causes. It only marks the report.
     External {
         /// The fault's name in the report.
@@ -138,7 +155,7 @@ impl Fault {
         RunTime::from_seconds(self.at_s)..RunTime::from_seconds(end_s)
     }
 
-    /// Returns the robots that a built-in robot fault affects.
+    /// Returns the robots that a built-in fault interrupts.
     pub fn get_robot_selector(&self) -> Option<&RobotSelector> {
         match &self.kind {
             FaultKind::StopRobots { robots }

@@ -174,6 +174,10 @@ pub struct Neighbours {
     pub pair_keys: PairKeys,
     /// Number of distinct peers that one robot can meet: the size of its part of a large site.
     pub pool_size: u32,
+    /// How long before a neighbour comes near the application begins the contact.
+    pub notice_s: f64,
+    /// Share of the begun contacts whose peer never comes near. They are in addition to `mean_count`.
+    pub distant_percent: f64,
 }
 
 impl Default for Neighbours {
@@ -183,6 +187,8 @@ impl Default for Neighbours {
             mean_contact_s: 4.0,
             pair_keys: PairKeys::Cached,
             pool_size: 1_000,
+            notice_s: 0.0,
+            distant_percent: 0.0,
         }
     }
 }
@@ -191,7 +197,7 @@ impl Default for Neighbours {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PairKeys {
-    /// Every pair has a stored key, as in a fleet that has worked together for a while.
+    /// Each robot has as many keys as it can store, as in a fleet that has long worked together.
     Cached,
     /// Robots boot without pair keys, and run the key exchange at their first contact.
     Cold,

@@ -59,6 +59,12 @@ impl Scenario {
             neighbours.mean_contact_s,
             0.1..=DURATION_MAX_S,
         )?;
+        check_range("neighbours.notice_s", neighbours.notice_s, 0.0..=60.0)?;
+        check_range(
+            "neighbours.distant_percent",
+            neighbours.distant_percent,
+            0.0..=90.0,
+        )?;
         check_range("fleet.boot_spread_s", fleet.boot_spread_s, 0.0..=600.0)?;
         check_range(
             "neighbours.pool_size",
@@ -189,6 +195,30 @@ impl Scenario {
         )?;
         if let Some(selector) = fault.get_robot_selector() {
             return self.validate_robot_selector(selector);
+        }
+        if let FaultKind::CrowdRobots { robots, mean_count } = &fault.kind {
+            check_range("mean_count", *mean_count, 0.0..=100.0)?;
+            return self.validate_robot_selector(robots);
+        }
+        if let FaultKind::LimitRadio {
+            site,
+            capacity_percent,
+        } = &fault.kind
+        {
+            self.list_site_sizes("site", site.as_deref())?;
+            let names = site
+                .as_deref()
+                .map_or_else(|| self.list_site_names(), |name| vec![name]);
+            if names
+                .iter()
+                .all(|name| self.network.get_radio(name).is_none())
+            {
+                return Err(ScenarioError::new(
+                    "kind",
+                    "the network has no radio to limit",
+                ));
+            }
+            return check_range("capacity_percent", *capacity_percent, 0.1..=100.0);
         }
         let (FaultKind::Kill { replicas, gateways } | FaultKind::Pause { replicas, gateways }) =
             &fault.kind

@@ -31,10 +31,12 @@ pub(crate) struct Meeting {
     pub(crate) start: RunTime,
     pub(crate) end: RunTime,
     pub(crate) peer: RobotIndex,
+    /// Whether the peer comes near, so that distrust of it slows the robot.
+    pub(crate) is_near: bool,
 }
 
-/// The contact process of one site.
-#[derive(Clone, Copy, Debug)]
+/// A contact process among consecutive robots of one site.
+#[derive(Clone, Debug)]
 pub(crate) struct ContactModel {
     field: RandomField,
     first_robot: RobotIndex,
@@ -42,6 +44,9 @@ pub(crate) struct ContactModel {
     distance_max: u32,
     round_s: f64,
     mean_meeting_s: f64,
+    /// Meetings start and end within this period.
+    pub(super) period: Range<RunTime>,
+    pub(super) is_near: bool,
 }
 
 impl ContactModel {
@@ -72,6 +77,8 @@ impl ContactModel {
             },
             round_s: 2.0 / (pair_rate * f64::from(pool_size)),
             mean_meeting_s: load / pair_rate,
+            period: RunTime::MIN..RunTime::MAX,
+            is_near: true,
         })
     }
 
@@ -95,33 +102,41 @@ impl ContactModel {
             let end_s = start_s - self.mean_meeting_s * (1.0 - draw(Stream::ContactDuration)).ln();
             Meeting {
                 start: RunTime::from_seconds(start_s),
-                end: RunTime::from_seconds(end_s),
+                end: RunTime::from_seconds(end_s).min(self.period.end),
                 peer,
+                is_near: self.is_near,
             }
         })
     }
 }
 
-/// The endless sequence of one robot's meetings, in order of their start.
+/// One robot's meetings under several models, in order of their start.
 #[derive(Clone, Debug)]
 pub(crate) struct MeetingSchedule {
-    model: ContactModel,
+    /// Each model and its next round.
+    models: Vec<(ContactModel, i64)>,
     robot: RobotIndex,
     from: RunTime,
-    next_round: i64,
     upcoming: BinaryHeap<Reverse<Meeting>>,
 }
 
 impl MeetingSchedule {
     /// Lists the meetings of `robot` that end after `from`.
-    pub(crate) fn new(model: ContactModel, robot: RobotIndex, from: RunTime) -> Self {
-        let lookback_start_s = from.as_seconds() - LOOKBACK_MEETINGS * model.mean_meeting_s;
-        let next_round = (lookback_start_s / model.round_s - START_SPREAD_ROUNDS).floor() as i64;
+    pub(crate) fn new(
+        models: impl IntoIterator<Item = ContactModel>,
+        robot: RobotIndex,
+        from: RunTime,
+    ) -> Self {
+        let add_first_round = |model: ContactModel| {
+            let lookback_start_s = from.as_seconds() - LOOKBACK_MEETINGS * model.mean_meeting_s;
+            let start_s = lookback_start_s.max(model.period.start.as_seconds());
+            let round = (start_s / model.round_s - START_SPREAD_ROUNDS).floor() as i64;
+            (model, round)
+        };
         Self {
-            model,
+            models: models.into_iter().map(add_first_round).collect(),
             robot,
             from,
-            next_round,
             upcoming: BinaryHeap::new(),
         }
     }
@@ -132,20 +147,21 @@ impl Iterator for MeetingSchedule {
 
     fn next(&mut self) -> Option<Meeting> {
         loop {
-            let round_start = RunTime::from_seconds(self.next_round as f64 * self.model.round_s);
-            if self
+            let first_start = self
                 .upcoming
                 .peek()
-                .is_some_and(|first| first.0.start <= round_start)
-            {
+                .map_or(RunTime::MAX, |first| first.0.start);
+            let Some((model, round)) = self.models.iter_mut().find(|(model, round)| {
+                RunTime::from_seconds(*round as f64 * model.round_s)
+                    < first_start.min(model.period.end)
+            }) else {
                 return self.upcoming.pop().map(|first| first.0);
-            }
-            let meetings = self.model.list_meetings(self.robot, self.next_round);
+            };
+            let meetings = model.list_meetings(self.robot, *round).into_iter();
             let current = meetings
-                .into_iter()
-                .filter(|meeting| meeting.end > self.from);
+                .filter(|meeting| meeting.end > self.from && model.period.contains(&meeting.start));
             self.upcoming.extend(current.map(Reverse));
-            self.next_round += 1;
+            *round += 1;
         }
     }
 }
@@ -164,7 +180,7 @@ mod tests {
             50..50 + robot_count,
             &Neighbours::default(),
         );
-        MeetingSchedule::new(model.unwrap(), robot, RunTime::ZERO)
+        MeetingSchedule::new(model, robot, RunTime::ZERO)
             .take_while(|meeting| meeting.start.as_seconds() < HORIZON_S)
             .collect()
     }

@@ -22,7 +22,9 @@ pub use eligibility::Eligibility;
 pub(crate) use plan::PlannedDecision;
 use random::{RandomField, Stream, ZipfTable};
 
-use crate::scenario::{Fault, RobotSelector, Scenario, ScenarioError};
+use crate::scenario::{
+    Fault, FaultKind, Neighbours, PairKeys, RobotSelector, Scenario, ScenarioError,
+};
 use crate::time::RunTime;
 
 /// Three check intervals, so that every robot makes a check after a deadline.
@@ -30,6 +32,14 @@ const OBSERVATION_MARGIN: Duration = Duration::from_millis(300);
 
 /// A robot's position in the fleet. Robots are numbered through the scenario's sites in order.
 pub type RobotIndex = u32;
+
+/// The robots of one site that a `crowd_robots` fault gathers.
+pub(crate) struct Crowd {
+    fault_index: u64,
+    pub(crate) robots: Range<RobotIndex>,
+    pub(crate) period: Range<RunTime>,
+    mean_count: f64,
+}
 
 /// A validated scenario and what follows from it.
 #[derive(Debug)]
@@ -142,15 +152,79 @@ impl World {
         (zone, RunTime((stay + 1) * dwell_us - phase_us))
     }
 
-    /// Returns the meetings of `robot` that end after `from`, or `None` if it has no neighbours.
-    pub(crate) fn schedule_meetings(
+    /// Returns the meetings of `robot` that end after `from`.
+    pub(crate) fn schedule_meetings(&self, robot: RobotIndex, from: RunTime) -> MeetingSchedule {
+        let (robots, neighbours) = (
+            self.get_site_robots(self.find_site(robot)),
+            &self.scenario.neighbours,
+        );
+        let create_further_model = |index, robots, mean_count| {
+            let field = RandomField::new(self.field.sample_u64(Stream::ContactModel, index, 0));
+            ContactModel::new(
+                field,
+                robots,
+                &Neighbours {
+                    mean_count,
+                    ..neighbours.clone()
+                },
+            )
+        };
+        let mut models = Vec::from_iter(ContactModel::new(self.field, robots.clone(), neighbours));
+        let distant_ratio = neighbours.distant_percent / (100.0 - neighbours.distant_percent);
+        if let Some(mut model) =
+            create_further_model(0, robots, neighbours.mean_count * distant_ratio)
+        {
+            model.is_near = false;
+            models.push(model);
+        }
+        for crowd in self.iter_crowds(robot) {
+            if let Some(mut model) =
+                create_further_model(crowd.fault_index + 1, crowd.robots, crowd.mean_count)
+            {
+                model.period = crowd.period;
+                models.push(model);
+            }
+        }
+        MeetingSchedule::new(models, robot, from)
+    }
+
+    /// Returns the crowds that `robot` joins.
+    pub(crate) fn iter_crowds(&self, robot: RobotIndex) -> impl Iterator<Item = Crowd> {
+        (0..)
+            .zip(&self.scenario.faults)
+            .filter_map(move |(fault_index, fault)| {
+                let FaultKind::CrowdRobots { robots, mean_count } = &fault.kind else {
+                    return None;
+                };
+                let robots = self.select_site_robots(robots, self.find_site(robot));
+                robots.contains(&robot).then(|| Crowd {
+                    fault_index,
+                    robots,
+                    period: fault.get_period(),
+                    mean_count: *mean_count,
+                })
+            })
+    }
+
+    /// Returns whether `robot` still has the pair key that it stored for `peer` before the run, if
+    /// the cache holds `capacity` keys and it has had `meeting_count` meetings since.
+    pub(crate) fn has_cached_pair_key(
         &self,
-        robot: RobotIndex,
-        from: RunTime,
-    ) -> Option<MeetingSchedule> {
-        let robots = self.get_site_robots(self.find_site(robot));
-        let model = ContactModel::new(self.field, robots, &self.scenario.neighbours)?;
-        Some(MeetingSchedule::new(model, robot, from))
+        [robot, peer]: [RobotIndex; 2],
+        capacity: usize,
+        meeting_count: usize,
+    ) -> bool {
+        let neighbours = &self.scenario.neighbours;
+        let peer_count = self.site_robots[self.find_site(robot)].len() - 1;
+        let pool_size = peer_count.min(neighbours.pool_size as usize);
+        // Both robots last used the key at the same meeting, so it has the same age for both.
+        let age = self.field.sample_fraction(
+            Stream::CachedPairKey,
+            robot.min(peer).into(),
+            robot.max(peer).into(),
+        );
+        let newer_key_count = (age * pool_size as f64) as usize + meeting_count;
+        neighbours.pair_keys == PairKeys::Cached && newer_key_count.min(pool_size - 1) < capacity
     }
 
     /// Derives the secret that two robots would have stored after an earlier key exchange.

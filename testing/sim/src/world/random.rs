@@ -13,6 +13,8 @@ pub(crate) enum Stream {
     ContactStart,
     ContactDuration,
     Decisions,
+    ContactModel,
+    CachedPairKey,
 }
 
 /// A counter-based generator: SplitMix64's finalizer applied to each coordinate in turn.
