@@ -114,6 +114,11 @@ fn check_operator_faults(cluster: &TestCluster) {
     cluster.run_for_json("site create south --zone dock");
     cluster.import_robots();
     assert_diagnosis(cluster, &file, 1, "serves another site");
+    // Only a site with an active robot needs a gateway key.
+    cluster.run_for_json(&format!(
+        "robot enrol s0 --site south --key-hash {:064} --yes",
+        99
+    ));
     assert_diagnosis(cluster, "operator.toml", 0, "qlease gateway-key list");
 }
 
