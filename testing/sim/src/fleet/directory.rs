@@ -136,11 +136,11 @@ impl Directory {
         sockets: &[UdpSocket],
     ) -> std::io::Result<Self> {
         let local = &placement.local_robots;
-        let get_site_robots = |robot| world.get_site_robots(world.find_site(robot));
-        let robots = if local.is_empty() {
+        let sites = world.find_sites(local);
+        let robots = if sites.is_empty() {
             0..0
         } else {
-            get_site_robots(local.start).start..get_site_robots(local.end - 1).end
+            world.get_site_robots(sites.start).start..world.get_site_robots(sites.end - 1).end
         };
         let create_entry = |robot: RobotIndex| {
             let socket = sockets.get(robot.wrapping_sub(local.start) as usize);

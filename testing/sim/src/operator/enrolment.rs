@@ -44,11 +44,9 @@ pub async fn enrol_fleet(client: &Client, world: &World) -> Result<(), SimError>
 /// a simulated robot's key, so real robots must never trust it.
 pub(crate) async fn check_test_cluster(client: &Client, world: &World) -> Result<(), SimError> {
     let client = client.with_timeout(SET_UP_TIMEOUT);
-    let records = client.get_robots(&[world.get_robot_id(0)]).await?;
-    let mut key_hashes = records
-        .into_iter()
-        .filter_map(|record| Some(record?.enrolment?.key_hash));
-    if key_hashes.next() == Some(world.derive_robot_key(0).get_key_hash()) {
+    let record = client.get_robot(&world.get_robot_id(0)).await?;
+    let key_hash = record.enrolment.map(|enrolment| enrolment.key_hash);
+    if key_hash == Some(world.derive_robot_key(0).get_key_hash()) {
         return Ok(());
     }
     let mut page = client.get_robot_page(&Default::default(), None, 1).await?;
