@@ -28,7 +28,7 @@ key proof are 0.9 kB/s, half of it IP and UDP headers. That leaves 0.6 kB/s for 
 
 ## Each change
 
-`examples/fleet_cost.rs` in `qlease-robot` runs 1,000 cores on one thread in virtual time. Each row adds one
+`fleet_cost`, now `benchmarks/run robot-core`, runs 1,000 cores on one thread in virtual time. Each row adds one
 change to the row above. The builds ran in turn, three times, and the byte counts repeat exactly.
 
 | Change | CPU, µs/s | Affected calls, median µs/s | Peers, B/s |
@@ -56,6 +56,21 @@ HMAC's key schedule would save an estimated 1.3 µs/s for 64 KiB, and was not bu
 The 64 roots were learned in pairs, so their mask carried only 32 bits of information, and a miss cost six siblings.
 With all levels cached, a miss usually costs one. An eighth level would save a sibling in under half of the first
 minute's contacts, cost 16 bytes in every request, and exceed the memory budget.
+
+### Chain steps through the library's hasher (rejected)
+
+`ChainCursor` pads its own blocks and calls the `compress256` of `sha2`. `Digest::compute` would need about 40 lines fewer.
+A release build hashed five chains by 20 steps, 10,000 times, in each of three ways. They alternated five times on
+a machine with a load average of about 110, and gave equal values.
+
+| Version | ns per step | Median for 200 steps a second, µs/s |
+|---|---|--:|
+| **`ChainCursor`** | 112, 103, 90, 96, 77 | 19 |
+| `Digest::compute`, one chain after another | 138, 137, 127, 130, 127 | 26 |
+| `Digest::compute`, chains interleaved | 137, 129, 128, 123, 125 | 26 |
+
+The difference agrees with the 8 µs/s measured on whole robots above. It is 7% of a CPU target that is still missed,
+so `ChainCursor` stays. Signers use `Digest::compute`, so every test that extends a lease compares the two.
 
 ### Polling of revoked neighbours
 

@@ -69,7 +69,8 @@ impl ChainId {
     }
 }
 
-/// A chain value that a verifier hashes back to an earlier index.
+/// A chain value that a verifier hashes back to an earlier index. It uses the block interface of
+/// `sha2`, which saves a robot about 7 µs/s over [`Digest::compute`] (`journal/robot-cost.md`).
 pub(crate) struct ChainCursor {
     /// The input of [`ChainId::hash_step`] with SHA-256 padding.
     block: [u8; 64],
