@@ -13,7 +13,8 @@ use qlease_core::chain::CHAIN_LENGTH_MAX;
 use qlease_core::radio::{AttestationTag, LeaseQuery};
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{Digest, RobotId, SignatureSuite, SiteId, WallTime, ZoneId};
-use qlease_registry::{Command, Outcome, RobotAction, RobotChange, SiteDefinition};
+use qlease_fixtures::{create_enrol_action, create_site};
+use qlease_registry::{Command, Outcome, RobotChange};
 use qlease_robot::udp::fetch_lease;
 use qlease_robot::{RobotConfig, RobotKey};
 use tempfile::TempDir;
@@ -192,10 +193,7 @@ fn create_robot_id(site: usize, index: u32) -> RobotId {
 }
 
 async fn populate_site(client: &Client, site: usize, grant_count: u32) -> Result<()> {
-    let definition = SiteDefinition {
-        name: format_site_name(site),
-        zone_names: vec!["floor".to_owned()],
-    };
+    let definition = create_site(&format_site_name(site), ["floor"]);
     client
         .submit_command(Command::CreateSite(definition), "benchmark")
         .await?;
@@ -236,13 +234,7 @@ fn create_enrolment(site: usize, index: u32) -> RobotChange {
         Digest::compute("qlease/benchmark-hash", &robot_id)
     };
     let site_id = SiteId::from_name(&format_site_name(site));
-    let action = RobotAction::Enrol {
-        expected_version: 0,
-        key_hash,
-        site_id,
-        zones: [ZoneId(0)].into_iter().collect(),
-        labels: Default::default(),
-    };
+    let action = create_enrol_action(key_hash, site_id, [ZoneId(0)].into_iter().collect());
     RobotChange { robot_id, action }
 }
 

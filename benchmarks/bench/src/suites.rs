@@ -3,10 +3,10 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use qlease_core::fixtures::TestCluster;
 use qlease_core::{
     AttestationStatement, Digest, ReplicaId, SignatureSuite, SigningKey, WallTime, codec,
 };
+use qlease_fixtures::TestCluster;
 
 /// Enough distinct messages to average over the rejection sampling in signing.
 const MESSAGE_COUNT: u32 = 2000;

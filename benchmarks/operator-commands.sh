@@ -4,8 +4,8 @@
 set -euo pipefail
 
 qlease=$(realpath "$1")
-robot_count=$2
-site_count=$((robot_count * 3 / 10000))
+robot_count=${2:?usage: benchmarks/run operator-commands ROBOT_COUNT}
+site_count=$(((robot_count * 3 + 9999) / 10000))
 work_directory=$(mktemp -d)
 cd "$work_directory"
 "$qlease" dev --data-dir cluster --robots 10 >dev.log 2>&1 &

@@ -41,7 +41,7 @@ struct Arguments {
     /// Evict the measured replica's files from the page cache before its restart, as a reboot does
     #[arg(long)]
     cold_cache: bool,
-    #[arg(long, default_value = "target/release/qlease")]
+    #[arg(long, env = "QLEASE_PROGRAM", default_value = "target/release/qlease")]
     program: PathBuf,
     /// Byzantine behaviours of replicas 1 and 4, which then run the qlease-chaos beside --program
     #[arg(long)]

@@ -7,9 +7,10 @@ use anyhow::{Result, ensure};
 use qlease_client::Client;
 use qlease_consensus::CommittedBlock;
 use qlease_core::{Digest, Height, SiteId, codec};
+use qlease_fixtures::{create_enrol_action, create_site};
 use qlease_registry::{
-    Command, GatewayKey, GatewayKeyChange, Labels, MemoryRecords, Outcome, Registry, RobotAction,
-    RobotChange, SignedDecision, SiteDefinition,
+    Command, GatewayKey, GatewayKeyChange, MemoryRecords, Outcome, Registry, RobotAction,
+    RobotChange, SignedDecision,
 };
 use qlease_replica::storage::{DiskStorage, Storage, Table, Write};
 use qlease_sim::{RobotIndex, World};
@@ -85,12 +86,8 @@ pub(crate) fn describe_certificates(data_directory: &Path) -> Result<String> {
 
 fn create_commands(world: &World, decision_count: u64) -> Vec<Command> {
     let sites = world.get_scenario().sites.iter().map(|site| {
-        Command::CreateSite(SiteDefinition {
-            name: site.name.clone(),
-            zone_names: (0..site.zone_count)
-                .map(|index| format!("zone-{index}"))
-                .collect(),
-        })
+        let zone_names = (0..site.zone_count).map(|index| format!("zone-{index}"));
+        Command::CreateSite(create_site(&site.name, zone_names))
     });
     let keys = world.get_scenario().sites.iter().map(|site| {
         let key = crate::load::derive_subscriber_key(SiteId::from_name(&site.name));
@@ -115,13 +112,11 @@ fn create_commands(world: &World, decision_count: u64) -> Vec<Command> {
 fn create_enrolment(world: &World, robot: RobotIndex) -> RobotChange {
     RobotChange {
         robot_id: world.get_robot_id(robot),
-        action: RobotAction::Enrol {
-            expected_version: 0,
-            key_hash: world.derive_robot_key(robot).get_key_hash(),
-            site_id: compute_site_id(world, robot),
-            zones: world.get_working_zones(robot),
-            labels: Labels::default(),
-        },
+        action: create_enrol_action(
+            world.derive_robot_key(robot).get_key_hash(),
+            compute_site_id(world, robot),
+            world.get_working_zones(robot),
+        ),
     }
 }
 

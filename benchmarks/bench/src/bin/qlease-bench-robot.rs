@@ -4,7 +4,7 @@
 //! simulator. The byte counts are deterministic. See `docs/performance/robot.md`.
 
 #[allow(dead_code, reason = "the renewal tests use the rest")]
-#[path = "../tests/renewal/site.rs"]
+#[path = "../../../../crates/robot/robot/tests/renewal/site.rs"]
 mod site;
 
 use std::collections::BTreeMap;
