@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `6a42b68c96825893032cdb19ef7058f7ccbd26e8`: lease design C, ML-DSA-44, an attestation every
+The baseline is commit `6a42b68c96825893032cdb19ef7058f7ccbd26e8`: lease design C, ML-DSA-44, an attestation every
 50 ms, and no tuning. Hash chains, quorum time and epoch changes were written together with the formats, so
 the code for design D is present in this commit but switched off.
 
@@ -36,11 +36,11 @@ traffic alone exceeded the whole radio budget, which the cost model had not pred
 
 ## Against commit `aaa3ebd`
 
-`baseline` and commit `aaa3ebd` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine.
+`6a42b68` and commit `aaa3ebd` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine.
 Each run had three parts on separate cores: the reference workload for 30 s on `lan`, the same on `warehouse`, and
 `qlease-bench throughput --duration-s 4 --round-count 1`. No replica was faulty, and no run had a violation.
 
-| Figure | `baseline` | `aaa3ebd` |
+| Figure | `6a42b68` | `aaa3ebd` |
 |---|--:|--:|
 | `warehouse` renewal p99, ms | 109, 109, 109 | 74, 73, 74 |
 | `warehouse` degraded, % | 0.0008, 0.0007, 0.0004 | 0.0004, 0.0007, 0.0006 |
@@ -80,7 +80,7 @@ The comparison exposed two mistakes:
 that ran nothing else. Unlike above, its parts ran in turn. Every run is listed, in order. None had a violation, and
 the load generator never fell behind.
 
-| Figure | `baseline` | `5d7d3dd` |
+| Figure | `6a42b68` | `5d7d3dd` |
 |---|--:|--:|
 | Renewal p99 on `warehouse`, ms | 108; 108; 109; 109 | 73; 73; 73; 74 |
 | Renewal p99 on `lan`, ms | 53; 53; 53; 53 | 26; 26; 26; 26 |
@@ -100,7 +100,7 @@ the load generator never fell behind.
 | Gateway core, changing site, thousand renewals/s | 51; 43; 38; 32 | 40; 36; 32; 41 |
 | The same over the bare server, % | 128; 96; 92; 85 | 83; 102; 84; 94 |
 
-The machine was slower from the third `baseline` run to the fourth, which shows in the CPU rows of both builds and
+The machine was slower from the third `6a42b68` run to the fourth, which shows in the CPU rows of both builds and
 includes the one ratio under 70%. Two figures are worse in every pair of runs or nearly so: acknowledgements take 10 to
 25 ms longer, and a gateway core serves 7% fewer renewals of an unchanged site at the median. The bare server's rate
 was also lower in the later build's runs, by 6%. We isolated neither cause.
@@ -113,7 +113,7 @@ signers. Three runs each of that build and of `e617ae3` on nine cores had 1, as 
 
 The same measurements, three times each, after the last change to the attester. No run had a violation or a late generator.
 
-| Figure | `baseline` | `f39a156` |
+| Figure | `6a42b68` | `f39a156` |
 |---|--:|--:|
 | Renewal p99 on `warehouse`, ms | 109; 108; 109 | 74; 73; 74 |
 | Renewal p99 on `lan`, ms | 53; 53; 54 | 26; 26; 26 |
@@ -134,3 +134,15 @@ probably ended in between: chains last 102.4 s there, and a run took 102 s. It n
 Against the bare rates of the other runs, the 116,000 of the third run would be 58 to 73%.
 Thirteen rounds with the correction, on another machine and across the end of a chain, gave 86, 80, 88, 88, 90, 67, 80,
 82, 85, 74, 91, 85 and 68%.
+
+## Repeating the comparison
+
+```sh
+git worktree add ../baseline 6a42b68
+# Without this edit, qlease-bench does not compile at that commit.
+sed -i 's/?\.certificate/?.0.certificate/' ../baseline/crates/qlease-bench/src/deployment.rs
+for directory in ../baseline .; do (cd $directory && cargo build --release -p qlease -p qlease-bench); done
+for run in 1 2 3; do
+  for directory in ../baseline .; do benchmarks/run measure-build $directory/target/release; done
+done
+```

@@ -130,7 +130,7 @@ certificate format, and still 2.5 kB to each. With 900 gateways and 54,000 robot
 
 ## 11. A slow correct replica in a burst
 
-The first run of 1,000,000 robots used 500 three-core hosts and 797 gateways. It made 26 million renewals without a
+The first run of 1,000,000 robots, at commit `8fcd111`, used 500 three-core hosts and 797 gateways. It made 26 million renewals without a
 violation, and the steady p99 was 151 ms. In the burst, 275 of 300 sites exceeded 300 ms (worst 905), and the
 acknowledgement p99 was 6.9 s. Seven sites took over 1.2 s to recover (worst 1,520 ms).
 
