@@ -37,7 +37,7 @@ count_written_bytes() {
 time_revocations() {
   local TIMEFORMAT=%1R
   while [[ -f robots.csv && ! -f imported ]]; do
-    time "$qlease" robot revoke probe --reason test --yes &>/dev/null
+    time "$qlease" robot revoke probe --block-unknown --reason test --yes &>/dev/null
   done
 }
 
