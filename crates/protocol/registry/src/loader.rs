@@ -107,6 +107,9 @@ impl RegistryLoader {
         let genesis = self
             .genesis
             .ok_or_else(|| create_missing_error("genesis"))?;
+        if genesis.rules_version >= RulesVersion::V2 && !self.gateway_keys.is_required {
+            return Err(create_missing_error("gateway key requirement"));
+        }
         Ok(Registry {
             rules_version: self.rules_version.unwrap_or(genesis.rules_version),
             genesis,
