@@ -57,20 +57,21 @@ The 64 roots were learned in pairs, so their mask carried only 32 bits of inform
 With all levels cached, a miss usually costs one. An eighth level would save a sibling in under half of the first
 minute's contacts, cost 16 bytes in every request, and exceed the memory budget.
 
-### Chain steps through the library's hasher (rejected)
+### Chain steps through the library's hasher
 
-`ChainCursor` pads its own blocks and calls the `compress256` of `sha2`. `Digest::compute` would need about 40 lines fewer.
+`ChainCursor` padded its own blocks and called the `compress256` of `sha2`; commit 4a2836b has it.
 A release build hashed five chains by 20 steps, 10,000 times, in each of three ways. They alternated five times on
 a machine with a load average of about 110, and gave equal values.
 
 | Version | ns per step | Median for 200 steps a second, µs/s |
 |---|---|--:|
-| **`ChainCursor`** | 112, 103, 90, 96, 77 | 19 |
-| `Digest::compute`, one chain after another | 138, 137, 127, 130, 127 | 26 |
+| `ChainCursor` | 112, 103, 90, 96, 77 | 19 |
+| **`Digest::compute`, one chain after another** | 138, 137, 127, 130, 127 | 26 |
 | `Digest::compute`, chains interleaved | 137, 129, 128, 123, 125 | 26 |
 
-The difference agrees with the 8 µs/s measured on whole robots above. It is 7% of a CPU target that is still missed,
-so `ChainCursor` stays. Signers use `Digest::compute`, so every test that extends a lease compares the two.
+The difference agrees with the 8 µs/s measured on whole robots above. That is under 0.001% of a core, which no
+robot needs, so hand-written SHA-256 padding is not justified and `ChainCursor` was removed. Interleaving gains nothing
+through the hasher, so it went too.
 
 ### Polling of revoked neighbours
 

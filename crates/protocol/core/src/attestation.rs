@@ -1,9 +1,8 @@
 //! One replica's signed statement that a site header is current.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use smallvec::SmallVec;
 
-use crate::chain::{CHAIN_LENGTH_MAX, ChainCursor};
+use crate::chain::CHAIN_LENGTH_MAX;
 use crate::{
     ChainCommitment, ChainExtension, ChainId, ClusterId, Digest, Epoch, HashChain, ReplicaId,
     Signature, Statement, TrustBundle, VerifyError, WallTime,
@@ -155,37 +154,17 @@ impl VerifiedAttestation {
     /// Verifies `extension` with one hash for each step since the latest verified value. An
     /// extension that is not newer than that value is ignored. An error changes nothing.
     pub fn apply_extension(&mut self, extension: ChainExtension) -> Result<(), VerifyError> {
-        Self::apply_extensions([(self, extension)])
-    }
-
-    /// Does [`Self::apply_extension`] for each pair, faster than separate calls. After an error,
-    /// the valid extensions before the invalid one may have been applied.
-    pub fn apply_extensions<'a>(
-        pairs: impl IntoIterator<Item = (&'a mut Self, ChainExtension)>,
-    ) -> Result<(), VerifyError> {
-        let mut updates = SmallVec::<[_; 7]>::new();
-        let mut cursors = SmallVec::<[_; 7]>::new();
-        for (attestation, extension) in pairs {
-            let verified = attestation.get_verified_value(extension.index)?;
-            if extension.index > verified.index {
-                cursors.push(ChainCursor::new(
-                    attestation.chain_id,
-                    extension,
-                    verified.index,
-                ));
-                updates.push((attestation, extension, verified.preimage));
-            }
+        let verified = self.get_verified_value(extension.index)?;
+        if extension.index <= verified.index {
+            return Ok(());
         }
-        ChainCursor::hash_to_targets(&mut cursors);
-        for ((attestation, extension, expected), cursor) in updates.into_iter().zip(&cursors) {
-            if cursor.get_value() != expected {
-                return Err(VerifyError::InvalidPreimage {
-                    replica: attestation.statement.replica,
-                    index: extension.index,
-                });
-            }
-            attestation.extension = Some(extension);
+        if self.chain_id.hash_to_index(extension, verified.index) != verified.preimage {
+            return Err(VerifyError::InvalidPreimage {
+                replica: self.statement.replica,
+                index: extension.index,
+            });
         }
+        self.extension = Some(extension);
         Ok(())
     }
 

@@ -220,7 +220,7 @@ fn lease_with_a_flipped_bit_is_rejected() {
 }
 
 #[test]
-fn interleaved_chains_of_unequal_lengths_are_each_verified() {
+fn chains_of_unequal_lengths_are_each_verified() {
     let cluster = TestCluster::new(1);
     for invalid_chain in [None, Some(0), Some(1), Some(2)] {
         let mut pairs = [(1, 90), (2, 1), (3, 40)].map(|(seed, index)| {
@@ -231,11 +231,9 @@ fn interleaved_chains_of_unequal_lengths_are_each_verified() {
             let (_, extension): &mut (_, ChainExtension) = &mut pairs[index];
             extension.preimage.0[0] ^= 1;
         }
-        let result = VerifiedAttestation::apply_extensions(
-            pairs
-                .iter_mut()
-                .map(|(attestation, extension)| (attestation, *extension)),
-        );
+        let result = pairs
+            .iter_mut()
+            .try_for_each(|(attestation, extension)| attestation.apply_extension(*extension));
         assert_eq!(result.is_ok(), invalid_chain.is_none());
         let first_unextended = pairs
             .iter()

@@ -297,12 +297,14 @@ fn certify_header(
             tag,
         });
     }
-    VerifiedAttestation::apply_extensions(attestations.iter_mut().filter_map(|held| {
-        let (_, extension) = links
+    for held in attestations.iter_mut() {
+        let link = links
             .iter()
-            .find(|(replica, _)| *replica == held.signed.replica)?;
-        Some((&mut held.verified, *extension))
-    }))?;
+            .find(|(replica, _)| *replica == held.signed.replica);
+        if let Some(&(_, extension)) = link {
+            held.verified.apply_extension(extension)?;
+        }
+    }
     let verified = attestations.iter().map(|held| &held.verified);
     Ok(VerifiedCertificate::from_attestations(
         bundle,
