@@ -93,6 +93,7 @@ impl Fleet {
         for Transmit {
             destination,
             payload,
+            ..
         } in transmits
         {
             let (source, receiver) = (get_robot_address(index), destination.port().into());

@@ -9,6 +9,8 @@ use qlease_core::bundle::BundleError;
 use qlease_core::{RobotId, SiteId, TrustBundle};
 use serde::{Deserialize, Serialize};
 
+use crate::peer::{CACHED_PEER_COUNT_MAX, CONTACT_COUNT_MAX};
+
 /// The most gateways of one robot, which polls all of them during an outage.
 pub const GATEWAY_COUNT_MAX: usize = 8;
 /// At the upper limit, clock rate error adds 300 ms to the time bound before it is refreshed.
@@ -39,6 +41,13 @@ pub struct RobotSettings {
     pub quorum_time_interval_s: u32,
     /// Whether to renew early when a gateway hints that a neighbour was revoked.
     pub renew_on_hint: bool,
+    /// Whether to use spare airtime for early work: hinted renewals, early contacts, and fresher
+    /// leases and key proofs where the robot observes roaming gaps.
+    pub use_spare_airtime: bool,
+    /// The most peers whose pair keys and grants are kept, at about 170 bytes each. It exceeds the
+    /// limit of 256 contacts. `None` means 1,024, with which a robot fits 256 KiB.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cached_peer_count_max: Option<u16>,
 }
 
 impl Default for RobotSettings {
@@ -47,6 +56,8 @@ impl Default for RobotSettings {
             conservative_speed_m_s: 0.3,
             quorum_time_interval_s: 300,
             renew_on_hint: true,
+            use_spare_airtime: true,
+            cached_peer_count_max: None,
         }
     }
 }
@@ -61,6 +72,8 @@ pub enum ConfigError {
     ConservativeSpeed(f64),
     #[error("quorum_time_interval_s is {0}, expected {QUORUM_TIME_INTERVAL_RANGE_S:?}")]
     QuorumTimeInterval(u32),
+    #[error("cached_peer_count_max is {0}, expected more than {CONTACT_COUNT_MAX}")]
+    CachedPeerCount(usize),
     #[error("trust bundle is invalid: {0}")]
     TrustBundle(#[from] BundleError),
 }
@@ -90,7 +103,16 @@ impl RobotSettings {
         if !QUORUM_TIME_INTERVAL_RANGE_S.contains(&self.quorum_time_interval_s) {
             return Err(ConfigError::QuorumTimeInterval(self.quorum_time_interval_s));
         }
-        Ok(())
+        match self.get_cached_peer_count_max() {
+            count @ ..=CONTACT_COUNT_MAX => Err(ConfigError::CachedPeerCount(count)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns `cached_peer_count_max` or its default.
+    pub fn get_cached_peer_count_max(&self) -> usize {
+        self.cached_peer_count_max
+            .map_or(CACHED_PEER_COUNT_MAX, usize::from)
     }
 }
 

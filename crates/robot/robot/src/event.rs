@@ -7,7 +7,7 @@ use core::net::SocketAddr;
 use qlease_core::{Digest, Epoch, MonotonicTime, RobotId, SiteVersion, TrustBundle, WallTime};
 use smallvec::SmallVec;
 
-use crate::{ConservativeReason, PeerEvent};
+use crate::{ConservativeReason, PeerEvent, TrafficClass};
 
 /// The most unread datagrams, and the most unread events. A caller that polls after every input
 /// never reaches it.
@@ -20,6 +20,8 @@ pub struct Transmit {
     pub destination: SocketAddr,
     /// The UDP payload.
     pub payload: Vec<u8>,
+    /// Why it is sent.
+    pub class: TrafficClass,
 }
 
 /// Converts an IPv4-mapped IPv6 address, as a dual-stack socket reports it, to the IPv4 address.
@@ -92,13 +94,19 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub(crate) fn push_transmit(&mut self, destination: SocketAddr, payload: Vec<u8>) {
+    pub(crate) fn push_transmit(
+        &mut self,
+        destination: SocketAddr,
+        payload: Vec<u8>,
+        class: TrafficClass,
+    ) {
         if self.transmits.len() >= QUEUE_LENGTH_MAX {
             pop_front(&mut self.transmits);
         }
         self.transmits.push(Transmit {
             destination,
             payload,
+            class,
         });
     }
 

@@ -10,6 +10,7 @@
 
 extern crate alloc;
 
+mod budget;
 mod config;
 mod error;
 mod event;
@@ -24,6 +25,7 @@ mod transfer;
 pub mod udp;
 mod view;
 
+pub use budget::TrafficClass;
 pub use config::{ConfigError, GATEWAY_COUNT_MAX, RobotConfig, RobotSettings};
 pub use error::{DatagramError, ObjectError};
 pub use event::{Event, Renewal, Transmit};

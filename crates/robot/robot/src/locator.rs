@@ -7,6 +7,7 @@ use qlease_core::status::{StatusQuery, StatusRequest};
 use qlease_core::{RobotId, codec};
 use rand::RngExt;
 
+use crate::budget::TrafficClass;
 use crate::event::Outbox;
 use crate::transfer::Channel;
 use crate::{Event, GATEWAY_COUNT_MAX};
@@ -44,6 +45,7 @@ impl PeerLocator {
                     request_id,
                     cookie: link.cookie,
                 }),
+                TrafficClass::Control,
             );
         }
     }

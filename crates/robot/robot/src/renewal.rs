@@ -25,7 +25,7 @@ use self::verifier::LeaseVerifier;
 use crate::event::Outbox;
 use crate::transfer::{BACKUP_DELAY, Channel, GatewayMapping, Object, Outcome, Transfer};
 use crate::view::CertifiedChange;
-use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig};
+use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig, TrafficClass};
 
 /// The lifetime of a transfer of time or of an epoch change. An older nonce would cost half of every
 /// lease, and the claim of a newer epoch may be false. Either transfer starts again if still needed.
@@ -47,6 +47,8 @@ pub(crate) struct RenewalClient {
     timeout: MonotonicTime,
     failure_reason: ConservativeReason,
     transfers: Vec<Transfer>,
+    /// The lease transfer is an early probe, which becomes a download only if it finds no queue.
+    is_probing: bool,
     pub(crate) channel: Channel,
     schedule: Schedule,
     clock: QuorumClock,
@@ -71,6 +73,7 @@ impl RenewalClient {
             timeout: now,
             failure_reason: ConservativeReason::Starting,
             transfers: Vec::new(),
+            is_probing: false,
             schedule: Schedule::new(now, &mut channel, timing.get_renewal_interval()),
             channel,
             clock: QuorumClock::new(now, timing, refresh_interval),
@@ -134,10 +137,6 @@ impl RenewalClient {
         self.has_transfer(|query| matches!(query, Query::Lease(_)))
     }
 
-    pub(crate) fn is_download_stalled(&self) -> bool {
-        self.transfers.iter().any(Transfer::is_download_stalled)
-    }
-
     #[inline]
     pub(crate) fn poll_timeout(&self) -> MonotonicTime {
         self.timeout
@@ -157,10 +156,7 @@ impl RenewalClient {
             self.clock.begin_measurement();
             self.start_transfer(now, Query::Time { nonce });
         }
-        if self.get_lease_due_time() <= now {
-            self.schedule.record_start(now);
-            self.start_transfer(now, Query::Lease(self.verifier.create_query()));
-        }
+        self.start_lease_transfer(now);
         for transfer in &mut self.transfers {
             transfer.handle_timeout(now, &mut self.channel, outbox);
             if transfer.is_every_gateway_unreachable() {
@@ -178,7 +174,7 @@ impl RenewalClient {
         is_relevant: bool,
     ) -> bool {
         let is_admitted = self.schedule.admit_hint(now, hint.site_version);
-        if is_admitted && is_relevant {
+        if is_admitted && is_relevant && self.channel.budget.permits_early_work(now) {
             self.schedule
                 .schedule_hinted_renewal(now, &mut self.channel, hint);
             self.timeout = self.compute_timeout();
@@ -207,8 +203,12 @@ impl RenewalClient {
             return Ok(None);
         };
         let transfer = &mut self.transfers[transfer_index];
+        let is_probe = self.is_probing && matches!(transfer.get_query(), Query::Lease(_));
+        let is_summary = matches!(message, GatewayMessage::Summary(_));
         let mut result = Ok(None);
         match transfer.handle_reply(now.monotonic, &mut self.channel, gateway_index, message) {
+            None if is_probe && is_summary => self.finish_probe(now.monotonic, true),
+            Some(Outcome::Refused(_)) if is_probe => self.finish_probe(now.monotonic, false),
             None => {}
             Some(Outcome::Refused(reason)) => self.handle_refusal(now.monotonic, reason),
             Some(Outcome::Complete(object)) => {
@@ -314,6 +314,9 @@ impl RenewalClient {
         let duration = now
             .monotonic
             .saturating_duration_since(transfer.get_start_time());
+        if self.failure_reason == ConservativeReason::GatewayUnreachable {
+            self.channel.budget.record_silence(now.monotonic, duration);
+        }
         let is_slow = gateway_index == self.channel.primary_index && duration > BACKUP_DELAY;
         let is_stale =
             self.measure_staleness(now.monotonic, certificate.get_issue_time()) > BACKUP_DELAY;
@@ -358,6 +361,42 @@ impl RenewalClient {
         Duration::from_micros(u64::try_from(offset_us - offset_min_us).unwrap_or(u64::MAX))
     }
 
+    /// Starts the renewal or the probe that is due. An early transfer serves a renewal that becomes
+    /// due while it runs.
+    fn start_lease_transfer(&mut self, now: MonotonicTime) {
+        let is_probe_due = self.schedule.take_probe(now, &self.channel.budget);
+        let is_due = self.schedule.get_due_time() <= now;
+        self.is_probing &= !is_due;
+        if self.schedule.is_renewal_required(now) {
+            self.channel.lease_class = TrafficClass::Renewal;
+        } else if !self.is_renewing() {
+            self.channel.lease_class = TrafficClass::Early;
+        }
+        if (is_due || is_probe_due) && self.clock.has_bound() && !self.is_renewing() {
+            let query = Query::Lease(self.verifier.create_query());
+            let mut transfer = Transfer::new(now, &self.channel, query);
+            self.is_probing = !is_due;
+            if is_due {
+                self.schedule.record_start();
+            } else {
+                transfer.begin_with_probe();
+            }
+            self.transfers.push(transfer);
+        }
+    }
+
+    /// Ends an early probe that found no fresher chain values, unless a new certificate is
+    /// available and the airtime for it is spare.
+    fn finish_probe(&mut self, now: MonotonicTime, has_certificate: bool) {
+        let budget = &self.channel.budget;
+        self.is_probing = false;
+        if !has_certificate || budget.is_latest_sample_delayed() || !budget.permits_early_work(now)
+        {
+            self.transfers
+                .retain(|transfer| !matches!(transfer.get_query(), Query::Lease(_)));
+        }
+    }
+
     fn start_transfer(&mut self, now: MonotonicTime, query: Query) {
         self.transfers
             .push(Transfer::new(now, &self.channel, query));
@@ -394,7 +433,11 @@ impl RenewalClient {
                 .poll_timeout()
                 .min(compute_transfer_deadline(transfer))
         });
-        let due_times = [self.get_time_due_time(), self.get_lease_due_time()];
+        let due_times = [
+            self.get_time_due_time(),
+            self.get_lease_due_time(),
+            self.schedule.get_probe_time(),
+        ];
         transfer_timeouts
             .chain(due_times)
             .fold(self.schedule.get_next_scheduled_time(), Ord::min)

@@ -15,6 +15,7 @@ use qlease_core::status::{
 use qlease_core::{MonotonicTime, RobotId, codec};
 use rand::RngExt;
 
+use crate::budget::TrafficClass;
 use crate::event::Outbox;
 use crate::renewal::RenewalClient;
 use crate::transfer::{Channel, GatewayMapping};
@@ -141,6 +142,7 @@ impl StatusReporter {
                     request_id,
                     cookie: link.cookie,
                 }),
+                TrafficClass::Control,
             );
         }
     }

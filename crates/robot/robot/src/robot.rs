@@ -12,7 +12,7 @@ use qlease_core::{
 use crate::config::check_gateway_limit;
 use crate::event::{Outbox, canonicalize_address};
 use crate::locator::PeerLocator;
-use crate::peer::{PeerContext, PeerSet, is_peer_datagram};
+use crate::peer::{PeerContext, PeerSet, Route, is_peer_datagram};
 use crate::renewal::{LeaseChange, RenewalClient};
 use crate::reporter::StatusReporter;
 use crate::view::SiteView;
@@ -84,7 +84,12 @@ impl Robot {
             ),
             locator: PeerLocator::default(),
             renewal,
-            peers: PeerSet::new(config.robot_id, key, peer_seed),
+            peers: PeerSet::new(
+                config.robot_id,
+                key,
+                peer_seed,
+                config.settings.get_cached_peer_count_max(),
+            ),
             settings: config.settings,
         })
     }
@@ -145,7 +150,11 @@ impl Robot {
     ) -> Result<(), DatagramError> {
         if is_peer_datagram(datagram) {
             let (peers, mut context) = self.borrow_peers(now.monotonic);
-            peers.handle_datagram(&mut context, canonicalize_address(source), datagram)?;
+            peers.handle_datagram(
+                &mut context,
+                &Route::Direct(canonicalize_address(source)),
+                datagram,
+            )?;
             if peers.take_renewal_request() {
                 self.renewal
                     .request_renewal(now.monotonic, &mut self.outbox);
@@ -173,8 +182,6 @@ impl Robot {
             GatewayMessage::Hint(hint) => return self.handle_hint(now.monotonic, source, &hint),
             reply => self.renewal.handle_reply(now, &mut self.outbox, reply),
         };
-        self.view
-            .set_download_stalled(self.renewal.is_download_stalled());
         if let Some(change) = result? {
             self.apply_lease_change(now.monotonic, change);
         }
@@ -184,8 +191,6 @@ impl Robot {
     /// Does the work that is due at `now`. An early call does nothing.
     pub fn handle_timeout(&mut self, now: ClockReading) {
         self.renewal.handle_timeout(now.monotonic, &mut self.outbox);
-        self.view
-            .set_download_stalled(self.renewal.is_download_stalled());
         let (peers, mut context) = self.borrow_peers(now.monotonic);
         peers.handle_timeout(&mut context);
         self.report_status(now.monotonic);
@@ -195,7 +200,7 @@ impl Robot {
     pub fn poll_timeout(&self) -> MonotonicTime {
         self.renewal
             .poll_timeout()
-            .min(self.peers.poll_timeout())
+            .min(self.peers.poll_timeout(&self.renewal.channel.budget))
             .min(self.reporter.poll_timeout(&self.view))
     }
 
@@ -267,7 +272,9 @@ impl Robot {
                     .iter()
                     .any(|&index| Some(index) == own_index || self.peers.is_in_contact_with(index));
             if self.renewal.handle_hint(now, hint, is_relevant) {
-                self.peers.record_hint(hint, self.renewal.is_renewing());
+                let is_renewing = self.renewal.is_renewing();
+                let (peers, mut context) = self.borrow_peers(now);
+                peers.record_hint(&mut context, hint, is_renewing);
             }
         }
         Ok(())
@@ -275,10 +282,6 @@ impl Robot {
 
     pub(crate) fn apply_lease_change(&mut self, now: MonotonicTime, change: LeaseChange) {
         if let Some(site_change) = change.site_change {
-            if self.view.get_version().is_none() {
-                self.peers
-                    .handle_first_header(now, self.renewal.channel.get_round_trip());
-            }
             let (peers, mut context) = self.borrow_peers(now);
             peers.handle_site_change(&mut context, &site_change);
             self.view.apply_change(now, site_change);
@@ -295,7 +298,12 @@ impl Robot {
     }
 
     pub(crate) fn borrow_peers(&mut self, now: MonotonicTime) -> (&mut PeerSet, PeerContext<'_>) {
-        let (view, outbox) = (&self.view, &mut self.outbox);
-        (&mut self.peers, PeerContext { now, view, outbox })
+        let context = PeerContext {
+            now,
+            view: &self.view,
+            outbox: &mut self.outbox,
+            budget: &mut self.renewal.channel.budget,
+        };
+        (&mut self.peers, context)
     }
 }

@@ -73,6 +73,13 @@ impl Transfer {
         }
     }
 
+    /// Makes the first request a probe, which selects no fragments.
+    pub(crate) fn begin_with_probe(&mut self) {
+        for exchange in &mut self.exchanges {
+            exchange.state = State::Standby;
+        }
+    }
+
     /// Keeps the exchanges with the retained gateways, and probes the new ones at `now`.
     pub(crate) fn remap_gateways(&mut self, now: MonotonicTime, mapping: &GatewayMapping) {
         mapping.remap_items(&mut self.exchanges, |index| {
@@ -102,10 +109,6 @@ impl Transfer {
         self.exchanges
             .iter()
             .all(|exchange| exchange.latest_refusal == Some(RefusalReason::NoGrant))
-    }
-
-    pub(crate) fn is_download_stalled(&self) -> bool {
-        self.exchanges.iter().any(Exchange::is_download_stalled)
     }
 
     /// Finds the index of the gateway to which this transfer sent `request_id`.

@@ -47,7 +47,6 @@ pub(crate) struct CertifiedChange {
 #[derive(Debug)]
 pub(crate) struct SiteView {
     valid_until: MonotonicTime,
-    is_download_stalled: bool,
     /// How long a superseded header or proof is kept: a verifier's version can be one lease old, and
     /// the newest proof that is not after it one lease older.
     retention: Duration,
@@ -60,7 +59,6 @@ impl SiteView {
     pub(crate) fn new(timing: &Timing) -> Self {
         Self {
             valid_until: MonotonicTime::ZERO,
-            is_download_stalled: false,
             retention: 2 * (timing.get_lease_duration() + timing.get_drift_allowance()),
             headers: VecDeque::new(),
             memberships: VecDeque::new(),
@@ -75,15 +73,6 @@ impl SiteView {
 
     pub(crate) fn set_valid_until(&mut self, valid_until: MonotonicTime) {
         self.valid_until = valid_until;
-    }
-
-    /// Returns whether a download from a gateway is retransmitting, so that handshakes should yield.
-    pub(crate) fn is_download_stalled(&self) -> bool {
-        self.is_download_stalled
-    }
-
-    pub(crate) fn set_download_stalled(&mut self, is_stalled: bool) {
-        self.is_download_stalled = is_stalled;
     }
 
     /// Returns the newest certified version.

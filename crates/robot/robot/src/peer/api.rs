@@ -47,7 +47,22 @@ impl Robot {
         address: SocketAddr,
     ) -> Result<PeerHandle, ContactError> {
         let (peers, mut context) = self.borrow_peers(now);
-        peers.begin_contact(&mut context, robot_id, canonicalize_address(address))
+        peers.begin_contact(&mut context, robot_id, canonicalize_address(address), false)
+    }
+
+    /// Does [`Self::begin_contact`] for a robot that is approaching and may never come near, so that
+    /// it is already trusted if it does. Such a contact uses only spare airtime until
+    /// [`Self::begin_contact`] is called for it, and ends if a near robot needs its slot.
+    ///
+    /// A contact that has already begun keeps its priority.
+    pub fn begin_early_contact(
+        &mut self,
+        now: MonotonicTime,
+        robot_id: &RobotId,
+        address: SocketAddr,
+    ) -> Result<PeerHandle, ContactError> {
+        let (peers, mut context) = self.borrow_peers(now);
+        peers.begin_contact(&mut context, robot_id, canonicalize_address(address), true)
     }
 
     /// Stops sending to the peer. Its pair key and grant stay cached.

@@ -47,7 +47,10 @@ impl PeerSet {
         let contact = self.contacts.get(handle).ok_or(DistrustReason::NoContact)?;
         let endpoint = &mut self.endpoint;
         let entry = &endpoint.cache[contact.get_entry().ok_or(MessageError::NoPeerNonce)?];
-        let nonce = entry.peer_nonce.ok_or(MessageError::NoPeerNonce)?;
+        let confirmed_nonce = contact.session.peer_nonces.get_confirmed(now);
+        let nonce = confirmed_nonce
+            .or(entry.peer_nonce)
+            .ok_or(MessageError::NoPeerNonce)?;
         // Following the clock keeps the sequence increasing across a restart of the process.
         endpoint.last_message_sequence = now
             .as_micros()
@@ -75,8 +78,9 @@ impl PeerSet {
             self.endpoint.cache[contact.get_entry().ok_or(DistrustReason::NoKeyProof)?].get_key();
         let own_key_hash = self.endpoint.own_key.key.get_key_hash();
         let (sequence, tag) = authenticator.to_parts();
-        let issued = contact
-            .iter_issued_nonces_mut()
+        let nonces = &mut contact.session.nonces;
+        let issued = nonces
+            .iter()
             .filter(|issued| now < issued.created_at + KEY_PROOF_LIFETIME)
             .find(|issued| {
                 key.verify_tag(
@@ -92,7 +96,7 @@ impl PeerSet {
         }
         // An earlier message may be bound to another nonce. A future nonce starts from zero again,
         // because the sequence of a peer that has rebooted is lower.
-        for issued in contact.iter_issued_nonces_mut() {
+        for issued in nonces.iter_mut() {
             issued.highest_sequence = issued.highest_sequence.max(sequence);
         }
         Ok(())

@@ -10,20 +10,21 @@ use core::ops::{Index, IndexMut};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use qlease_core::radio::Membership;
-use qlease_core::{GrantIndex, MonotonicTime, RemovalSet, RobotId, SiteVersion, ZoneSet};
+use qlease_core::radio::{HeaderEntry, Membership};
+use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion, ZoneSet};
 
 use super::key::PairKey;
 use super::message::Nonce;
 
-/// Peers in the cache, at about 170 bytes each: the robot then fits 256 KiB.
+/// The default limit of the cache, at about 170 bytes a peer: the robot then fits 256 KiB.
 pub const CACHED_PEER_COUNT_MAX: usize = 1024;
 
 /// Entries of a full cache that peers without a robot ID can occupy. Anyone can make a key and run
 /// an exchange, and must not be able to evict the fleet's pair keys that way.
 const ANONYMOUS_PEER_QUOTA: usize = 24;
 
-/// Entries by which the cache grows. Doubling would waste a third of it on average.
+/// The cache grows by a 32nd, and by at least this many entries. Doubling would waste a third of it
+/// on average.
 const GROWTH_ENTRY_COUNT: usize = 32;
 
 /// An entry's position. It is stable while a contact is linked to the entry.
@@ -31,9 +32,9 @@ const GROWTH_ENTRY_COUNT: usize = 32;
 pub(super) struct EntryIndex(u16);
 
 pub(super) struct Entry {
-    pub(super) grant: GrantState,
+    grant: GrantState,
     /// A proof at an older site version is known to be useless.
-    pub(super) oldest_useful_version: SiteVersion,
+    oldest_useful_version: SiteVersion,
     /// The peer's last proof led to no known root, so the next one must not be shortened.
     pub(super) needs_full_proof: bool,
     /// The peer's latest nonce, to which outbound application messages are bound.
@@ -51,12 +52,27 @@ impl Entry {
         &self.key
     }
 
+    #[inline]
+    pub(super) fn get_grant(&self) -> &GrantState {
+        &self.grant
+    }
+
+    pub(super) fn get_oldest_useful_version(&self) -> SiteVersion {
+        self.oldest_useful_version
+    }
+
+    #[inline]
     pub(super) fn get_robot_id(&self) -> Option<&RobotId> {
         self.robot_id.as_ref()
     }
 
     pub(super) fn record_use(&mut self, now: MonotonicTime) {
         self.last_used_s = (now.as_micros() / 1_000_000) as u32;
+    }
+
+    fn remove_grant(&mut self, version: SiteVersion) {
+        self.grant = GrantState::Removed;
+        self.oldest_useful_version = version;
     }
 
     fn discard_grant(&mut self) {
@@ -75,15 +91,49 @@ pub(super) enum GrantState {
     },
 }
 
+impl GrantState {
+    pub(super) fn get_index(&self) -> Option<GrantIndex> {
+        match self {
+            Self::Verified { index, .. } => Some(*index),
+            Self::Unknown | Self::Removed => None,
+        }
+    }
+}
+
+/// Every way in which a cached grant changes.
+pub(super) enum GrantChange<'a> {
+    /// `membership` holds for the key hash of `entry` under the newest certificate.
+    Verified {
+        entry: EntryIndex,
+        membership: Membership,
+    },
+    /// The peer of `entry` proved a grant of `version` that a later removal set contains.
+    Superseded {
+        entry: EntryIndex,
+        version: SiteVersion,
+    },
+    /// R10: the grants in the removal sets of `headers`, which end at `version`, no longer hold.
+    Removed {
+        headers: &'a [HeaderEntry],
+        version: SiteVersion,
+    },
+    /// R10: after a gap in the headers, any grant may have been removed.
+    HeaderGap,
+    /// A hint named these grants, so those that no contact uses need a new proof.
+    Hinted(&'a [GrantIndex]),
+}
+
 pub(super) struct PeerCache {
+    entry_count_max: usize,
     entries: Vec<Entry>,
     by_key_id: Lookup<[u8; 4]>,
     by_robot_id: Lookup<RobotId>,
 }
 
 impl PeerCache {
-    pub(super) fn new(hash_seed: u64) -> Self {
+    pub(super) fn new(hash_seed: u64, entry_count_max: usize) -> Self {
         Self {
+            entry_count_max,
             entries: Vec::new(),
             by_key_id: Lookup::new(hash_seed, |entry| entry.key.peer_key_hash.0.first_chunk()),
             by_robot_id: Lookup::new(hash_seed, Entry::get_robot_id),
@@ -104,12 +154,14 @@ impl PeerCache {
         self.by_key_id.find_entries(&self.entries, key_id)
     }
 
+    fn find_by_key(&self, key: &PairKey) -> Option<EntryIndex> {
+        self.find_by_key_id(&key.get_peer_key_id().to_le_bytes())
+            .find(|&index| self[index].key.peer_key_hash == key.peer_key_hash)
+    }
+
     /// Stores `key`, replacing the previous pair key for the same public key.
     pub(super) fn insert_key(&mut self, key: PairKey) -> EntryIndex {
-        let existing = self
-            .find_by_key_id(&key.get_peer_key_id().to_le_bytes())
-            .find(|&index| self[index].key.peer_key_hash == key.peer_key_hash);
-        if let Some(index) = existing {
+        if let Some(index) = self.find_by_key(&key) {
             self[index].key = key;
             return index;
         }
@@ -119,7 +171,7 @@ impl PeerCache {
     }
 
     /// Gives `robot_id` to the entry at `index`, and takes it from the entry of any earlier key.
-    pub(super) fn assign_robot_id(&mut self, index: EntryIndex, robot_id: &RobotId) {
+    fn assign_robot_id(&mut self, index: EntryIndex, robot_id: &RobotId) {
         match self.find_by_robot_id(robot_id) {
             Some(holder) if holder == index => return,
             Some(holder) => self.clear_robot_id(holder),
@@ -130,43 +182,60 @@ impl PeerCache {
         self.by_robot_id.insert_entry(&self.entries, index);
     }
 
-    /// Stores a grant that the caller has verified for the entry's key hash.
-    pub(super) fn store_grant(&mut self, index: EntryIndex, membership: Membership) {
-        let grant = membership.grant;
-        self.assign_robot_id(index, &grant.robot);
-        self[index].oldest_useful_version = membership.site_version.next();
-        self[index].grant = GrantState::Verified {
-            index: grant.index,
-            version_byte: grant.version as u8,
-            zones: grant.zones,
-        };
+    /// Stores `key` for `robot_id`, unless the cache already has that ID or that key hash. It
+    /// changes no grant.
+    pub(super) fn import_key(&mut self, key: PairKey, robot_id: &RobotId) -> Option<EntryIndex> {
+        let has_robot_id = |index: EntryIndex| self[index].robot_id.is_some();
+        if self.find_by_robot_id(robot_id).is_some()
+            || self.find_by_key(&key).is_some_and(has_robot_id)
+        {
+            return None;
+        }
+        let index = self.insert_key(key);
+        self.assign_robot_id(index, robot_id);
+        Some(index)
     }
 
-    /// R10: a grant in a removal set no longer holds.
-    pub(super) fn remove_grants(&mut self, removals: &RemovalSet, version: SiteVersion) {
-        for entry in &mut self.entries {
-            if matches!(entry.grant, GrantState::Verified { index, .. } if removals.contains(index))
-            {
-                entry.grant = GrantState::Removed;
-                entry.oldest_useful_version = version;
+    /// The only function that changes a grant. Call it through `PeerSet::apply_grant_change`, which
+    /// also reports the changed verdicts.
+    pub(super) fn apply_change(&mut self, change: GrantChange<'_>) {
+        match change {
+            GrantChange::Verified { entry, membership } => {
+                let grant = membership.grant;
+                self.assign_robot_id(entry, &grant.robot);
+                self[entry].oldest_useful_version = membership.site_version.next();
+                self[entry].grant = GrantState::Verified {
+                    index: grant.index,
+                    version_byte: grant.version as u8,
+                    zones: grant.zones,
+                };
             }
+            GrantChange::Superseded { entry, version } => self[entry].remove_grant(version.next()),
+            GrantChange::Removed { headers, version } => {
+                let versions = (0..=version.0).rev().map(SiteVersion);
+                for (header, version) in headers.iter().rev().zip(versions) {
+                    if !header.removals.is_empty() {
+                        self.iter_holders_mut(|index| header.removals.contains(index))
+                            .for_each(|entry| entry.remove_grant(version));
+                    }
+                }
+            }
+            GrantChange::HeaderGap => self.entries.iter_mut().for_each(Entry::discard_grant),
+            GrantChange::Hinted(indexes) => self
+                .iter_holders_mut(|index| indexes.contains(&index))
+                .filter(|entry| entry.link_count == 0)
+                .for_each(Entry::discard_grant),
         }
     }
 
-    /// R10: after a gap in the headers, any grant may have been removed.
-    pub(super) fn discard_grants(&mut self) {
-        self.entries.iter_mut().for_each(Entry::discard_grant);
-    }
-
-    /// Discards the grants at `indexes` that no contact uses.
-    pub(super) fn discard_unlinked_grants(&mut self, indexes: &[GrantIndex]) {
-        for entry in &mut self.entries {
-            if matches!(entry.grant, GrantState::Verified { index, .. } if indexes.contains(&index))
-                && entry.link_count == 0
-            {
-                entry.discard_grant();
-            }
-        }
+    /// Iterates over the entries with a verified grant whose index satisfies `is_match`.
+    fn iter_holders_mut(
+        &mut self,
+        is_match: impl Fn(GrantIndex) -> bool,
+    ) -> impl Iterator<Item = &mut Entry> {
+        self.entries
+            .iter_mut()
+            .filter(move |entry| entry.grant.get_index().is_some_and(&is_match))
     }
 
     fn clear_robot_id(&mut self, index: EntryIndex) {
@@ -187,9 +256,10 @@ impl PeerCache {
             robot_id: None,
         };
         let entry_count = self.entries.len();
-        if entry_count < CACHED_PEER_COUNT_MAX {
+        if entry_count < self.entry_count_max {
             if entry_count == self.entries.capacity() {
-                self.entries.reserve_exact(GROWTH_ENTRY_COUNT);
+                self.entries
+                    .reserve_exact(GROWTH_ENTRY_COUNT.max(entry_count / 32));
             }
             self.entries.push(entry);
             return EntryIndex(entry_count as u16);
@@ -214,7 +284,7 @@ impl PeerCache {
             .filter(|(_, entry)| anonymous_count < ANONYMOUS_PEER_QUOTA || entry.robot_id.is_none())
             .min_by_key(|(_, entry)| entry.last_used_s)
             .map(|(index, _)| EntryIndex(index))
-            .expect("CONTACT_COUNT_MAX is below CACHED_PEER_COUNT_MAX, so some entry is unlinked")
+            .expect("CONTACT_COUNT_MAX is below entry_count_max, so some entry is unlinked")
     }
 }
 

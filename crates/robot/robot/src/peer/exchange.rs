@@ -15,7 +15,6 @@
 
 use alloc::boxed::Box;
 use alloc::collections::VecDeque;
-use core::net::SocketAddr;
 
 use ml_kem::ml_kem_512::{DecapsulationKey, EncapsulationKey};
 use ml_kem::{Decapsulate, Encapsulate};
@@ -28,10 +27,11 @@ use zeroize::Zeroizing;
 use super::PeerError;
 use super::key::{PairKey, RobotKey, derive_secret, encode_public_key};
 use super::message::{Ciphertext, ExchangeMessage, ExchangePayload, PublicKey, Timestamp};
+use super::route::Route;
 
-/// Exchanges that a responder tracks at once, one per source address: above the number of
-/// neighbours that can boot together, at about 2.5 KiB each.
-const RESPONDER_COUNT_MAX: usize = 16;
+/// Exchanges that a responder tracks at once, at about 1 KiB each. A source that sends at its rate
+/// limit displaces its own exchange after 500 ms, and nobody else's.
+const RESPONDER_COUNT_MAX: usize = 32;
 
 /// The expanded form of the robot's own key.
 pub(super) struct KemKeys {
@@ -142,7 +142,7 @@ impl Initiator {
 pub(super) struct Responders(VecDeque<Responder>);
 
 struct Responder {
-    source: SocketAddr,
+    source: Route,
     exchange_id: u64,
     state: ResponderState,
 }
@@ -162,7 +162,7 @@ impl Responders {
         &mut self,
         keys: &KemKeys,
         rng: &mut ChaCha20Rng,
-        source: SocketAddr,
+        source: &Route,
         request: ExchangeMessage,
     ) -> Result<ExchangeMessage, PeerError> {
         let ExchangeMessage {
@@ -173,12 +173,12 @@ impl Responders {
         let existing = self
             .0
             .iter_mut()
-            .find(|responder| responder.source == source && responder.exchange_id == exchange_id);
+            .find(|responder| responder.source == *source && responder.exchange_id == exchange_id);
         let payload = match (payload, existing) {
             (ExchangePayload::PublicKey(public_key), existing) => {
                 if existing.is_none() {
                     self.insert_exchange(Responder {
-                        source,
+                        source: source.clone(),
                         exchange_id,
                         state: ResponderState::ExpectCiphertext(public_key),
                     });
@@ -197,26 +197,32 @@ impl Responders {
         })
     }
 
-    pub(super) fn get_pending_key(&self, source: SocketAddr) -> Option<&PairKey> {
-        match &self
-            .0
+    pub(super) fn iter_pending_keys(&self, source: &Route) -> impl Iterator<Item = &PairKey> {
+        self.iter_exchanges(source)
+            .filter_map(|responder| match &responder.state {
+                ResponderState::Derived { key, .. } => Some(key),
+                ResponderState::ExpectCiphertext(_) => None,
+            })
+    }
+
+    pub(super) fn remove_exchanges(&mut self, source: &Route) {
+        self.0.retain(|responder| responder.source != *source);
+    }
+
+    fn iter_exchanges(&self, source: &Route) -> impl Iterator<Item = &Responder> {
+        self.0
             .iter()
-            .find(|responder| responder.source == source)?
-            .state
-        {
-            ResponderState::Derived { key, .. } => Some(key),
-            ResponderState::ExpectCiphertext(_) => None,
-        }
+            .filter(move |responder| responder.source == *source)
     }
 
-    pub(super) fn remove_exchange(&mut self, source: SocketAddr) {
-        self.0.retain(|responder| responder.source != source);
-    }
-
+    /// A source can be forged, so a request does not replace another from the same source. A full
+    /// table drops the oldest exchange of the source that has the most.
     fn insert_exchange(&mut self, responder: Responder) {
-        self.remove_exchange(responder.source);
         if self.0.len() == RESPONDER_COUNT_MAX {
-            self.0.pop_front();
+            let count_exchanges =
+                |&index: &usize| self.iter_exchanges(&self.0[index].source).count();
+            let index = (0..RESPONDER_COUNT_MAX).rev().max_by_key(count_exchanges);
+            self.0.remove(index.unwrap_or(0));
         }
         self.0.push_back(responder);
     }

@@ -9,7 +9,8 @@ use core::time::Duration;
 use qlease_core::radio::{HINT_INDEX_COUNT_MAX, Hint};
 use qlease_core::{GrantIndex, MonotonicTime, SiteVersion};
 
-use super::PeerSet;
+use super::cache::GrantChange;
+use super::{PeerContext, PeerSet};
 
 /// Covers a renewal with one retransmission, and bounds what a false hint can cost a contact.
 const DEFERRAL_DURATION: Duration = Duration::from_millis(150);
@@ -64,7 +65,12 @@ impl HintedRemovals {
 
 impl PeerSet {
     /// Makes the grants that `hint` names need a new proof, unless a contact holds them.
-    pub(crate) fn record_hint(&mut self, hint: &Hint, is_renewing: bool) {
+    pub(crate) fn record_hint(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        hint: &Hint,
+        is_renewing: bool,
+    ) {
         let hinted = &mut self.endpoint.hinted_removals;
         for &index in &hint.removed {
             if hinted.removals.len() < HINTED_INDEX_COUNT_MAX && !hinted.has_index(index) {
@@ -74,7 +80,7 @@ impl PeerSet {
                 });
             }
         }
-        self.endpoint.cache.discard_unlinked_grants(&hint.removed);
+        self.apply_grant_change(context, GrantChange::Hinted(&hint.removed));
     }
 
     /// Returns, once, whether a deferred proof is waiting for a renewal.

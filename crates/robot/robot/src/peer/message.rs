@@ -83,6 +83,12 @@ pub struct ProofRequest {
 }
 
 impl ProofRequest {
+    /// Returns whether `other` differs only in how far the proof may be shortened.
+    pub(super) fn is_equivalent(self, other: Self) -> bool {
+        (self.oldest, self.newest) == (other.oldest, other.newest)
+            && (self.known_subtrees == 0) == (other.known_subtrees == 0)
+    }
+
     /// A requester that knows no subtree, or whose last attempt failed, gets the robot ID too.
     pub(super) fn permits_omitted_robot_id(self) -> bool {
         self.known_subtrees != 0
@@ -100,8 +106,10 @@ impl Timestamp {
         Self((now.as_micros() / 1000) as u16)
     }
 
-    pub(super) fn compute_age(self, now: MonotonicTime) -> Duration {
-        Duration::from_millis(Self::new(now).0.wrapping_sub(self.0).into())
+    /// Returns the end of the latest millisecond up to `now` that has this timestamp.
+    pub(super) fn compute_latest_time(self, now: MonotonicTime) -> MonotonicTime {
+        let age = Duration::from_millis(Self::new(now).0.wrapping_sub(self.0).into());
+        MonotonicTime(now.as_micros() / 1000 * 1000 + 999) - age
     }
 }
 

@@ -4,21 +4,21 @@ mod authentication;
 mod key_exchange;
 mod session;
 
-use core::net::SocketAddr;
-
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 use qlease_core::{MonotonicTime, codec};
 
 use self::authentication::TaggedBody;
 use super::PeerError;
 use super::message::PeerMessage;
+use super::reply_limit::ReplyKind;
+use super::route::{Route, Urgency};
 use super::set::{PeerContext, PeerSet};
 
 impl PeerSet {
     pub(crate) fn handle_datagram(
         &mut self,
         context: &mut PeerContext<'_>,
-        source: SocketAddr,
+        source: &Route,
         datagram: &[u8],
     ) -> Result<(), PeerError> {
         let result = self.dispatch_datagram(context, source, datagram);
@@ -29,7 +29,7 @@ impl PeerSet {
     fn dispatch_datagram(
         &mut self,
         context: &mut PeerContext<'_>,
-        source: SocketAddr,
+        source: &Route,
         datagram: &[u8],
     ) -> Result<(), PeerError> {
         match codec::decode(datagram, DATAGRAM_SIZE_MAX)? {
@@ -44,17 +44,16 @@ impl PeerSet {
                     },
                 ) else {
                     if let (Some(challenge), None) = (message.challenge, message.echo) {
-                        context.outbox.push_transmit(
-                            source,
-                            codec::encode(&PeerMessage::UnknownKey(challenge.nonce)),
-                        );
+                        let payload = codec::encode(&PeerMessage::UnknownKey(challenge.nonce));
+                        self.endpoint
+                            .send_datagram(context, source, payload, Urgency::NEW_CONTACT);
                     }
                     return Err(PeerError::InvalidTag);
                 };
                 self.handle_session(context, source, &sender, message);
                 Ok(())
             }
-            PeerMessage::UnknownKey(nonce) => self.handle_unknown_key(context.now, source, &nonce),
+            PeerMessage::UnknownKey(nonce) => self.handle_unknown_key(context, source, &nonce),
             PeerMessage::ExchangeRequest(request) => {
                 self.handle_exchange_request(context, source, request)
             }
@@ -65,14 +64,13 @@ impl PeerSet {
     }
 
     /// Charges one large reply to the contact at `source`, or to the limit of unknown sources.
-    fn try_acquire_reply(&mut self, now: MonotonicTime, source: SocketAddr) -> bool {
-        match self
-            .contacts
-            .iter_mut()
-            .find(|contact| contact.session.address == source)
-        {
-            Some(contact) => contact.session.reply_limit.try_acquire(now),
-            None => self.endpoint.unknown_source_limit.try_acquire(now),
+    fn try_acquire_reply(&mut self, now: MonotonicTime, source: &Route, kind: ReplyKind) -> bool {
+        match self.contacts.iter_at_mut(source).next() {
+            Some(contact) => contact.session.reply_limit.try_acquire(now, kind),
+            None => self
+                .endpoint
+                .unknown_source_limits
+                .try_acquire(now, source, kind),
         }
     }
 }

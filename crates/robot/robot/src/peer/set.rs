@@ -1,29 +1,29 @@
 //! All peer state of one robot, and its inputs from the application and from lease renewal.
 
 use alloc::boxed::Box;
+use alloc::collections::VecDeque;
 use core::cell::OnceCell;
 use core::fmt;
 use core::net::SocketAddr;
 
-use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
+use qlease_core::{GrantIndex, MonotonicTime, RobotId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use super::cache::{EntryIndex, GrantState, PeerCache};
-use super::contact::{Contact, ContactTable};
+use super::cache::{EntryIndex, GrantChange, PeerCache};
+use super::contact::{CONTACT_COUNT_MAX, Contact, ContactTable};
 use super::exchange::{KemKeys, Responders};
+use super::grant::GrantQuery;
 use super::hint::HintedRemovals;
-use super::pacing::{RateLimit, RetransmissionTimer};
-use super::send::Versions;
+use super::reply_limit::UnknownSourceLimits;
+use super::route::RelayItem;
+use super::state::ContactState;
 use super::subtree::SubtreeCache;
 use super::{ContactError, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, RobotKey};
 use crate::Event;
+use crate::budget::AirtimeBudget;
 use crate::event::Outbox;
 use crate::view::{CertifiedChange, SiteView};
-
-/// Key exchange replies and proofs a second, in all, for sources that are not contacts: enough for
-/// ten robots that sense this one before it senses them.
-const UNKNOWN_SOURCE_REPLY_RATE: u32 = 40;
 
 /// Counters of the peer protocol since the robot started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,11 +57,12 @@ pub(super) struct Endpoint {
     pub(super) own_key: OwnKey,
     pub(super) responders: Responders,
     pub(super) rng: ChaCha20Rng,
-    pub(super) timer: RetransmissionTimer,
-    pub(super) unknown_source_limit: RateLimit<UNKNOWN_SOURCE_REPLY_RATE>,
-    pub(super) last_exchange_started_at: MonotonicTime,
+    pub(super) unknown_source_limits: UnknownSourceLimits,
+    pub(super) relay_items: VecDeque<RelayItem>,
+    pub(super) contact_count: u32,
     pub(super) last_message_sequence: u64,
-    pub(super) versions: Versions,
+    /// The low byte of the robot's own grant version.
+    pub(super) grant_version_byte: u8,
     pub(super) hinted_removals: HintedRemovals,
     pub(super) statistics: PeerStatistics,
 }
@@ -84,6 +85,7 @@ pub(crate) struct PeerContext<'a> {
     pub(crate) now: MonotonicTime,
     pub(crate) view: &'a SiteView,
     pub(crate) outbox: &'a mut Outbox,
+    pub(crate) budget: &'a mut AirtimeBudget,
 }
 
 impl PeerContext<'_> {
@@ -96,10 +98,16 @@ impl PeerContext<'_> {
 }
 
 impl PeerSet {
-    pub(crate) fn new(robot_id: RobotId, key: RobotKey, seed: [u8; 32]) -> Self {
+    pub(crate) fn new(
+        robot_id: RobotId,
+        key: RobotKey,
+        seed: [u8; 32],
+        cached_peer_count_max: usize,
+    ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let endpoint = Endpoint {
-            cache: PeerCache::new(rng.next_u64()),
+            cache: PeerCache::new(rng.next_u64(), cached_peer_count_max),
+            unknown_source_limits: UnknownSourceLimits::new(rng.next_u64()),
             robot_id,
             own_key: OwnKey {
                 key,
@@ -108,11 +116,10 @@ impl PeerSet {
             subtrees: SubtreeCache::default(),
             responders: Responders::default(),
             rng,
-            timer: RetransmissionTimer::default(),
-            unknown_source_limit: RateLimit::default(),
-            last_exchange_started_at: MonotonicTime::ZERO,
+            relay_items: VecDeque::new(),
+            contact_count: 0,
             last_message_sequence: 0,
-            versions: Versions::default(),
+            grant_version_byte: 0,
             hinted_removals: HintedRemovals::default(),
             statistics: PeerStatistics::default(),
         };
@@ -128,31 +135,56 @@ impl PeerSet {
         context: &mut PeerContext<'_>,
         change: &CertifiedChange,
     ) {
-        if change.has_gap {
-            self.report_removals(context, |_| true);
-            self.endpoint.cache.discard_grants();
-            self.refresh_grants();
-            self.endpoint.subtrees.discard_nodes();
-            return;
-        }
-        let versions = (0..=change.membership.site_version.0)
-            .rev()
-            .map(SiteVersion);
-        for (header, version) in change.headers.iter().rev().zip(versions) {
-            if !header.removals.is_empty() {
-                self.report_removals(context, |index| header.removals.contains(index));
-                self.endpoint.cache.remove_grants(&header.removals, version);
-                self.refresh_grants();
-                self.endpoint.subtrees.remove_nodes(&header.removals);
+        let change = if change.has_gap {
+            GrantChange::HeaderGap
+        } else {
+            GrantChange::Removed {
+                headers: &change.headers,
+                version: change.membership.site_version,
+            }
+        };
+        self.apply_grant_change(context, change);
+    }
+
+    /// Exchanges the proofs that a new site version or a new own proof has made useful, and starts
+    /// the contacts that waited for a certificate.
+    pub(crate) fn handle_renewal(&mut self, context: &mut PeerContext<'_>) {
+        let endpoint = &mut self.endpoint;
+        let own_membership = context.view.get_own_membership();
+        endpoint.grant_version_byte = own_membership.map_or(0, |own| own.grant.version as u8);
+        let has_ignored_proof = endpoint
+            .hinted_removals
+            .clear_decided_hints(context.view.get_version());
+        for contact in self.contacts.iter_mut() {
+            endpoint.send_deferred_proof(context, contact);
+            if has_ignored_proof {
+                contact.session.grant_query = GrantQuery::None;
+            }
+            if contact.send_at == MonotonicTime::MAX {
+                contact.schedule_opening(context);
+            } else if matches!(contact.state, ContactState::Idle)
+                && context.now < contact.key_proof_deadline
+            {
+                contact.send_at = endpoint.compute_challenge_time(context, contact);
             }
         }
+        self.handle_timeout(context);
+    }
+
+    /// Iterates over the robot ID of each contact, with the index of its verified grant.
+    pub(crate) fn iter_contact_grants(
+        &self,
+    ) -> impl Iterator<Item = (&RobotId, Option<GrantIndex>)> {
+        let cache = &self.endpoint.cache;
+        self.contacts
+            .iter()
+            .map(|contact| (&contact.robot_id, contact.get_grant(cache).get_index()))
     }
 
     /// Returns whether a contact holds the grant at `index`.
     pub(crate) fn is_in_contact_with(&self, index: GrantIndex) -> bool {
-        self.contacts
-            .iter()
-            .any(|contact| self.get_grant_index(contact) == Some(index))
+        self.iter_contact_grants()
+            .any(|(_, held)| held == Some(index))
     }
 
     pub(super) fn begin_contact(
@@ -160,54 +192,60 @@ impl PeerSet {
         context: &mut PeerContext<'_>,
         robot_id: &RobotId,
         address: SocketAddr,
+        is_approaching: bool,
     ) -> Result<PeerHandle, ContactError> {
-        let endpoint = &mut self.endpoint;
-        if *robot_id == endpoint.robot_id {
+        if *robot_id == self.endpoint.robot_id {
             return Err(ContactError::OwnRobotId(robot_id.clone()));
         }
         let existing = self.contacts.find_by_robot_id(robot_id);
+        if existing.is_none() && !is_approaching {
+            self.free_contact_slot();
+        }
+        let endpoint = &mut self.endpoint;
         let contact = match existing.and_then(|handle| self.contacts.get_mut(handle)) {
-            Some(contact) if contact.session.address == address => return Ok(contact.handle),
             Some(contact) => contact,
             None => self
                 .contacts
                 .insert(robot_id, address, endpoint.robot_id < *robot_id)?,
         };
-        let entry = endpoint.cache.find_by_robot_id(robot_id);
-        contact.session.address = address;
-        contact.adopt_key(&mut endpoint.cache, entry);
-        contact.send_at = context.now + endpoint.compute_opening_delay(contact);
+        endpoint.contact_count += u32::from(existing.is_none());
+        let has_new_address = existing.is_none() || contact.session.address != address;
+        let has_arrived = contact.is_approaching && !is_approaching;
+        contact.is_approaching &= is_approaching;
+        if has_new_address {
+            let entry = endpoint.cache.find_by_robot_id(robot_id);
+            contact.session.address = address;
+            contact.adopt_key(&mut endpoint.cache, entry);
+        }
         let handle = contact.handle;
-        self.handle_timeout(context);
+        if has_new_address || has_arrived {
+            contact.schedule_opening(context);
+            self.handle_timeout(context);
+        }
         Ok(handle)
     }
 
     pub(super) fn end_contact(&mut self, handle: PeerHandle) {
         if let Some(mut contact) = self.contacts.remove(handle) {
-            contact.link_entry(&mut self.endpoint.cache, None);
+            contact.adopt_key(&mut self.endpoint.cache, None);
+            self.endpoint.contact_count -= 1;
         }
     }
 
     pub(super) fn import_pair_key(&mut self, record: &PairKeyRecord) {
         let cache = &mut self.endpoint.cache;
         let own_key_hash = self.endpoint.own_key.key.get_key_hash();
-        if record.owner_key_hash != own_key_hash
-            || record.key_hash == own_key_hash
-            || cache.find_by_robot_id(&record.robot_id).is_some()
+        if record.owner_key_hash == own_key_hash
+            && record.key_hash != own_key_hash
+            && let Some(entry) = cache.import_key(record.to_pair_key(), &record.robot_id)
         {
-            return;
+            self.relink_contact(entry);
         }
-        let entry = cache.insert_key(record.to_pair_key());
-        cache.assign_robot_id(entry, &record.robot_id);
-        self.relink_contacts(entry);
     }
 
-    /// Restores the links between contacts and entries after the robot ID or grant of `entry` changed.
-    pub(super) fn relink_contacts(&mut self, entry: EntryIndex) {
+    /// Links the contact with the robot ID of `entry` to that entry.
+    pub(super) fn relink_contact(&mut self, entry: EntryIndex) {
         let cache = &mut self.endpoint.cache;
-        for contact in self.contacts.iter_linked_mut(entry) {
-            contact.refresh_grant(cache);
-        }
         if let Some(robot_id) = cache[entry].get_robot_id()
             && let Some(handle) = self.contacts.find_by_robot_id(robot_id)
             && let Some(contact) = self.contacts.get_mut(handle)
@@ -218,28 +256,13 @@ impl PeerSet {
         }
     }
 
-    pub(super) fn refresh_grants(&mut self) {
-        for contact in self.contacts.iter_mut() {
-            contact.refresh_grant(&self.endpoint.cache);
-        }
-    }
-
-    fn report_removals(
-        &self,
-        context: &mut PeerContext<'_>,
-        is_removed: impl Fn(GrantIndex) -> bool,
-    ) {
-        for contact in self.contacts.iter() {
-            if self.get_grant_index(contact).is_some_and(&is_removed) {
-                context.push_event(contact, PeerEventKind::GrantRemoved);
+    /// Ends one contact with an approaching robot if the table is full.
+    fn free_contact_slot(&mut self) {
+        if self.endpoint.contact_count as usize == CONTACT_COUNT_MAX {
+            let approaching = self.contacts.iter().find(|contact| contact.is_approaching);
+            if let Some(handle) = approaching.map(|contact| contact.handle) {
+                self.end_contact(handle);
             }
-        }
-    }
-
-    fn get_grant_index(&self, contact: &Contact) -> Option<GrantIndex> {
-        match self.endpoint.cache[contact.get_entry()?].grant {
-            GrantState::Verified { index, .. } => Some(index),
-            GrantState::Unknown | GrantState::Removed => None,
         }
     }
 }

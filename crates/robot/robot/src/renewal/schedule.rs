@@ -1,4 +1,5 @@
-//! When a robot renews: on a fixed phase, before a short lease ends, and after a hint.
+//! When a robot renews: on a fixed phase, before a short lease ends, after a hint, and halfway
+//! between two scheduled renewals if it expects gaps and has spare airtime.
 //!
 //! Nothing moves the phase, so neither an outage nor a hint synchronizes the fleet.
 
@@ -9,6 +10,7 @@ use qlease_core::rate_limit::TokenBucket;
 use qlease_core::timing::RENEWAL_BUDGET;
 use qlease_core::{MonotonicTime, SiteVersion};
 
+use crate::budget::AirtimeBudget;
 use crate::event::Outbox;
 use crate::transfer::{Channel, compute_backoff};
 use crate::{ConservativeReason, Event};
@@ -41,6 +43,8 @@ pub(super) struct Schedule {
     /// At the latest when the lease has only the renewal budget left.
     renewal_due_at: MonotonicTime,
     short_lease_count: u32,
+    /// When to probe for a fresher lease that outlasts a roaming gap.
+    probe_at: MonotonicTime,
     /// When to renew for a hint, and the version that makes that unnecessary.
     hinted_renewal: Option<(MonotonicTime, SiteVersion)>,
     hinted_renewal_budget: TokenBucket,
@@ -58,6 +62,7 @@ impl Schedule {
             pending_scheduled_at: None,
             renewal_due_at: now,
             short_lease_count: 0,
+            probe_at: MonotonicTime::MAX,
             hinted_renewal: None,
             hinted_renewal_budget: TokenBucket::default(),
             last_hint_version: None,
@@ -77,6 +82,11 @@ impl Schedule {
         self.next_scheduled_at
             .min(self.renewal_due_at)
             .min(hinted_at)
+    }
+
+    /// Returns whether a renewal is due for the sake of the robot's own lease.
+    pub(super) fn is_renewal_required(&self, now: MonotonicTime) -> bool {
+        self.renewal_due_at <= now
     }
 
     /// Makes the latest scheduled time up to `now` pending, and reports unfinished earlier ones.
@@ -105,9 +115,25 @@ impl Schedule {
         self.renewal_due_at = now;
     }
 
+    pub(super) fn get_probe_time(&self) -> MonotonicTime {
+        self.probe_at
+    }
+
+    /// Returns, once, whether a probe is due and the budget still permits it.
+    pub(super) fn take_probe(&mut self, now: MonotonicTime, budget: &AirtimeBudget) -> bool {
+        if now < self.probe_at {
+            return false;
+        }
+        self.probe_at = MonotonicTime::MAX;
+        self.is_probe_permitted(now, budget)
+    }
+
+    fn is_probe_permitted(&self, now: MonotonicTime, budget: &AirtimeBudget) -> bool {
+        !budget.compute_early_margin(now, self.interval).is_zero()
+    }
+
     /// Notes that a renewal starts. It serves every hint that has arrived.
-    pub(super) fn record_start(&mut self, now: MonotonicTime) {
-        self.renewal_due_at = now;
+    pub(super) fn record_start(&mut self) {
         self.hinted_renewal = None;
     }
 
@@ -124,6 +150,14 @@ impl Schedule {
             .take_if(|(_, hinted_version)| *hinted_version <= version);
         // If this lease predates the hinted version, the hint's second copy must count.
         self.last_hint_version.take_if(|hinted| *hinted > version);
+        let halfway = self.next_scheduled_at - self.interval / 2;
+        let is_probe_useful =
+            now + RENEWAL_BUDGET < halfway && self.is_probe_permitted(halfway, &channel.budget);
+        self.probe_at = if is_probe_useful {
+            halfway
+        } else {
+            MonotonicTime::MAX
+        };
         let ending_at = valid_until.unwrap_or(now) - RENEWAL_BUDGET;
         let earliest = now
             + compute_backoff(

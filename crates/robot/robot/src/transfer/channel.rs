@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::RobotConfig;
+use crate::budget::{AirtimeBudget, TrafficClass};
 use crate::event::Outbox;
 
 /// The reply timeout before the first round-trip sample.
@@ -29,6 +30,9 @@ pub(crate) struct Channel {
     /// The index of the gateway that a new transfer asks first.
     pub(crate) primary_index: usize,
     pub(crate) random: ChaCha20Rng,
+    pub(crate) budget: AirtimeBudget,
+    /// The class of the current lease transfer.
+    pub(crate) lease_class: TrafficClass,
 }
 
 impl Channel {
@@ -42,6 +46,8 @@ impl Channel {
             links: links.collect(),
             primary_index: random.random_range(0..config.gateways.len().max(1)),
             random,
+            budget: AirtimeBudget::new(config.settings.use_spare_airtime),
+            lease_class: TrafficClass::Renewal,
         }
     }
 
@@ -67,15 +73,6 @@ impl Channel {
         Duration::from_micros(self.random.random_range(0..=maximum.as_micros() as u64))
     }
 
-    /// Returns the smoothed round trip to the nearest gateway, or zero before the first sample.
-    pub(crate) fn get_round_trip(&self) -> Duration {
-        self.links
-            .iter()
-            .filter_map(|link| Some(link.round_trip?.0))
-            .min()
-            .unwrap_or_default()
-    }
-
     /// Stores the cookie of `reply` if it answers the latest request to a gateway.
     pub(crate) fn store_cookie(&mut self, reply: &CookieReply) {
         for link in &mut self.links {
@@ -96,6 +93,10 @@ impl Channel {
         let request_id = self.random.random();
         let link = &mut self.links[gateway_index];
         link.last_request_id = Some(request_id);
+        let class = match query {
+            Query::Lease(_) => self.lease_class,
+            _ => TrafficClass::Renewal,
+        };
         let request = Request {
             request_id,
             cookie: link.cookie,
@@ -104,7 +105,11 @@ impl Channel {
             query,
             selection,
         };
-        outbox.push_transmit(link.address, codec::encode(&RobotMessage::Request(request)));
+        outbox.push_transmit(
+            link.address,
+            codec::encode(&RobotMessage::Request(request)),
+            class,
+        );
         request_id
     }
 }

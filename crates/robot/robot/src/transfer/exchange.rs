@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::assembly::Assembly;
 use super::channel::{Channel, REPLY_TIMEOUT_MAX};
 use super::{Object, Outcome};
+use crate::budget::Path;
 use crate::event::Outbox;
 
 /// Requests whose replies are still accepted. They span more than a round trip through full queues.
@@ -91,11 +92,6 @@ impl Exchange {
 
     pub(super) fn has_request(&self, request_id: u32) -> bool {
         self.requests.iter().any(|request| request.id == request_id)
-    }
-
-    /// Returns whether a download has started and then timed out.
-    pub(super) fn is_download_stalled(&self) -> bool {
-        self.assembly.is_some() && (1..=FAST_TIMEOUT_COUNT).contains(&self.timeout_count)
     }
 
     /// Sends a probe, or else a request for the fragments that are missing.
@@ -228,6 +224,9 @@ impl Exchange {
                 .saturating_duration_since(request.sent_at)
                 .min(2 * REPLY_TIMEOUT_MAX);
             channel.links[self.gateway_index].record_round_trip(self.latest_round_trip);
+            channel
+                .budget
+                .record_round_trip(now, Path::Gateway, self.latest_round_trip);
         }
         self.timeout_count = 0;
         Some(*request)

@@ -1,13 +1,10 @@
 //! Finds the pair key under which a session message was sent.
 
-use core::net::SocketAddr;
-
-use qlease_core::MonotonicTime;
-
 use crate::peer::cache::EntryIndex;
 use crate::peer::contact::Contact;
 use crate::peer::key::PairKey;
 use crate::peer::message::{Nonce, SessionMessage, Tag};
+use crate::peer::route::Route;
 use crate::peer::{PeerError, PeerSet};
 
 /// A received session message in the form that its tag covers.
@@ -27,15 +24,15 @@ impl PeerSet {
     /// Finds the pair key that verifies `tagged`. A pending key that does is confirmed and cached.
     pub(super) fn verify_sender(
         &mut self,
-        source: SocketAddr,
+        source: &Route,
         tagged: &TaggedBody<'_>,
     ) -> Option<VerifiedSender> {
         let cache = &self.endpoint.cache;
         let verify_entry = |entry| {
-            let contacts = self
-                .contacts
-                .iter()
-                .filter(|contact| contact.get_entry() == Some(entry));
+            let contacts = self.contacts.iter().filter(|contact| {
+                contact.get_entry() == Some(entry)
+                    || contact.state.needs_key() && contact.is_at(source)
+            });
             let answered_nonce = self
                 .verify_tag(cache[entry].get_key(), contacts, tagged)
                 .ok()?;
@@ -55,33 +52,25 @@ impl PeerSet {
         if sender.is_some() {
             return sender;
         }
-        let iter_contacts = || {
-            self.contacts
-                .iter()
-                .filter(|contact| contact.session.address == source)
-        };
+        let iter_contacts = || self.contacts.iter().filter(|contact| contact.is_at(source));
         let (key, answered_nonce) = iter_contacts()
-            .filter_map(|contact| contact.session.exchange.as_ref()?.get_pending_key())
-            .chain(self.endpoint.responders.get_pending_key(source))
+            .filter_map(Contact::get_pending_key)
+            .chain(self.endpoint.responders.iter_pending_keys(source))
             .find_map(|key| {
                 Some((
                     key.clone(),
                     self.verify_tag(key, iter_contacts(), tagged).ok()?,
                 ))
             })?;
-        self.endpoint.responders.remove_exchange(source);
+        self.endpoint.responders.remove_exchanges(source);
         self.endpoint.statistics.key_exchange_count += 1;
         // The robot at `source` has a new long-term key, so its contact tests the previous one now.
-        for contact in self
-            .contacts
-            .iter_mut()
-            .filter(|contact| contact.session.address == source)
-        {
+        for contact in self.contacts.iter_at_mut(source) {
             let linked_key = contact
                 .get_entry()
                 .map(|entry| self.endpoint.cache[entry].get_key());
             if linked_key.is_some_and(|linked| linked.peer_key_hash != key.peer_key_hash) {
-                contact.send_at = MonotonicTime::ZERO;
+                contact.schedule_key_test();
             }
         }
         Some(VerifiedSender {
@@ -104,7 +93,8 @@ impl PeerSet {
             return is_valid(&[]).then_some(None).ok_or(PeerError::InvalidTag);
         }
         let nonce = contacts
-            .flat_map(Contact::iter_nonces)
+            .flat_map(|contact| contact.session.nonces.iter())
+            .map(|issued| &issued.nonce)
             .find(|nonce| is_valid(*nonce));
         Ok(Some(*nonce.ok_or(PeerError::InvalidTag)?))
     }

@@ -1,103 +1,97 @@
 //! Handling of the unauthenticated messages that establish a pair key.
 
-use core::net::SocketAddr;
-
-use qlease_core::{MonotonicTime, codec};
+use qlease_core::codec;
 
 use crate::peer::PeerError;
-use crate::peer::message::{ExchangeMessage, Nonce, PeerMessage};
-use crate::peer::set::{Endpoint, PeerContext, PeerSet};
+use crate::peer::message::{ExchangeMessage, ExchangePayload, Nonce, PeerMessage};
+use crate::peer::reply_limit::ReplyKind;
+use crate::peer::route::{Route, Urgency};
+use crate::peer::set::{PeerContext, PeerSet};
+use crate::peer::state::{Attempts, ContactState};
+
+/// The reply timeouts for which a robot waits for the peer's exchange: three round trips, with
+/// retransmissions.
+const RESPONDER_TIMEOUT_COUNT: u32 = 8;
 
 impl PeerSet {
     /// The message is unauthenticated, so it only starts a key exchange. The present pair key and
     /// key proof stay until a new key is confirmed.
     pub(super) fn handle_unknown_key(
         &mut self,
-        now: MonotonicTime,
-        source: SocketAddr,
+        context: &PeerContext<'_>,
+        source: &Route,
         nonce: &Nonce,
     ) -> Result<(), PeerError> {
-        let contact = self
-            .contacts
-            .iter_mut()
-            .find(|contact| {
-                contact.session.address == source
-                    && !contact.needs_key()
-                    && contact.is_nonce_pending(nonce)
-            })
-            .ok_or(PeerError::UnexpectedMessage)?;
-        contact.is_key_rejected = true;
-        contact.attempt_count = 0;
-        contact.send_at = now + self.endpoint.compute_opening_delay(contact);
-        Ok(())
+        for contact in self.contacts.iter_at_mut(source) {
+            let is_issued = contact
+                .session
+                .nonces
+                .iter()
+                .any(|issued| issued.nonce == *nonce);
+            if is_issued && contact.state.handle_unknown_key() {
+                contact.schedule_opening(context);
+                return Ok(());
+            }
+        }
+        Err(PeerError::UnexpectedMessage)
     }
 
     pub(super) fn handle_exchange_request(
         &mut self,
         context: &mut PeerContext<'_>,
-        source: SocketAddr,
+        source: &Route,
         request: ExchangeMessage,
     ) -> Result<(), PeerError> {
-        if !self.try_acquire_reply(context.now, source) {
+        let kind = match request.payload {
+            ExchangePayload::PublicKey(_) => ReplyKind::PublicKey,
+            ExchangePayload::Ciphertext(_) => ReplyKind::Ciphertext,
+        };
+        if !self.try_acquire_reply(context.now, source, kind) {
             return Err(PeerError::RateLimited);
         }
-        let Endpoint {
-            responders,
-            own_key,
-            rng,
-            timer,
-            ..
-        } = &mut self.endpoint;
-        let reply = responders.handle_request(own_key.get_expanded(), rng, source, request)?;
-        context
-            .outbox
-            .push_transmit(source, codec::encode(&PeerMessage::ExchangeReply(reply)));
-        // One exchange serves both robots. If both have started one, the leader's continues.
-        for contact in self
-            .contacts
-            .iter_mut()
-            .filter(|contact| contact.needs_key() && contact.session.address == source)
-        {
-            if !contact.is_leader || contact.session.exchange.is_none() {
-                contact.session.exchange = None;
-                contact.attempt_count = 0;
-                contact.send_at = context.now + timer.compute_timeout(5);
+        let endpoint = &mut self.endpoint;
+        let keys = endpoint.own_key.get_expanded();
+        let reply = endpoint
+            .responders
+            .handle_request(keys, &mut endpoint.rng, source, request)?;
+        let mut urgency = Urgency::NEW_CONTACT;
+        for contact in self.contacts.iter_at_mut(source) {
+            urgency = endpoint.compute_urgency(context.now, contact);
+            if contact.state.handle_exchange_request() {
+                contact.send_at =
+                    context.now + RESPONDER_TIMEOUT_COUNT * context.compute_reply_timeout();
             }
         }
+        let payload = codec::encode(&PeerMessage::ExchangeReply(reply));
+        endpoint.send_datagram(context, source, payload, urgency);
         Ok(())
     }
 
+    /// Anyone can reply, so the round trip does not count towards the budget.
     pub(super) fn handle_exchange_reply(
         &mut self,
         context: &mut PeerContext<'_>,
-        source: SocketAddr,
+        source: &Route,
         reply: &ExchangeMessage,
     ) -> Result<(), PeerError> {
         let endpoint = &mut self.endpoint;
-        for contact in self
-            .contacts
-            .iter_mut()
-            .filter(|contact| contact.session.address == source)
-        {
-            let Some(exchange) = contact
-                .session
-                .exchange
-                .as_mut()
-                .filter(|exchange| exchange.exchange_id == reply.exchange_id)
-            else {
-                continue;
-            };
-            endpoint
-                .timer
-                .record_round_trip(reply.timestamp.compute_age(context.now));
-            exchange.handle_reply(
-                endpoint.own_key.get_expanded(),
-                &mut endpoint.rng,
-                &reply.payload,
-            )?;
-            contact.attempt_count = 0;
-            endpoint.send_request(context, contact);
-            return Ok(());
+        for contact in self.contacts.iter_at_mut(source) {
+            if let ContactState::Initiating {
+                initiator,
+                attempts,
+                yields_to_peer,
+            } = &mut contact.state
+                && initiator.exchange_id == reply.exchange_id
+            {
+                initiator.handle_reply(
+                    endpoint.own_key.get_expanded(),
+                    &mut endpoint.rng,
+                    &reply.payload,
+                )?;
+                (*attempts, *yields_to_peer) = (Attempts::default(), false);
+                endpoint.send_request(context, contact);
+                return Ok(());
+            }
         }
         Err(PeerError::UnexpectedMessage)
     }

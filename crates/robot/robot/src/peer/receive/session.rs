@@ -1,161 +1,223 @@
 //! Handling of authenticated challenges, answers and proofs.
 
-use core::net::SocketAddr;
-use core::time::Duration;
-
 use qlease_core::MonotonicTime;
+use qlease_core::radio::Membership;
 
 use super::authentication::VerifiedSender;
+use crate::budget::Path;
 use crate::peer::PeerEventKind;
 use crate::peer::cache::EntryIndex;
 use crate::peer::contact::{Contact, KEY_PROOF_LIFETIME};
 use crate::peer::message::{Challenge, ProofRequest, SessionMessage};
+use crate::peer::reply_limit::ReplyKind;
+use crate::peer::route::{Route, Urgency};
 use crate::peer::set::{Endpoint, PeerContext, PeerSet};
+use crate::peer::state::ContactState;
 
-/// An answer also carries a challenge if the own key proof ends within this time. The two robots
-/// then renew together from there on, with three messages instead of four.
-const JOINT_REFRESH_MARGIN: Duration = Duration::from_secs(2);
+/// How a robot replies to a challenge.
+struct Reply {
+    own_challenge: Option<Challenge>,
+    urgency: Urgency,
+}
 
 impl PeerSet {
     pub(super) fn handle_session(
         &mut self,
         context: &mut PeerContext<'_>,
-        source: SocketAddr,
+        source: &Route,
         sender: &VerifiedSender,
         mut message: SessionMessage,
     ) {
-        let (now, entry) = (context.now, sender.entry);
-        self.endpoint.cache[entry].record_use(now);
-        for contact in self.contacts.iter_mut() {
-            if contact.needs_key() && contact.session.address == source {
-                contact.adopt_key(&mut self.endpoint.cache, Some(entry));
-            }
-        }
-        if let Some(membership) = message
-            .membership
-            .as_mut()
-            .filter(|_| message.omits_robot_id)
-        {
-            self.restore_robot_id(entry, &mut membership.grant);
-        }
+        let entry = sender.entry;
+        self.endpoint.cache[entry].record_use(context.now);
+        self.link_sender(context.now, source, entry);
         let has_proof = message.membership.is_some();
-        let has_new_grant = message
-            .membership
-            .take()
-            .is_some_and(|membership| self.accept_grant(context, entry, membership));
+        if let Some(mut membership) = message.membership.take() {
+            if message.omits_robot_id {
+                self.restore_robot_id(source, entry, &mut membership.grant);
+            }
+            self.accept_grant(context, entry, membership);
+        }
         let endpoint = &mut self.endpoint;
-        let mut own_challenge = None;
+        let mut reply = Some(Reply {
+            own_challenge: None,
+            urgency: Urgency::NEW_CONTACT,
+        });
         for contact in self.contacts.iter_linked_mut(entry) {
-            let was_authenticated =
-                !has_new_grant && contact.get_zones(&endpoint.cache, now).is_ok();
-            let is_answered = endpoint.accept_answer(now, contact, sender, &message);
-            if (has_new_grant || is_answered) && contact.get_zones(&endpoint.cache, now).is_ok() {
-                context.push_event(
-                    contact,
-                    if was_authenticated {
-                        PeerEventKind::Renewed
-                    } else {
-                        PeerEventKind::Authenticated
-                    },
-                );
-            }
             contact.session.announced_version_byte = Some(message.grant_version_byte);
-            contact.session.is_mutual |= message.challenge.is_some();
-            if is_answered || has_proof {
-                contact.session.is_proof_outstanding = !has_proof;
-            }
-            // Only the answer to an opening challenge carries one, so an exchange ends after three
-            // messages even if both robots lack proofs.
-            let is_opening = message.challenge.is_some()
-                && message.echo.is_none()
-                && contact.session.address == source;
-            if is_opening && own_challenge.is_none() && endpoint.is_challenge_due(context, contact)
+            if let Some(sent_at) =
+                endpoint.accept_answer(context, contact, source, sender, &message)
             {
-                own_challenge = Some(endpoint.issue_challenge(context, contact));
-            } else if contact.attempt_count == 0 && !contact.needs_key() {
-                endpoint.schedule_challenge(context, contact);
+                let nonce = message.challenge.map(|challenge| challenge.nonce);
+                contact.session.peer_nonces.confirm_nonce(sent_at, nonce);
+                contact
+                    .session
+                    .grant_query
+                    .handle_answer(sent_at, has_proof);
+                contact.state.handle_answer(sent_at);
+            }
+            if let Some(challenge) = message.challenge.filter(|_| contact.is_at(source)) {
+                reply = match message.echo {
+                    None => Some(endpoint.plan_second_message(context, contact)),
+                    Some(_) => plan_third_message(contact, &challenge),
+                };
+                contact
+                    .session
+                    .peer_nonces
+                    .record_answer(context.now, &challenge);
+            }
+            if matches!(contact.state, ContactState::Idle) {
+                contact.send_at = endpoint.compute_challenge_time(context, contact);
             }
         }
-        if let Some(challenge) = message.challenge {
-            self.answer_challenge(context, source, entry, &challenge, own_challenge);
+        if let (Some(challenge), Some(reply)) = (message.challenge, reply) {
+            self.answer_challenge(context, source, entry, &challenge, &reply);
+        }
+    }
+
+    /// Gives the key of `entry` to the contacts at `source` that lack one. A source can be forged,
+    /// so a trusted contact changes to another key only when that key proves its grant.
+    fn link_sender(&mut self, now: MonotonicTime, source: &Route, entry: EntryIndex) {
+        let cache = &mut self.endpoint.cache;
+        for contact in self.contacts.iter_mut() {
+            if contact.state.needs_key()
+                && contact.is_at(source)
+                && (contact.get_entry() == Some(entry) || contact.get_zones(cache, now).is_err())
+            {
+                contact.adopt_key(cache, Some(entry));
+            }
         }
     }
 
     fn answer_challenge(
         &mut self,
         context: &mut PeerContext<'_>,
-        source: SocketAddr,
+        source: &Route,
         entry: EntryIndex,
         challenge: &Challenge,
-        own_challenge: Option<Challenge>,
+        reply: &Reply,
     ) {
-        let membership = challenge.proof_request.and_then(|request| {
-            let membership = context.select_proof(request);
-            for contact in self.contacts.iter_linked_mut(entry) {
-                contact.session.unanswered_request = membership.is_none().then_some(request);
-            }
-            // A proof is ten times the size of its request, and a request can be replayed.
-            let sender = self
-                .contacts
-                .iter_linked_mut(entry)
-                .find(|contact| contact.session.address == source);
-            let membership = membership?;
-            match sender {
-                Some(contact) => contact.session.reply_limit.try_acquire(context.now),
-                None => self.try_acquire_reply(context.now, source),
-            }
-            .then_some(membership)
-        });
-        self.endpoint.cache[entry].peer_nonce = Some(challenge.nonce);
+        let request = challenge.proof_request;
         let answer = SessionMessage {
             echo: Some(challenge.timestamp),
-            challenge: own_challenge,
-            membership,
-            omits_robot_id: challenge
-                .proof_request
-                .is_some_and(ProofRequest::permits_omitted_robot_id),
+            challenge: reply.own_challenge,
+            membership: request
+                .and_then(|request| self.serve_proof(context, source, entry, request)),
+            omits_robot_id: request.is_some_and(ProofRequest::permits_omitted_robot_id),
             ..SessionMessage::default()
         };
-        self.endpoint.send_session(
-            context,
-            source,
-            self.endpoint.cache[entry].get_key(),
-            answer,
-            Some(&challenge.nonce),
-        );
+        let endpoint = &mut self.endpoint;
+        endpoint.cache[entry].peer_nonce = Some(challenge.nonce);
+        let key = endpoint.cache[entry].get_key();
+        let payload = endpoint.encode_session(key, answer, Some(&challenge.nonce));
+        endpoint.send_datagram(context, source, payload, reply.urgency);
+    }
+
+    /// Returns the own proof for `request`, or defers the request until a renewal provides one.
+    fn serve_proof(
+        &mut self,
+        context: &PeerContext<'_>,
+        source: &Route,
+        entry: EntryIndex,
+        request: ProofRequest,
+    ) -> Option<Membership> {
+        let membership = context.select_proof(request);
+        for contact in self.contacts.iter_linked_mut(entry) {
+            contact.session.deferred_peer_request = membership.is_none().then_some(request);
+        }
+        membership.filter(|_| self.try_acquire_reply(context.now, source, ReplyKind::Proof))
     }
 }
 
 impl Endpoint {
-    /// Extends the key proof of `contact` if `message` answers its pending nonce. The proof counts
-    /// from the creation of the nonce, so delaying an answer gains nothing (R9).
+    /// Extends the key proof of `contact` if `message` answers a newer nonce. The proof counts from
+    /// the creation of the nonce, so delaying an answer gains nothing (R9). Returns when the
+    /// answered challenge was sent.
     fn accept_answer(
-        &mut self,
-        now: MonotonicTime,
+        &self,
+        context: &mut PeerContext<'_>,
         contact: &mut Contact,
+        source: &Route,
         sender: &VerifiedSender,
         message: &SessionMessage,
-    ) -> bool {
-        let answered = contact
-            .session
-            .pending_nonce
-            .take_if(|issued| Some(issued.nonce) == sender.answered_nonce);
-        let (Some(issued), Some(echo)) = (answered, message.echo) else {
-            return false;
-        };
-        self.timer.record_round_trip(echo.compute_age(now));
-        contact.key_proof_deadline = issued.created_at + KEY_PROOF_LIFETIME;
-        contact.session.answered_nonces = [Some(issued), contact.session.answered_nonces[0].take()];
-        contact.attempt_count = 0;
-        true
+    ) -> Option<MonotonicTime> {
+        let (now, nonce) = (context.now, sender.answered_nonce?);
+        let session = &contact.session;
+        let created_at = session
+            .nonces
+            .iter()
+            .find(|issued| issued.nonce == nonce)?
+            .created_at;
+        // The echo only selects among the local send times of this nonce.
+        let sent_at = message
+            .echo?
+            .compute_latest_time(now)
+            .min(session.last_sent_at)
+            .max(created_at);
+        if created_at + KEY_PROOF_LIFETIME <= contact.key_proof_deadline {
+            return Some(sent_at);
+        }
+        let was_trusted = contact.get_zones(&self.cache, now).is_ok();
+        let was_proven = contact.key_proof_deadline != MonotonicTime::ZERO;
+        contact.key_proof_deadline = created_at + KEY_PROOF_LIFETIME;
+        // Only an admitted robot influences the budget, and only once for each nonce.
+        if contact.get_zones(&self.cache, now).is_ok() {
+            if matches!(source, Route::Direct(_)) {
+                let round_trip = now.saturating_duration_since(sent_at);
+                context
+                    .budget
+                    .record_round_trip(now, Path::Peer, round_trip);
+            }
+            if was_proven {
+                let silence = contact.state.get_attempts().compute_silence(sent_at);
+                context.budget.record_silence(now, silence);
+            }
+            let kind = if was_trusted {
+                PeerEventKind::Renewed
+            } else {
+                PeerEventKind::Authenticated
+            };
+            context.push_event(contact, kind);
+        }
+        Some(sent_at)
     }
 
-    /// Returns whether an answer to `contact` should also carry a challenge.
-    fn is_challenge_due(&self, context: &PeerContext<'_>, contact: &Contact) -> bool {
-        let is_in_flight = contact.attempt_count > 0
-            && context.now < contact.session.last_sent_at + self.timer.compute_timeout(1) / 2;
-        let is_useful = contact.key_proof_deadline < context.now + JOINT_REFRESH_MARGIN
-            || self.build_proof_request(context, contact).is_some();
-        is_useful && !is_in_flight && context.view.get_version().is_some()
+    /// The answer to an opening challenge carries the robot's own, so that both robots renew
+    /// together with three messages instead of four.
+    fn plan_second_message(&mut self, context: &PeerContext<'_>, contact: &mut Contact) -> Reply {
+        let mut urgency = self.compute_urgency(context.now, contact);
+        if context.view.get_version().is_none() {
+            return Reply {
+                own_challenge: None,
+                urgency,
+            };
+        }
+        let reused = contact.session.nonces.get_reusable(context.now);
+        let is_answered = reused.is_some_and(|issued| {
+            issued.created_at + KEY_PROOF_LIFETIME <= contact.key_proof_deadline
+        });
+        let challenge = self.issue_challenge(context, contact);
+        if is_answered && challenge.proof_request.is_none() {
+            // The peer is retransmitting, because the last message of the exchange was lost.
+            urgency = contact.get_reply_urgency();
+        } else {
+            contact.session.request_class = urgency.class;
+            contact.schedule_retransmission(context);
+        }
+        Reply {
+            own_challenge: Some(challenge),
+            urgency,
+        }
     }
+}
+
+/// The third message carries no challenge, so an exchange ends even if both robots lack proofs. It
+/// is omitted for a nonce that is already answered: if that answer was lost, the peer's timer
+/// sends an opening challenge.
+fn plan_third_message(contact: &Contact, challenge: &Challenge) -> Option<Reply> {
+    let is_answered = contact.session.peer_nonces.is_answered(challenge);
+    (!is_answered).then(|| Reply {
+        own_challenge: None,
+        urgency: contact.get_reply_urgency(),
+    })
 }

@@ -43,7 +43,8 @@ fn revoked_robot_gains_no_trust_at_a_contact_after_the_hint() {
 fn hint_outlasts_only_the_renewal_that_was_under_way() {
     for is_revoked in [true, false] {
         let mut site = Site::new(2);
-        site.robots[0].peers.record_hint(&create_hint(), true);
+        let (peers, mut context) = site.robots[0].borrow_peers(site.now.monotonic);
+        peers.record_hint(&mut context, &create_hint(), true);
         site.renew_lease(0);
         if is_revoked {
             site.revoke_robot(1);

@@ -1,0 +1,192 @@
+//! What a contact needs next, how urgently and when. [`super::send`] builds the requests.
+
+use core::time::Duration;
+
+use qlease_core::MonotonicTime;
+
+use super::cache::GrantState;
+use super::contact::Contact;
+use super::grant::GrantQuery;
+use super::route::Urgency;
+use super::set::{Endpoint, PeerContext, PeerSet};
+use super::state::ContactState;
+use crate::TrafficClass;
+use crate::budget::AirtimeBudget;
+
+/// How long before a key proof ends its leader renews it: time for five transmissions.
+const REFRESH_MARGIN: Duration = Duration::from_millis(500);
+/// Spare airtime adds up to this much to the margin, which gives a key proof every second.
+const EARLY_MARGIN_MAX: Duration = Duration::from_millis(1500);
+/// Each contact beyond this count shortens the early margin, so that a crowd does not multiply it.
+const EARLY_CONTACT_COUNT_MAX: u32 = 24;
+/// A key proof that is renewed with more time left than this counts as early work.
+const EARLY_REMAINING_MIN: Duration = Duration::from_millis(700);
+/// How much later than the leader the follower renews. It only sends if the leader's first two
+/// transmissions were lost or the contact is one-sided.
+const FOLLOWER_REFRESH_DELAY: Duration = Duration::from_millis(80);
+
+/// The interval of proof requests to a peer that has none yet. A peer that senses this robot sends
+/// its proof unasked once it has one, so only one-sided contacts are polled.
+const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a contact with an approaching robot checks for spare airtime.
+const SPARE_AIRTIME_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The end of the backoff, unless the round trip itself needs a longer timeout.
+const BACKOFF_TIMEOUT_MAX: Duration = Duration::from_secs(1);
+
+/// Key exchanges that a robot initiates at once. It bounds the airtime of a cold start.
+const CONCURRENT_EXCHANGE_COUNT_MAX: usize = 3;
+
+impl PeerSet {
+    pub(crate) fn poll_timeout(&self, budget: &AirtimeBudget) -> MonotonicTime {
+        self.contacts
+            .iter()
+            .map(|contact| contact.send_at)
+            .fold(MonotonicTime::MAX, Ord::min)
+            .max(budget.get_peer_request_time())
+    }
+
+    /// Sends the requests that are due, most urgent first, as far as the budget permits.
+    pub(crate) fn handle_timeout(&mut self, context: &mut PeerContext<'_>) {
+        let (now, endpoint) = (context.now, &mut self.endpoint);
+        while context.budget.get_peer_request_time() <= now {
+            let exchanges = self
+                .contacts
+                .iter()
+                .filter(|contact| contact.state.is_exchange_active());
+            let can_start_exchange = exchanges.count() < CONCURRENT_EXCHANGE_COUNT_MAX;
+            let due_contacts = self
+                .contacts
+                .iter_mut()
+                .filter(|contact| contact.send_at <= now);
+            // Retransmissions come last, so that absent peers cannot use up the budget.
+            let Some(contact) = due_contacts.min_by_key(|contact| {
+                let urgency = endpoint.compute_urgency(now, contact);
+                (
+                    contact.state.get_attempts().count,
+                    urgency.class,
+                    urgency.deadline,
+                )
+            }) else {
+                return;
+            };
+            contact.send_at = endpoint.compute_permitted_time(context, contact, can_start_exchange);
+            if contact.send_at <= now {
+                context.budget.charge_peer_request(now);
+                endpoint.send_request(context, contact);
+            }
+        }
+    }
+}
+
+impl Endpoint {
+    /// Returns how soon `contact` needs its next key proof.
+    pub(super) fn compute_urgency(&self, now: MonotonicTime, contact: &Contact) -> Urgency {
+        let deadline = contact.key_proof_deadline;
+        let class = if contact.is_approaching {
+            TrafficClass::Early
+        } else if contact.get_zones(&self.cache, now).is_err() {
+            return Urgency::NEW_CONTACT;
+        } else if deadline < now + EARLY_REMAINING_MIN {
+            TrafficClass::ExpiringProof
+        } else {
+            TrafficClass::Early
+        };
+        Urgency { class, deadline }
+    }
+
+    /// Returns when an idle `contact` sends its next challenge.
+    pub(super) fn compute_challenge_time(
+        &self,
+        context: &PeerContext<'_>,
+        contact: &Contact,
+    ) -> MonotonicTime {
+        let session = &contact.session;
+        if session.sent_version_byte != self.grant_version_byte {
+            return context.now;
+        }
+        let refresh_at = self.compute_refresh_time(context, contact);
+        let Some(request) = self.build_proof_request(context, contact) else {
+            return refresh_at;
+        };
+        let timeout = context.compute_reply_timeout();
+        let is_grant_unknown = matches!(contact.get_grant(&self.cache), GrantState::Unknown);
+        refresh_at.min(match session.grant_query {
+            query if !query.is_for(request) => context.now,
+            GrantQuery::Sent { .. } => session.last_sent_at + timeout,
+            GrantQuery::Deferred(_) if session.peer_nonces.is_mutual() => refresh_at,
+            _ if is_grant_unknown => session.last_sent_at + PROOF_POLL_INTERVAL.max(4 * timeout),
+            _ => refresh_at,
+        })
+    }
+
+    fn compute_refresh_time(&self, context: &PeerContext<'_>, contact: &Contact) -> MonotonicTime {
+        let margin_max = EARLY_MARGIN_MAX * EARLY_CONTACT_COUNT_MAX
+            / self.contact_count.max(EARLY_CONTACT_COUNT_MAX);
+        let margin = REFRESH_MARGIN + context.budget.compute_early_margin(context.now, margin_max);
+        let delay = FOLLOWER_REFRESH_DELAY * u32::from(!contact.is_leader);
+        contact.key_proof_deadline - (margin - delay)
+    }
+
+    /// Returns when `contact`, whose timer has fired, may send. The budget may have changed since
+    /// the timer was set.
+    fn compute_permitted_time(
+        &self,
+        context: &PeerContext<'_>,
+        contact: &Contact,
+        can_start_exchange: bool,
+    ) -> MonotonicTime {
+        let now = context.now;
+        // Without a header the robot can verify no grant, and its first lease needs the airtime.
+        if context.view.get_version().is_none() {
+            return MonotonicTime::MAX;
+        }
+        if contact.is_approaching && !context.budget.permits_early_work(now) {
+            return now + SPARE_AIRTIME_POLL_INTERVAL;
+        }
+        match contact.state {
+            ContactState::KeyMissing | ContactState::Responding if !can_start_exchange => {
+                now + context.compute_reply_timeout() / 3
+            }
+            ContactState::Idle => self.compute_challenge_time(context, contact),
+            _ => now,
+        }
+    }
+}
+
+impl Contact {
+    /// Sets the timer of the first transmission, which the follower leaves to the leader at first.
+    pub(super) fn schedule_opening(&mut self, context: &PeerContext<'_>) {
+        let timeout = context.compute_reply_timeout();
+        self.send_at = context.now
+            + match (self.is_leader, self.state.needs_key()) {
+                (true, _) => Duration::ZERO,
+                // 30 ms on an idle radio: the 99th percentile of two hops.
+                (false, false) => timeout * 2 / 3,
+                // A duplicate key exchange is expensive, so this allows for one retransmission.
+                (false, true) => timeout * 5 / 3,
+            };
+    }
+
+    /// Makes an idle contact send a challenge at once, although its key proof is fresh.
+    pub(super) fn schedule_key_test(&mut self) {
+        if self.state.start_challenge() {
+            self.send_at = MonotonicTime::ZERO;
+        }
+    }
+
+    /// Records the transmission of a request, and starts its retransmission timer.
+    ///
+    /// The timeout is a fraction of the silence so far. With spare airtime that fraction is small
+    /// for a challenge, so that the robot notices the end of a roaming gap at once.
+    pub(super) fn schedule_retransmission(&mut self, context: &PeerContext<'_>) {
+        let now = context.now;
+        self.state.handle_transmission(now);
+        let is_cheap = context.budget.has_spare_airtime(now) && !self.state.needs_key();
+        let backoff =
+            self.state.get_attempts().compute_silence(now) / if is_cheap { 16 } else { 2 };
+        self.send_at = now
+            + context
+                .compute_reply_timeout()
+                .max(backoff.min(BACKOFF_TIMEOUT_MAX));
+    }
+}
