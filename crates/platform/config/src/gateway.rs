@@ -41,9 +41,9 @@ pub struct UdpConfig {
     pub batch_size: usize,
     /// Whether the kernel or the network device divides a reply into datagrams.
     pub segmentation_offload: bool,
-    /// Whether all ports of an IP address share one rate limit in each thread, so that a robot gains
-    /// nothing by sending from many ports. Turn it off only if many robots share an address, as on a
-    /// simulator's host. Loopback sources are always limited by port. See `journal/gateway-io.md`.
+    /// Whether requests outside a session share one rate limit for each IP address in each thread, so
+    /// that a stranger gains nothing by sending from many ports. Turn it off only while agents of
+    /// version 0.1 share an address; later ones have a limit each. See `journal/gateway-sessions.md`.
     pub rate_limit_per_ip: bool,
 }
 

@@ -32,6 +32,7 @@ pub mod merkle;
 pub mod quorum_time;
 pub mod radio;
 pub mod rate_limit;
+pub mod session;
 pub mod signature;
 #[cfg(feature = "std")]
 pub mod signing_key;

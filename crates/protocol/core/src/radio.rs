@@ -6,7 +6,7 @@
 //! [`Summary`], or with one [`Refusal`]. An object's bytes are a function of the [`Query`] and the
 //! [`ObjectId`] alone, so a gateway retransmits fragments without keeping state for each robot.
 //!
-//! No datagram is authenticated. A robot trusts only the signatures and chain values in them.
+//! No reply is authenticated. A robot trusts only the signatures and chain values in them.
 
 mod fragment;
 mod update;
@@ -21,7 +21,7 @@ pub use self::fragment::{
 };
 pub use self::update::{
     AttestationTag, HEADER_COUNT_MAX, HeaderEntry, LeaseUpdate, Membership, SiteChange,
-    encode_lease_update,
+    decode_lease_object, encode_lease_update,
 };
 use crate::codec::{self, DecodeError};
 use crate::{

@@ -16,6 +16,7 @@ mod gateway;
 mod outbox;
 mod responder;
 pub mod runtime;
+mod sessions;
 mod status_table;
 mod subscriber;
 

@@ -1,32 +1,21 @@
 //! Robots' advisory status reports and addresses. Routine renewals never touch this table.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use indexmap::IndexMap;
-use ml_kem::Encapsulate;
-use ml_kem::ml_kem_512::EncapsulationKey;
-use qlease_core::grant::compute_robot_key_hash;
+use parking_lot::Mutex;
 use qlease_core::status::{
-    Report, ReportKey, ReportedStatus, RobotStatus, StatusQuery, StatusReply, StatusRequest,
-    Welcome,
+    Report, ReportKey, ReportedStatus, RobotStatus, StatusQuery, StatusReply,
 };
-use qlease_core::{Digest, MonotonicTime, RobotId};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
+use qlease_core::{MonotonicTime, RobotId};
 
 use crate::catalog::Site;
+use crate::sessions::{RETENTION_DURATION, Sender, SessionTable};
 
-/// How long the entry of a robot without a grant outlives its last report. Only a robot with a grant
-/// gets an entry, so this bounds the table.
-const RETENTION_DURATION: Duration = Duration::from_secs(600);
-
-#[derive(Debug)]
-struct ReporterSession {
-    key_hash: Digest,
-    key: ReportKey,
-    last_sequence: u64,
-}
+/// How long after its last report or first renewal an agent without sessions counts as present.
+const SESSIONLESS_AGENT_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 struct ReceivedReport {
@@ -38,7 +27,6 @@ struct ReceivedReport {
 
 #[derive(Debug, Default)]
 struct Entry {
-    session: Option<ReporterSession>,
     report: Option<ReceivedReport>,
     /// The latest address that started to renew in the robot's name. Anybody can set it.
     renewal_source: Option<SocketAddr>,
@@ -47,7 +35,9 @@ struct Entry {
 #[derive(Debug)]
 pub(crate) struct StatusTable {
     entries: IndexMap<RobotId, Entry>,
-    encapsulation_seed: Digest,
+    sessions: Arc<Mutex<SessionTable>>,
+    /// When each robot that may run an agent without sessions last showed that.
+    sessionless_agents: IndexMap<RobotId, MonotonicTime>,
     next_sweep_time: MonotonicTime,
 }
 
@@ -55,33 +45,47 @@ impl StatusTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
             entries: IndexMap::new(),
-            encapsulation_seed: Digest::compute("qlease/status-seed", &seed),
+            sessions: Arc::new(SessionTable::new(seed).into()),
+            sessionless_agents: IndexMap::new(),
             next_sweep_time: MonotonicTime::ZERO,
         }
     }
 
-    /// Processes a request from the validated address `source`, and returns the reply, if any.
-    pub(crate) fn handle_request(
+    pub(crate) fn get_sessions(&self) -> Arc<Mutex<SessionTable>> {
+        self.sessions.clone()
+    }
+
+    /// Processes `query` from `source`, and returns the reply, if any. `sender` is present if the
+    /// query came in a session.
+    pub(crate) fn handle_query(
         &mut self,
         now: MonotonicTime,
         site: &Site,
         source: SocketAddr,
-        request: StatusRequest,
+        sender: Option<&Sender>,
+        request_id: u32,
+        query: StatusQuery,
     ) -> Option<StatusReply> {
-        let request_id = request.request_id;
         let receive_report = |report: &Report, is_observe_only| ReceivedReport {
             arrival_time: now,
             source,
             status: report.status,
             is_observe_only,
         };
-        match request.query {
+        match query {
             StatusQuery::Hello { robot, public_key } => {
-                self.open_session(now, site, request_id, &robot, &public_key)
+                self.sessions
+                    .lock()
+                    .open_session(now, site, request_id, &robot, &public_key)
             }
             StatusQuery::Report { report, tag } => {
                 let is_authentic = |key: &ReportKey| key.verify_tag(&report, &tag);
-                self.store_report(site, &report, receive_report(&report, false), is_authentic)
+                let result =
+                    self.store_report(site, &report, receive_report(&report, false), is_authentic);
+                if result == Some(true) && sender.is_none() {
+                    self.sessionless_agents.insert(report.robot, now);
+                }
+                result
                     .is_none()
                     .then_some(StatusReply::UnknownKey { request_id })
             }
@@ -97,18 +101,15 @@ impl StatusTable {
                 .then_some(StatusReply::UnknownKey { request_id })
             }
             StatusQuery::Locate { robot } => {
-                let entry = site.get_grant(&robot).and(self.entries.get(&robot));
-                let sources = entry.map(|entry| {
-                    [
-                        entry.report.map(|report| report.source),
-                        entry.renewal_source,
-                    ]
-                });
-                let mut addresses: Vec<_> = sources.into_iter().flatten().flatten().collect();
-                addresses
-                    .iter_mut()
-                    .for_each(|address| address.set_ip(address.ip().to_canonical()));
-                addresses.dedup();
+                let is_permitted = match sender {
+                    Some(sender) => sender.has_grant,
+                    None => self.has_sessionless_agent(now, site),
+                };
+                let addresses = if is_permitted && site.get_grant(&robot).is_some() {
+                    self.list_addresses(now, site, &robot)
+                } else {
+                    Vec::new()
+                };
                 Some(StatusReply::Location {
                     request_id,
                     robot,
@@ -118,6 +119,7 @@ impl StatusTable {
         }
     }
 
+    /// Notes that `source` started to renew in the name of `robot` without a session.
     pub(crate) fn record_renewal_source(
         &mut self,
         now: MonotonicTime,
@@ -125,8 +127,12 @@ impl StatusTable {
         robot: &RobotId,
         source: SocketAddr,
     ) {
-        if let Some(entry) = self.get_or_create_entry(now, site, robot) {
-            entry.renewal_source = Some(source);
+        let datagram = self.sessions.lock().find_recent_datagram(now, site, robot);
+        if site.get_grant(robot).is_some()
+            && datagram.is_none_or(|(_, address)| address.remote.ip() == source.ip())
+        {
+            self.get_or_create_entry(now, site, robot).renewal_source = Some(source);
+            self.sessionless_agents.insert(robot.clone(), now);
         }
     }
 
@@ -164,79 +170,70 @@ impl StatusTable {
         }
     }
 
-    fn open_session(
-        &mut self,
-        now: MonotonicTime,
-        site: &Site,
-        request_id: u32,
-        robot: &RobotId,
-        public_key: &[u8; 800],
-    ) -> Option<StatusReply> {
-        let key_hash = compute_robot_key_hash(public_key);
-        site.get_grant(robot)
-            .filter(|grant| grant.key_hash == key_hash)?;
-        // Every hello with one public key yields the same report key, so a replayed hello cannot
-        // disturb the robot's session.
-        let mut random = ChaCha20Rng::from_seed(
-            Digest::compute(
-                "qlease/status-encapsulation",
-                &(self.encapsulation_seed, key_hash),
-            )
-            .0,
-        );
-        let (ciphertext, shared_secret) = EncapsulationKey::new(public_key.into())
-            .ok()?
-            .encapsulate_with_rng(&mut random);
-        let entry = self.get_or_create_entry(now, site, robot)?;
-        entry
-            .session
-            .take_if(|session| session.key_hash != key_hash);
-        // Starting at the clock keeps the reports of an evicted session from being replayed.
-        let session = entry.session.get_or_insert(ReporterSession {
-            key_hash,
-            key: ReportKey::new(shared_secret.into()),
-            last_sequence: now.as_micros(),
-        });
-        let welcome = Welcome {
-            request_id,
-            last_sequence: session.last_sequence,
-        };
-        Some(StatusReply::Welcome {
-            welcome,
-            ciphertext: Box::new(ciphertext.into()),
-            tag: session.key.compute_tag(&welcome),
-        })
+    /// Returns whether some robot runs an agent without sessions. The lookups of such an agent look
+    /// like a stranger's, so all lookups are answered while one is present.
+    fn has_sessionless_agent(&mut self, now: MonotonicTime, site: &Site) -> bool {
+        let mut sessions = self.sessions.lock();
+        while let Some((robot, &time)) = self.sessionless_agents.last() {
+            let datagram = sessions.find_recent_datagram(now, site, robot);
+            if now < time + SESSIONLESS_AGENT_LIFETIME
+                && site.get_grant(robot).is_some()
+                && datagram.is_none_or(|(arrival_time, _)| arrival_time < time)
+            {
+                return true;
+            }
+            self.sessionless_agents.pop();
+        }
+        false
     }
 
-    /// Returns `None` if the report is not authentic. A revoked robot keeps its session, so that it
-    /// can still say why it is slow. A replaced key does not.
+    /// Lists the latest authenticated address of `robot`, and then the latest unauthenticated one.
+    fn list_addresses(&self, now: MonotonicTime, site: &Site, robot: &RobotId) -> Vec<SocketAddr> {
+        let entry = self.entries.get(robot);
+        let datagram = self.sessions.lock().find_recent_datagram(now, site, robot);
+        let sources = [
+            datagram
+                .map(|(_, address)| address.remote)
+                .or_else(|| Some(entry?.report?.source)),
+            entry.and_then(|entry| entry.renewal_source),
+        ];
+        let mut addresses = Vec::from_iter(sources.into_iter().flatten());
+        for address in &mut addresses {
+            address.set_ip(address.ip().to_canonical());
+        }
+        addresses.dedup();
+        addresses
+    }
+
+    /// Returns whether the report is new, or `None` if it is not authentic.
     fn store_report(
         &mut self,
         site: &Site,
         report: &Report,
         received: ReceivedReport,
         is_authentic: impl FnOnce(&ReportKey) -> bool,
-    ) -> Option<()> {
-        let entry = self.entries.get_mut(&report.robot)?;
-        let session = entry.session.as_mut().filter(|session| {
-            site.get_grant(&report.robot)
-                .is_none_or(|grant| grant.key_hash == session.key_hash)
-                && is_authentic(&session.key)
-        })?;
-        if report.sequence > session.last_sequence {
-            session.last_sequence = report.sequence;
-            entry.report = Some(received);
+    ) -> Option<bool> {
+        let (now, robot) = (received.arrival_time, &report.robot);
+        let is_new = self.sessions.lock().authenticate_report(
+            now,
+            site,
+            robot,
+            report.sequence,
+            is_authentic,
+        )?;
+        if is_new {
+            self.get_or_create_entry(now, site, robot).report = Some(received);
         }
-        Some(())
+        Some(is_new)
     }
 
+    /// Only a robot with a grant or a session gets an entry, which bounds the table.
     fn get_or_create_entry(
         &mut self,
         now: MonotonicTime,
         site: &Site,
         robot: &RobotId,
-    ) -> Option<&mut Entry> {
-        site.get_grant(robot)?;
+    ) -> &mut Entry {
         if now >= self.next_sweep_time {
             self.next_sweep_time = now + RETENTION_DURATION;
             self.entries.retain(|robot, entry| {
@@ -245,8 +242,10 @@ impl StatusTable {
                         .report
                         .is_some_and(|report| now < report.arrival_time + RETENTION_DURATION)
             });
+            self.sessionless_agents
+                .retain(|_, time| now < *time + SESSIONLESS_AGENT_LIFETIME);
         }
-        Some(self.entries.entry(robot.clone()).or_default())
+        self.entries.entry(robot.clone()).or_default()
     }
 }
 

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::bundle::REPLICA_COUNT_MAX;
-use crate::codec::{encode_into, read_bounded_vec};
+use crate::codec::{self, DecodeError, encode_into, read_bounded_vec};
+use crate::session::CONTACT_GRANT_COUNT_MAX;
 use crate::{
     Attestation, AttestationStatement, Digest, Grant, MerkleProof, RemovalSet, SiteHeader,
     SiteVersion,
@@ -72,6 +73,34 @@ pub struct Membership {
     pub grant: Grant,
     /// The proof of `grant` under that version's root.
     pub proof: MerkleProof,
+}
+
+/// Decodes a [`LeaseUpdate`] and the contacts' grants that follow it in a session. An empty `object`
+/// is an empty update.
+///
+/// Decoding of the grants stops at the first malformed one, because a grant that changes between two
+/// transmissions of an object must not cost the lease.
+pub fn decode_lease_object(object: &[u8]) -> Result<(LeaseUpdate, Vec<Membership>), DecodeError> {
+    struct Grants(Vec<Membership>);
+
+    impl BorshDeserialize for Grants {
+        fn deserialize_reader<R: borsh::io::Read>(reader: &mut R) -> borsh::io::Result<Self> {
+            let grants =
+                core::iter::from_fn(|| match BorshDeserialize::deserialize_reader(reader) {
+                    Ok((codec::FORMAT_VERSION, membership)) => Some(membership),
+                    _ => None,
+                });
+            let grants = grants.take(CONTACT_GRANT_COUNT_MAX).collect();
+            while reader.read(&mut [0; 256])? > 0 {}
+            Ok(Self(grants))
+        }
+    }
+
+    if object.is_empty() {
+        return Ok(Default::default());
+    }
+    let (update, Grants(grants)) = codec::decode(object, super::OBJECT_SIZE_MAX)?;
+    Ok((update, grants))
 }
 
 /// Appends the encoding of a [`LeaseUpdate`] to `output` without cloning its parts. Appends nothing

@@ -143,6 +143,17 @@ pub struct Welcome {
     pub last_sequence: u64,
 }
 
+impl Welcome {
+    /// The sequence numbers of a gateway that accepts [session datagrams](crate::session) start here.
+    /// Those of an older gateway start at its uptime in microseconds, which never reaches this value.
+    pub const SESSION_SEQUENCE_MIN: u64 = 1 << 62;
+
+    /// Returns whether the gateway accepts session datagrams.
+    pub fn supports_sessions(&self) -> bool {
+        self.last_sequence >= Self::SESSION_SEQUENCE_MIN
+    }
+}
+
 impl Statement for Welcome {
     const DOMAIN: &'static str = "qlease/status-welcome";
 }

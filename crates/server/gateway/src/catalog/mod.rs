@@ -10,8 +10,8 @@ use std::time::Duration;
 use indexmap::IndexSet;
 use qlease_core::radio::ObjectId;
 use qlease_core::{
-    Digest, Epoch, MerkleTree, MonotonicTime, ReplicaId, SignedTime, SiteId, TimeCertificate,
-    TimeNonce, Timing, TrustBundle,
+    Digest, Epoch, MerkleTree, MonotonicTime, ReplicaId, SignedTime, SiteId, SiteVersion,
+    TimeCertificate, TimeNonce, Timing, TrustBundle,
 };
 
 use self::epochs::EpochHistory;
@@ -146,10 +146,26 @@ impl Catalog {
     }
 
     /// Finds the offer and signers that `object_id` names.
-    pub(crate) fn find_offer(&self, object_id: ObjectId) -> Option<(&Offer, SignerSet)> {
-        let superseded = self.superseded_offers.iter().rev().map(|(_, offer)| offer);
-        let mut offers = self.current_offer.iter().chain(superseded);
-        offers.find_map(|offer| Some((offer, offer.parse_object_id(object_id)?)))
+    pub(crate) fn find_offer(
+        &self,
+        now: MonotonicTime,
+        object_id: ObjectId,
+    ) -> Option<(&Offer, SignerSet)> {
+        self.iter_offers(now - RETENTION_DURATION)
+            .find_map(|offer| Some((offer, offer.parse_object_id(object_id)?)))
+    }
+
+    pub(crate) fn find_offer_of_version(&self, version: SiteVersion) -> Option<&Offer> {
+        self.iter_offers(MonotonicTime::ZERO)
+            .find(|offer| offer.version == version)
+    }
+
+    /// Iterates over the retained offers that were current at `start` or later, newest first.
+    fn iter_offers(&self, start: MonotonicTime) -> impl Iterator<Item = &Offer> {
+        let superseded = self.superseded_offers.iter().rev();
+        let superseded =
+            superseded.map_while(move |(time, offer)| (*time >= start).then_some(offer));
+        self.current_offer.iter().chain(superseded)
     }
 
     pub(crate) fn is_nonce_signed(&self, nonce: TimeNonce) -> bool {
@@ -221,7 +237,8 @@ impl Catalog {
         while let Some((time, offer)) = self.superseded_offers.front() {
             let version_count = self.site.get_version().0 - offer.version.0;
             let leaf_count = version_count.saturating_mul(self.site.get_grant_count() as u64);
-            if !is_old(*time)
+            // A robot can hold a version, and ask for grants under it, for one lease duration.
+            if now <= *time + self.timing.get_lease_duration()
                 && leaf_count <= RETAINED_LEAF_COUNT_MAX
                 && self.superseded_offers.len() <= OFFER_COUNT_MAX
             {

@@ -71,6 +71,10 @@ impl Site {
         self.grants.get(robot)
     }
 
+    pub(crate) fn find_grant(&self, index: GrantIndex) -> Option<&Grant> {
+        self.grants.get(self.robots.get(&index)?)
+    }
+
     pub(crate) fn get_grant_count(&self) -> usize {
         self.grants.len()
     }

@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use qlease_core::radio::{
     GatewayMessage, HEADER_COUNT_MAX, LeaseQuery, RefusalReason, Selection, encode_lease_update,
 };
-use qlease_core::{Grant, MonotonicTime, SiteVersion};
+use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
 
+use super::grants::{append_changed_grants, prove_grant};
 use super::reply::Reply;
 use crate::Outbox;
 use crate::catalog::{Catalog, Offer, SignerSet, Site};
@@ -15,6 +16,7 @@ pub(super) fn serve_lease(
     now: MonotonicTime,
     catalog: &Catalog,
     query: &LeaseQuery,
+    contact_grants: &[GrantIndex],
     reply: Reply,
     object: &mut Vec<u8>,
     outbox: &mut Outbox,
@@ -29,7 +31,7 @@ pub(super) fn serve_lease(
         .site
         .get_grant(&query.robot)
         .ok_or(RefusalReason::NoGrant)?;
-    let (offer, signers) = find_named_offer(catalog, reply.selection, grant)
+    let (offer, signers) = find_named_offer(now, catalog, reply.selection, grant)
         .filter(|(offer, _)| Some(offer.version) >= query.site_version)
         .unwrap_or_else(|| (current, current.choose_signers(query)));
 
@@ -49,6 +51,9 @@ pub(super) fn serve_lease(
         site_change,
         object,
     );
+    if let Some(held_version) = query.site_version {
+        append_changed_grants(&catalog.site, offer, held_version, contact_grants, object);
+    }
 
     let mut summary = reply.send_fragments(offer.compute_object_id(signers), object, outbox)?;
     summary.expiry = candidates
@@ -65,6 +70,7 @@ pub(super) fn serve_lease(
 
 /// Finds the offer that a retransmission names, unless `grant` has changed since its version.
 fn find_named_offer<'a>(
+    now: MonotonicTime,
     catalog: &'a Catalog,
     selection: Selection,
     grant: &Grant,
@@ -72,14 +78,8 @@ fn find_named_offer<'a>(
     let Selection::Missing { object_id, .. } = selection else {
         return None;
     };
-    let (offer, signers) = catalog.find_offer(object_id)?;
-    if offer.version != catalog.site.get_version() {
-        let header = catalog.site.headers(offer.version..=offer.version).next()?;
-        header
-            .verify_grant(grant, &offer.tree.create_proof(grant.index))
-            .ok()?;
-    }
-    Some((offer, signers))
+    let (offer, signers) = catalog.find_offer(now, object_id)?;
+    prove_grant(&catalog.site, offer, grant).map(|_| (offer, signers))
 }
 
 /// Chooses every header after `held_version` if they fit the window (R10). Otherwise the robot

@@ -1,12 +1,14 @@
 //! The robot side of the gateway: answers datagrams from the catalog.
 //!
 //! A reply is a function of the request and the catalog, so a retry costs no replica any work. The
-//! only state for each robot is its rate limit and whether it gets hints.
+//! only state for each robot is its session, its rate limit and whether it gets hints.
 
 mod cookie;
+mod grants;
 mod hints;
 mod lease;
 mod reply;
+mod session;
 mod sources;
 mod time;
 
@@ -14,19 +16,20 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qlease_config::UdpConfig;
-use qlease_core::codec::encode_into;
 use qlease_core::radio::{
     Cookie, CookieReply, GatewayMessage, Query, RefusalReason, Request, RobotMessage, Selection,
 };
-use qlease_core::status::{StatusRequest, is_status_datagram};
+use qlease_core::session::{RenewalOptions, is_session_datagram};
+use qlease_core::status::{StatusQuery, StatusRequest, is_status_datagram};
 use qlease_core::{MonotonicTime, TimeNonce};
 
 use self::cookie::{CookieKey, CookieStatus};
 use self::hints::HintSender;
 use self::reply::Reply;
-use self::sources::SourceTable;
+use self::sources::{SourceKey, SourceTable};
 use self::time::TimeService;
 use crate::catalog::Catalog;
+use crate::sessions::{Sender, SessionTable};
 use crate::status_table::StatusTable;
 use crate::{AddressPair, Outbox};
 
@@ -35,7 +38,7 @@ use crate::{AddressPair, Outbox};
 pub enum Outcome {
     /// It sent all or part of a lease update.
     Lease,
-    /// It sent all or part of a time certificate or an epoch change.
+    /// It sent all or part of a time certificate or an epoch change, or contacts' grants.
     Object,
     /// It processed a status request.
     Status,
@@ -47,6 +50,10 @@ pub enum Outcome {
     RateLimited,
     /// The datagram was malformed, so it sent nothing.
     Malformed,
+    /// It queued peer datagrams for their recipients.
+    Relay,
+    /// A session datagram was forged, replayed, of an unknown session or needed a grant.
+    Unauthenticated,
 }
 
 #[derive(Debug)]
@@ -57,6 +64,8 @@ pub(crate) struct Responder {
     time: TimeService,
     /// Shared by all responders.
     status_table: Arc<Mutex<StatusTable>>,
+    /// Shared too. It is never locked before `status_table`.
+    sessions: Arc<Mutex<SessionTable>>,
     /// The encoded object of the current request. Reused to avoid an allocation.
     object_buffer: Vec<u8>,
 }
@@ -67,7 +76,9 @@ impl Responder {
         config: &UdpConfig,
         status_table: Arc<Mutex<StatusTable>>,
     ) -> Self {
+        let sessions = status_table.lock().get_sessions();
         Self {
+            sessions,
             cookie_key: CookieKey::new(seed),
             sources: SourceTable::new(config.rate_limit_per_ip),
             hints: HintSender::default(),
@@ -85,7 +96,9 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Outcome {
-        let result = if is_status_datagram(datagram) {
+        let result = if is_session_datagram(datagram) {
+            self.handle_session_datagram(now, catalog, address, datagram, outbox)
+        } else if is_status_datagram(datagram) {
             self.handle_status_request(now, catalog, address, datagram, outbox)
         } else {
             self.handle_object_request(now, catalog, address, datagram, outbox)
@@ -102,7 +115,11 @@ impl Responder {
         if self.time.has_new_batch(catalog) {
             return Some(MonotonicTime::ZERO);
         }
-        self.hints.poll_timeout(&catalog.site)
+        let timeouts = [
+            self.hints.poll_timeout(&catalog.site),
+            self.sessions.lock().poll_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
     pub(crate) fn handle_timeout(
@@ -115,6 +132,7 @@ impl Responder {
             .send_ready_replies(now, catalog, &mut self.sources, outbox);
         self.hints
             .send_due_hints(now, &catalog.site, &self.sources, outbox);
+        self.sessions.lock().send_due_batches(now, outbox);
     }
 
     fn handle_object_request(
@@ -129,31 +147,14 @@ impl Responder {
             RobotMessage::decode(datagram).map_err(|_| Outcome::Malformed)?;
         let reply = Reply {
             destination,
+            source: SourceKey::Address(destination.remote),
             request_id: request.request_id,
             selection: request.selection,
         };
-        let source_index = self.admit_request(now, reply, request.cookie, outbox)?;
-        let initial_byte_count = outbox.get_byte_count();
-        let result = self.serve_request(now, catalog, &request, reply, outbox);
-        if let Err(reason) = result {
-            reply.send_refusal(reason, outbox);
-        }
-        let source = self.sources.get_source_mut(source_index);
-        source.charge_reply(now, outbox.get_byte_count() - initial_byte_count);
-        if let (Query::Lease(query), Ok(_) | Err(RefusalReason::Unchanged)) =
-            (&request.query, result)
-            && self
-                .sources
-                .subscribe_source(now, destination, catalog.timing.get_lease_duration())
-        {
-            self.status_table.lock().record_renewal_source(
-                now,
-                &catalog.site,
-                &query.robot,
-                destination.remote,
-            );
-        }
-        result.map_err(|_| Outcome::Refusal)
+        self.serve_plain_request(now, reply, request.cookie, outbox, |responder, outbox| {
+            let options = RenewalOptions::default();
+            responder.serve_object(now, catalog, &request, &options, reply, outbox)
+        })
     }
 
     fn handle_status_request(
@@ -167,47 +168,131 @@ impl Responder {
         let request = StatusRequest::decode(datagram).map_err(|_| Outcome::Malformed)?;
         let reply = Reply {
             destination,
+            source: SourceKey::Address(destination.remote),
             request_id: request.request_id,
             selection: Selection::All,
         };
-        let source_index = self.admit_request(now, reply, request.cookie, outbox)?;
-        let initial_byte_count = outbox.get_byte_count();
-        if let Some(message) =
-            self.status_table
-                .lock()
-                .handle_request(now, &catalog.site, destination.remote, request)
-        {
-            outbox.write_burst(destination, |output| encode_into(&message, output));
+        // Another sender at the robot's address could exhaust any rate limit for hellos. None is
+        // needed: a cookie and a welcome together are smaller than a hello, and cost one hash.
+        if matches!(request.query, StatusQuery::Hello { .. }) {
+            self.send_cookie(now, reply, true, outbox);
+            self.serve_status(now, catalog, None, request.query, reply, outbox);
+            return Ok(Outcome::Status);
         }
-        self.sources
-            .get_source_mut(source_index)
-            .charge_reply(now, outbox.get_byte_count() - initial_byte_count);
-        Ok(Outcome::Status)
+        self.serve_plain_request(now, reply, request.cookie, outbox, |responder, outbox| {
+            responder.serve_status(now, catalog, None, request.query, reply, outbox);
+            Outcome::Status
+        })
     }
 
-    /// Checks the cookie and the rate limit, and returns the index of the source.
-    fn admit_request(
+    /// Calls `serve` if `cookie` is valid and the address is within its rate limit.
+    fn serve_plain_request(
         &mut self,
         now: MonotonicTime,
         reply: Reply,
         cookie: Cookie,
         outbox: &mut Outbox,
-    ) -> Result<usize, Outcome> {
-        let cookie_status = self
+        serve: impl FnOnce(&mut Self, &mut Outbox) -> Outcome,
+    ) -> Result<Outcome, Outcome> {
+        let cookie_status = self.check_cookie(now, reply, cookie, outbox)?;
+        self.serve_within_limit(now, reply.source, outbox, |responder, outbox| {
+            if cookie_status == CookieStatus::Outdated {
+                responder.send_cookie(now, reply, true, outbox);
+            }
+            serve(responder, outbox)
+        })
+    }
+
+    /// Sends a new cookie and fails if `cookie` is invalid.
+    fn check_cookie(
+        &self,
+        now: MonotonicTime,
+        reply: Reply,
+        cookie: Cookie,
+        outbox: &mut Outbox,
+    ) -> Result<CookieStatus, Outcome> {
+        let status = self
             .cookie_key
             .check_cookie(now, reply.destination.remote, cookie);
-        if cookie_status == CookieStatus::Invalid {
+        if status == CookieStatus::Invalid {
             self.send_cookie(now, reply, false, outbox);
             return Err(Outcome::Cookie);
         }
-        let source_index = self
-            .sources
-            .admit_source(now, reply.destination.remote)
-            .ok_or(Outcome::RateLimited)?;
-        if cookie_status == CookieStatus::Outdated {
-            self.send_cookie(now, reply, true, outbox);
+        Ok(status)
+    }
+
+    /// Calls `serve` if `source` is within its rate limit, and charges it for what that sends.
+    fn serve_within_limit(
+        &mut self,
+        now: MonotonicTime,
+        source: SourceKey,
+        outbox: &mut Outbox,
+        serve: impl FnOnce(&mut Self, &mut Outbox) -> Outcome,
+    ) -> Result<Outcome, Outcome> {
+        if !self.sources.is_within_limit(now, source) {
+            return Err(Outcome::RateLimited);
         }
-        Ok(source_index)
+        let initial_byte_count = outbox.get_byte_count();
+        let outcome = serve(self, outbox);
+        self.sources
+            .charge_reply(now, source, outbox.get_byte_count() - initial_byte_count);
+        Ok(outcome)
+    }
+
+    fn serve_status(
+        &self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        sender: Option<&Sender>,
+        query: StatusQuery,
+        reply: Reply,
+        outbox: &mut Outbox,
+    ) {
+        let source = reply.destination.remote;
+        let message = self.status_table.lock().handle_query(
+            now,
+            &catalog.site,
+            source,
+            sender,
+            reply.request_id,
+            query,
+        );
+        if let Some(message) = message {
+            reply.send_message(&message, outbox);
+        }
+    }
+
+    /// Sends an object or a refusal, and subscribes a robot that renews to hints.
+    fn serve_object(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        request: &Request,
+        options: &RenewalOptions,
+        reply: Reply,
+        outbox: &mut Outbox,
+    ) -> Outcome {
+        let result = self.serve_request(now, catalog, request, options, reply, outbox);
+        if let Err(reason) = result {
+            reply.send_refusal(reason, outbox);
+        }
+        if let (Query::Lease(query), Ok(_) | Err(RefusalReason::Unchanged)) =
+            (&request.query, result)
+        {
+            let duration = catalog.timing.get_lease_duration() * u32::from(!options.declines_hints);
+            let is_new =
+                self.sources
+                    .subscribe_source(now, reply.source, reply.destination, duration);
+            if let (true, SourceKey::Address(address)) = (is_new, reply.source) {
+                self.status_table.lock().record_renewal_source(
+                    now,
+                    &catalog.site,
+                    &query.robot,
+                    address,
+                );
+            }
+        }
+        result.unwrap_or(Outcome::Refusal)
     }
 
     fn serve_request(
@@ -215,6 +300,7 @@ impl Responder {
         now: MonotonicTime,
         catalog: &Catalog,
         request: &Request,
+        options: &RenewalOptions,
         reply: Reply,
         outbox: &mut Outbox,
     ) -> Result<Outcome, RefusalReason> {
@@ -240,7 +326,15 @@ impl Responder {
                 Ok(Outcome::Object)
             }
             Query::Lease(query) => {
-                lease::serve_lease(now, catalog, query, reply, &mut self.object_buffer, outbox)?;
+                lease::serve_lease(
+                    now,
+                    catalog,
+                    query,
+                    &options.contact_grants,
+                    reply,
+                    &mut self.object_buffer,
+                    outbox,
+                )?;
                 Ok(Outcome::Lease)
             }
         }

@@ -1,17 +1,21 @@
 //! Writes the datagrams that answer one request.
 
+use borsh::BorshSerialize;
 use qlease_core::WallTime;
 use qlease_core::codec::encode_into;
 use qlease_core::radio::{
     GatewayMessage, ObjectId, Refusal, RefusalReason, Selection, Summary, encode_fragments,
 };
 
+use super::sources::SourceKey;
 use crate::{AddressPair, Outbox};
 
 /// The parts of a request that address its reply.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Reply {
     pub(super) destination: AddressPair,
+    /// Whose rate limit the reply counts against.
+    pub(super) source: SourceKey,
     pub(super) request_id: u32,
     pub(super) selection: Selection,
 }
@@ -40,6 +44,7 @@ impl Reply {
             destination,
             request_id,
             selection,
+            ..
         } = self;
         let fragment_count = outbox
             .write_burst(destination, |output| {
@@ -65,7 +70,7 @@ impl Reply {
         );
     }
 
-    pub(super) fn send_message(self, message: &GatewayMessage, outbox: &mut Outbox) {
+    pub(super) fn send_message(self, message: &impl BorshSerialize, outbox: &mut Outbox) {
         outbox.write_burst(self.destination, |output| encode_into(message, output));
     }
 }

@@ -1,6 +1,6 @@
-//! The state kept for each validated source address: its rate limit and hint subscription.
+//! The state kept for each source of requests: its rate limit and hint subscription.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use hashbrown::DefaultHashBuilder;
@@ -8,6 +8,7 @@ use indexmap::IndexMap;
 use qlease_core::MonotonicTime;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 use qlease_core::rate_limit::TokenBucket;
+use qlease_core::session::SessionId;
 
 use crate::AddressPair;
 
@@ -24,22 +25,23 @@ const SOURCE_COUNT_MAX: usize = 1 << 20;
 /// The entries examined for eviction at each insertion. Two keep most entries active.
 const SWEEP_COUNT: usize = 2;
 
+/// A robot with a session, or else a validated address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum SourceKey {
+    Session(SessionId),
+    Address(SocketAddr),
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Source {
     budget: TokenBucket,
     /// The source gets hints until this time.
     subscribed_until: MonotonicTime,
-    /// The local address of the last renewal, from which hints leave.
-    local_ip: Option<IpAddr>,
+    /// The addresses of the last renewal.
+    subscriber: Option<AddressPair>,
 }
 
 impl Source {
-    pub(super) fn charge_reply(&mut self, now: MonotonicTime, byte_count: usize) {
-        let datagram_count = byte_count.div_ceil(DATAGRAM_SIZE_MAX).max(1);
-        self.budget
-            .charge_cost(now, DATAGRAM_COST * datagram_count as u32);
-    }
-
     /// Whether the entry is equivalent to a new one.
     fn is_idle(&self, now: MonotonicTime) -> bool {
         self.subscribed_until
@@ -52,7 +54,7 @@ impl Source {
 pub(super) struct SourceTable {
     /// Whether the budget of every port is that of the entry with port 0.
     is_limited_per_ip: bool,
-    sources: IndexMap<SocketAddr, Source, DefaultHashBuilder>,
+    sources: IndexMap<SourceKey, Source, DefaultHashBuilder>,
     sweep_index: usize,
 }
 
@@ -65,49 +67,54 @@ impl SourceTable {
         }
     }
 
-    /// Returns the index of the entry to charge, valid until the next call that takes an address, or
-    /// `None` if `address` is over its limit.
-    pub(super) fn admit_source(
-        &mut self,
-        now: MonotonicTime,
-        mut address: SocketAddr,
-    ) -> Option<usize> {
-        // A local process can send from all of 127.0.0.0/8, so a limit by address would not bind it.
-        if self.is_limited_per_ip && !address.ip().to_canonical().is_loopback() {
-            address.set_port(0);
-        }
-        let index = self.find_or_insert_source(now, address);
-        (self.sources[index].budget.get_ready_time(BURST_CAPACITY) <= now).then_some(index)
+    /// Returns whether `key` is within its rate limit.
+    pub(super) fn is_within_limit(&self, now: MonotonicTime, key: SourceKey) -> bool {
+        let source = self.sources.get(&self.select_budget(key));
+        source.is_none_or(|source| source.budget.get_ready_time(BURST_CAPACITY) <= now)
     }
 
-    /// Subscribes `address` to hints for `duration`, and returns whether the subscription is new.
+    pub(super) fn charge_reply(&mut self, now: MonotonicTime, key: SourceKey, byte_count: usize) {
+        let datagram_count = byte_count.div_ceil(DATAGRAM_SIZE_MAX).max(1);
+        let index = self.find_or_insert_source(now, self.select_budget(key));
+        self.sources[index]
+            .budget
+            .charge_cost(now, DATAGRAM_COST * datagram_count as u32);
+    }
+
+    /// Subscribes `key` to hints at `address` for `duration`, and returns whether the subscription is new.
     pub(super) fn subscribe_source(
         &mut self,
         now: MonotonicTime,
+        key: SourceKey,
         address: AddressPair,
         duration: Duration,
     ) -> bool {
-        let index = self.find_or_insert_source(now, address.remote);
-        self.sources[index].local_ip = address.local_ip;
+        let index = self.find_or_insert_source(now, key);
+        self.sources[index].subscriber = Some(address);
         std::mem::replace(&mut self.sources[index].subscribed_until, now + duration) <= now
-    }
-
-    pub(super) fn get_source_mut(&mut self, index: usize) -> &mut Source {
-        &mut self.sources[index]
     }
 
     /// Iterates over the sources that renewed here recently.
     pub(super) fn iter_subscribers(&self, now: MonotonicTime) -> impl Iterator<Item = AddressPair> {
-        self.sources.iter().filter_map(move |(address, source)| {
-            (now < source.subscribed_until).then_some(AddressPair {
-                remote: *address,
-                local_ip: source.local_ip,
-            })
-        })
+        let sources = self.sources.values();
+        sources
+            .filter_map(move |source| source.subscriber.filter(|_| now < source.subscribed_until))
     }
 
-    fn find_or_insert_source(&mut self, now: MonotonicTime, address: SocketAddr) -> usize {
-        if let Some(index) = self.sources.get_index_of(&address) {
+    /// Returns the key of the entry that has the budget of `key`.
+    fn select_budget(&self, mut key: SourceKey) -> SourceKey {
+        // A local process can send from all of 127.0.0.0/8, so a limit by address would not bind it.
+        if let SourceKey::Address(address) = &mut key
+            && self.is_limited_per_ip
+            && !address.ip().to_canonical().is_loopback()
+        {
+            address.set_port(0);
+        }
+        key
+    }
+
+    fn find_or_insert_source(&mut self, now: MonotonicTime, key: SourceKey) -> usize {
+        if let Some(index) = self.sources.get_index_of(&key) {
             return index;
         }
         for _ in 0..SWEEP_COUNT.min(self.sources.len()) {
@@ -117,7 +124,7 @@ impl SourceTable {
                 self.sources.swap_remove_index(self.sweep_index);
             }
         }
-        self.sources.insert_full(address, Source::default()).0
+        self.sources.insert_full(key, Source::default()).0
     }
 }
 
@@ -136,15 +143,16 @@ mod tests {
             (false, "192.0.2.1", false),
         ] {
             let (mut table, now) = (SourceTable::new(is_limited_per_ip), MonotonicTime::ZERO);
-            let create_address = |port| SocketAddr::new(host.parse().unwrap(), port);
-            let index = table.admit_source(now, create_address(1)).unwrap();
-            table
-                .get_source_mut(index)
-                .charge_reply(now, 201 * DATAGRAM_SIZE_MAX);
-            let is_refused = table.admit_source(now, create_address(2)).is_none();
-            assert_eq!(is_refused, is_shared, "{host}");
-            let other_host = ([192, 0, 2, 2], 1).into();
-            assert!(table.admit_source(now, other_host).is_some());
+            let create_key =
+                |port| SourceKey::Address(SocketAddr::new(host.parse().unwrap(), port));
+            table.charge_reply(now, create_key(1), 201 * DATAGRAM_SIZE_MAX);
+            assert_eq!(
+                !table.is_within_limit(now, create_key(2)),
+                is_shared,
+                "{host}"
+            );
+            let other_host = SourceKey::Address(([192, 0, 2, 2], 1).into());
+            assert!(table.is_within_limit(now, other_host));
         }
     }
 
@@ -153,9 +161,11 @@ mod tests {
         let mut table = SourceTable::new(false);
         for port in 0..50_000 {
             let now = MonotonicTime::from_millis(port.into());
+            let address = SocketAddr::from(([127, 0, 0, 1], port));
             assert!(table.subscribe_source(
                 now,
-                SocketAddr::from(([127, 0, 0, 1], port)).into(),
+                SourceKey::Address(address),
+                address.into(),
                 Duration::from_secs(1)
             ));
         }

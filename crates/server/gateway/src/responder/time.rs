@@ -105,12 +105,14 @@ impl TimeService {
             .drain(self.ready.len().saturating_sub(REPLY_BATCH_SIZE)..)
         {
             let initial_byte_count = outbox.get_byte_count();
-            if let Some(index) = sources.admit_source(now, reply.destination.remote)
+            if sources.is_within_limit(now, reply.source)
                 && send_certificate(catalog, nonce, reply, outbox).is_ok()
             {
-                sources
-                    .get_source_mut(index)
-                    .charge_reply(now, outbox.get_byte_count() - initial_byte_count);
+                sources.charge_reply(
+                    now,
+                    reply.source,
+                    outbox.get_byte_count() - initial_byte_count,
+                );
             }
         }
     }

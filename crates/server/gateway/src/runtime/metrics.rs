@@ -9,7 +9,7 @@ use qlease_monitoring::prometheus_client::registry::{Metric, Registry};
 use crate::Outcome;
 use crate::catalog::Catalog;
 
-const OUTCOME_LABELS: [(Outcome, &str); 7] = [
+const OUTCOME_LABELS: [(Outcome, &str); 9] = [
     (Outcome::Lease, "lease"),
     (Outcome::Object, "object"),
     (Outcome::Status, "status"),
@@ -17,6 +17,8 @@ const OUTCOME_LABELS: [(Outcome, &str); 7] = [
     (Outcome::Cookie, "cookie"),
     (Outcome::RateLimited, "rate_limited"),
     (Outcome::Malformed, "malformed"),
+    (Outcome::Relay, "relay"),
+    (Outcome::Unauthenticated, "unauthenticated"),
 ];
 
 /// Datagram counts, indexed by [`Outcome`].

@@ -1,7 +1,7 @@
 use ml_kem::ml_kem_512::DecapsulationKey;
 use ml_kem::{Decapsulate, KeyExport};
-use qlease_core::radio::Cookie;
-use qlease_core::status::ObserveOnlyReport;
+use qlease_core::grant::compute_robot_key_hash;
+use qlease_core::status::{ObserveOnlyReport, Welcome};
 use qlease_core::{Grant, GrantIndex, SiteId};
 use qlease_fixtures::create_grant;
 
@@ -60,16 +60,8 @@ impl Fixture {
     }
 
     fn send_query(&mut self, port: u16, query: StatusQuery) -> Option<StatusReply> {
-        self.table.handle_request(
-            NOW,
-            &self.site,
-            create_address(port),
-            StatusRequest {
-                query,
-                request_id: 0,
-                cookie: Cookie::default(),
-            },
-        )
+        self.table
+            .handle_query(NOW, &self.site, create_address(port), None, 0, query)
     }
 
     fn open_session(&mut self, seed: u8) -> Option<(ReportKey, u64)> {
@@ -91,10 +83,10 @@ impl Fixture {
         };
         let key = ReportKey::new(private_key.decapsulate(&(*ciphertext).into()).into());
         assert!(key.verify_tag(&welcome, &tag));
-        Some((key, welcome.last_sequence))
+        Some((key, welcome.last_sequence - Welcome::SESSION_SEQUENCE_MIN))
     }
 
-    /// Sends a report whose `mode_duration_ms` equals its `sequence`.
+    /// Sends a report whose `mode_duration_ms` equals `sequence`, which counts from the first welcome.
     fn send_report(&mut self, port: u16, key: &ReportKey, sequence: u64) -> Option<StatusReply> {
         let status = RobotStatus {
             conservative_reason: None,
@@ -103,7 +95,7 @@ impl Fixture {
         };
         let report = Report {
             robot: self.robot.clone(),
-            sequence,
+            sequence: Welcome::SESSION_SEQUENCE_MIN + sequence,
             status,
         };
         self.send_query(
@@ -143,7 +135,7 @@ fn latest_report_says_whether_the_robot_is_observe_only() {
     fixture.send_report(1, &key, 1);
     let report = ObserveOnlyReport(Report {
         robot: fixture.robot.clone(),
-        sequence: 2,
+        sequence: Welcome::SESSION_SEQUENCE_MIN + 2,
         status: get_report(&fixture).status,
     });
     let tag = key.compute_tag(&report);

@@ -1,0 +1,137 @@
+//! The header and the tag around a session message.
+
+use alloc::vec::Vec;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
+
+use super::{SessionReply, SessionRequest};
+use crate::Digest;
+use crate::codec::{self, DecodeError};
+use crate::radio::{Cookie, DATAGRAM_SIZE_MAX};
+
+const REQUEST_TYPE: u8 = 0x01;
+const REPLY_TYPE: u8 = 0x45;
+/// HMAC-SHA-256 truncated to 96 bits. A guess can only be tested by sending it.
+const TAG_SIZE: usize = 12;
+
+/// The largest encoded [`SessionRequest`] in bytes, without a format version.
+pub const REQUEST_BODY_SIZE_MAX: usize =
+    DATAGRAM_SIZE_MAX - 2 - size_of::<SessionHeader>() - TAG_SIZE;
+
+/// Returns whether the type byte of `datagram` is that of a session request or reply.
+pub fn is_session_datagram(datagram: &[u8]) -> bool {
+    matches!(datagram.get(1), Some(&(REQUEST_TYPE | REPLY_TYPE)))
+}
+
+/// Decodes a robot's datagram. The caller passes it to [`SessionKey::verify_datagram`].
+pub fn decode_unverified_request(
+    datagram: &[u8],
+) -> Result<(SessionHeader, SessionRequest), DecodeError> {
+    decode_body(REQUEST_TYPE, datagram)
+}
+
+/// Decodes a gateway's datagram. The caller passes it to [`SessionKey::verify_datagram`].
+pub fn decode_unverified_reply(datagram: &[u8]) -> Result<SessionReply, DecodeError> {
+    decode_body(REPLY_TYPE, datagram)
+}
+
+/// Selects the session at a gateway.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct SessionId(pub u64);
+
+impl SessionId {
+    /// Returns the request ID of the plain replies that concern the whole session.
+    pub fn to_request_id(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// The fields before a [`SessionRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SessionHeader {
+    /// The result of [`SessionKey::get_id`].
+    pub session_id: SessionId,
+    /// Increases with each datagram, so that a replay from the same address is ignored.
+    pub sequence: u64,
+    /// Valid for one source address, so that a replay from another one is ignored.
+    pub cookie: Cookie,
+}
+
+/// Authenticates both directions of one session. Their type bytes differ, so no tag is valid in both.
+#[derive(Clone)]
+pub struct SessionKey {
+    id: SessionId,
+    mac: Hmac<Sha256>,
+}
+
+impl SessionKey {
+    /// Derives the key from the ML-KEM shared secret of a [`Welcome`](crate::status::Welcome).
+    pub fn new(shared_secret: &[u8; 32]) -> Self {
+        let key = Digest::compute("qlease/session-key", shared_secret);
+        let id = Digest::compute("qlease/session-id", shared_secret);
+        Self {
+            id: SessionId(u64::from_le_bytes(id.get_prefix())),
+            mac: Hmac::new_from_slice(&key.0).expect("HMAC accepts a key of any length"),
+        }
+    }
+
+    /// Returns the public ID of the key.
+    pub fn get_id(&self) -> SessionId {
+        self.id
+    }
+
+    /// Encodes a robot's datagram.
+    pub fn encode_request(&self, sequence: u64, cookie: Cookie, body: &SessionRequest) -> Vec<u8> {
+        let header = SessionHeader {
+            session_id: self.id,
+            sequence,
+            cookie,
+        };
+        let mut datagram = Vec::with_capacity(256);
+        self.write_datagram(&(REQUEST_TYPE, header, body), &mut datagram);
+        datagram
+    }
+
+    /// Appends a gateway's datagram to `output`.
+    pub fn encode_reply(&self, body: &SessionReply, output: &mut Vec<u8>) {
+        self.write_datagram(&(REPLY_TYPE, body), output);
+    }
+
+    /// Verifies the tag at the end of `datagram` in constant time.
+    pub fn verify_datagram(&self, datagram: &[u8]) -> bool {
+        datagram
+            .split_last_chunk::<TAG_SIZE>()
+            .is_some_and(|(content, tag)| {
+                let mac = self.mac.clone().chain_update(content);
+                mac.verify_truncated_left(tag).is_ok()
+            })
+    }
+
+    fn write_datagram(&self, content: &impl BorshSerialize, output: &mut Vec<u8>) {
+        let start = output.len();
+        codec::encode_into(content, output);
+        let mac = self.mac.clone().chain_update(&output[start..]);
+        output.extend_from_slice(&mac.finalize().into_bytes()[..TAG_SIZE]);
+    }
+}
+
+impl core::fmt::Debug for SessionKey {
+    fn fmt(&self, formatter: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
+        write!(formatter, "SessionKey({:?})", self.id)
+    }
+}
+
+fn decode_body<T: BorshDeserialize>(expected_type: u8, datagram: &[u8]) -> Result<T, DecodeError> {
+    let content = &datagram[..datagram.len().saturating_sub(TAG_SIZE)];
+    let (type_byte, body) = codec::decode::<(u8, T)>(content, DATAGRAM_SIZE_MAX - TAG_SIZE)?;
+    if type_byte != expected_type {
+        return Err(DecodeError::Malformed(alloc::format!(
+            "datagram type is {type_byte:#04x}, expected {expected_type:#04x}"
+        )));
+    }
+    Ok(body)
+}

@@ -1,0 +1,84 @@
+//! Sliding windows of sequence numbers, as in IPsec (RFC 4303, section 3.4.3).
+
+use std::net::SocketAddr;
+
+use smallvec::SmallVec;
+
+/// The addresses of one robot that have a window. A replay from an earlier address needs that
+/// address's cookie, which expires after an hour.
+const WINDOW_COUNT_MAX: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+struct Window {
+    address: SocketAddr,
+    highest_sequence: u64,
+    /// Bit `i` is set if `highest_sequence - i` was admitted.
+    admitted_mask: u64,
+}
+
+/// Each address has its own window, so two machines with one key do not discard each other's datagrams.
+#[derive(Debug, Default)]
+pub(super) struct ReplayFilter {
+    /// Least recently used first.
+    windows: SmallVec<[Window; 1]>,
+}
+
+impl ReplayFilter {
+    pub(super) fn get_highest_sequence(&self) -> u64 {
+        let sequences = self.windows.iter().map(|window| window.highest_sequence);
+        sequences.max().unwrap_or(0)
+    }
+
+    /// Records `sequence`, and returns whether it is new for `address`.
+    pub(super) fn admit_sequence(&mut self, address: SocketAddr, sequence: u64) -> bool {
+        let index = self
+            .windows
+            .iter()
+            .position(|window| window.address == address);
+        let mut window = match index {
+            Some(index) => self.windows.remove(index),
+            None => Window {
+                address,
+                highest_sequence: sequence,
+                admitted_mask: 0,
+            },
+        };
+        let shift_left = |mask: u64, count: u64| mask.unbounded_shl(count.min(64) as u32);
+        let advance = sequence.saturating_sub(window.highest_sequence);
+        window.highest_sequence += advance;
+        window.admitted_mask = shift_left(window.admitted_mask, advance);
+        let new_bit = shift_left(1, window.highest_sequence - sequence) & !window.admitted_mask;
+        window.admitted_mask |= new_bit;
+        if self.windows.len() == WINDOW_COUNT_MAX {
+            self.windows.remove(0);
+        }
+        self.windows.push(window);
+        new_bit != 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_address_admits_a_sequence_once_and_within_its_window() {
+        let mut filter = ReplayFilter::default();
+        for (port, sequence, expected) in [
+            (1, 100, true),
+            (1, 100, false),
+            (1, 163, true),
+            (1, 101, true),
+            (1, 101, false),
+            (1, 100, false),
+            (1, 99, false),
+            (2, 99, true),
+            (1, u64::MAX, true),
+            (1, 164, false),
+            (2, 100, true),
+        ] {
+            let is_admitted = filter.admit_sequence(([192, 0, 2, 1], port).into(), sequence);
+            assert_eq!(is_admitted, expected, "port {port}, sequence {sequence}");
+        }
+    }
+}
