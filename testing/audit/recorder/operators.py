@@ -139,14 +139,17 @@ class Console:
         # A preview names a robot whose state excludes the change, and has nothing to submit.
         if [entry["id"] for entry in operation["not_applied"]] == [robot]:
             return EXCLUDED_PREVIEW
-        return {
+        preview = {
             "target": robot,
             "change": change,
             "reason": f"console-{next(self._counter)}",
             "operator": "auditor",
             "operation_id": operation["id"],
-            "expected_version": operation["robots"][0]["version"],
         }
+        # Only a revocation can be previewed without a quorum, and it needs no version.
+        if operation["is_verified"] or change["action"] != "revoke":
+            preview["expected_version"] = operation["robots"][0]["version"]
+        return preview
 
     def submit_preview(self, preview: Json, kind: str = "decision") -> str:
         if preview is EXCLUDED_PREVIEW:
