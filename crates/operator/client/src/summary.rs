@@ -115,7 +115,7 @@ impl SiteDirectory {
             result: EntryResult::Unknown,
         };
         let entry = match command {
-            Command::ChangeRobots(changes) => {
+            Command::ChangeRobots(changes) | Command::ApproveRobots(_, changes) => {
                 let entries = changes.iter().map(|change| {
                     (
                         change.action.get_name(),
@@ -142,6 +142,28 @@ impl SiteDirectory {
                 "add_zones",
                 self.get_site_name(*site_id),
                 format_zones(zone_names),
+            ),
+            Command::CreateJoinToken(token) => (
+                "create_join_token",
+                self.get_site_name(token.site_id),
+                format!(
+                    "token {:.16}; {}; labels {}; count {}; expires {}",
+                    token.id,
+                    format_zones(&self.get_zone_names(Some(token.site_id), &token.zones)),
+                    token.labels,
+                    token.robot_count_max,
+                    format_time(token.expiry)
+                ),
+            ),
+            Command::RevokeJoinToken(key) => (
+                "revoke_join_token",
+                self.get_site_name(key.site_id),
+                format!("token {:.16}", key.id),
+            ),
+            Command::SetGateways { site_id, addresses } => (
+                "set_gateways",
+                self.get_site_name(*site_id),
+                addresses.join(", "),
             ),
             Command::ChangeGatewayKeys(change) => self.describe_gateway_key_change(change),
             Command::ResetLimit(LimitScope::Site(site_id)) => (

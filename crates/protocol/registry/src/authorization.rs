@@ -6,7 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{ClusterId, Digest, SiteId};
 
-use crate::{Command, DecisionDigest, Operator, Registry, RobotAction, Role, SignedDecision};
+use crate::{
+    Command, DecisionDigest, JoinToken, JoinTokenKey, Operator, Registry, RobotAction, Role,
+    SignedDecision,
+};
 
 /// Why a replica refuses a whole decision or a query. A refused decision leaves no record.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -117,7 +120,13 @@ impl Registry {
         }
         let is_permitted = match &decision.command {
             Command::ChangeRobots(_) => author.role != Role::Viewer,
-            Command::AddZones { site_id, .. } => author.role.can_change_site(*site_id),
+            Command::AddZones { site_id, .. }
+            | Command::SetGateways { site_id, .. }
+            | Command::CreateJoinToken(JoinToken { site_id, .. })
+            | Command::RevokeJoinToken(JoinTokenKey { site_id, .. })
+            | Command::ApproveRobots(JoinTokenKey { site_id, .. }, _) => {
+                author.role.can_change_site(*site_id)
+            }
             Command::CreateSite(_)
             | Command::RetireRobotKeys(_)
             | Command::Configure { .. }

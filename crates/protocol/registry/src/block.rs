@@ -14,9 +14,9 @@ use crate::robot_change::EntryContext;
 use crate::rules::format_replica_name;
 use crate::{
     Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, GatewayKeyChange,
-    KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead, Outcome, RecordChange,
-    RecordSource, Registry, RobotChange, Role, SignedDecision, Site, SiteDefinition, StorageError,
-    Table, encode_log_key, find_decision_record,
+    JoinTokenKey, KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead, Outcome,
+    RecordChange, RecordSource, Registry, RobotChange, Role, SignedDecision, Site, SiteDefinition,
+    StorageError, Table, encode_log_key, find_decision_record,
 };
 
 /// What a block changed.
@@ -195,6 +195,7 @@ impl<'a> BlockExecutor<'a> {
             author: signed.decision.author,
             role,
             digest,
+            created_at: signed.decision.created_at,
             is_bulk_retirement: self
                 .registry
                 .is_bulk_retirement(command.get_robot_changes()),
@@ -276,6 +277,18 @@ impl<'a> BlockExecutor<'a> {
     fn execute_command(&mut self, command: &Command, context: &EntryContext<'_>) -> Vec<Outcome> {
         let result = match command {
             Command::ChangeRobots(changes) => return self.change_robots(changes, context),
+            Command::ApproveRobots(key, changes) => {
+                return self.approve_robots(*key, changes, context);
+            }
+            Command::CreateJoinToken(token) => {
+                self.change_record(|registry| registry.create_join_token(token, context.created_at))
+            }
+            Command::RevokeJoinToken(key) => self.change_record(|registry| {
+                registry.update_join_token(*key, |record| record.is_revoked = true)
+            }),
+            Command::SetGateways { site_id, addresses } => {
+                self.change_record(|registry| registry.set_gateways(*site_id, addresses))
+            }
             Command::ChangeGatewayKeys(change) => self
                 .change_gateway_keys(change, self.registry.log_head.sequence + 1)
                 .map(|()| 0),
@@ -303,6 +316,39 @@ impl<'a> BlockExecutor<'a> {
                 previous_sequence: 0,
             }),
         ]
+    }
+
+    /// Persists the record that `change` returns. The outcome has version 0.
+    fn change_record(
+        &mut self,
+        change: impl FnOnce(&mut Registry) -> Result<StateRecord, EntryError>,
+    ) -> Result<u64, EntryError> {
+        self.effects.changes.push(change(self.registry)?.into());
+        Ok(0)
+    }
+
+    fn approve_robots(
+        &mut self,
+        key: JoinTokenKey,
+        changes: &[RobotChange],
+        context: &EntryContext<'_>,
+    ) -> Vec<Outcome> {
+        if let Err(error) = self
+            .registry
+            .check_approval(key, changes, context.created_at)
+        {
+            return vec![Outcome::Rejected(error); changes.len()];
+        }
+        let outcomes = self.change_robots(changes, context);
+        let applied_count = outcomes
+            .iter()
+            .filter(|outcome| outcome.is_applied())
+            .count();
+        self.change_record(|registry| {
+            registry.update_join_token(key, |record| record.used_count += applied_count as u32)
+        })
+        .expect("check_approval found the token");
+        outcomes
     }
 
     /// Consecutive entries for one robot expect consecutive versions. If a concurrent removal makes

@@ -6,8 +6,8 @@ use qlease_core::{Digest, ReplicaId, ReplicaKeys, RobotId, SiteId, ZoneSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DECISION_ENTRY_COUNT_MAX, DecisionDigest, GatewayKeyChange, Labels, LimitScope, Operator,
-    RulesVersion,
+    DECISION_ENTRY_COUNT_MAX, DecisionDigest, GatewayKeyChange, JoinToken, JoinTokenKey, Labels,
+    LimitScope, Operator, RulesVersion,
 };
 
 /// The content of a decision. Each robot change is one entry; any other command is one entry.
@@ -41,6 +41,23 @@ pub enum Command {
     ResetLimit(LimitScope),
     /// Changes who may read the sites' feeds. Needs an administrator.
     ChangeGatewayKeys(GatewayKeyChange),
+    /// Registers a join token.
+    CreateJoinToken(JoinToken),
+    /// Prevents further approvals with a join token. The robots that it enrolled are unaffected.
+    RevokeJoinToken(JoinTokenKey),
+    /// Does `ChangeRobots` if the token covers all entries, and counts the applied ones against it.
+    ApproveRobots(
+        JoinTokenKey,
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, DECISION_ENTRY_COUNT_MAX>")]
+        Vec<RobotChange>,
+    ),
+    /// Replaces the published gateway addresses of a site.
+    SetGateways {
+        /// The site.
+        site_id: SiteId,
+        /// The `HOST:PORT` addresses at which robots reach its gateways.
+        addresses: Vec<String>,
+    },
 }
 
 impl Command {
@@ -54,7 +71,7 @@ impl Command {
     /// Returns the robot changes, which are empty for any other command.
     pub fn get_robot_changes(&self) -> &[RobotChange] {
         match self {
-            Self::ChangeRobots(changes) => changes,
+            Self::ChangeRobots(changes) | Self::ApproveRobots(_, changes) => changes,
             _ => &[],
         }
     }

@@ -137,6 +137,8 @@ impl Registry {
             rules_version: genesis.rules_version,
             revocations: BTreeMap::new(),
             limit_usage: BTreeMap::new(),
+            join_tokens: BTreeMap::new(),
+            gateway_directory: Default::default(),
             gateway_keys: Default::default(),
         };
         let mut block = registry.begin_block(Height(0));

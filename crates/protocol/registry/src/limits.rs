@@ -21,6 +21,8 @@ pub const ROLE_SITE_COUNT_MAX: usize = 256;
 pub const SITE_COUNT_MAX: usize = 2048;
 /// Most gateway keys: four gateways in each site, all rotating at once. They fit one response.
 pub const GATEWAY_KEY_COUNT_MAX: usize = 8 * SITE_COUNT_MAX;
+/// Most stored join tokens of one site. They fit one response.
+pub const SITE_JOIN_TOKEN_COUNT_MAX: usize = 4096;
 /// Under rules version 1, the number of IDs that are neither enrolled nor retired at which only an
 /// administrator can add another.
 pub const UNENROLLED_ID_COUNT_MAX: usize = 100_000;

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use qlease_core::directory::GatewayDirectory;
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
 use crate::growth::RecordCounts;
 use crate::records::{StateRecord, decode_record};
 use crate::{
-    Configuration, GatewayKeys, Genesis, LimitScope, LogHead, Registry, Revocations, RobotRecord,
-    RulesVersion, Site, SiteDefinition, StorageError,
+    Configuration, GatewayKeys, Genesis, JoinTokenRecord, LimitScope, LogHead, Registry,
+    Revocations, RobotRecord, RulesVersion, Site, SiteDefinition, StorageError,
 };
 
 /// Collects state records. Any order is correct, and key order is fastest.
@@ -25,6 +26,8 @@ pub struct RegistryLoader {
     revocations: BTreeMap<RobotId, Revocations>,
     gateway_keys: GatewayKeys,
     limit_usage: BTreeMap<LimitScope, u64>,
+    join_tokens: BTreeMap<(SiteId, u16), JoinTokenRecord>,
+    gateway_directory: GatewayDirectory,
 }
 
 impl Registry {
@@ -77,6 +80,11 @@ impl RegistryLoader {
                 self.gateway_keys.set_record(fingerprint, record)
             }
             StateRecord::GatewayKeysRequired => self.gateway_keys.is_required = true,
+            StateRecord::JoinToken(index, record) => {
+                self.join_tokens
+                    .insert((record.token.site_id, index), record);
+            }
+            StateRecord::GatewayDirectory(directory) => self.gateway_directory = directory,
             StateRecord::LimitUsage(usage) => {
                 self.limit_usage.insert(usage.scope, usage.count);
             }
@@ -124,6 +132,8 @@ impl RegistryLoader {
             record_counts,
             revocations: self.revocations,
             limit_usage: self.limit_usage,
+            join_tokens: self.join_tokens,
+            gateway_directory: self.gateway_directory,
             gateway_keys: self.gateway_keys.into(),
         })
     }

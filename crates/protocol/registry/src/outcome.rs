@@ -1,6 +1,7 @@
 //! What applying a decision produced.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qlease_core::directory::DIRECTORY_SIZE_MAX;
 use qlease_core::grant::ZONE_COUNT_MAX;
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::{Digest, Epoch, Height, SiteId, ZoneId};
@@ -9,7 +10,8 @@ use serde::Serialize;
 use crate::DecisionDigest;
 use crate::limits::{
     GATEWAY_KEY_COUNT_MAX, OPERATOR_BLOCKED_ID_COUNT_MAX, OPERATOR_COUNT_MAX,
-    RETIRED_KEY_COUNT_MAX, SITE_COUNT_MAX, SITE_RETIRED_KEY_COUNT_MAX, UNENROLLED_ID_COUNT_MAX,
+    RETIRED_KEY_COUNT_MAX, SITE_COUNT_MAX, SITE_JOIN_TOKEN_COUNT_MAX, SITE_RETIRED_KEY_COUNT_MAX,
+    UNENROLLED_ID_COUNT_MAX,
 };
 
 /// The permanent result of a decision, equal on all correct replicas. A receipt signs it (R2).
@@ -160,4 +162,25 @@ pub enum EntryError {
     UnknownGatewayKey,
     #[error("cluster would have more than {GATEWAY_KEY_COUNT_MAX} gateway keys")]
     TooManyGatewayKeys,
+    #[error("join token already exists")]
+    JoinTokenExists,
+    #[error("site already has {SITE_JOIN_TOKEN_COUNT_MAX} usable join tokens; revoke one")]
+    TooManyJoinTokens,
+    #[error("join token is not registered in this cluster")]
+    UnknownJoinToken,
+    #[error("join token is revoked")]
+    JoinTokenRevoked,
+    #[error("join token has expired; create a new one and join the robots with it")]
+    JoinTokenExpired,
+    #[error("join token is used up; create a new one and join the robots with it")]
+    JoinTokenUsedUp,
+    #[error(
+        "robot count exceeds the join token's remaining count of {remaining_count}; name the \
+         robots to approve"
+    )]
+    JoinTokenCount { remaining_count: u32 },
+    #[error("an entry is not an enrolment with the site, zones and labels of the join token")]
+    JoinTokenTerms,
+    #[error("published gateway addresses would take more than {DIRECTORY_SIZE_MAX} bytes")]
+    GatewayDirectoryFull,
 }

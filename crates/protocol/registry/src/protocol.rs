@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, SiteId, WallTime};
+use qlease_core::directory::GatewayDirectory;
+use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, Signature, SiteId, WallTime};
 use serde::Serialize;
 
 use crate::{
@@ -39,6 +40,11 @@ pub enum Request {
     GetOperatorKeys,
     /// The response is `Subscriptions`. Needs rules version 2.
     GetSubscriptions,
+    /// The response is `SignedDirectory`. A gateway asks with its own key.
+    SignDirectory {
+        /// The version of which the client holds this replica's signature, or 0.
+        known_version: u64,
+    },
 }
 
 /// A message from a replica.
@@ -73,6 +79,8 @@ pub enum Response {
     OperatorKeys(BTreeSet<Digest>),
     /// The site and key fingerprint of each feed subscription, whether it is served or refused.
     Subscriptions(BTreeSet<(SiteId, Digest)>),
+    /// The gateway directory with the replica's signature, if it is newer than the known version.
+    SignedDirectory(Option<(GatewayDirectory, Signature)>),
 }
 
 /// One replica's unverified view of itself and its peers.

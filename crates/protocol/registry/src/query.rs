@@ -7,13 +7,14 @@ mod answer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::codec::read_bounded_vec;
+use qlease_core::directory::GatewayDirectory;
 use qlease_core::{Digest, Epoch, Height, RobotId, SiteId, SiteVersion, WallTime, ZoneId, ZoneSet};
 use serde::Serialize;
 
 use crate::limits::PAGE_ROBOT_COUNT_MAX;
 use crate::{
-    Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, Labels, LimitUsage,
-    LogEntry, Revocations, RobotAction, RobotRecord, RobotStatus, RulesVersion,
+    Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, JoinTokenRecord,
+    Labels, LimitUsage, LogEntry, Revocations, RobotAction, RobotRecord, RobotStatus, RulesVersion,
 };
 
 /// A read. The result is the [`QueryResult`] variant of the same name.
@@ -59,6 +60,10 @@ pub enum Query {
     LimitUsage,
     /// The gateway keys, and whether feeds require one. Needs rules version 2.
     GatewayKeys,
+    /// The join tokens of a site. Needs rules version 2.
+    JoinTokens(SiteId),
+    /// The published gateway addresses. Needs rules version 2.
+    GatewayDirectory,
 }
 
 /// A result with the state at which a replica computed it.
@@ -102,6 +107,8 @@ pub enum QueryResult {
         is_required: bool,
         records: Vec<GatewayKeyRecord>,
     },
+    JoinTokens(Vec<JoinTokenRecord>),
+    GatewayDirectory(GatewayDirectory),
 }
 
 /// The end of the audit log.

@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::codec::{self, DecodeError};
+use qlease_core::directory::GatewayDirectory;
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
 use crate::{
-    Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, LimitScope,
-    LimitUsage, LogEntry, LogHead, Revocations, RobotRecord, RulesVersion, SiteDefinition,
+    Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, JoinTokenRecord,
+    LimitScope, LimitUsage, LogEntry, LogHead, Revocations, RobotRecord, RulesVersion,
+    SiteDefinition,
 };
 
 /// A key space.
@@ -128,6 +130,9 @@ pub(crate) enum StateRecord {
     /// A gateway key by its fingerprint, or `None` once it is withdrawn.
     GatewayKey(Digest, Option<GatewayKeyRecord>),
     GatewayKeysRequired,
+    /// A join token with its index in its site.
+    JoinToken(u16, JoinTokenRecord),
+    GatewayDirectory(GatewayDirectory),
 }
 
 impl StateRecord {
@@ -146,6 +151,11 @@ impl StateRecord {
             Self::RulesVersion(_) => b"rules".to_vec(),
             Self::Revocations(robot_id, _) => join(b"v/", robot_id.as_str().as_bytes()),
             Self::GatewayKey(fingerprint, _) => join(b"g/", &fingerprint.0),
+            Self::JoinToken(index, record) => {
+                let site_prefix = join(b"j/", &record.token.site_id.0.to_be_bytes());
+                join(&site_prefix, &index.to_be_bytes())
+            }
+            Self::GatewayDirectory(_) => b"gateway-directory".to_vec(),
             Self::GatewayKeysRequired => b"gateway-keys-required".to_vec(),
             Self::LimitUsage(usage) => match usage.scope {
                 LimitScope::Site(site_id) => join(b"ls/", &site_id.0.to_be_bytes()),

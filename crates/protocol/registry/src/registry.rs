@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
+use qlease_core::directory::GatewayDirectory;
 use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle};
 
 use crate::growth::RecordCounts;
 use crate::{
-    Configuration, GatewayKeys, Genesis, LimitScope, LogHead, Operator, Revocations, RobotRecord,
-    RulesVersion, Site,
+    Configuration, GatewayKeys, Genesis, JoinTokenRecord, LimitScope, LogHead, Operator,
+    Revocations, RobotRecord, RulesVersion, Site,
 };
 
 /// The state that the log determines. Its size depends on the fleet, not on the history.
@@ -31,6 +32,9 @@ pub struct Registry {
     pub(crate) revocations: BTreeMap<RobotId, Revocations>,
     pub(crate) limit_usage: BTreeMap<LimitScope, u64>,
     pub(crate) gateway_keys: Arc<GatewayKeys>,
+    /// The indexes of a site are consecutive from 0.
+    pub(crate) join_tokens: BTreeMap<(SiteId, u16), JoinTokenRecord>,
+    pub(crate) gateway_directory: GatewayDirectory,
 }
 
 impl Registry {

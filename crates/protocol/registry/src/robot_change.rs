@@ -3,7 +3,7 @@
 //! An entry works on a copy of the robot's record, so a rejected entry changes nothing. An action
 //! has at most one side effect that can fail, index allocation or lifting a revocation, and it is last.
 
-use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
+use qlease_core::{Digest, RobotId, SiteId, WallTime, ZoneSet};
 
 use crate::block::PendingChanges;
 use crate::{
@@ -16,6 +16,7 @@ pub(crate) struct EntryContext<'a> {
     pub(crate) author: Digest,
     pub(crate) role: &'a Role,
     pub(crate) digest: DecisionDigest,
+    pub(crate) created_at: WallTime,
     pub(crate) is_bulk_retirement: bool,
     pub(crate) is_growth_limited: bool,
 }

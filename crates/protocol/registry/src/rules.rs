@@ -87,7 +87,12 @@ impl Command {
                 RulesVersion::V1
             }
             Self::Configure { change, .. } => change.get_rules_version(),
-            Self::ResetLimit(_) | Self::ChangeGatewayKeys(_) => RulesVersion::V2,
+            Self::ResetLimit(_)
+            | Self::CreateJoinToken(_)
+            | Self::RevokeJoinToken(_)
+            | Self::ApproveRobots(..)
+            | Self::SetGateways { .. }
+            | Self::ChangeGatewayKeys(_) => RulesVersion::V2,
         }
     }
 

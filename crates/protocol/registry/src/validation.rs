@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use qlease_core::SignatureSuite;
 use qlease_core::grant::ZONE_COUNT_MAX;
 
+use crate::gateway_directory::validate_addresses;
 use crate::limits::{
     APPROVAL_COUNT_MAX, DECISION_ENTRY_COUNT_MAX, DECISION_SIZE_MAX, NAME_SIZE_MAX,
     REASON_SIZE_MAX, ROLE_SITE_COUNT_MAX,
@@ -70,7 +71,7 @@ impl SignedDecision {
             REASON_SIZE_MAX,
         )?;
         match &self.decision.command {
-            Command::ChangeRobots(changes) => {
+            Command::ChangeRobots(changes) | Command::ApproveRobots(_, changes) => {
                 check_range("entry count", changes.len(), 1, DECISION_ENTRY_COUNT_MAX)
             }
             Command::RetireRobotKeys(key_hashes) => {
@@ -80,7 +81,10 @@ impl SignedDecision {
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
             Command::Configure { change, .. } => change.validate(),
             Command::ChangeGatewayKeys(change) => change.validate(),
-            Command::ResetLimit(_) => Ok(()),
+            Command::SetGateways { addresses, .. } => validate_addresses(addresses),
+            Command::ResetLimit(_) | Command::CreateJoinToken(_) | Command::RevokeJoinToken(_) => {
+                Ok(())
+            }
         }?;
         check_range(
             "decision size in bytes",

@@ -181,7 +181,9 @@ impl ClusterState {
             (_, Request::Query(query)) => self.answer_query(behaviour, caller, &query),
             (_, Request::GetStatus) => Response::Status(ReplicaStatus::default()),
             (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
-            (_, Request::GetOperatorKeys) => unreachable!("only gateways send this request"),
+            (_, Request::GetOperatorKeys | Request::SignDirectory { .. }) => {
+                unreachable!("only gateways send this request")
+            }
             (_, Request::GetEpochChanges { after }) => {
                 let mut changes = self.epoch_changes[after.0 as usize..].to_vec();
                 for change in changes

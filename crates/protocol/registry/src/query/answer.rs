@@ -66,6 +66,15 @@ impl Registry {
                 is_required: self.gateway_keys.is_required,
                 records: self.gateway_keys.records.values().cloned().collect(),
             }),
+            Query::JoinTokens(site_id) => {
+                let records = self.iter_join_tokens(*site_id);
+                Some(QueryResult::JoinTokens(
+                    records.map(|(_, record)| record.clone()).collect(),
+                ))
+            }
+            Query::GatewayDirectory => Some(QueryResult::GatewayDirectory(
+                self.gateway_directory.clone(),
+            )),
             Query::LimitUsage => Some(QueryResult::LimitUsage(self.list_limit_usage())),
             Query::Decision(_)
                 if self.rules_version > RulesVersion::V1

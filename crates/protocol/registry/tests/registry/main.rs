@@ -6,6 +6,7 @@ mod configuration;
 mod decoding;
 mod fixture;
 mod growth;
+mod join_tokens;
 mod ordering;
 mod properties;
 mod queries;

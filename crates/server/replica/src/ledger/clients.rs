@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::MonotonicTime;
+use qlease_core::directory::DirectoryStatement;
 use qlease_registry::{
     DecisionDigest, DecisionRecord, Query, Rejection, Request, Response, SignedDecision,
     find_decision_record,
@@ -72,6 +73,11 @@ impl Clients {
             Request::GetOperatorKeys if has_gateway_access(scope.phase, &caller) => {
                 Some(Response::OperatorKeys(scope.phase.list_operator_keys()))
             }
+            Request::SignDirectory { known_version }
+                if has_gateway_access(scope.phase, &caller) =>
+            {
+                Some(scope.sign_directory(known_version))
+            }
             Request::Submit(signed)
                 if caller_rejection.is_some() && signed.decision.author == caller =>
             {
@@ -97,6 +103,7 @@ impl Clients {
             Request::GetOperatorKeys => {
                 Some(Response::OperatorKeys(scope.phase.list_operator_keys()))
             }
+            Request::SignDirectory { known_version } => Some(scope.sign_directory(known_version)),
             Request::GetSubscriptions => {
                 Some(Response::Subscriptions(scope.gateways.list_subscriptions()))
             }
@@ -175,6 +182,21 @@ impl RequestScope<'_> {
         };
         report_decision(self.context, requester, Arc::new(record));
         Ok(true)
+    }
+
+    fn sign_directory(&self, known_version: u64) -> Response {
+        let Some(log) = self.phase.get_log() else {
+            return create_stateless_response();
+        };
+        let registry = &log.state.registry;
+        let directory = registry.get_gateway_directory();
+        Response::SignedDirectory((directory.version > known_version).then(|| {
+            let statement = DirectoryStatement::new(registry.get_trust_bundle(), directory);
+            (
+                directory.clone(),
+                self.context.options.identity_key.sign(&statement),
+            )
+        }))
     }
 
     fn answer_query(&self, requester: Requester, query: &Query) -> Result<Response, ReplicaError> {

@@ -1,0 +1,73 @@
+//! The datagrams with which a robot asks to join, finds its site and downloads the gateway
+//! directory, specified in `docs/protocol/join.md`. They need no grant, and no reply is trusted.
+
+use alloc::vec::Vec;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::join::JoinRequest;
+use crate::radio::Cookie;
+use crate::{Digest, RobotId};
+
+/// The size in bytes of every [`DiscoveryAnswer::DirectoryChunk`] but the last, which is shorter.
+pub const DIRECTORY_CHUNK_SIZE: usize = 1180;
+
+/// Returns whether the type byte of `datagram` is that of a [`DiscoveryRequest`].
+pub fn is_discovery_request(datagram: &[u8]) -> bool {
+    matches!(datagram.get(1), Some(0x10..0x18))
+}
+
+/// A datagram from a robot. Without a valid cookie, its only answer is a
+/// [`CookieReply`](crate::radio::CookieReply).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DiscoveryRequest {
+    /// The content, which starts with the type byte.
+    pub query: DiscoveryQuery,
+    /// Random, and repeated in the reply.
+    pub request_id: u32,
+    /// The latest cookie from this gateway.
+    pub cookie: Cookie,
+}
+
+/// The content of a [`DiscoveryRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum DiscoveryQuery {
+    /// Asks for the robot's [`LookupResult`].
+    LookUp(RobotId) = 0x10,
+    /// Does `LookUp`, and leaves the request for an operator unless the robot has its grant.
+    Join(JoinRequest) = 0x11,
+    /// Asks for the chunk of the encoded [`SignedDirectory`](crate::directory::SignedDirectory) with
+    /// this index.
+    GetDirectoryChunk(u16) = 0x12,
+}
+
+/// A datagram from a gateway.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DiscoveryReply {
+    /// The content, which starts with the type byte.
+    pub answer: DiscoveryAnswer,
+    /// The request that this answers.
+    pub request_id: u32,
+}
+
+/// The content of a [`DiscoveryReply`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum DiscoveryAnswer {
+    /// Answers `LookUp` and `Join`.
+    Lookup(LookupResult) = 0x50,
+    /// Answers `GetDirectoryChunk`.
+    DirectoryChunk(Vec<u8>) = 0x51,
+}
+
+/// What a gateway claims to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LookupResult {
+    /// The key hash in the robot's grant, if it has one in the gateway's site.
+    pub key_hash: Option<Digest>,
+    /// The version of the gateway's directory, or 0.
+    pub directory_version: u64,
+}

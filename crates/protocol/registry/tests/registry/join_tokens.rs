@@ -1,0 +1,167 @@
+//! Join tokens and published gateway addresses.
+
+use qlease_core::{Digest, SiteId, WallTime};
+use qlease_fixtures::create_robot_change;
+use qlease_registry::limits::SITE_JOIN_TOKEN_COUNT_MAX;
+use qlease_registry::*;
+
+use crate::fixture::*;
+
+fn create_token(index: usize) -> JoinToken {
+    JoinToken {
+        id: Digest::compute("token", &index),
+        salt: [0; 16],
+        site_id: SiteId::from_name("north"),
+        zones: [qlease_core::ZoneId(1)].into_iter().collect(),
+        labels: "batch=1".parse().unwrap(),
+        expiry: WallTime(2),
+        robot_count_max: 2,
+    }
+}
+
+fn apply_command(fixture: &mut Fixture, command: Command) -> Result<u64, EntryError> {
+    let signed = fixture.sign_command(NORTH_OPERATOR, command);
+    fixture.apply_decision(&signed)[0]
+}
+
+fn create_approval(token: &JoinToken, robot_ids: &[&str]) -> Command {
+    let changes = robot_ids
+        .iter()
+        .map(|id| create_robot_change(id, token.create_enrolment(0, Digest::compute("key", id))));
+    Command::ApproveRobots(token.get_key(), changes.collect())
+}
+
+#[test]
+fn token_enrols_its_count_also_across_a_restart() {
+    let (mut fixture, token) = (Fixture::new(), create_token(0));
+    apply_command(&mut fixture, Command::CreateJoinToken(token.clone())).unwrap();
+    for (robot_ids, expected) in [
+        (&["a"][..], Ok(1)),
+        (&["a"], Err(EntryError::AlreadyEnrolled)),
+        (
+            &["b", "c"],
+            Err(EntryError::JoinTokenCount { remaining_count: 1 }),
+        ),
+        (&["b"], Ok(1)),
+        (&["c"], Err(EntryError::JoinTokenUsedUp)),
+    ] {
+        assert_eq!(
+            apply_command(&mut fixture, create_approval(&token, robot_ids)),
+            expected
+        );
+        fixture.registry = fixture.restore_registry();
+    }
+    assert_eq!(fixture.get_granted_zones("b", "north"), Some(token.zones));
+    assert_eq!(fixture.replay_log().iter_robots().len(), 2);
+}
+
+#[test]
+fn approval_needs_a_usable_token_and_its_terms() {
+    let (mut fixture, token) = (Fixture::new(), create_token(0));
+    let expired = JoinToken {
+        expiry: WallTime(1),
+        ..create_token(1)
+    };
+    let altered = JoinToken {
+        zones: Default::default(),
+        ..token.clone()
+    };
+    for (command, expected) in [
+        (
+            create_approval(&token, &["a"]),
+            Err(EntryError::UnknownJoinToken),
+        ),
+        (Command::CreateJoinToken(token.clone()), Ok(0)),
+        (Command::CreateJoinToken(expired.clone()), Ok(0)),
+        (
+            create_approval(&expired, &["a"]),
+            Err(EntryError::JoinTokenExpired),
+        ),
+        (
+            create_approval(&altered, &["a"]),
+            Err(EntryError::JoinTokenTerms),
+        ),
+        (Command::RevokeJoinToken(token.get_key()), Ok(0)),
+        (
+            Command::CreateJoinToken(token.clone()),
+            Err(EntryError::JoinTokenExists),
+        ),
+        (
+            create_approval(&token, &["a"]),
+            Err(EntryError::JoinTokenRevoked),
+        ),
+    ] {
+        assert_eq!(apply_command(&mut fixture, command), expected);
+    }
+    assert_eq!(fixture.registry.iter_robots().len(), 0);
+}
+
+#[test]
+fn commands_need_an_operator_of_the_site() {
+    let mut fixture = Fixture::new();
+    let site_id = SiteId::from_name("south");
+    let token = JoinToken {
+        site_id,
+        ..create_token(0)
+    };
+    for command in [
+        Command::RevokeJoinToken(token.get_key()),
+        create_approval(&token, &["a"]),
+        Command::CreateJoinToken(token),
+        Command::SetGateways {
+            site_id,
+            addresses: vec!["a:1".into()],
+        },
+    ] {
+        for (operator, expected) in [
+            (VIEWER, false),
+            (NORTH_OPERATOR, false),
+            (ADMINISTRATOR, true),
+        ] {
+            let signed = fixture.sign_command(operator, command.clone());
+            assert_eq!(fixture.registry.verify_decision(signed).is_ok(), expected);
+        }
+    }
+}
+
+#[test]
+fn full_site_replaces_only_an_unusable_token() {
+    let mut fixture = Fixture::new();
+    let create_command = |index| Command::CreateJoinToken(create_token(index));
+    for index in 1..=SITE_JOIN_TOKEN_COUNT_MAX {
+        apply_command(&mut fixture, create_command(index)).unwrap();
+    }
+    assert_eq!(
+        apply_command(&mut fixture, create_command(0)),
+        Err(EntryError::TooManyJoinTokens)
+    );
+    apply_command(
+        &mut fixture,
+        Command::RevokeJoinToken(create_token(7).get_key()),
+    )
+    .unwrap();
+    apply_command(&mut fixture, create_command(0)).unwrap();
+    fixture.registry = fixture.restore_registry();
+    for (index, expected) in [(7, Err(EntryError::UnknownJoinToken)), (0, Ok(1))] {
+        assert_eq!(
+            apply_command(&mut fixture, create_approval(&create_token(index), &["a"])),
+            expected
+        );
+    }
+}
+
+#[test]
+fn published_gateways_survive_a_restart() {
+    let mut fixture = Fixture::new();
+    for address in ["a:1", "b:2"] {
+        let command = Command::SetGateways {
+            site_id: SiteId::from_name("north"),
+            addresses: vec![address.into()],
+        };
+        apply_command(&mut fixture, command).unwrap();
+    }
+    let registry = fixture.restore_registry();
+    let directory = registry.get_gateway_directory();
+    assert_eq!(directory.version, 2);
+    assert_eq!(directory.sites["north"], ["b:2"]);
+}
