@@ -37,7 +37,9 @@ fn main() -> Result<(), Box<dyn Error>> {
                         eprintln!("cannot store epoch {}: {error}", bundle.epoch);
                     }
                 }
-                Event::PeerLocated { robot_id, address } if robot_id == peer_id => {
+                Event::PeerLocated {
+                    robot_id, address, ..
+                } if robot_id == peer_id => {
                     robot.begin_contact(read_monotonic_time(), &robot_id, address)?;
                 }
                 _ => {}

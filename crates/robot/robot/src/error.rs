@@ -15,6 +15,8 @@ pub enum DatagramError {
     Decode(#[from] DecodeError),
     #[error("hint comes from {0}, which is not a configured gateway")]
     UnknownGateway(SocketAddr),
+    #[error("tag of a session datagram verifies under no gateway's key")]
+    UnknownSession,
     #[error("gateway sent an invalid object: {0}")]
     Object(#[from] ObjectError),
     #[error("peer datagram was dropped: {0}")]

@@ -53,6 +53,8 @@ pub enum Event {
         robot_id: RobotId,
         /// One address at which the peer may be reachable.
         address: SocketAddr,
+        /// The gateway that claims so. A caller that limits its candidates does so for each gateway.
+        gateway_index: usize,
     },
 }
 

@@ -20,6 +20,7 @@ pub mod peer;
 mod renewal;
 mod reporter;
 mod robot;
+mod session;
 mod transfer;
 #[cfg(feature = "udp")]
 pub mod udp;
@@ -29,6 +30,7 @@ pub use budget::TrafficClass;
 pub use config::{ConfigError, GATEWAY_COUNT_MAX, RobotConfig, RobotSettings};
 pub use error::{DatagramError, ObjectError};
 pub use event::{Event, Renewal, Transmit};
+pub use locator::LOCATED_ADDRESS_COUNT_MAX;
 pub use motion::{ConservativeReason, MotionMode};
 pub use peer::{
     DistrustReason, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, RobotKey, Verdict,

@@ -196,9 +196,6 @@ impl RenewalClient {
         outbox: &mut Outbox,
         message: GatewayMessage,
     ) -> Result<Option<LeaseChange>, ObjectError> {
-        if let GatewayMessage::Cookie(reply) = &message {
-            self.channel.store_cookie(reply);
-        }
         let Some((transfer_index, gateway_index)) = self.find_request(&message) else {
             return Ok(None);
         };

@@ -1,9 +1,12 @@
 //! The facade that joins lease renewal and peer checks.
 
+mod gateway_session;
+
 use alloc::sync::Arc;
 use core::net::SocketAddr;
 
 use qlease_core::radio::{GatewayMessage, Hint};
+use qlease_core::session::is_session_datagram;
 use qlease_core::status::{StatusReply, is_status_datagram};
 use qlease_core::{
     ClockReading, Digest, Grant, Lease, MonotonicTime, RobotId, SiteVersion, TrustBundle,
@@ -11,10 +14,10 @@ use qlease_core::{
 
 use crate::config::check_gateway_limit;
 use crate::event::{Outbox, canonicalize_address};
-use crate::locator::PeerLocator;
 use crate::peer::{PeerContext, PeerSet, Route, is_peer_datagram};
 use crate::renewal::{LeaseChange, RenewalClient};
 use crate::reporter::StatusReporter;
+use crate::session::SessionClient;
 use crate::view::SiteView;
 use crate::{
     ConfigError, DatagramError, Event, MotionMode, RobotConfig, RobotKey, RobotSettings, Transmit,
@@ -36,7 +39,7 @@ pub struct Robot {
     pub(crate) peers: PeerSet,
     renewal: RenewalClient,
     reporter: StatusReporter,
-    locator: PeerLocator,
+    sessions: SessionClient,
     settings: RobotSettings,
 }
 
@@ -79,10 +82,9 @@ impl Robot {
             reporter: StatusReporter::new(
                 now.monotonic,
                 config.robot_id.clone(),
-                key.clone(),
                 &mut renewal.channel,
             ),
-            locator: PeerLocator::default(),
+            sessions: SessionClient::new(now.monotonic, config.robot_id.clone(), key.clone()),
             renewal,
             peers: PeerSet::new(
                 config.robot_id,
@@ -102,9 +104,8 @@ impl Robot {
         addresses: &[SocketAddr],
     ) -> Result<(), ConfigError> {
         check_gateway_limit(addresses)?;
-        if let Some(mapping) = self.renewal.set_gateways(now, addresses) {
-            self.reporter.remap_gateways(&mapping);
-            self.locator = PeerLocator::default();
+        if self.renewal.set_gateways(now, addresses).is_some() {
+            self.sessions.update_timeout(&self.renewal.channel);
         }
         Ok(())
     }
@@ -161,22 +162,17 @@ impl Robot {
             }
             return Ok(());
         }
+        if is_session_datagram(datagram) {
+            return self.handle_session_datagram(now.monotonic, datagram);
+        }
         if is_status_datagram(datagram) {
-            match StatusReply::decode(datagram)? {
-                StatusReply::Location {
-                    request_id,
-                    robot,
-                    addresses,
-                } => self
-                    .locator
-                    .handle_location(&mut self.outbox, request_id, &robot, &addresses),
-                reply => self.reporter.handle_reply(now.monotonic, &reply),
-            }
+            self.handle_status_reply(now.monotonic, &StatusReply::decode(datagram)?);
             return Ok(());
         }
         let message = GatewayMessage::decode(datagram)?;
         if let GatewayMessage::Cookie(reply) = &message {
-            self.locator.handle_cookie(&mut self.renewal.channel, reply);
+            self.sessions
+                .handle_cookie(&mut self.renewal.channel, reply);
         }
         let result = match message {
             GatewayMessage::Hint(hint) => return self.handle_hint(now.monotonic, source, &hint),
@@ -190,6 +186,8 @@ impl Robot {
 
     /// Does the work that is due at `now`. An early call does nothing.
     pub fn handle_timeout(&mut self, now: ClockReading) {
+        self.sessions
+            .handle_timeout(now.monotonic, &mut self.renewal.channel, &mut self.outbox);
         self.renewal.handle_timeout(now.monotonic, &mut self.outbox);
         let (peers, mut context) = self.borrow_peers(now.monotonic);
         peers.handle_timeout(&mut context);
@@ -201,6 +199,7 @@ impl Robot {
         self.renewal
             .poll_timeout()
             .min(self.peers.poll_timeout(&self.renewal.channel.budget))
+            .min(self.sessions.poll_timeout())
             .min(self.reporter.poll_timeout(&self.view))
     }
 
@@ -245,8 +244,7 @@ impl Robot {
     /// Asks the gateways once for the address of `robot_id`. Answers arrive as [`Event::PeerLocated`].
     /// The caller repeats the request until one does, because the first may only fetch a cookie.
     pub fn request_peer_address(&mut self, robot_id: &RobotId) {
-        self.locator
-            .request_address(&mut self.renewal.channel, &mut self.outbox, robot_id);
+        crate::locator::request_address(&mut self.renewal.channel, &mut self.outbox, robot_id);
     }
 
     /// Assembles the newest lease, which may have expired, for an offline verifier such as a lift.

@@ -15,7 +15,7 @@ use core::time::Duration;
 use qlease_core::radio::{GatewayMessage, Query, RefusalReason};
 use qlease_core::{ChainExtension, MonotonicTime, ReplicaId};
 
-pub(crate) use self::channel::{Channel, GatewayMapping};
+pub(crate) use self::channel::{Channel, GatewayLink, GatewayMapping};
 pub(crate) use self::exchange::compute_backoff;
 use self::exchange::{Exchange, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, State};
 use crate::event::Outbox;

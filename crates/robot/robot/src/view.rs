@@ -41,6 +41,8 @@ pub(crate) struct CertifiedChange {
     /// The new headers, oldest first.
     pub(crate) headers: Vec<HeaderEntry>,
     pub(crate) membership: Membership,
+    /// The gateway's unverified replacements for the grants of contacts that `headers` remove.
+    pub(crate) contact_grants: Vec<Membership>,
 }
 
 /// The state against which peers are checked.

@@ -105,6 +105,14 @@ pub enum StatusReply {
 }
 
 impl StatusReply {
+    /// Returns the ID of the request that this answers.
+    pub fn get_request_id(&self) -> u32 {
+        match self {
+            Self::Welcome { welcome, .. } => welcome.request_id,
+            Self::UnknownKey { request_id } | Self::Location { request_id, .. } => *request_id,
+        }
+    }
+
     /// Decodes a datagram.
     pub fn decode(datagram: &[u8]) -> Result<Self, DecodeError> {
         codec::decode(datagram, DATAGRAM_SIZE_MAX)

@@ -179,10 +179,17 @@ impl Agent {
         while let Some(event) = self.robot.poll_event() {
             match event {
                 Event::EpochChanged(_) => has_new_epoch = true,
-                Event::PeerLocated { robot_id, address } => {
-                    self.contacts
-                        .handle_address(&mut self.robot, now, &robot_id, address)
-                }
+                Event::PeerLocated {
+                    robot_id,
+                    address,
+                    gateway_index,
+                } => self.contacts.handle_address(
+                    &mut self.robot,
+                    now,
+                    &robot_id,
+                    gateway_index,
+                    address,
+                ),
                 _ => {}
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qlease_core::{MonotonicTime, RobotId};
 use qlease_robot::peer::{CONTACT_COUNT_MAX, ContactError};
-use qlease_robot::{DistrustReason, GATEWAY_COUNT_MAX, MotionMode, PeerHandle, Robot};
+use qlease_robot::{DistrustReason, LOCATED_ADDRESS_COUNT_MAX, MotionMode, PeerHandle, Robot};
 
 use crate::protocol::PeerState;
 
@@ -17,9 +17,6 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 /// The first retry of a request that yielded no address, which doubles up to the interval above. A
 /// gateway that the robot does not renew through answers the first request with a cookie.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Each gateway reports at most two addresses.
-const CANDIDATE_COUNT_MAX: usize = 2 * GATEWAY_COUNT_MAX;
 
 /// Identifies a client connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +40,8 @@ struct Contact {
 struct Discovery {
     due_at: MonotonicTime,
     retry_interval: Duration,
-    candidates: VecDeque<SocketAddr>,
+    /// Each with the index of the gateway that reported it.
+    candidates: VecDeque<(usize, SocketAddr)>,
 }
 
 impl Contacts {
@@ -169,6 +167,7 @@ impl Contacts {
         robot: &mut Robot,
         now: MonotonicTime,
         robot_id: &RobotId,
+        gateway_index: usize,
         address: SocketAddr,
     ) {
         let Some(Contact {
@@ -179,11 +178,7 @@ impl Contacts {
         else {
             return;
         };
-        if discovery.candidates.len() < CANDIDATE_COUNT_MAX
-            && !discovery.candidates.contains(&address)
-        {
-            discovery.candidates.push_back(address);
-        }
+        discovery.insert_candidate(gateway_index, address);
         if handle.is_none() {
             *handle = discovery.try_next_address(robot, now, robot_id);
         }
@@ -191,15 +186,47 @@ impl Contacts {
 }
 
 impl Discovery {
+    /// Each gateway has its own slots, so that a faulty one cannot exclude the addresses of another.
+    fn insert_candidate(&mut self, gateway_index: usize, address: SocketAddr) {
+        let own_candidates = self
+            .candidates
+            .iter()
+            .filter(|(index, _)| *index == gateway_index);
+        if own_candidates.count() < LOCATED_ADDRESS_COUNT_MAX
+            && self.candidates.iter().all(|(_, other)| *other != address)
+        {
+            self.candidates.push_back((gateway_index, address));
+        }
+    }
+
     fn try_next_address(
         &mut self,
         robot: &mut Robot,
         now: MonotonicTime,
         robot_id: &RobotId,
     ) -> Option<PeerHandle> {
-        let address = self.candidates.pop_front()?;
+        let (_, address) = self.candidates.pop_front()?;
         self.due_at = now + DISCOVERY_INTERVAL;
         // The robot ID and the contact count were checked when the contact began.
         robot.begin_contact(now, robot_id, address).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gateway_that_answers_first_and_repeatedly_excludes_no_other_address() {
+        let mut discovery = Discovery::default();
+        for port in 1..=100 {
+            discovery.insert_candidate(0, ([192, 0, 2, 1], port).into());
+        }
+        let expected = SocketAddr::from(([192, 0, 2, 2], 1));
+        discovery.insert_candidate(1, expected);
+        assert_eq!(
+            discovery.candidates[LOCATED_ADDRESS_COUNT_MAX],
+            (1, expected)
+        );
     }
 }

@@ -4,8 +4,8 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use qlease_core::radio::{
-    AttestationTag, HEADER_COUNT_MAX, LeaseQuery, LeaseUpdate, Membership, OBJECT_SIZE_MAX,
-    SiteChange,
+    AttestationTag, HEADER_COUNT_MAX, LeaseQuery, Membership, OBJECT_SIZE_MAX, SiteChange,
+    decode_lease_object,
 };
 use qlease_core::{
     Attestation, Certificate, CertificateEntry, Digest, EpochChange, Lease, RobotId, SiteHeader,
@@ -125,10 +125,7 @@ impl LeaseVerifier {
         &mut self,
         object: Object,
     ) -> Result<(&HeldLease, Option<CertifiedChange>), ObjectError> {
-        let update = match object.bytes.as_slice() {
-            [] => LeaseUpdate::default(),
-            bytes => codec::decode(bytes, OBJECT_SIZE_MAX)?,
-        };
+        let (update, contact_grants) = decode_lease_object(&object.bytes)?;
         drop(object.bytes);
         let held_version = self.lease.as_ref().map(|lease| lease.header.version);
         let site_change = update
@@ -137,7 +134,7 @@ impl LeaseVerifier {
         let Some(site_change) = site_change else {
             return Ok((self.extend_lease(update.attestations, &object.links)?, None));
         };
-        let (header, change) = self.link_headers(site_change)?;
+        let (header, change) = self.link_headers(site_change, contact_grants)?;
         self.check_own_grant(&header, &change.membership)?;
         let mut attestations = Vec::new();
         let certificate = certify_header(
@@ -185,6 +182,7 @@ impl LeaseVerifier {
     fn link_headers(
         &self,
         change: SiteChange,
+        contact_grants: Vec<Membership>,
     ) -> Result<(SiteHeader, CertifiedChange), ObjectError> {
         let SiteChange {
             previous_hash,
@@ -235,6 +233,7 @@ impl LeaseVerifier {
                 has_gap: first_new_index.is_none(),
                 headers,
                 membership,
+                contact_grants,
             },
         ))
     }

@@ -1,17 +1,19 @@
-//! What outlives a transfer: each gateway's cookie and round-trip estimate.
+//! What outlives a transfer: each gateway's cookie, session and round-trip estimate.
 
 use alloc::vec::Vec;
 use core::net::SocketAddr;
 use core::time::Duration;
 
-use qlease_core::radio::{Cookie, CookieReply, Query, Request, RobotMessage, Selection};
-use qlease_core::{Epoch, SiteId, codec};
+use qlease_core::radio::{Cookie, Query, Request, RobotMessage, Selection};
+use qlease_core::session::{RenewalOptions, SessionRequest};
+use qlease_core::{Digest, Epoch, SiteId, codec};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::RobotConfig;
 use crate::budget::{AirtimeBudget, TrafficClass};
 use crate::event::Outbox;
+use crate::session::LinkSession;
 
 /// The reply timeout before the first round-trip sample.
 const REPLY_TIMEOUT_INITIAL: Duration = Duration::from_millis(60);
@@ -30,6 +32,9 @@ pub(crate) struct Channel {
     /// The index of the gateway that a new transfer asks first.
     pub(crate) primary_index: usize,
     pub(crate) random: ChaCha20Rng,
+    request_id_seed: Digest,
+    /// Constant during a lease transfer, because the object's bytes depend on them.
+    pub(crate) renewal_options: RenewalOptions,
     pub(crate) budget: AirtimeBudget,
     /// The class of the current lease transfer.
     pub(crate) lease_class: TrafficClass,
@@ -39,13 +44,19 @@ impl Channel {
     /// Creates the links of a valid `config`. A random primary spreads the fleet over the gateways.
     pub(crate) fn new(config: &RobotConfig, seed: [u8; 32]) -> Self {
         let mut random = ChaCha20Rng::from_seed(seed);
-        let links = config.gateways.iter().copied().map(GatewayLink::new);
+        let request_id_seed = Digest::compute("qlease/request-id-seed", &seed);
+        let links = config
+            .gateways
+            .iter()
+            .map(|&address| GatewayLink::new(address, request_id_seed));
         Self {
             site: config.site,
             epoch: config.trust_bundle.epoch,
             links: links.collect(),
             primary_index: random.random_range(0..config.gateways.len().max(1)),
             random,
+            request_id_seed,
+            renewal_options: RenewalOptions::default(),
             budget: AirtimeBudget::new(config.settings.use_spare_airtime),
             lease_class: TrafficClass::Renewal,
         }
@@ -58,7 +69,9 @@ impl Channel {
         }
         let find_link = |&address| self.links.iter().position(|link| link.address == address);
         let mapping = GatewayMapping(addresses.iter().map(find_link).collect());
-        mapping.remap_items(&mut self.links, |index| GatewayLink::new(addresses[index]));
+        mapping.remap_items(&mut self.links, |index| {
+            GatewayLink::new(addresses[index], self.request_id_seed)
+        });
         let primary_index = mapping
             .0
             .iter()
@@ -73,13 +86,12 @@ impl Channel {
         Duration::from_micros(self.random.random_range(0..=maximum.as_micros() as u64))
     }
 
-    /// Stores the cookie of `reply` if it answers the latest request to a gateway.
-    pub(crate) fn store_cookie(&mut self, reply: &CookieReply) {
-        for link in &mut self.links {
-            if link.last_request_id == Some(reply.request_id) {
-                link.cookie = reply.cookie;
-            }
-        }
+    /// Finds the index of the gateway whose session, status queries or latest request have `request_id`.
+    pub(crate) fn find_link(&self, request_id: u32) -> Option<usize> {
+        self.links.iter().position(|link| {
+            [link.last_request_id, Some(link.status_request_id)].contains(&Some(request_id))
+                || link.session.has_request_id(request_id)
+        })
     }
 
     /// Queues a request and returns its ID, which an off-path sender cannot predict.
@@ -105,11 +117,19 @@ impl Channel {
             query,
             selection,
         };
-        outbox.push_transmit(
-            link.address,
-            codec::encode(&RobotMessage::Request(request)),
-            class,
-        );
+        if link.session.record_request() {
+            let options = match request.query {
+                Query::Lease(_) => self.renewal_options.clone(),
+                _ => RenewalOptions::default(),
+            };
+            link.send_in_session(outbox, &SessionRequest::Object { request, options }, class);
+        } else {
+            outbox.push_transmit(
+                link.address,
+                codec::encode(&RobotMessage::Request(request)),
+                class,
+            );
+        }
         request_id
     }
 }
@@ -134,14 +154,20 @@ impl GatewayMapping {
 pub(crate) struct GatewayLink {
     pub(crate) address: SocketAddr,
     pub(crate) cookie: Cookie,
+    pub(crate) session: LinkSession,
+    /// The ID of every status query. It identifies the gateway and excludes off-path senders.
+    pub(crate) status_request_id: u32,
     last_request_id: Option<u32>,
     /// The smoothed round-trip time and its mean deviation.
     round_trip: Option<(Duration, Duration)>,
 }
 
 impl GatewayLink {
-    fn new(address: SocketAddr) -> Self {
+    fn new(address: SocketAddr, request_id_seed: Digest) -> Self {
+        let digest = Digest::compute("qlease/status-request-id", &(request_id_seed, address));
         Self {
+            status_request_id: u32::from_le_bytes(digest.get_prefix()),
+            session: LinkSession::default(),
             address,
             cookie: Cookie::default(),
             last_request_id: None,

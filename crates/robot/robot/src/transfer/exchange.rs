@@ -228,6 +228,7 @@ impl Exchange {
                 .budget
                 .record_round_trip(now, Path::Gateway, self.latest_round_trip);
         }
+        channel.links[self.gateway_index].session.record_reply();
         self.timeout_count = 0;
         Some(*request)
     }

@@ -1,9 +1,11 @@
 //! Lease renewal against the real gateway core, in virtual time.
 
 mod addresses;
+mod fleet;
 mod harness;
 mod liveness;
 mod memory;
 mod reports;
 mod safety;
+mod sessions;
 mod site;

@@ -1,6 +1,7 @@
 //! The status reports of a revoked robot.
 
-use qlease_core::status::{Report, StatusQuery, StatusRequest};
+use qlease_core::session::{SessionRequest, decode_unverified_request};
+use qlease_core::status::{Report, StatusQuery};
 use qlease_core::{ClockReading, MonotonicTime};
 use qlease_robot::ConservativeReason;
 
@@ -30,11 +31,15 @@ fn collect_reports(is_observe_only: bool) -> (Vec<Report>, Vec<Report>) {
         while let Some(transmit) = robot.poll_transmit() {
             let answers =
                 site.handle_datagram(now, 0, ([127, 0, 0, 2], 1).into(), &transmit.payload);
-            match StatusRequest::decode(&transmit.payload).map(|request| request.query) {
+            let query = match decode_unverified_request(&transmit.payload) {
+                Ok((_, SessionRequest::Status { query, .. })) => Some(query),
+                _ => None,
+            };
+            match query {
                 // A gateway answers a report only if it does not verify.
                 _ if !answers.is_empty() => replies.extend(answers),
-                Ok(StatusQuery::Report { report, .. }) => plain_reports.push(report),
-                Ok(StatusQuery::ObserveOnlyReport { report, .. }) => {
+                Some(StatusQuery::Report { report, .. }) => plain_reports.push(report),
+                Some(StatusQuery::ObserveOnlyReport { report, .. }) => {
                     observe_only_reports.push(report.0)
                 }
                 _ => {}

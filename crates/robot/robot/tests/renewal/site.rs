@@ -55,14 +55,7 @@ impl ScriptedSite {
     /// Creates a site with the grants of `robot-0` up to `robot_count`.
     pub(crate) fn new(robot_count: u32, chain_length: u16) -> Self {
         let (cluster, site_id) = (TestCluster::new(1), SiteId::from_name("north"));
-        let gateways = [0, 1].map(|index| {
-            let mut gateway = Gateway::new(site_id, cluster.bundle.clone(), [index; 32]);
-            cluster
-                .bundle
-                .iter_replica_ids()
-                .for_each(|replica| gateway.handle_connected(replica));
-            gateway
-        });
+        let gateways = [0, 1].map(|index| create_gateway(&cluster, site_id, [index; 32]));
         let mut site = Self {
             cluster,
             is_stalled: false,
@@ -118,6 +111,13 @@ impl ScriptedSite {
             .create_successor(tree.get_root(), removals.into_iter().collect());
         self.headers.push(header.clone());
         self.broadcast_message(now, &FeedMessage::Update(SiteUpdate { header, changes }));
+    }
+
+    pub(crate) fn restart_gateway(&mut self, now: MonotonicTime, index: usize) {
+        let seed = Digest::compute("test-gateway", &(now.0, index as u8)).0;
+        self.gateways[index] = create_gateway(&self.cluster, self.get_header().site, seed);
+        self.feeds[index].clear();
+        self.chains = None;
     }
 
     pub(crate) fn advance_epoch(&mut self, now: MonotonicTime) {
@@ -237,6 +237,14 @@ impl ScriptedSite {
             }
         }
     }
+}
+
+fn create_gateway(cluster: &TestCluster, site: SiteId, seed: [u8; 32]) -> Gateway {
+    let mut gateway = Gateway::new(site, cluster.bundle.clone(), seed);
+    for replica in cluster.bundle.iter_replica_ids() {
+        gateway.handle_connected(replica);
+    }
+    gateway
 }
 
 fn collect_replies(gateway_index: usize, outbox: &Outbox) -> Vec<Reply> {

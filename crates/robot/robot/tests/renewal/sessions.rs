@@ -1,0 +1,215 @@
+//! Rate limits and address lookups belong to a robot, whatever its IP address.
+
+use std::net::SocketAddr;
+
+use qlease_core::radio::{
+    Cookie, GatewayMessage, LeaseQuery, Query, Request, RobotMessage, Selection,
+};
+use qlease_core::session::{SessionRequest, decode_unverified_request, is_session_datagram};
+use qlease_core::status::{StatusQuery, StatusReply, StatusRequest};
+use qlease_core::{Epoch, WallTime, codec};
+use qlease_robot::{ConservativeReason, Event, MotionMode};
+
+use crate::fleet::{Datagram, Fleet, get_robot_address};
+
+const STRANGER_INDEX: usize = 9000;
+
+fn send_datagram(
+    fleet: &mut Fleet,
+    gateway: usize,
+    source: SocketAddr,
+    datagram: &[u8],
+) -> Vec<Vec<u8>> {
+    let replies = fleet
+        .site
+        .handle_datagram(fleet.now, gateway, source, datagram);
+    replies.into_iter().map(|(.., reply)| reply).collect()
+}
+
+/// Sends a plain request from the robots' IP address, after it has fetched a cookie with it.
+fn send_as_stranger(
+    fleet: &mut Fleet,
+    gateway: usize,
+    encode: impl Fn(Cookie) -> Vec<u8>,
+) -> Vec<Vec<u8>> {
+    let source = get_robot_address(STRANGER_INDEX);
+    let replies = send_datagram(fleet, gateway, source, &encode(Cookie::default()));
+    let Ok(GatewayMessage::Cookie(reply)) = GatewayMessage::decode(&replies[0]) else {
+        panic!("expected a cookie");
+    };
+    send_datagram(fleet, gateway, source, &encode(reply.cookie))
+}
+
+fn request_whole_lease(fleet: &mut Fleet, gateway: usize, robot_index: u32) -> Vec<Vec<u8>> {
+    let config = fleet.site.create_robot_config(robot_index);
+    send_as_stranger(fleet, gateway, |cookie| {
+        codec::encode(&RobotMessage::Request(Request {
+            request_id: 0,
+            cookie,
+            site: config.site,
+            epoch: Epoch(0),
+            query: Query::Lease(LeaseQuery {
+                robot: config.robot_id.clone(),
+                site_version: None,
+                expiry: WallTime::ZERO,
+                attestations: Vec::new(),
+            }),
+            selection: Selection::All,
+        }))
+    })
+}
+
+fn flood_gateways(fleet: &mut Fleet) {
+    for gateway in [0, 1] {
+        while !request_whole_lease(fleet, gateway, 0).is_empty() {}
+    }
+}
+
+fn locate_as_stranger(fleet: &mut Fleet, robot_index: u32) -> Vec<SocketAddr> {
+    let robot = fleet.site.create_robot_config(robot_index).robot_id;
+    let replies = send_as_stranger(fleet, 0, |cookie| {
+        let query = StatusQuery::Locate {
+            robot: robot.clone(),
+        };
+        codec::encode(&StatusRequest {
+            query,
+            request_id: 0,
+            cookie,
+        })
+    });
+    let Ok(StatusReply::Location { addresses, .. }) = StatusReply::decode(&replies[0]) else {
+        panic!("expected a location");
+    };
+    addresses
+}
+
+#[test]
+fn robots_behind_a_flooded_address_boot_and_renew_through_an_incident_and_restarts() {
+    let mut fleet = Fleet::boot(201);
+    fleet.run_steps(600, flood_gateways);
+    assert_eq!(fleet.count_slow_robots(), 0);
+    for index in 0..30 {
+        fleet.site.change_grants(fleet.now, [], [200 + index]);
+        if index == 10 {
+            (0..2).for_each(|gateway| fleet.site.restart_gateway(fleet.now, gateway));
+        }
+        fleet.run_steps(200, |fleet| {
+            flood_gateways(fleet);
+            let modes = fleet.robots[..200]
+                .iter()
+                .map(|robot| robot.get_motion_mode(fleet.now));
+            assert_eq!(modes.filter(|mode| !mode.is_normal()).count(), 0);
+        });
+    }
+}
+
+#[test]
+fn revoked_robot_behind_a_flooded_address_learns_the_reason() {
+    let mut fleet = Fleet::boot(1);
+    fleet.run_for(500);
+    fleet.site.change_grants(fleet.now, [], [0]);
+    fleet.run_steps(5000, flood_gateways);
+    assert!(matches!(
+        fleet.robots[0].get_motion_mode(fleet.now),
+        MotionMode::Conservative {
+            reason: ConservativeReason::NoGrant,
+            ..
+        }
+    ));
+}
+
+#[test]
+fn robot_keeps_its_lease_when_gateways_stop_accepting_session_datagrams() {
+    let mut fleet = Fleet::boot(1);
+    fleet.run_for(3000);
+    fleet.filter = Box::new(|datagram| !is_session_datagram(&datagram.payload));
+    fleet.run_steps(10_000, |fleet| assert_eq!(fleet.count_slow_robots(), 0));
+}
+
+#[test]
+fn rebooted_robot_and_its_clone_continue_the_session() {
+    let mut fleet = Fleet::boot(1);
+    fleet.run_for(5000);
+    fleet.robots[0] = fleet.create_robot(0);
+    fleet.run_steps(2, flood_gateways);
+    fleet.robots.push(fleet.create_robot(0));
+    fleet.run_steps(400, flood_gateways);
+    fleet.run_steps(6000, |fleet| {
+        flood_gateways(fleet);
+        assert_eq!(fleet.count_slow_robots(), 0);
+    });
+}
+
+#[test]
+fn replayed_or_altered_request_is_not_served() {
+    let mut fleet = Fleet::boot(1);
+    fleet.run_for(500);
+    let is_renewal = |datagram: &&Datagram| {
+        matches!(
+            decode_unverified_request(&datagram.payload),
+            Ok((_, SessionRequest::Object { .. }))
+        )
+    };
+    let Datagram {
+        source,
+        destination,
+        payload,
+    } = loop {
+        fleet.run_for(2);
+        if let Some(datagram) = fleet.in_flight.iter().find(is_renewal) {
+            break datagram.clone();
+        }
+    };
+    let mut is_served = |source, payload: &[u8]| {
+        let replies = send_datagram(&mut fleet, destination.port().into(), source, payload);
+        replies.iter().any(|reply| {
+            matches!(
+                GatewayMessage::decode(reply),
+                Ok(GatewayMessage::Summary(_))
+            )
+        })
+    };
+    for index in 0..payload.len() {
+        let mut altered = payload.clone();
+        altered[index] ^= 2;
+        assert!(!is_served(source, &altered), "byte {index}");
+    }
+    assert!(!is_served(get_robot_address(STRANGER_INDEX), &payload));
+    assert!(is_served(source, &payload));
+    assert!(!is_served(source, &payload));
+}
+
+#[test]
+fn stranger_gets_addresses_only_while_an_agent_without_sessions_is_present() {
+    let mut fleet = Fleet::boot(2);
+    fleet.run_for(500);
+    assert_eq!(locate_as_stranger(&mut fleet, 1), []);
+    assert!(!request_whole_lease(&mut fleet, 0, 2).is_empty());
+    assert_eq!(locate_as_stranger(&mut fleet, 1), [get_robot_address(1)]);
+    fleet.run_for(60_000);
+    assert_eq!(locate_as_stranger(&mut fleet, 1), []);
+}
+
+#[test]
+fn every_gateway_locates_a_peer_for_a_robot_until_that_robot_is_revoked() {
+    let mut fleet = Fleet::boot(2);
+    let robot_id = fleet.site.create_robot_config(1).robot_id;
+    for expected in [
+        vec![(0, get_robot_address(1)), (1, get_robot_address(1))],
+        vec![],
+    ] {
+        fleet.run_for(500);
+        fleet.robots[0].request_peer_address(&robot_id);
+        fleet.run_for(10);
+        let located = fleet.events.drain(..).filter_map(|event| match event {
+            Event::PeerLocated {
+                gateway_index,
+                address,
+                ..
+            } => Some((gateway_index, address)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(located), expected);
+        fleet.site.change_grants(fleet.now, [], [0]);
+    }
+}
