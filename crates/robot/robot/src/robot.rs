@@ -156,10 +156,7 @@ impl Robot {
                 &Route::Direct(canonicalize_address(source)),
                 datagram,
             )?;
-            if peers.take_renewal_request() {
-                self.renewal
-                    .request_renewal(now.monotonic, &mut self.outbox);
-            }
+            self.start_requested_renewal(now.monotonic);
             return Ok(());
         }
         if is_session_datagram(datagram) {
@@ -188,6 +185,9 @@ impl Robot {
     pub fn handle_timeout(&mut self, now: ClockReading) {
         self.sessions
             .handle_timeout(now.monotonic, &mut self.renewal.channel, &mut self.outbox);
+        if self.renewal.poll_timeout() <= now.monotonic {
+            self.update_renewal_options(now.monotonic);
+        }
         self.renewal.handle_timeout(now.monotonic, &mut self.outbox);
         let (peers, mut context) = self.borrow_peers(now.monotonic);
         peers.handle_timeout(&mut context);
@@ -279,10 +279,13 @@ impl Robot {
     }
 
     pub(crate) fn apply_lease_change(&mut self, now: MonotonicTime, change: LeaseChange) {
-        if let Some(site_change) = change.site_change {
+        if let Some(mut site_change) = change.site_change {
             let (peers, mut context) = self.borrow_peers(now);
             peers.handle_site_change(&mut context, &site_change);
+            let contact_grants = core::mem::take(&mut site_change.contact_grants);
             self.view.apply_change(now, site_change);
+            let (peers, mut context) = self.borrow_peers(now);
+            peers.install_replaced_grants(&mut context, contact_grants);
         }
         self.view.set_valid_until(change.valid_until);
         let (peers, mut context) = self.borrow_peers(now);

@@ -244,7 +244,10 @@ impl GatewayLink {
             return false;
         };
         let sequence = datagrams.allocate_sequence();
-        let datagram = datagrams.key.encode_request(sequence, self.cookie, request);
+        let datagram =
+            datagrams
+                .key
+                .encode_request(self.instance_id, sequence, self.cookie, request);
         outbox.push_transmit(self.address, datagram, class);
         self.session.has_sent = true;
         true

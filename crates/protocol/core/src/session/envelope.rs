@@ -55,6 +55,8 @@ impl SessionId {
 pub struct SessionHeader {
     /// The result of [`SessionKey::get_id`].
     pub session_id: SessionId,
+    /// Random for each start of the robot, and the same for all its gateways.
+    pub instance_id: u32,
     /// Increases with each datagram, so that a replay from the same address is ignored.
     pub sequence: u64,
     /// Valid for one source address, so that a replay from another one is ignored.
@@ -85,9 +87,16 @@ impl SessionKey {
     }
 
     /// Encodes a robot's datagram.
-    pub fn encode_request(&self, sequence: u64, cookie: Cookie, body: &SessionRequest) -> Vec<u8> {
+    pub fn encode_request(
+        &self,
+        instance_id: u32,
+        sequence: u64,
+        cookie: Cookie,
+        body: &SessionRequest,
+    ) -> Vec<u8> {
         let header = SessionHeader {
             session_id: self.id,
+            instance_id,
             sequence,
             cookie,
         };

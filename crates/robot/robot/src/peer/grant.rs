@@ -178,7 +178,6 @@ impl PeerSet {
     }
 
     /// Caches a grant that a gateway sent, if it holds for the pair key of its robot.
-    #[expect(dead_code, reason = "the gateway session calls it")]
     pub(crate) fn offer_grant(&mut self, context: &mut PeerContext<'_>, membership: Membership) {
         let robot_id = &membership.grant.robot;
         let contact = self

@@ -155,6 +155,7 @@ pub(crate) struct GatewayLink {
     pub(crate) address: SocketAddr,
     pub(crate) cookie: Cookie,
     pub(crate) session: LinkSession,
+    pub(crate) instance_id: u32,
     /// The ID of every status query. It identifies the gateway and excludes off-path senders.
     pub(crate) status_request_id: u32,
     last_request_id: Option<u32>,
@@ -167,6 +168,7 @@ impl GatewayLink {
         let digest = Digest::compute("qlease/status-request-id", &(request_id_seed, address));
         Self {
             status_request_id: u32::from_le_bytes(digest.get_prefix()),
+            instance_id: u32::from_le_bytes(request_id_seed.get_prefix()),
             session: LinkSession::default(),
             address,
             cookie: Cookie::default(),

@@ -193,6 +193,7 @@ impl Site {
         let change = LeaseChange {
             valid_until: self.now.monotonic + self.lease_duration,
             site_change: (!headers.is_empty()).then_some(CertifiedChange {
+                contact_grants: Vec::new(),
                 has_gap,
                 headers,
                 membership,
