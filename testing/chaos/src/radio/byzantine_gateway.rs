@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qlease_core::radio::{CookieReply, GatewayMessage, Hint, Refusal, RefusalReason, RobotMessage};
+use qlease_core::session::{SessionRequest, decode_unverified_request};
 use qlease_core::{SiteVersion, codec};
 use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RunTime};
@@ -103,9 +104,7 @@ impl RobotHook for ByzantineGateway {
         datagram: &[u8],
         _: &mut HookActions,
     ) -> bool {
-        let Some(Ok(RobotMessage::Request(request))) =
-            (destination == self.address).then(|| RobotMessage::decode(datagram))
-        else {
+        let Some(request) = decode_request(datagram).filter(|_| destination == self.address) else {
             return true;
         };
         let request_id = request.request_id;
@@ -208,6 +207,18 @@ impl RobotHook for ByzantineGateway {
         {
             actions.deliveries.push((self.address, datagram));
         }
+    }
+}
+
+/// Decodes a request for an object, in a session or plain.
+fn decode_request(datagram: &[u8]) -> Option<qlease_core::radio::Request> {
+    match (
+        decode_unverified_request(datagram),
+        RobotMessage::decode(datagram),
+    ) {
+        (Ok((_, SessionRequest::Object { request, .. })), _)
+        | (_, Ok(RobotMessage::Request(request))) => Some(request),
+        _ => None,
     }
 }
 
