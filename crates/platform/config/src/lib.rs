@@ -18,4 +18,4 @@ pub use file::{ConfigError, ConfigFile, FileAccess, read_file, read_toml, write_
 pub use gateway::{GatewayConfig, UdpConfig};
 pub use keys::{read_public_key, read_replica_keys, read_signing_key, write_signing_key};
 pub use operator::OperatorConfig;
-pub use replica::{AttestationConfig, ReplicaConfig};
+pub use replica::{ATTESTATION_INTERVAL_MS_MAX, AttestationConfig, ReplicaConfig};

@@ -11,7 +11,7 @@ use crate::bundle::read_bundle_for_addresses;
 use crate::{ConfigError, ConfigFile, HostAddress};
 
 /// A lease's age counts towards the 300 ms renewal budget, which must also cover the network.
-const ATTESTATION_INTERVAL_MS_MAX: u16 = 200;
+pub const ATTESTATION_INTERVAL_MS_MAX: u16 = 200;
 
 /// The settings of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +42,9 @@ pub struct ReplicaConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AttestationConfig {
-    /// The time between attestations, or chain values, of an unchanged site. It adds to renewal
-    /// latency; 50 saves a quarter of the server CPU in a fleet of 4,000.
+    /// The least time between attestations, or chain values, of an unchanged site. Hundreds of
+    /// gateways lengthen it. It adds to renewal latency; 50 saves a quarter of the server CPU in a
+    /// fleet of 4,000.
     pub interval_ms: u16,
     /// How long a hash chain extends one signature. 0 signs at every interval, which triples the
     /// radio traffic of renewals. See `journal/lease-design.md`.

@@ -3,6 +3,7 @@
 //! Events of one link are ordered: `Connected`, frames, `Disconnected`, and so on. Frames that are
 //! queued when a connection ends are lost, so a protocol resynchronizes on `Connected`.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub enum LinkEvent {
     Connected {
         /// The key whose possession the server proved.
         peer_key: PublicKey,
+        /// The address that the endpoint resolved to.
+        peer_address: SocketAddr,
     },
     /// A frame arrived.
     Frame(Bytes),
@@ -125,11 +128,15 @@ impl<T: Clone> LinkTask<T> {
         let Some(peer_key) = connection.get_peer_key().cloned() else {
             return NetError::InvalidKey;
         };
+        let peer_address = connection.get_peer_address();
         let (mut reader, writer) = connection.split(self.config.max_frame_bytes);
         let _close_guard = writer.aborted.clone().drop_guard();
         self.current_sender
             .send_replace(Some(writer.spawn_queue(self.config.max_queue_bytes)));
-        let mut event = LinkEvent::Connected { peer_key };
+        let mut event = LinkEvent::Connected {
+            peer_key,
+            peer_address,
+        };
         while self.emit_event(event).await {
             match reader.read_frame().await {
                 Ok(frame) => event = LinkEvent::Frame(frame),

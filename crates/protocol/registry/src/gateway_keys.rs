@@ -97,6 +97,11 @@ impl GatewayKeys {
         self.records.contains_key(fingerprint)
     }
 
+    /// Returns the number of registered keys.
+    pub fn count_keys(&self) -> usize {
+        self.records.len()
+    }
+
     /// Returns false while the feeds are open to everybody.
     pub fn is_required(&self) -> bool {
         self.is_required

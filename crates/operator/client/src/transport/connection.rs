@@ -78,7 +78,7 @@ impl ReplicaConnection {
     async fn dispatch_events(self: Arc<Self>, mut events: mpsc::Receiver<((), LinkEvent)>) {
         while let Some(((), event)) = events.recv().await {
             match event {
-                LinkEvent::Connected { peer_key } => {
+                LinkEvent::Connected { peer_key, .. } => {
                     self.state
                         .send_replace(ConnectionState::Connected(peer_key));
                 }

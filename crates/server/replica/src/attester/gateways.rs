@@ -57,11 +57,16 @@ impl Attester {
         }
     }
 
-    /// Starts or stops each feed whose access `keys` changes.
+    /// Starts or stops each feed whose access `keys` changes, and adapts the schedule.
     pub(super) fn set_gateway_keys(&mut self, now: ClockReading, keys: Arc<GatewayKeys>) {
         let previous_keys = self.gateway_keys.replace(keys.clone());
         if previous_keys.is_some_and(|previous_keys| Arc::ptr_eq(&previous_keys, &keys)) {
             return;
+        }
+        // The count comes from the log, so all replicas tick together and none can falsify it.
+        self.schedule = self.configured_schedule.adapt_to_load(keys.count_keys());
+        for site in self.sites.values_mut() {
+            site.set_schedule(self.schedule);
         }
         let changed = self.subscriptions.iter().filter(|(link, subscription)| {
             subscription.access != Some(keys.check_access(&link.get_key_hash(), subscription.site))

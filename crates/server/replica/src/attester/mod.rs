@@ -50,6 +50,8 @@ pub(crate) struct Attester {
     replica: ReplicaId,
     identity_key: SigningKey,
     bundle: Arc<TrustBundle>,
+    configured_schedule: AttestationSchedule,
+    /// `configured_schedule`, adapted to the number of gateways.
     schedule: AttestationSchedule,
     is_active: bool,
     /// `None` while the replica is suspended or lacks the attestation key of its epoch.
@@ -78,6 +80,7 @@ impl Attester {
             replica: options.id,
             identity_key: options.identity_key.clone(),
             bundle: Arc::new(options.trust_bundle.clone()),
+            configured_schedule: options.schedule,
             schedule: options.schedule,
             is_active: false,
             signer: None,

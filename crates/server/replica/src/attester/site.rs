@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
 use qlease_core::chain::CHAIN_LENGTH_MAX;
 use qlease_core::feed::FeedMessage;
 use qlease_core::{AttestationStatement, Digest, HashChain, SiteId, WallTime};
@@ -15,6 +16,12 @@ use crate::link::{LinkId, Outbox, encode_frame};
 /// The least time between the ticks of two groups of sites. With a long interval and many gateways,
 /// the groups spread a replica's packets over the interval (`journal/scale.md`).
 const GROUP_SPACING_MIN_MS: u16 = 16;
+
+/// The chain values that a replica sends to all gateways in one second, each in a packet of its own.
+const VALUES_PER_SECOND_MAX: usize = 13_000;
+
+/// An interval that the load determines is a multiple of this. Each change restarts every chain.
+const INTERVAL_STEP_MS: usize = 5;
 
 /// When a replica attests, and for how long one signature can be extended.
 ///
@@ -38,6 +45,17 @@ impl AttestationSchedule {
             interval_ms,
             ticks_per_signature: tick_count as u16,
         }
+    }
+
+    /// Lengthens the interval as far as `gateway_count` gateways require, and keeps the chain duration.
+    pub(super) fn adapt_to_load(self, gateway_count: usize) -> Self {
+        let required_ms = (gateway_count * 1000 / VALUES_PER_SECOND_MAX)
+            .next_multiple_of(INTERVAL_STEP_MS)
+            .min(ATTESTATION_INTERVAL_MS_MAX.into());
+        Self::new(
+            self.interval_ms.max(required_ms as u16),
+            u32::from(self.interval_ms) * u32::from(self.ticks_per_signature),
+        )
     }
 
     /// Returns the time from `time` to the next tick of any site.
@@ -111,6 +129,13 @@ impl SiteAttester {
     pub(super) fn set_header(&mut self, header_hash: Digest) {
         self.header_hash = Some(header_hash);
         self.discard_chain();
+    }
+
+    /// A chain's step is signed, so another schedule needs a new chain.
+    pub(super) fn set_schedule(&mut self, schedule: AttestationSchedule) {
+        if std::mem::replace(&mut self.schedule, schedule) != schedule {
+            self.attestation = None;
+        }
     }
 
     /// Forgets the unreleased chain values, so that the last attestation can never be extended.

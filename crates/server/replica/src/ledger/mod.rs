@@ -24,6 +24,7 @@ mod gateways;
 mod heartbeat;
 mod key_maintenance;
 mod mempool;
+mod pacing;
 mod peers;
 mod phase;
 mod proposal;
@@ -253,8 +254,7 @@ impl Ledger {
             return MonotonicTime::ZERO;
         }
         let timeouts = [
-            log.voter.consensus.poll_timeout(),
-            self.agreement.poll_timeout(),
+            self.agreement.poll_timeout(log),
             self.block_sync.poll_timeout(),
             self.snapshot_server.poll_timeout(),
         ];

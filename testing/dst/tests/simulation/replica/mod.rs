@@ -5,6 +5,7 @@ mod attestation;
 mod compact_proposals;
 mod decisions;
 mod feed_access;
+mod feed_load;
 mod overload;
 mod reconfiguration;
 mod recovery;
