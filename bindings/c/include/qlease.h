@@ -70,6 +70,26 @@ typedef struct QleaseVerdict {
   const char *reason;
 } QleaseVerdict;
 
+// A neighbour beside which the robot keeps to the conservative speed.
+typedef struct QleaseUntrustedNeighbour {
+  // Its first index in `neighbours`.
+  size_t index;
+  // A static string: why it is untrusted.
+  const char *reason;
+} QleaseUntrustedNeighbour;
+
+// How fast the robot may move in one zone, beside one set of neighbours.
+typedef struct QleaseSurroundings {
+  // Infinity or the conservative speed. It is never zero.
+  double speed_limit_m_s;
+  // The first deadline of the lease and the trusted neighbours. Zero in conservative mode.
+  uint64_t valid_until_us;
+  // The number of untrusted neighbours. A repeated ID counts once.
+  size_t untrusted_count;
+  // A static string: why the limit applies even without a neighbour, or empty.
+  const char *reason;
+} QleaseSurroundings;
+
 // A verified lease.
 typedef struct QleaseAdmission {
   // The time from which the lease is void.
@@ -140,6 +160,21 @@ enum QleaseStatus qlease_export_lease(const struct QleaseClient *client,
 
 // Returns the message of this thread's last failed call. It is valid until the next one fails.
 const char *qlease_get_last_error(void);
+
+// Stores in `*surroundings` how fast the robot may move in the zone called `zone`, beside the robot
+// IDs in `neighbours`, where null is an unidentified robot. It never waits for the agent, and begins
+// and ends contacts by itself. The robots in `approaching` are authenticated early and limit nothing.
+//
+// Unless `untrusted` is null, it has room for `neighbour_count` elements and receives the untrusted
+// neighbours. An empty array may be null. On failure, the limit is the conservative speed.
+enum QleaseStatus qlease_check_surroundings(const struct QleaseClient *client,
+                                            const char *zone,
+                                            const char *const *neighbours,
+                                            size_t neighbour_count,
+                                            const char *const *approaching,
+                                            size_t approaching_count,
+                                            struct QleaseUntrustedNeighbour *untrusted,
+                                            struct QleaseSurroundings *surroundings);
 
 // Reads the trust bundle at `trust_bundle_path`. Stores a verifier for the site called `site` in
 // `*verifier`, or null on failure.

@@ -47,13 +47,23 @@ pub(crate) unsafe fn read_bytes<'a>(
     size: usize,
     name: &str,
 ) -> Result<&'a [u8], QleaseStatus> {
+    // SAFETY: the crate's contract.
+    unsafe { read_array(pointer, size, name) }
+}
+
+/// Does [`read_bytes`] for `size` elements of any type.
+pub(crate) unsafe fn read_array<'a, T>(
+    pointer: *const T,
+    size: usize,
+    name: &str,
+) -> Result<&'a [T], QleaseStatus> {
     if size == 0 {
         return Ok(&[]);
     }
     require_pointer(NonNull::new(pointer.cast_mut()), name)?;
-    isize::try_from(size)
+    std::alloc::Layout::array::<T>(size)
         .map_err(|_| reject_argument(name, format_args!("size {size} exceeds PTRDIFF_MAX")))?;
-    // SAFETY: the pointer is not null, so the crate's contract makes `size` bytes readable.
+    // SAFETY: the pointer is not null, so the crate's contract makes `size` elements readable.
     Ok(unsafe { std::slice::from_raw_parts(pointer, size) })
 }
 

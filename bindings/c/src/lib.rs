@@ -16,10 +16,12 @@ mod arguments;
 mod client;
 mod reason;
 mod status;
+mod surroundings;
 mod verifier;
 
 pub use client::*;
 pub use status::*;
+pub use surroundings::*;
 pub use verifier::*;
 
 /// Returns the current time on the clock of all deadlines.

@@ -2,7 +2,7 @@
 
 use std::ffi::CStr;
 
-use qlease_agent::protocol::MotionReason;
+use qlease_agent::protocol::{LimitReason, MotionReason, NeighbourReason};
 use qlease_robot::{ConservativeReason, DistrustReason};
 
 pub(crate) fn get_distrust_name(reason: DistrustReason) -> &'static CStr {
@@ -31,5 +31,22 @@ pub(crate) fn get_motion_reason_name(reason: MotionReason) -> &'static CStr {
         ConservativeReason::KeyMismatch => c"key_mismatch",
         ConservativeReason::InvalidReply => c"invalid_reply",
         ConservativeReason::ExpiredOnArrival => c"expired_on_arrival",
+    }
+}
+
+pub(crate) fn get_limit_reason_name(reason: LimitReason) -> &'static CStr {
+    match reason {
+        LimitReason::ZoneNotAdmitted => c"zone_not_admitted",
+        LimitReason::ZoneNamesUnavailable => c"zone_names_unavailable",
+        LimitReason::Motion(reason) => get_motion_reason_name(reason),
+    }
+}
+
+pub(crate) fn get_neighbour_reason_name(reason: NeighbourReason) -> &'static CStr {
+    match reason {
+        NeighbourReason::Unidentified => c"unidentified",
+        NeighbourReason::OwnId => c"own_id",
+        NeighbourReason::ZoneNamesUnavailable => c"zone_names_unavailable",
+        NeighbourReason::Verdict(reason) => get_distrust_name(reason),
     }
 }

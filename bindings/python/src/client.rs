@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedStr;
 use qlease_agent::AgentClient;
 use qlease_core::{RobotId, ZoneId};
 use qlease_robot::peer::MessageAuthenticator;
 
 use crate::errors::{convert_client_error, reject_argument};
 use crate::results::{Motion, Verdict};
+use crate::surroundings::Surroundings;
 
 /// A thread-safe client of the running agent at `socket_path`.
 ///
@@ -24,6 +26,32 @@ impl Client {
             .detach(|| AgentClient::connect(socket_path))
             .map(Self)
             .map_err(convert_client_error)
+    }
+
+    /// Return how fast the robot may move in the zone called `zone` beside `neighbours`, where None
+    /// is an unidentified robot. It never waits for the agent, and begins and ends contacts by itself.
+    /// The robots in `approaching` are authenticated early and limit nothing.
+    ///
+    /// An unknown zone or a malformed ID raises ValueError; apply `conservative_speed_m_s` then.
+    #[pyo3(signature = (zone, neighbours, approaching=Vec::new()))]
+    fn check_surroundings(
+        &self,
+        zone: &str,
+        neighbours: Vec<Option<PyBackedStr>>,
+        approaching: Vec<PyBackedStr>,
+    ) -> PyResult<Surroundings> {
+        let neighbours = Vec::from_iter(neighbours.iter().map(Option::as_deref));
+        let approaching = Vec::from_iter(approaching.iter().map(|robot_id| &**robot_id));
+        self.0
+            .check_surroundings(zone, &neighbours, &approaching)
+            .map(Surroundings)
+            .map_err(convert_client_error)
+    }
+
+    /// The agent's conservative speed. It is never zero.
+    #[getter]
+    fn get_conservative_speed_m_s(&self) -> f64 {
+        self.0.get_conservative_speed_m_s()
     }
 
     /// Return the motion mode now. A dead or frozen agent gives conservative mode, not an exception.

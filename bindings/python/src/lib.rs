@@ -3,6 +3,7 @@
 mod client;
 mod errors;
 mod results;
+mod surroundings;
 mod verifier;
 
 #[pyo3::pymodule]
@@ -15,6 +16,8 @@ mod _native {
     };
     #[pymodule_export]
     use crate::results::{Admission, Motion, Verdict};
+    #[pymodule_export]
+    use crate::surroundings::{Surroundings, UntrustedNeighbour};
     #[pymodule_export]
     use crate::verifier::LeaseVerifier;
 }

@@ -108,11 +108,11 @@ impl Admission {
     }
 }
 
-fn convert_to_seconds(time: MonotonicTime) -> f64 {
+pub fn convert_to_seconds(time: MonotonicTime) -> f64 {
     time.as_micros() as f64 / 1e6
 }
 
 /// Spells `reason` as on the agent's socket.
-fn format_reason(reason: impl serde::Serialize) -> Option<String> {
+pub fn format_reason(reason: impl serde::Serialize) -> Option<String> {
     Some(serde_json::to_value(reason).ok()?.as_str()?.to_owned())
 }

@@ -1,3 +1,4 @@
+from collections.abc import Sequence
 from os import PathLike
 from typing import final
 
@@ -11,6 +12,8 @@ __all__ = [
     "NotReadyError",
     "QleaseError",
     "RejectedError",
+    "Surroundings",
+    "UntrustedNeighbour",
     "Verdict",
 ]
 
@@ -42,6 +45,24 @@ class Verdict:
     def __bool__(self) -> bool: ...
 
 @final
+class UntrustedNeighbour:
+    @property
+    def robot_id(self) -> str | None: ...
+    @property
+    def reason(self) -> str: ...
+
+@final
+class Surroundings:
+    @property
+    def speed_limit_m_s(self) -> float: ...
+    @property
+    def untrusted(self) -> list[UntrustedNeighbour]: ...
+    @property
+    def valid_until(self) -> float: ...
+    @property
+    def reason(self) -> str | None: ...
+
+@final
 class Admission:
     @property
     def robot_id(self) -> str: ...
@@ -51,6 +72,11 @@ class Admission:
 @final
 class Client:
     def __new__(cls, socket_path: str | PathLike[str]) -> Client: ...
+    @property
+    def conservative_speed_m_s(self) -> float: ...
+    def check_surroundings(
+        self, zone: str, neighbours: Sequence[str | None], approaching: Sequence[str] = ...
+    ) -> Surroundings: ...
     def get_motion(self) -> Motion: ...
     def check_peer(self, robot_id: str, zone: int) -> Verdict: ...
     def begin_contact(self, robot_id: str, address: str | None = None) -> None: ...

@@ -43,6 +43,7 @@ mod simulated_signature;
 pub mod status;
 pub mod time;
 pub mod timing;
+pub mod zone_names;
 
 pub use attestation::{Attestation, AttestationStatement, VerifiedAttestation};
 pub use bundle::{ReplicaKeys, TrustBundle};

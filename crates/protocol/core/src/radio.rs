@@ -30,6 +30,9 @@ use crate::{
 
 /// The largest UDP payload in bytes, which fits the IPv6 minimum MTU.
 pub const DATAGRAM_SIZE_MAX: usize = 1200;
+/// The IP traffic class of all datagrams: DSCP CS5, for signalling. RFC 8325 maps it to the video
+/// access category of Wi-Fi, so that a renewal does not queue behind a map download.
+pub const IP_TRAFFIC_CLASS: u32 = 40 << 2;
 /// The most grant indexes in a [`Hint`].
 pub const HINT_INDEX_COUNT_MAX: usize = 16;
 

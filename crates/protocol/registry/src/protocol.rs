@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::directory::GatewayDirectory;
+use qlease_core::zone_names::ZoneTable;
 use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, Signature, SiteId, WallTime};
 use serde::Serialize;
 
@@ -45,6 +46,14 @@ pub enum Request {
         /// The version of which the client holds this replica's signature, or 0.
         known_version: u64,
     },
+    /// The response is `ZoneTable`. A gateway asks with its own key. A replica of the previous release
+    /// closes the connection.
+    GetZoneTable {
+        /// The gateway's site.
+        site: SiteId,
+        /// The fewest zones of a table that is new to the gateway.
+        zone_count_min: u16,
+    },
 }
 
 /// A message from a replica.
@@ -81,6 +90,8 @@ pub enum Response {
     Subscriptions(BTreeSet<(SiteId, Digest)>),
     /// The gateway directory with the replica's signature, if it is newer than the known version.
     SignedDirectory(Option<(GatewayDirectory, Signature)>),
+    /// The site's zones with this replica's signature, unless they are too few or not the caller's.
+    ZoneTable(Option<ZoneTable>),
 }
 
 /// One replica's unverified view of itself and its peers.

@@ -15,3 +15,4 @@ mod retirement;
 mod robots;
 mod runbook;
 mod sim;
+mod surroundings;

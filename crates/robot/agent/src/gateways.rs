@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_config::HostAddress;
 use qlease_core::MonotonicTime;
+use qlease_core::radio::IP_TRAFFIC_CLASS;
 use qlease_resolver::{ResolveError, poll_host, resolve_host};
 use qlease_robot::{GATEWAY_COUNT_MAX, Robot};
 use socket2::{Domain, Socket, Type};
@@ -154,7 +155,9 @@ pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
+        socket.set_tclass_v6(IP_TRAFFIC_CLASS)?;
     }
+    socket.set_tos_v4(IP_TRAFFIC_CLASS)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
 }

@@ -5,14 +5,12 @@
 //!
 //! ```no_run
 //! use qlease_agent::AgentClient;
-//! use qlease_core::ZoneId;
 //!
 //! let client = AgentClient::connect("/run/qlease/agent.sock")?;
-//! client.begin_contact(&"robot-17".parse()?, None)?;
 //!
-//! // In the control loop. Neither call waits for the agent.
-//! let speed_limit_m_s = client.get_motion().speed_limit_m_s.unwrap_or(f64::INFINITY);
-//! let is_trusted = client.check_peer("robot-17", ZoneId(0)).is_trusted();
+//! // In the control loop. `None` is an unidentified neighbour, and robot-9 is approaching.
+//! let surroundings = client.check_surroundings("dock", &[Some("robot-17"), None], &["robot-9"])?;
+//! let speed_limit_m_s = surroundings.speed_limit_m_s.unwrap_or(f64::INFINITY);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
@@ -24,6 +22,7 @@ mod probe;
 pub mod protocol;
 mod startup;
 mod store;
+mod surroundings;
 mod verifier;
 
 pub use client::{AgentClient, ClientError, Connection};

@@ -10,6 +10,11 @@ use qlease_robot::peer::MessageAuthenticator;
 use qlease_robot::{ConservativeReason, DistrustReason, Verdict};
 use serde::{Deserialize, Serialize};
 
+pub use crate::surroundings::{
+    LimitReason, NeighbourReason, SENSED_ROBOT_COUNT_MAX, Surroundings, UntrustedNeighbour,
+    ZoneState,
+};
+
 /// The version in [`Greeting`]. Adding a method, or a field to a response, does not change it.
 pub const PROTOCOL_VERSION: u32 = 1;
 
@@ -40,6 +45,15 @@ pub enum Request {
     EndContact { robot_id: RobotId },
     /// Asks for the [`Response::Verdict`] of `robot_id` in `zone`.
     CheckPeer { robot_id: RobotId, zone: ZoneId },
+    /// Asks for [`Response::Surroundings`] in the zone called `zone`, beside `neighbours`, where null
+    /// is an unidentified robot. The agent keeps contacts with them and with `approaching`, whichever
+    /// connection asks.
+    CheckSurroundings {
+        zone: String,
+        neighbours: Vec<Option<RobotId>>,
+        #[serde(default)]
+        approaching: Vec<RobotId>,
+    },
     /// Asks for the [`Response::Authenticator`] of `payload` for the receiver `robot_id`.
     AuthenticateMessage {
         robot_id: RobotId,
@@ -71,6 +85,8 @@ pub enum Response {
     Ok,
     /// The motion mode.
     Motion(Motion),
+    /// The speed limit and the untrusted neighbours.
+    Surroundings(Surroundings),
     /// Diagnostic values.
     Status(Status),
     /// The robot's newest self-contained lease.
@@ -188,6 +204,11 @@ pub struct Update {
     pub motion: Motion,
     /// The new state of each changed contact. An ended contact has the reason `no_contact`.
     pub peers: BTreeMap<RobotId, PeerState>,
+    /// The robot's zones and their names, if they changed. Older agents omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zones: Option<ZoneState>,
+    /// Replaces the value in [`Greeting`]. Older agents omit it.
+    pub conservative_speed_m_s: Option<f64>,
 }
 
 /// The verdicts of one contact for all zones.
@@ -275,7 +296,7 @@ impl RequestError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
-    /// The request is malformed, too large, or names the robot itself as a peer.
+    /// The request is malformed, too large, or names an unknown zone or the robot itself as a peer.
     InvalidRequest,
     /// The limit of contacts or connections is reached.
     LimitReached,

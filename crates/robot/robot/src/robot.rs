@@ -9,7 +9,7 @@ use qlease_core::radio::{GatewayMessage, Hint};
 use qlease_core::session::is_session_datagram;
 use qlease_core::status::{StatusReply, is_status_datagram};
 use qlease_core::{
-    ClockReading, Digest, Grant, Lease, MonotonicTime, RobotId, SiteVersion, TrustBundle,
+    ClockReading, Digest, Grant, Lease, MonotonicTime, RobotId, SiteId, SiteVersion, TrustBundle,
 };
 
 use crate::config::check_gateway_limit;
@@ -222,6 +222,16 @@ impl Robot {
     /// Returns when the next scheduled renewal is due. Later ones follow at the renewal interval.
     pub fn get_next_renewal_time(&self) -> MonotonicTime {
         self.renewal.get_next_renewal_time()
+    }
+
+    /// Returns the site whose leases the robot accepts.
+    pub fn get_site_id(&self) -> SiteId {
+        self.renewal.channel.site
+    }
+
+    /// Iterates over the addresses of the gateways.
+    pub fn iter_gateways(&self) -> impl Iterator<Item = SocketAddr> {
+        self.renewal.channel.links.iter().map(|link| link.address)
     }
 
     /// Returns the newest certified version of the site.

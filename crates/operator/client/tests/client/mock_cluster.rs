@@ -181,7 +181,12 @@ impl ClusterState {
             (_, Request::Query(query)) => self.answer_query(behaviour, caller, &query),
             (_, Request::GetStatus) => Response::Status(ReplicaStatus::default()),
             (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
-            (_, Request::GetOperatorKeys | Request::SignDirectory { .. }) => {
+            (
+                _,
+                Request::GetOperatorKeys
+                | Request::GetZoneTable { .. }
+                | Request::SignDirectory { .. },
+            ) => {
                 unreachable!("only gateways send this request")
             }
             (_, Request::GetEpochChanges { after }) => {

@@ -108,8 +108,12 @@ impl Connection {
         Ok((update, self.reader.get_ref().try_clone()?))
     }
 
-    pub(super) fn read_update(&mut self) -> Result<Update, ClientError> {
-        expect_update(self.read_response()?)
+    /// Returns the next update, or `None` for the response to a `check_surroundings` request.
+    pub(super) fn read_update(&mut self) -> Result<Option<Update>, ClientError> {
+        match self.read_response() {
+            Ok(Response::Surroundings(_)) | Err(ClientError::Refused(_)) => Ok(None),
+            result => expect_update(result?).map(Some),
+        }
     }
 
     fn read_response(&mut self) -> Result<Response, ClientError> {

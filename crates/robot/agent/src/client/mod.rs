@@ -5,6 +5,7 @@
 //! wait for the agent and never outlive a deadline.
 
 mod connection;
+mod sensed_robots;
 mod session;
 mod subscription;
 
@@ -17,10 +18,11 @@ use qlease_robot::Verdict;
 use qlease_robot::peer::MessageAuthenticator;
 
 pub use self::connection::{ClientError, Connection};
+use self::sensed_robots::SensedRobots;
 use self::session::ApplicationSession;
 use self::subscription::Subscription;
 use crate::protocol::{
-    ErrorCode, Motion, Request, RequestError, Response, Status, check_payload_size,
+    ErrorCode, Motion, Request, RequestError, Response, Status, Surroundings, check_payload_size,
 };
 
 /// A thread-safe client of one agent. It reconnects after a restart of the agent and begins its
@@ -40,6 +42,37 @@ impl AgentClient {
             subscription: Subscription::start(socket_path, Arc::clone(&session))?,
             session,
         })
+    }
+
+    /// Returns how fast the robot may move in the zone called `zone` beside `neighbours`, where
+    /// `None` is an unidentified robot. It never waits for the agent: a dead or frozen agent gives
+    /// the conservative speed, not an error.
+    ///
+    /// The agent keeps a contact with each robot for as long as calls name it. Those in
+    /// `approaching` are authenticated with spare airtime, and do not affect the result.
+    ///
+    /// # Errors
+    ///
+    /// If `zone` is unknown, an ID is malformed, or there are more than
+    /// [`SENSED_ROBOT_COUNT_MAX`](crate::protocol::SENSED_ROBOT_COUNT_MAX) robots. The caller then
+    /// applies [`Self::get_conservative_speed_m_s`].
+    pub fn check_surroundings(
+        &self,
+        zone: &str,
+        neighbours: &[Option<&str>],
+        approaching: &[&str],
+    ) -> Result<Surroundings, ClientError> {
+        let robots = SensedRobots::parse(zone, neighbours, approaching)?;
+        Ok(self.subscription.check_surroundings(robots)?)
+    }
+
+    /// Returns the agent's conservative speed, without waiting for the agent. It is never zero.
+    #[inline]
+    pub fn get_conservative_speed_m_s(&self) -> f64 {
+        self.subscription
+            .read_mirror()
+            .greeting
+            .conservative_speed_m_s
     }
 
     /// Returns the motion mode now, without waiting for the agent.

@@ -9,12 +9,16 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use qlease_clock::read_monotonic_time;
-use qlease_core::{RobotId, ZoneId};
+use qlease_core::{MonotonicTime, RobotId, ZoneId};
 use qlease_robot::{DistrustReason, Verdict};
 
+use super::sensed_robots::{SensedRobotSender, SensedRobots};
 use super::session::ApplicationSession;
 use super::{ClientError, Connection, lock_mutex};
-use crate::protocol::{Mode, Motion, MotionReason, PeerState, Update};
+use crate::protocol::{
+    Greeting, Mode, Motion, MotionReason, PeerState, RequestError, Surroundings, Update, ZoneState,
+};
+use crate::surroundings::CheckContext;
 
 /// The time between attempts to reach a stopped agent: one cycle of a 10 Hz control loop.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,18 +26,22 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 /// The agent's last answers. Each is used only before its deadline.
 #[derive(Debug)]
 pub(super) struct Mirror {
+    pub(super) greeting: Greeting,
     motion: Motion,
-    fallback_motion: Motion,
+    zones: ZoneState,
     peers: HashMap<RobotId, PeerState>,
 }
 
 impl Mirror {
     #[inline]
     pub(super) fn get_motion(&self) -> Motion {
-        let is_expired =
-            self.motion.mode == Mode::Normal && read_monotonic_time() >= self.motion.valid_until_us;
-        if is_expired {
-            self.fallback_motion
+        self.get_motion_at(read_monotonic_time())
+    }
+
+    #[inline]
+    fn get_motion_at(&self, now: MonotonicTime) -> Motion {
+        if self.motion.mode == Mode::Normal && now >= self.motion.valid_until_us {
+            self.create_fallback_motion()
         } else {
             self.motion
         }
@@ -47,15 +55,28 @@ impl Mirror {
         }
     }
 
+    fn create_fallback_motion(&self) -> Motion {
+        Motion::create_conservative(
+            self.greeting.conservative_speed_m_s,
+            MotionReason::AgentUnavailable,
+        )
+    }
+
     fn apply_update(&mut self, update: Update) {
         self.motion = update.motion;
+        if let Some(speed_m_s) = update.conservative_speed_m_s {
+            self.greeting.conservative_speed_m_s = speed_m_s;
+        }
+        if let Some(zones) = update.zones {
+            self.zones = zones;
+        }
         self.peers.extend(update.peers);
         self.peers
             .retain(|_, peer| peer.reason != DistrustReason::NoContact);
     }
 
     fn discard_answers(&mut self) {
-        self.motion = self.fallback_motion;
+        self.motion = self.create_fallback_motion();
         self.peers.clear();
     }
 }
@@ -71,6 +92,7 @@ struct Shared {
     mirror: RwLock<Mirror>,
     /// The stream that the thread reads. `None` tells the thread to exit.
     stream: Mutex<Option<UnixStream>>,
+    sender: Mutex<SensedRobotSender>,
     session: Arc<Mutex<ApplicationSession>>,
     socket_path: PathBuf,
 }
@@ -84,6 +106,7 @@ impl Subscription {
         let shared = Arc::new(Shared {
             mirror: RwLock::new(mirror),
             stream: Mutex::new(Some(stream)),
+            sender: Mutex::default(),
             session,
             socket_path,
         });
@@ -97,6 +120,31 @@ impl Subscription {
             shared,
             thread: Some(thread),
         })
+    }
+
+    pub(super) fn check_surroundings(
+        &self,
+        robots: SensedRobots,
+    ) -> Result<Surroundings, RequestError> {
+        let mirror = self.read_mirror();
+        let now = read_monotonic_time();
+        let context = CheckContext {
+            now,
+            own_id: &mirror.greeting.robot_id,
+            conservative_speed_m_s: mirror.greeting.conservative_speed_m_s,
+            motion: mirror.get_motion_at(now),
+            zones: &mirror.zones,
+        };
+        let result =
+            context.check_surroundings(robots.zone, &robots.neighbours, |id| mirror.peers.get(id));
+        drop(mirror);
+        // An unknown zone is sent too, because that makes the agent look for new zones.
+        if let Ok(mut sender) = self.shared.sender.try_lock()
+            && let Ok(Some(stream)) = self.shared.stream.try_lock().as_deref()
+        {
+            sender.send_robots(now, stream, robots);
+        }
+        result
     }
 
     #[inline]
@@ -125,6 +173,10 @@ impl Shared {
         let mut next_connection = Some(first_connection);
         while let Some(mut connection) = next_connection {
             while let Ok(update) = connection.read_update() {
+                let Some(update) = update else {
+                    lock_mutex(&self.sender).is_response_pending = false;
+                    continue;
+                };
                 self.write_mirror().apply_update(update);
                 // A request timeout closes the session and so ends its contacts. A thread that
                 // holds the lock restores them itself, and a failure is retried at the next update.
@@ -145,6 +197,7 @@ impl Shared {
                 continue;
             };
             *lock_mutex(&self.stream).as_mut()? = stream;
+            *lock_mutex(&self.sender) = SensedRobotSender::default();
             let mut session = lock_mutex(&self.session);
             session.close_connection();
             *self.write_mirror() = mirror;
@@ -162,13 +215,12 @@ impl Shared {
 fn open_subscription(socket_path: &Path) -> Result<(Connection, UnixStream, Mirror), ClientError> {
     let (mut connection, greeting) = Connection::open(socket_path)?;
     let (update, stream) = connection.start_subscription()?;
-    let mirror = Mirror {
+    let mut mirror = Mirror {
         motion: update.motion,
-        fallback_motion: Motion::create_conservative(
-            greeting.conservative_speed_m_s,
-            MotionReason::AgentUnavailable,
-        ),
-        peers: update.peers.into_iter().collect(),
+        greeting,
+        zones: ZoneState::default(),
+        peers: HashMap::new(),
     };
+    mirror.apply_update(update);
     Ok((connection, stream, mirror))
 }

@@ -1,20 +1,26 @@
 //! The agent's state, and its answers to requests.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use qlease_core::{ClockReading, MonotonicTime};
+use qlease_core::zone_names::ZoneDatagram;
+use qlease_core::{ClockReading, MonotonicTime, RobotId, ZoneId};
 use qlease_robot::peer::{ContactError, MessageAuthenticator, MessageError};
-use qlease_robot::{Event, Robot, Transmit, Verdict};
+use qlease_robot::{DatagramError, Event, Robot, TrafficClass, Transmit, Verdict};
 use tokio::sync::{Notify, watch};
 
 use super::contacts::{ConnectionId, Contacts};
 use super::motion::MotionReporter;
+use super::sensed_contacts::SensedContacts;
+use super::zone_names::{RobotState, ZoneNames};
 use crate::AgentConfig;
 use crate::protocol::{
     ErrorCode, Greeting, Motion, PROTOCOL_VERSION, Request, RequestError, Response, Status, Update,
     check_payload_size,
 };
+use crate::store::generate_seed;
+use crate::surroundings::{CheckContext, Surroundings, ZoneState, validate_arguments};
 
 /// The agent as the UDP task and the connection tasks share it.
 pub(super) struct SharedAgent {
@@ -34,6 +40,8 @@ impl SharedAgent {
         let state = watch::Sender::new(Arc::new(Update {
             motion,
             peers: BTreeMap::new(),
+            zones: None,
+            conservative_speed_m_s: None,
         }));
         Self {
             greeting: Greeting {
@@ -46,9 +54,12 @@ impl SharedAgent {
             epoch_changed: Notify::new(),
             agent: Mutex::new(Agent {
                 storage_error: None,
+                conservative_speed_m_s: config.robot.conservative_speed_m_s,
                 robot,
                 state,
                 contacts: Contacts::default(),
+                sensed_contacts: SensedContacts::default(),
+                zone_names: ZoneNames::new(generate_seed()),
                 reporter,
             }),
         }
@@ -102,6 +113,22 @@ impl SharedAgent {
                 .build_state(robot, now, &robot_id)
                 .check_zone(now, zone)
                 .into()),
+            Request::CheckSurroundings {
+                zone,
+                neighbours,
+                approaching,
+            } => {
+                self.contacts_changed.notify_one();
+                agent
+                    .check_surroundings(
+                        now,
+                        &self.greeting.robot_id,
+                        &zone,
+                        &neighbours,
+                        &approaching,
+                    )
+                    .map(Response::Surroundings)
+            }
             Request::AuthenticateMessage { robot_id, payload } => {
                 check_payload_size(&payload)?;
                 let handle = contacts.get_handle(&robot_id).map_err(MessageError::from);
@@ -159,7 +186,10 @@ pub(super) struct Agent {
     /// The whole state, from which each subscriber derives its own updates.
     pub(super) state: watch::Sender<Arc<Update>>,
     pub(super) storage_error: Option<String>,
+    pub(super) conservative_speed_m_s: f64,
     contacts: Contacts,
+    sensed_contacts: SensedContacts,
+    zone_names: ZoneNames,
     reporter: MotionReporter,
 }
 
@@ -171,6 +201,21 @@ pub(super) struct Outputs {
 }
 
 impl Agent {
+    pub(super) fn handle_datagram(
+        &mut self,
+        now: ClockReading,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DatagramError> {
+        if !ZoneDatagram::matches_type(datagram) {
+            return self.robot.handle_datagram(now, source, datagram);
+        }
+        let robot = RobotState::new(&self.robot, now.monotonic);
+        self.zone_names
+            .handle_datagram(now.monotonic, &robot, datagram);
+        Ok(())
+    }
+
     /// Does the work that is due, and publishes the resulting state.
     pub(super) fn advance_time(&mut self, clocks: ClockReading) -> Outputs {
         let now = clocks.monotonic;
@@ -193,16 +238,26 @@ impl Agent {
                 _ => {}
             }
         }
+        self.sensed_contacts
+            .end_expired_contacts(&mut self.contacts, &mut self.robot, now);
+        let zone_request = self
+            .zone_names
+            .poll_request(now, &RobotState::new(&self.robot, now));
+        let zone_request = zone_request.map(|(destination, payload)| Transmit {
+            destination,
+            payload,
+            class: TrafficClass::Control,
+        });
         let discovery_timeout = self.contacts.advance_discovery(&mut self.robot, now);
         self.reporter
             .record_mode(now, self.robot.get_motion_mode(now));
         let state = self.build_state(now);
         // An expiry is a change too, and has a more precise reason than a client can infer.
-        let deadlines = state
-            .peers
-            .values()
-            .map(|peer| peer.valid_until_us)
-            .chain([state.motion.valid_until_us, discovery_timeout]);
+        let deadlines = state.peers.values().map(|peer| peer.valid_until_us).chain([
+            state.motion.valid_until_us,
+            discovery_timeout,
+            self.zone_names.poll_timeout(),
+        ]);
         let timeout = deadlines
             .filter(|&deadline| deadline > now)
             .fold(self.robot.poll_timeout(), Ord::min);
@@ -210,9 +265,62 @@ impl Agent {
             self.state.send_replace(Arc::new(state));
         }
         Outputs {
-            transmits: std::iter::from_fn(|| self.robot.poll_transmit()).collect(),
+            transmits: std::iter::from_fn(|| self.robot.poll_transmit())
+                .chain(zone_request)
+                .collect(),
             has_new_epoch,
             timeout,
+        }
+    }
+
+    fn check_surroundings(
+        &mut self,
+        now: MonotonicTime,
+        own_id: &RobotId,
+        zone: &str,
+        neighbours: &[Option<RobotId>],
+        approaching: &[RobotId],
+    ) -> Result<Surroundings, RequestError> {
+        validate_arguments(zone, neighbours.len() + approaching.len())?;
+        let is_peer = |robot_id: &&RobotId| *robot_id != own_id;
+        self.sensed_contacts.update_contacts(
+            &mut self.contacts,
+            &mut self.robot,
+            now,
+            neighbours.iter().flatten().filter(is_peer),
+            approaching.iter().filter(is_peer),
+        );
+        let peers = self.contacts.build_states(&self.robot, now);
+        let context = CheckContext {
+            now,
+            own_id,
+            conservative_speed_m_s: self.conservative_speed_m_s,
+            motion: self.get_motion(now),
+            zones: &self.build_zone_state(),
+        };
+        context
+            .check_surroundings(zone, neighbours, |robot_id| peers.get(robot_id))
+            .inspect_err(|_| self.zone_names.request_refresh(now))
+    }
+
+    fn list_admitted_zones(&self) -> Vec<ZoneId> {
+        Vec::from_iter(
+            self.robot
+                .get_grant()
+                .iter()
+                .flat_map(|grant| grant.zones.iter()),
+        )
+    }
+
+    fn build_zone_state(&self) -> ZoneState {
+        let (cluster, site) = (
+            self.robot.get_trust_bundle().cluster,
+            self.robot.get_site_id(),
+        );
+        ZoneState {
+            admitted: self.list_admitted_zones(),
+            name_hashes: self.zone_names.get_name_hashes(cluster, site).cloned(),
+            observe_only: self.reporter.is_observe_only,
         }
     }
 
@@ -225,22 +333,19 @@ impl Agent {
         Update {
             motion: self.get_motion(now),
             peers: self.contacts.build_states(&self.robot, now),
+            zones: Some(self.build_zone_state()),
+            conservative_speed_m_s: Some(self.conservative_speed_m_s),
         }
     }
 
     fn build_status(&self, now: MonotonicTime) -> Status {
-        let Update { motion, peers } = self.build_state(now);
+        let Update { motion, peers, .. } = self.build_state(now);
         Status {
             motion,
             observe_only: self.reporter.is_observe_only,
             epoch: self.robot.get_trust_bundle().epoch,
             site_version: self.robot.get_site_version(),
-            zones: self
-                .robot
-                .get_grant()
-                .iter()
-                .flat_map(|grant| grant.zones.iter())
-                .collect(),
+            zones: self.list_admitted_zones(),
             slowdown_count: self.reporter.slowdown_count,
             slowdown_duration_ms: self.reporter.slowdown_duration.as_millis() as u64,
             key_exchange_count: self.robot.get_peer_statistics().key_exchange_count,

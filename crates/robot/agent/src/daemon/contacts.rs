@@ -18,6 +18,9 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
 /// gateway that the robot does not renew through answers the first request with a cookie.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Replaces [`DISCOVERY_INTERVAL`] for an approaching robot, whose contact may be waiting for airtime.
+const EARLY_DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+
 /// Identifies a client connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ConnectionId(pub(super) u64);
@@ -40,6 +43,10 @@ struct Contact {
 struct Discovery {
     due_at: MonotonicTime,
     retry_interval: Duration,
+    /// Whether the robot is only approaching.
+    is_early: bool,
+    /// The address that is being tried.
+    address: Option<SocketAddr>,
     /// Each with the index of the gateway that reported it.
     candidates: VecDeque<(usize, SocketAddr)>,
 }
@@ -53,18 +60,42 @@ impl Contacts {
         robot_id: RobotId,
         address: Option<SocketAddr>,
     ) -> Result<(), ContactError> {
-        if self.0.len() == CONTACT_COUNT_MAX && !self.0.contains_key(&robot_id) {
-            return Err(ContactError::TooManyContacts);
-        }
+        self.check_capacity(&robot_id)?;
         let handle = address
             .map(|address| robot.begin_contact(now, &robot_id, address))
             .transpose()?;
-        let contact = self.0.entry(robot_id).or_default();
+        let contact = self.0.entry(robot_id.clone()).or_default();
         contact.owners.insert(owner);
         if handle.is_some() {
             (contact.handle, contact.discovery) = (handle, None);
         } else {
-            contact.discovery.get_or_insert_default();
+            contact
+                .discovery
+                .get_or_insert_default()
+                .promote_contact(robot, now, &robot_id);
+        }
+        Ok(())
+    }
+
+    /// Begins a contact that uses only spare airtime until [`Self::begin_contact`] is called for it.
+    pub(super) fn begin_early_contact(
+        &mut self,
+        owner: ConnectionId,
+        robot_id: RobotId,
+    ) -> Result<(), ContactError> {
+        self.check_capacity(&robot_id)?;
+        let contact = self.0.entry(robot_id).or_default();
+        if contact.owners.is_empty() {
+            contact.discovery.get_or_insert_default().is_early = true;
+        }
+        contact.owners.insert(owner);
+        Ok(())
+    }
+
+    /// Checks that the contact with `robot_id` exists or can begin.
+    pub(super) fn check_capacity(&self, robot_id: &RobotId) -> Result<(), ContactError> {
+        if self.0.len() == CONTACT_COUNT_MAX && !self.0.contains_key(robot_id) {
+            return Err(ContactError::TooManyContacts);
         }
         Ok(())
     }
@@ -199,6 +230,16 @@ impl Discovery {
         }
     }
 
+    /// Gives the contact with an approaching robot that has arrived its full priority.
+    fn promote_contact(&mut self, robot: &mut Robot, now: MonotonicTime, robot_id: &RobotId) {
+        if std::mem::take(&mut self.is_early)
+            && let Some(address) = self.address
+        {
+            self.due_at = self.due_at.min(now + DISCOVERY_INTERVAL);
+            robot.begin_contact(now, robot_id, address).ok();
+        }
+    }
+
     fn try_next_address(
         &mut self,
         robot: &mut Robot,
@@ -206,6 +247,11 @@ impl Discovery {
         robot_id: &RobotId,
     ) -> Option<PeerHandle> {
         let (_, address) = self.candidates.pop_front()?;
+        self.address = Some(address);
+        if self.is_early {
+            self.due_at = now + EARLY_DISCOVERY_INTERVAL;
+            return robot.begin_early_contact(now, robot_id, address).ok();
+        }
         self.due_at = now + DISCOVERY_INTERVAL;
         // The robot ID and the contact count were checked when the contact began.
         robot.begin_contact(now, robot_id, address).ok()

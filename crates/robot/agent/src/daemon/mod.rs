@@ -3,8 +3,10 @@
 mod agent;
 mod contacts;
 mod motion;
+mod sensed_contacts;
 mod server;
 mod storage;
+mod zone_names;
 
 use std::io;
 use std::net::SocketAddr;
@@ -140,9 +142,9 @@ async fn drive_robot(agent: &SharedAgent, socket: &UdpSocket, mut resolver: Gate
             () = tokio::time::sleep(sleep_duration.min(SLEEP_DURATION_MAX)) => {}
             () = agent.contacts_changed.notified() => {}
             Ok((size, source)) = socket.recv_from(&mut buffer) => {
-                let (robot, now) = (&mut agent.lock().robot, read_clocks());
-                robot.handle_clock_slew(read_slew_offset_us());
-                if let Err(error) = robot.handle_datagram(now, source, &buffer[..size]) {
+                let (mut agent, now) = (agent.lock(), read_clocks());
+                agent.robot.handle_clock_slew(read_slew_offset_us());
+                if let Err(error) = agent.handle_datagram(now, source, &buffer[..size]) {
                     tracing::debug!(%source, %error, "dropped a datagram");
                 }
             }

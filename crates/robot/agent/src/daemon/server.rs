@@ -146,7 +146,12 @@ fn compute_changes(previous: &Update, current: &Update) -> Update {
         .map(|(robot_id, peer)| (robot_id.clone(), peer.clone()));
     Update {
         motion: current.motion,
+        conservative_speed_m_s: current.conservative_speed_m_s,
         peers: ended.chain(changed).collect(),
+        zones: current
+            .zones
+            .clone()
+            .filter(|_| current.zones != previous.zones),
     }
 }
 

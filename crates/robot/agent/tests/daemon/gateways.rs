@@ -87,3 +87,9 @@ async fn probe_names_the_failure_of_each_gateway() {
     );
     assert!(errors[2].to_string().contains("IP version"), "{errors:?}");
 }
+
+#[test]
+fn socket_marks_datagrams_as_signalling() {
+    let socket = qlease_agent::bind_udp_socket(([127, 0, 0, 1], 0).into()).unwrap();
+    assert_eq!(socket2::SockRef::from(&socket).tos_v4().unwrap(), 0xa0);
+}

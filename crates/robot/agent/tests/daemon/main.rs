@@ -4,3 +4,4 @@ mod fixture;
 mod gateways;
 mod socket;
 mod startup;
+mod surroundings;

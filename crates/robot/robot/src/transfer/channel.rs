@@ -25,7 +25,7 @@ pub(super) const REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(250);
 /// The robot's links to all of its gateways.
 #[derive(Debug)]
 pub(crate) struct Channel {
-    site: SiteId,
+    pub(crate) site: SiteId,
     /// The epoch that requests name.
     pub(crate) epoch: Epoch,
     pub(crate) links: Vec<GatewayLink>,

@@ -8,6 +8,7 @@ mod probe;
 mod socket;
 mod status_server;
 mod worker;
+mod zone_names;
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,6 +30,7 @@ use self::operator_keys::OperatorKeys;
 pub use self::probe::{ProbeError, probe_feed};
 pub use self::socket::{BatchSocket, bind_sockets, check_buffer_sizes};
 use self::worker::WorkerHandle;
+use self::zone_names::{ZoneNames, follow_replica};
 use crate::NotReady;
 use crate::catalog::Catalog;
 use crate::responder::Responder;
@@ -98,6 +100,7 @@ fn read_files(config: &GatewayConfig) -> Result<(TrustBundle, Identity), Runtime
 struct Shared {
     catalog: RwLock<Catalog>,
     status_table: Arc<Mutex<StatusTable>>,
+    zone_names: ZoneNames,
     metrics: Metrics,
 }
 
@@ -136,6 +139,7 @@ impl Server {
         let shared = Arc::new(Shared {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
             status_table: Arc::new(Mutex::new(StatusTable::new(seed))),
+            zone_names: ZoneNames::default(),
             metrics: Metrics::new(&mut registry),
         });
         if let Some(address) = config.monitoring_address {
@@ -170,6 +174,17 @@ impl Server {
             shared.clone(),
             OperatorKeys::new(config.replica_addresses.clone(), identity.clone()),
         ));
+        for (id, address) in bundle
+            .iter_replica_ids()
+            .zip(config.replica_addresses.clone())
+        {
+            tasks.spawn(follow_replica(
+                shared.clone(),
+                id,
+                address,
+                identity.clone(),
+            ));
+        }
         let endpoints = config
             .replica_addresses
             .iter()

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qlease_config::HostAddress;
-use qlease_core::{Digest, MonotonicTime, TrustBundle, codec};
+use qlease_core::{Digest, MonotonicTime, ReplicaKeys, TrustBundle, codec};
 use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
 use qlease_registry::limits::OPERATOR_COUNT_MAX;
 use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
@@ -71,12 +71,7 @@ impl OperatorKeys {
     async fn fetch_answers(&self, bundle: &TrustBundle) -> Vec<BTreeSet<Digest>> {
         let mut tasks = JoinSet::new();
         for (address, keys) in self.replica_addresses.iter().zip(&bundle.replicas) {
-            let endpoint = Endpoint {
-                address: address.to_string(),
-                protocol: Protocol::Client,
-                server_key: ServerKey::Pinned(keys.identity_key.clone()),
-                identity: Some(self.identity.clone()),
-            };
+            let endpoint = create_client_endpoint(address, keys, &self.identity);
             tasks.spawn(tokio::time::timeout(FETCH_TIMEOUT, fetch_answer(endpoint)));
         }
         let mut answers = Vec::new();
@@ -88,6 +83,20 @@ impl OperatorKeys {
             }
         }
         answers
+    }
+}
+
+/// Describes a connection to the client protocol of the replica that has `keys`.
+pub(super) fn create_client_endpoint(
+    address: &HostAddress,
+    keys: &ReplicaKeys,
+    identity: &Identity,
+) -> Endpoint {
+    Endpoint {
+        address: address.to_string(),
+        protocol: Protocol::Client,
+        server_key: ServerKey::Pinned(keys.identity_key.clone()),
+        identity: Some(identity.clone()),
     }
 }
 

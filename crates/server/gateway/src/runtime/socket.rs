@@ -10,7 +10,7 @@ use nix::sys::socket::{
     setsockopt, sockopt,
 };
 use qlease_config::UdpConfig;
-use qlease_core::radio::DATAGRAM_SIZE_MAX;
+use qlease_core::radio::{DATAGRAM_SIZE_MAX, IP_TRAFFIC_CLASS};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use super::packet_info::{PacketInfo, allocate_control_buffer, find_local_ip, request_local_ips};
@@ -38,6 +38,10 @@ pub fn bind_sockets(mut address: SocketAddr, socket_count: usize) -> io::Result<
         socket.set_reuse_port(socket_count > 1)?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
+        socket.set_tos_v4(IP_TRAFFIC_CLASS)?;
+        if address.is_ipv6() {
+            socket.set_tclass_v6(IP_TRAFFIC_CLASS)?;
+        }
         request_local_ips(&socket, address)?;
         socket.bind(&address.into())?;
         let socket = UdpSocket::from(socket);
@@ -240,6 +244,12 @@ mod tests {
             .remove(0);
         let address = socket.local_addr().unwrap();
         (BatchSocket::new(socket, config), address)
+    }
+
+    #[test]
+    fn socket_marks_datagrams_as_signalling() {
+        let (BatchSocket { socket, .. }, _) = create_socket(&UdpConfig::default());
+        assert_eq!(SockRef::from(&socket).tos_v4().unwrap(), 0xa0);
     }
 
     #[test]

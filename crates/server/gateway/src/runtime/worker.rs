@@ -11,6 +11,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use qlease_clock::read_monotonic_time;
 use qlease_config::UdpConfig;
+use qlease_core::zone_names::ZoneDatagram;
 use qlease_core::{MonotonicTime, TimeNonce};
 use tokio::sync::{mpsc, oneshot};
 
@@ -102,10 +103,14 @@ impl Worker {
         let catalog = self.shared.catalog.read();
         let now = read_monotonic_time();
         for (source, datagram) in datagrams {
-            counts[self
-                .responder
-                .handle_datagram(now, &catalog, source, datagram, &mut self.outbox)
-                as usize] += 1;
+            let (names, outbox) = (&self.shared.zone_names, &mut self.outbox);
+            let outcome = if ZoneDatagram::matches_type(datagram) {
+                names.handle_datagram(source, datagram, outbox)
+            } else {
+                self.responder
+                    .handle_datagram(now, &catalog, source, datagram, outbox)
+            };
+            counts[outcome as usize] += 1;
         }
         self.responder
             .handle_timeout(now, &catalog, &mut self.outbox);

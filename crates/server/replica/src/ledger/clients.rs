@@ -13,7 +13,7 @@ use qlease_registry::{
 use super::activation::check_activation;
 use super::context::Context;
 use super::epochs::Epochs;
-use super::gateways::{Gateways, has_gateway_access};
+use super::gateways::{Gateways, has_gateway_access, sign_zone_table};
 use super::mempool::Mempool;
 use super::peers::Peers;
 use super::phase::Phase;
@@ -69,6 +69,14 @@ impl Clients {
                     .events
                     .push_back(LedgerEvent::Forward(requester.create_response(response)));
                 None
+            }
+            Request::GetZoneTable {
+                site,
+                zone_count_min,
+            } => {
+                let (options, phase) = (&scope.context.options, scope.phase);
+                let table = sign_zone_table(options, phase, &caller, site, zone_count_min);
+                Some(Response::ZoneTable(table))
             }
             Request::GetOperatorKeys if has_gateway_access(scope.phase, &caller) => {
                 Some(Response::OperatorKeys(scope.phase.list_operator_keys()))

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::feed::FeedMessage;
+use qlease_core::zone_names::{ZoneStatement, ZoneTable, compute_zone_name_hash};
 use qlease_core::{Digest, SiteId};
 
 use super::context::Context;
 use super::phase::Phase;
+use crate::ReplicaOptions;
 use crate::event::LedgerEvent;
 use crate::link::{LinkId, Transmit};
 
@@ -60,5 +62,32 @@ pub(super) fn has_gateway_access(phase: &Phase, key_hash: &Digest) -> bool {
     phase.get_log().is_some_and(|log| {
         let keys = log.state.registry.gateway_keys();
         !keys.is_required() || keys.contains_key(key_hash)
+    })
+}
+
+/// Returns the table of `site` with this replica's signature, if `caller` may read the site's feed
+/// and the site has at least `zone_count_min` zones.
+pub(super) fn sign_zone_table(
+    options: &ReplicaOptions,
+    phase: &Phase,
+    caller: &Digest,
+    site: SiteId,
+    zone_count_min: u16,
+) -> Option<ZoneTable> {
+    let registry = &phase.get_log()?.state.registry;
+    registry.gateway_keys().check_access(caller, site).ok()?;
+    let names = &registry.get_site(site)?.get_definition().zone_names;
+    if names.len() < usize::from(zone_count_min) {
+        return None;
+    }
+    let name_hashes = Vec::from_iter(names.iter().map(|name| compute_zone_name_hash(name)));
+    let signature = options.identity_key.sign(&ZoneStatement {
+        cluster: registry.get_trust_bundle().cluster,
+        site,
+        name_hashes: &name_hashes,
+    });
+    Some(ZoneTable {
+        name_hashes,
+        signatures: vec![(options.id, signature)],
     })
 }

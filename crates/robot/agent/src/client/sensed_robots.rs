@@ -1,0 +1,101 @@
+//! Tells the agent which robots the application senses, without waiting for it.
+//!
+//! Requests travel on the subscription's connection, whose thread discards their responses. At most
+//! one is unanswered, so it fits the socket's buffer even if the agent is frozen.
+
+use std::hash::BuildHasher;
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use hashbrown::DefaultHashBuilder;
+use qlease_core::{MonotonicTime, RobotId};
+use socket2::SockRef;
+
+use crate::protocol::{Request, RequestError};
+use crate::surroundings::{reject_request, validate_arguments};
+
+/// How often unchanged arguments are sent again, so that another client's calls end no contact.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The validated arguments of one check.
+pub(super) struct SensedRobots<'a> {
+    pub(super) zone: &'a str,
+    pub(super) neighbours: Vec<Option<RobotId>>,
+    approaching: Vec<RobotId>,
+}
+
+impl<'a> SensedRobots<'a> {
+    pub(super) fn parse(
+        zone: &'a str,
+        neighbours: &[Option<&str>],
+        approaching: &[&str],
+    ) -> Result<Self, RequestError> {
+        validate_arguments(zone, neighbours.len() + approaching.len())?;
+        let parse_id = |name, index, text| {
+            RobotId::new(text).map_err(|error| reject_request(format!("{name}[{index}]: {error}")))
+        };
+        let mut robots = Self {
+            zone,
+            neighbours: Vec::with_capacity(neighbours.len()),
+            approaching: Vec::with_capacity(approaching.len()),
+        };
+        for (index, text) in neighbours.iter().enumerate() {
+            let robot_id = text.map(|text| parse_id("neighbours", index, text));
+            robots.neighbours.push(robot_id.transpose()?);
+        }
+        for (index, text) in approaching.iter().enumerate() {
+            robots
+                .approaching
+                .push(parse_id("approaching", index, text)?);
+        }
+        Ok(robots)
+    }
+
+    /// Computes a hash that ignores the order of the robots, which often follows their distance.
+    fn compute_fingerprint(&self, hasher: &DefaultHashBuilder) -> u64 {
+        let neighbours = self.neighbours.iter().flatten().map(|id| (id, false));
+        neighbours
+            .chain(self.approaching.iter().map(|id| (id, true)))
+            .map(|entry| hasher.hash_one(entry))
+            .fold(hasher.hash_one(self.zone), u64::wrapping_add)
+    }
+}
+
+/// What the agent was last told on one connection.
+#[derive(Debug, Default)]
+pub(super) struct SensedRobotSender {
+    pub(super) is_response_pending: bool,
+    hasher: DefaultHashBuilder,
+    fingerprint: u64,
+    repeat_at: MonotonicTime,
+}
+
+impl SensedRobotSender {
+    /// Sends `robots` if they changed or are due. A later call sends what this one has to skip.
+    pub(super) fn send_robots(
+        &mut self,
+        now: MonotonicTime,
+        stream: &UnixStream,
+        robots: SensedRobots,
+    ) {
+        let fingerprint = robots.compute_fingerprint(&self.hasher);
+        if self.is_response_pending || (fingerprint == self.fingerprint && now < self.repeat_at) {
+            return;
+        }
+        self.is_response_pending = true;
+        (self.fingerprint, self.repeat_at) = (fingerprint, now + REPEAT_INTERVAL);
+        let request = Request::CheckSurroundings {
+            zone: robots.zone.to_owned(),
+            neighbours: robots.neighbours,
+            approaching: robots.approaching,
+        };
+        let mut line = serde_json::to_vec(&request).expect("a request is valid JSON");
+        line.push(b'\n');
+        let flags = libc::MSG_NOSIGNAL | libc::MSG_DONTWAIT;
+        if SockRef::from(stream).send_with_flags(&line, flags).ok() != Some(line.len()) {
+            // The subscription's thread then reconnects, unless it is already doing so.
+            stream.shutdown(Shutdown::Both).ok();
+        }
+    }
+}

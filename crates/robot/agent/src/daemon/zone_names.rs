@@ -1,0 +1,224 @@
+//! Downloads the site's zone table from the gateways, without I/O.
+//!
+//! It keeps one datagram in flight and runs only while the robot holds a lease. So it never competes
+//! with a recovering renewal, and the trust bundle that verifies the table is current (R11).
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qlease_core::zone_names::{CHUNK_SIZE_MAX, ZONE_TABLE_SIZE_MAX, ZoneDatagram, ZoneTable};
+use qlease_core::{ClusterId, Digest, MonotonicTime, SiteId, TrustBundle, codec};
+use qlease_robot::Robot;
+
+/// The first and the longest pause after a gateway had no longer table. Each such attempt costs two
+/// datagrams of 16 bytes.
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(25);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
+
+/// The wait for a chunk before its request is repeated: a full queue of an access point.
+const CHUNK_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The consecutive unanswered requests after which the next gateway is tried.
+const TRANSMISSION_COUNT_MAX: u32 = 4;
+
+/// How long the agent looks for a longer table after a client named an unknown zone. It covers the
+/// gateway's own request to the replicas.
+const REFRESH_DURATION: Duration = Duration::from_secs(5);
+
+/// What the download needs to know of the robot.
+pub(super) struct RobotState<'a> {
+    bundle: &'a TrustBundle,
+    site: SiteId,
+    gateways: Vec<SocketAddr>,
+    has_lease: bool,
+    /// The number of zones that the robot's grant shows to exist.
+    granted_zone_count: usize,
+}
+
+impl<'a> RobotState<'a> {
+    pub(super) fn new(robot: &'a Robot, now: MonotonicTime) -> Self {
+        let last_zone = robot
+            .get_grant()
+            .and_then(|grant| grant.zones.iter().last());
+        Self {
+            bundle: robot.get_trust_bundle(),
+            site: robot.get_site_id(),
+            gateways: robot.iter_gateways().collect(),
+            has_lease: robot.get_motion_mode(now).is_normal(),
+            granted_zone_count: last_zone.map_or(0, |zone| usize::from(zone.0) + 1),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ZoneNames {
+    /// The verified entries, with the cluster and the site for which they hold.
+    table: Option<(ClusterId, SiteId, Arc<[Digest]>)>,
+    download: Option<Download>,
+    /// Starts at a random value, and increases with each new request.
+    request_id: u32,
+    /// Selects the gateway. It starts at a random value, and increases with each failed attempt.
+    attempt_count: usize,
+    has_sent_probe: bool,
+    due_at: MonotonicTime,
+    retry_delay: Duration,
+    refresh_until: MonotonicTime,
+}
+
+#[derive(Default)]
+struct Download {
+    /// Zero until the gateway has answered the first request, which has no padding.
+    table_size: usize,
+    bytes: Vec<u8>,
+    transmission_count: u32,
+}
+
+impl ZoneNames {
+    pub(super) fn new(seed: [u8; 32]) -> Self {
+        Self {
+            request_id: u32::from_le_bytes(Digest(seed).get_prefix()),
+            attempt_count: usize::from(seed[4]),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the verified entries, unless the robot has since changed its `cluster` or `site`.
+    pub(super) fn get_name_hashes(
+        &self,
+        cluster: ClusterId,
+        site: SiteId,
+    ) -> Option<&Arc<[Digest]>> {
+        let (table_cluster, table_site, name_hashes) = self.table.as_ref()?;
+        ((*table_cluster, *table_site) == (cluster, site)).then_some(name_hashes)
+    }
+
+    /// Looks for a longer table, because a client named a zone that may be new.
+    pub(super) fn request_refresh(&mut self, now: MonotonicTime) {
+        self.refresh_until = now + REFRESH_DURATION;
+    }
+
+    /// Returns when [`Self::poll_request`] is next due. A past time means that nothing is pending.
+    pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        self.due_at
+    }
+
+    /// Returns the datagram that is due, with its destination.
+    pub(super) fn poll_request(
+        &mut self,
+        now: MonotonicTime,
+        robot: &RobotState,
+    ) -> Option<(SocketAddr, Vec<u8>)> {
+        let gateway = robot.gateways[self.attempt_count.checked_rem(robot.gateways.len())?];
+        let zone_count = self.get_zone_count(robot);
+        let is_needed = zone_count < Some(robot.granted_zone_count) || now < self.refresh_until;
+        let (mut offset, mut padding_size) = (0, 0);
+        if !is_needed && self.download.is_none() {
+            self.retry_delay = Duration::ZERO;
+            return None;
+        } else if !robot.has_lease {
+            // One request makes the gateway fetch the table while the robot fetches its lease.
+            if std::mem::replace(&mut self.has_sent_probe, true) {
+                return None;
+            }
+        } else if now < self.due_at {
+            return None;
+        } else {
+            let download = self.download.get_or_insert_default();
+            if download.transmission_count == TRANSMISSION_COUNT_MAX {
+                self.end_attempt(now);
+                return None;
+            }
+            if download.transmission_count == 0 {
+                self.request_id = self.request_id.wrapping_add(1);
+            }
+            download.transmission_count += 1;
+            offset = download.bytes.len();
+            padding_size = download.get_chunk_size();
+            self.due_at = now + CHUNK_TIMEOUT;
+        }
+        let request = ZoneDatagram::Request {
+            request_id: self.request_id,
+            zone_count_min: zone_count.map_or(0, |count| count as u16 + 1),
+            offset: offset as u32,
+            padding: vec![0; padding_size],
+        };
+        Some((gateway, codec::encode(&request)))
+    }
+
+    pub(super) fn handle_datagram(
+        &mut self,
+        now: MonotonicTime,
+        robot: &RobotState,
+        datagram: &[u8],
+    ) {
+        let Ok(ZoneDatagram::Chunk {
+            request_id,
+            table_size,
+            bytes,
+        }) = ZoneDatagram::decode(datagram)
+        else {
+            return;
+        };
+        let is_expected = request_id == self.request_id && robot.has_lease;
+        let Some(mut download) = self
+            .download
+            .take_if(|download| is_expected && download.transmission_count > 0)
+        else {
+            return;
+        };
+        let table_size = table_size as usize;
+        if !(1..=ZONE_TABLE_SIZE_MAX).contains(&table_size)
+            || ![0, table_size].contains(&download.table_size)
+            || bytes.len() != download.get_chunk_size()
+        {
+            return self.end_attempt(now);
+        }
+        download.bytes.extend(bytes);
+        (download.table_size, download.transmission_count) = (table_size, 0);
+        self.due_at = now;
+        if download.bytes.len() < table_size {
+            self.download = Some(download);
+        } else if let Err(error) = self.install_table(robot, &download.bytes) {
+            tracing::warn!(%error, "gateway sent an invalid zone table");
+            self.end_attempt(now);
+        }
+    }
+
+    fn install_table(
+        &mut self,
+        robot: &RobotState,
+        encoded_table: &[u8],
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let table: ZoneTable = codec::decode(encoded_table, ZONE_TABLE_SIZE_MAX)?;
+        let zone_count = table.name_hashes.len();
+        if Some(zone_count) <= self.get_zone_count(robot) {
+            return Err(format!("table has {zone_count} zones, expected more").into());
+        }
+        table.verify(robot.bundle, robot.site)?;
+        tracing::info!(zone_count, "verified the zone names");
+        self.table = Some((robot.bundle.cluster, robot.site, table.name_hashes.into()));
+        Ok(())
+    }
+
+    fn get_zone_count(&self, robot: &RobotState) -> Option<usize> {
+        self.get_name_hashes(robot.bundle.cluster, robot.site)
+            .map(|name_hashes| name_hashes.len())
+    }
+
+    fn end_attempt(&mut self, now: MonotonicTime) {
+        self.download = None;
+        self.attempt_count += 1;
+        self.retry_delay = (2 * self.retry_delay).clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX);
+        self.due_at = now + self.retry_delay;
+    }
+}
+
+impl Download {
+    fn get_chunk_size(&self) -> usize {
+        (self.table_size - self.bytes.len()).min(CHUNK_SIZE_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests;

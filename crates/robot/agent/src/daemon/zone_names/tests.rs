@@ -1,0 +1,119 @@
+//! Downloads in virtual time from two gateways, of which the first may be Byzantine.
+
+use qlease_fixtures::TestCluster;
+
+use super::*;
+
+const SITE: SiteId = SiteId(1);
+const NAMES: [&str; 2] = ["dock", "lift"];
+const SWAPPED_NAMES: [&str; 2] = ["lift", "dock"];
+
+struct Harness<'a> {
+    names: ZoneNames,
+    robot: RobotState<'a>,
+    now: MonotonicTime,
+}
+
+impl<'a> Harness<'a> {
+    fn new(cluster: &'a TestCluster) -> Self {
+        Self {
+            names: ZoneNames::new([0; 32]),
+            robot: RobotState {
+                bundle: &cluster.bundle,
+                site: SITE,
+                gateways: [0, 1].map(|port| ([127, 0, 0, 1], port).into()).into(),
+                has_lease: true,
+                granted_zone_count: 1,
+            },
+            now: MonotonicTime::ZERO,
+        }
+    }
+
+    /// Runs for a minute and returns the number of requests. Every third reply is lost, and the
+    /// others arrive twice. A gateway without a table is silent.
+    fn run_minute(&mut self, tables: [Option<&ZoneTable>; 2]) -> usize {
+        let mut request_count = 0;
+        for _ in 0..6000 {
+            self.now += Duration::from_millis(10);
+            let Some((gateway, request)) = self.names.poll_request(self.now, &self.robot) else {
+                continue;
+            };
+            request_count += 1;
+            if let Some(table) = tables[usize::from(gateway.port())]
+                && request_count % 3 != 0
+            {
+                let reply = ZoneDatagram::decode(&request)
+                    .unwrap()
+                    .create_reply(&codec::encode(table), table.name_hashes.len());
+                let reply = codec::encode(&reply.unwrap());
+                assert!(reply.len() <= request.len());
+                self.names.handle_datagram(self.now, &self.robot, &reply);
+                self.names.handle_datagram(self.now, &self.robot, &reply);
+            }
+        }
+        request_count
+    }
+
+    fn get_name_hashes(&self) -> Option<Vec<Digest>> {
+        self.names
+            .get_name_hashes(self.robot.bundle.cluster, self.robot.site)
+            .map(|name_hashes| name_hashes.to_vec())
+    }
+}
+
+#[test]
+fn gateway_with_two_byzantine_replicas_cannot_swap_names_or_block_the_download() {
+    let cluster = TestCluster::new(1);
+    let correct = cluster.sign_zone_table(SITE, &NAMES, [2, 3, 4]);
+    let mut reordered = correct.clone();
+    reordered.name_hashes.reverse();
+    for forged in [
+        None,
+        Some(reordered),
+        Some(cluster.sign_zone_table(SITE, &SWAPPED_NAMES, [0, 1])),
+        Some(cluster.sign_zone_table(SITE, &SWAPPED_NAMES, [0, 1, 0])),
+        Some(cluster.sign_zone_table(SITE, &SWAPPED_NAMES, [0, 1, 1])),
+        Some(cluster.sign_zone_table(SiteId(2), &SWAPPED_NAMES, [2, 3, 4])),
+        Some(TestCluster::new(2).sign_zone_table(SITE, &SWAPPED_NAMES, [2, 3, 4])),
+    ] {
+        let mut harness = Harness::new(&cluster);
+        harness.run_minute([forged.as_ref(); 2]);
+        assert_eq!(harness.get_name_hashes(), None);
+        harness.run_minute([forged.as_ref(), Some(&correct)]);
+        assert_eq!(harness.get_name_hashes(), Some(correct.name_hashes.clone()));
+    }
+}
+
+#[test]
+fn table_is_downloaded_again_only_for_a_new_zone_or_site() {
+    let cluster = TestCluster::new(1);
+    let names = Vec::from_iter((0..1024).map(|index| format!("zone-{index}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let [first, second, largest] =
+        [1, 2, 1024].map(|count| cluster.sign_zone_table(SITE, &names[..count], [0, 1, 2]));
+    let mut harness = Harness::new(&cluster);
+    harness.run_minute([Some(&first); 2]);
+    assert_eq!(harness.run_minute([Some(&second); 2]), 0);
+
+    harness.robot.granted_zone_count = 2;
+    harness.run_minute([Some(&first), Some(&second)]);
+    assert_eq!(harness.get_name_hashes(), Some(second.name_hashes));
+
+    harness.names.request_refresh(harness.now);
+    harness.run_minute([Some(&largest); 2]);
+    assert_eq!(harness.run_minute([Some(&largest); 2]), 0);
+    assert_eq!(harness.get_name_hashes(), Some(largest.name_hashes));
+
+    harness.robot.site = SiteId(2);
+    assert_eq!(harness.get_name_hashes(), None);
+}
+
+#[test]
+fn r11_table_is_not_accepted_while_the_bundle_may_name_replaced_replicas() {
+    let cluster = TestCluster::new(1);
+    let table = cluster.sign_zone_table(SITE, &NAMES, [0, 1, 2]);
+    let mut harness = Harness::new(&cluster);
+    harness.robot.has_lease = false;
+    assert_eq!(harness.run_minute([Some(&table); 2]), 1);
+    assert_eq!(harness.get_name_hashes(), None);
+}

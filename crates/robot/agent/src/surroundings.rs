@@ -1,0 +1,194 @@
+//! The planner's check. The agent and its library clients evaluate it on the same state.
+
+use std::sync::Arc;
+
+use hashbrown::HashSet;
+use qlease_core::zone_names::compute_zone_name_hash;
+use qlease_core::{Digest, MonotonicTime, RobotId, ZoneId};
+use qlease_robot::{DistrustReason, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::{ErrorCode, Motion, MotionReason, PeerState, RequestError};
+
+/// The most entries in `neighbours` and `approaching` together. That many IDs fit one request.
+pub const SENSED_ROBOT_COUNT_MAX: usize = 1024;
+
+/// The longest zone name in bytes, as in the registry.
+const ZONE_NAME_SIZE_MAX: usize = 64;
+
+/// How fast the robot may move in one zone, beside one set of neighbours.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Surroundings {
+    /// The limit to apply, if there is one. It is never zero.
+    pub speed_limit_m_s: Option<f64>,
+    /// The untrusted neighbours in the order of the request, with each ID once.
+    pub untrusted: Vec<UntrustedNeighbour>,
+    /// The first deadline of the lease and the trusted neighbours. Zero in conservative mode.
+    pub valid_until_us: MonotonicTime,
+    /// Why the limit applies even without a neighbour, or would if the agent were not observe-only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<LimitReason>,
+}
+
+/// A neighbour beside which the robot keeps to the conservative speed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UntrustedNeighbour {
+    /// The neighbour, if the sensors identified it.
+    pub robot_id: Option<RobotId>,
+    /// Why it is untrusted.
+    pub reason: NeighbourReason,
+    /// Its first index in `neighbours`. The socket does not transmit it.
+    #[serde(skip)]
+    pub index: usize,
+}
+
+/// Why the robot itself may not move at full speed in a zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LimitReason {
+    /// The robot's grant does not include the zone.
+    ZoneNotAdmitted,
+    /// The agent has not yet verified the site's zone names.
+    ZoneNamesUnavailable,
+    /// The robot has no lease.
+    #[serde(untagged)]
+    Motion(MotionReason),
+}
+
+/// Why a neighbour is untrusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NeighbourReason {
+    /// The sensors gave no ID.
+    Unidentified,
+    /// The neighbour shows the ID of the checking robot.
+    OwnId,
+    /// The neighbour is authenticated, but the zone's ID is not known yet.
+    ZoneNamesUnavailable,
+    /// The reason of the neighbour's verdict.
+    #[serde(untagged)]
+    Verdict(DistrustReason),
+}
+
+/// What a check needs besides the motion mode and the contacts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneState {
+    /// The zones of the robot's newest grant, in ascending order.
+    pub admitted: Vec<ZoneId>,
+    /// The verified hash of each zone's name in ID order, once the agent has them.
+    pub name_hashes: Option<Arc<[Digest]>>,
+    /// Whether the agent only reports what would have slowed the robot down.
+    pub observe_only: bool,
+}
+
+impl ZoneState {
+    /// Returns `None` if `name` may be among zones whose names the agent is still fetching.
+    fn find_zone(&self, name: &str) -> Result<Option<ZoneId>, RequestError> {
+        let Some(name_hashes) = &self.name_hashes else {
+            return Ok(None);
+        };
+        let name_hash = compute_zone_name_hash(name);
+        let is_unnamed = |zone: &ZoneId| usize::from(zone.0) >= name_hashes.len();
+        match name_hashes.iter().position(|hash| *hash == name_hash) {
+            Some(index) => Ok(Some(ZoneId(index as u16))),
+            None if self.admitted.last().is_some_and(is_unnamed) => Ok(None),
+            None => Err(reject_request(format!(
+                "zone {name:?} is unknown, expected a name from `qlease zone list` for the robot's site"
+            ))),
+        }
+    }
+}
+
+/// The state on which a check is evaluated.
+pub(crate) struct CheckContext<'a> {
+    pub(crate) now: MonotonicTime,
+    pub(crate) own_id: &'a RobotId,
+    pub(crate) conservative_speed_m_s: f64,
+    /// The motion mode at `now`.
+    pub(crate) motion: Motion,
+    pub(crate) zones: &'a ZoneState,
+}
+
+impl CheckContext<'_> {
+    /// Evaluates arguments that passed [`validate_arguments`]. It fails only for an unknown zone.
+    #[inline]
+    pub(crate) fn check_surroundings<'a>(
+        &self,
+        zone_name: &str,
+        neighbours: &[Option<RobotId>],
+        find_peer: impl Fn(&RobotId) -> Option<&'a PeerState>,
+    ) -> Result<Surroundings, RequestError> {
+        let zone = self.zones.find_zone(zone_name)?;
+        let mut valid_until_us = self.motion.valid_until_us;
+        let (mut untrusted, mut untrusted_ids) = (Vec::new(), HashSet::new());
+        for (index, robot_id) in neighbours.iter().enumerate() {
+            let result = match robot_id {
+                None => Err(NeighbourReason::Unidentified),
+                Some(robot_id) if robot_id == self.own_id => Err(NeighbourReason::OwnId),
+                Some(robot_id) => self.check_peer(find_peer(robot_id), zone),
+            };
+            match result {
+                Ok(deadline) => valid_until_us = valid_until_us.min(deadline),
+                Err(_) if robot_id.is_some() && !untrusted_ids.insert(robot_id) => {}
+                Err(reason) => untrusted.push(UntrustedNeighbour {
+                    robot_id: robot_id.clone(),
+                    reason,
+                    index,
+                }),
+            }
+        }
+        let reason = match (self.motion.reason, zone) {
+            (Some(reason), _) => Some(LimitReason::Motion(reason)),
+            (None, None) => Some(LimitReason::ZoneNamesUnavailable),
+            (None, Some(zone)) if self.zones.admitted.binary_search(&zone).is_ok() => None,
+            (None, Some(_)) => Some(LimitReason::ZoneNotAdmitted),
+        };
+        let is_limited = !self.zones.observe_only && (reason.is_some() || !untrusted.is_empty());
+        let limit = is_limited.then_some(self.conservative_speed_m_s);
+        Ok(Surroundings {
+            speed_limit_m_s: self.motion.speed_limit_m_s.or(limit),
+            untrusted,
+            valid_until_us,
+            reason,
+        })
+    }
+
+    #[inline]
+    fn check_peer(
+        &self,
+        peer: Option<&PeerState>,
+        zone: Option<ZoneId>,
+    ) -> Result<MonotonicTime, NeighbourReason> {
+        let peer = peer.ok_or(NeighbourReason::Verdict(DistrustReason::NoContact))?;
+        match zone.map(|zone| peer.check_zone(self.now, zone)) {
+            Some(Verdict::Trusted { valid_until }) => Ok(valid_until),
+            Some(Verdict::Untrusted(reason)) => Err(NeighbourReason::Verdict(reason)),
+            None if self.now >= peer.valid_until_us => Err(NeighbourReason::Verdict(peer.reason)),
+            None => Err(NeighbourReason::ZoneNamesUnavailable),
+        }
+    }
+}
+
+/// Checks the sizes of a request with `robot_count` neighbours and approaching robots.
+pub(crate) fn validate_arguments(zone: &str, robot_count: usize) -> Result<(), RequestError> {
+    if !(1..=ZONE_NAME_SIZE_MAX).contains(&zone.len()) {
+        return Err(reject_request(format!(
+            "zone has {} bytes, expected a name of 1 to {ZONE_NAME_SIZE_MAX}",
+            zone.len()
+        )));
+    }
+    if robot_count > SENSED_ROBOT_COUNT_MAX {
+        return Err(reject_request(format!(
+            "neighbours and approaching have {robot_count} entries, expected at most {SENSED_ROBOT_COUNT_MAX}"
+        )));
+    }
+    Ok(())
+}
+
+#[cold]
+pub(crate) fn reject_request(message: String) -> RequestError {
+    RequestError::new(ErrorCode::InvalidRequest, message)
+}
+
+#[cfg(test)]
+mod tests;

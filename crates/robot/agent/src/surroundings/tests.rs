@@ -1,0 +1,114 @@
+//! Checks on a site whose zones are `dock`, to which the robot is admitted, and `lift`.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+
+use super::*;
+use crate::protocol::Response;
+
+const LEASE_DEADLINE: MonotonicTime = MonotonicTime(3000);
+
+fn create_zones() -> ZoneState {
+    ZoneState {
+        admitted: vec![ZoneId(0)],
+        name_hashes: Some(["dock", "lift"].map(compute_zone_name_hash).into()),
+        observe_only: false,
+    }
+}
+
+fn run_check(motion: Motion, zones: &ZoneState, zone: &str, neighbours: Value) -> Value {
+    let create_peer = |zone, deadline| PeerState {
+        zones: vec![ZoneId(zone)],
+        valid_until_us: MonotonicTime(deadline),
+        reason: DistrustReason::NoKeyProof,
+    };
+    let peers = BTreeMap::from([
+        ("trusted", create_peer(0, 2000)),
+        ("expired", create_peer(0, 1000)),
+        ("other-zone", create_peer(1, 1500)),
+        ("revoked", DistrustReason::GrantRemoved.into()),
+    ]);
+    let context = CheckContext {
+        now: MonotonicTime(1000),
+        own_id: &"own".parse().unwrap(),
+        conservative_speed_m_s: 0.3,
+        motion,
+        zones,
+    };
+    let neighbours: Vec<_> = serde_json::from_value(neighbours).unwrap();
+    let result = context.check_surroundings(zone, &neighbours, |id| peers.get(id.as_str()));
+    json!(result.map_or_else(Response::Error, Response::Surroundings))
+}
+
+fn run_leased_check(zones: &ZoneState, zone: &str, neighbours: Value) -> Value {
+    run_check(
+        Motion::create_normal(LEASE_DEADLINE, None),
+        zones,
+        zone,
+        neighbours,
+    )
+}
+
+#[test]
+fn trusted_neighbours_give_no_limit_until_the_first_deadline() {
+    assert_eq!(
+        run_leased_check(&create_zones(), "dock", json!(["trusted", "trusted"])),
+        json!({"type": "surroundings", "speed_limit_m_s": null, "untrusted": [], "valid_until_us": 2000})
+    );
+}
+
+#[test]
+fn each_kind_of_untrusted_neighbour_gives_the_limit() {
+    for (robot_id, reason, entry_count) in [
+        (json!("revoked"), "grant_removed", 1),
+        (json!("expired"), "no_key_proof", 1),
+        (json!("other-zone"), "zone_not_admitted", 1),
+        (json!("absent"), "no_contact", 1),
+        (json!("own"), "own_id", 1),
+        (json!(null), "unidentified", 2),
+    ] {
+        let untrusted = vec![json!({"robot_id": robot_id, "reason": reason}); entry_count];
+        assert_eq!(
+            run_leased_check(
+                &create_zones(),
+                "dock",
+                json!([robot_id, "trusted", robot_id])
+            ),
+            json!({"type": "surroundings", "speed_limit_m_s": 0.3, "untrusted": untrusted, "valid_until_us": 2000})
+        );
+    }
+}
+
+#[test]
+fn zone_without_admission_or_a_verified_name_never_gives_full_speed() {
+    let (mut without_names, mut outdated) = (create_zones(), create_zones());
+    without_names.name_hashes = None;
+    outdated.admitted.push(ZoneId(2));
+    for (zones, zone, reason) in [
+        (create_zones(), "lift", "zone_not_admitted"),
+        (without_names, "dock", "zone_names_unavailable"),
+        (outdated, "yard", "zone_names_unavailable"),
+    ] {
+        let response = run_leased_check(&zones, zone, json!([]));
+        assert_eq!(response["speed_limit_m_s"], 0.3);
+        assert_eq!(response["reason"], reason);
+    }
+    let response = run_leased_check(&create_zones(), "Dock", json!([]));
+    assert_eq!(response["code"], "invalid_request");
+}
+
+#[test]
+fn observe_only_agent_reports_reasons_and_limits_only_once_it_is_unavailable() {
+    let mut zones = create_zones();
+    zones.observe_only = true;
+    let response = run_leased_check(&zones, "lift", json!(["revoked"]));
+    assert_eq!(response["speed_limit_m_s"], Value::Null);
+    assert_eq!(response["reason"], "zone_not_admitted");
+    assert_eq!(response["untrusted"][0]["reason"], "grant_removed");
+    let motion = Motion::create_conservative(0.3, MotionReason::AgentUnavailable);
+    assert_eq!(
+        run_check(motion, &zones, "dock", json!([]))["speed_limit_m_s"],
+        0.3
+    );
+}
