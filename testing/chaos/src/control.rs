@@ -9,52 +9,14 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{ClusterId, Digest, Epoch, Grant, ReplicaId, SiteHeader, SiteId, WallTime};
-use serde::Deserialize;
+use qlease_byzantine::{ByzantineSettings, FeedReport};
+use qlease_core::{ClusterId, WallTime};
 
 /// Longer than the renewal budget and the proposal timeout.
 pub(crate) const DEFAULT_DELAY_MS: u32 = 500;
 
 /// Frames per link: 25 times the rate of attestations.
 pub(crate) const DEFAULT_FLOOD_RATE_PER_S: u32 = 500;
-
-/// What a Byzantine replica does. `docs/fault-injection.md` describes each value.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Deserialize,
-    BorshSerialize,
-    BorshDeserialize,
-    strum::IntoStaticStr,
-    clap::ValueEnum,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-#[value(rename_all = "snake_case")]
-pub(crate) enum Behaviour {
-    SignStaleState,
-    SignFutureExpiry,
-    AcknowledgeEarly,
-    Equivocate,
-    CensorRevocations,
-    CensorRecovery,
-    ForgeDecisions,
-    ReplayDecisions,
-    FalseHistory,
-    FalseHeight,
-    #[serde(alias = "lie_about_time")]
-    FalsifyTime,
-    WithholdSignatures,
-    IntermittentSignatures,
-    InvalidSignatures,
-    DelayMessages,
-    ReplayMessages,
-    FloodMessages,
-    MalformMessages,
-}
 
 /// A fault that a replica process applies to itself.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -87,32 +49,11 @@ pub(crate) enum Effect {
     },
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ByzantineSettings {
-    pub(crate) behaviours: Vec<Behaviour>,
-    /// All replicas of the fault. They do not equivocate to each other.
-    pub(crate) colluding_replicas: Vec<ReplicaId>,
-    /// The sites whose gateways are affected; all if empty.
-    pub(crate) sites: Vec<SiteId>,
-    pub(crate) delay_ms: u32,
-    pub(crate) flood_rate_per_s: u32,
-}
-
 /// A message from a replica process to the runner. The replica's ID precedes the first one.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ReplicaReport {
-    /// A signature, or a chain preimage that extends one to `expiry`.
-    Attestation {
-        header_hash: Digest,
-        epoch: Epoch,
-        expiry: WallTime,
-        emitted_at: WallTime,
-    },
-    /// Consecutive headers of a site, and grants that the last of them contains.
-    SiteVersions {
-        headers: Vec<SiteHeader>,
-        grants: Vec<Grant>,
-    },
+    /// A message of the core to a gateway.
+    Feed(FeedReport),
     /// A proposal or vote of the replica's core.
     Statement(qlease_consensus::Statement),
     /// The fault with `fault_index` acted `count` more times in the way that `key` names.

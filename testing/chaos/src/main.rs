@@ -6,7 +6,6 @@
 
 mod control;
 mod evidence;
-mod mutation;
 mod radio;
 mod replica;
 mod runner;

@@ -4,11 +4,12 @@
 mod validate;
 
 use anyhow::{Context, anyhow};
+use qlease_byzantine::Behaviour;
 use qlease_sim::World;
 use qlease_sim::scenario::{Fault, FaultKind, GatewaySelector, RobotSelector};
 use serde::Deserialize;
 
-use crate::control::{Behaviour, DEFAULT_DELAY_MS, DEFAULT_FLOOD_RATE_PER_S};
+use crate::control::{DEFAULT_DELAY_MS, DEFAULT_FLOOD_RATE_PER_S};
 
 /// A fault of the scenario whose kind belongs to this binary.
 #[derive(Clone, Debug)]

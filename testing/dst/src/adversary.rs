@@ -1,24 +1,23 @@
 //! Byzantine replicas. Each runs the real core, and the adversary rewrites what it sends.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use qlease_consensus::{Claim, Message, SignedStatement, Statement, ValidatorSet};
-use qlease_core::feed::FeedMessage;
-use qlease_core::{AttestationStatement, Digest, TimeStatement, WallTime, codec};
-use qlease_registry::{ClientResponse, Receipt, Response};
-use qlease_replica::message::{Heartbeat, Payload, PeerMessage};
+use qlease_byzantine::{
+    self as byzantine, Behaviours, ByzantineSettings, ClientTraffic, ConsensusTraffic, Feed,
+    Signer, rewrite_peer_message,
+};
+use qlease_consensus::Claim;
+use qlease_core::{Digest, Epoch, ReplicaId, WallTime};
+use qlease_fixtures::mutate_bytes;
+use qlease_replica::message::PeerMessage;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::Node;
-use crate::network::corrupt_message;
+use crate::node::{GATEWAY_SITES, to_site_id};
 use crate::process::replica::ReplicaProcess;
 use crate::process::{decode_frame, encode_frame};
-
-const FALSE_TIME_OFFSET: Duration = Duration::from_secs(3600);
 
 /// What the Byzantine replicas do. The default is to follow the protocol.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,15 +36,27 @@ pub struct Behaviour {
     /// Attests whatever a lagging replica attests, with an expiry an hour ahead.
     pub signs_stale_state: bool,
     /// Reports a time an hour in the past to peers and robots.
-    pub lies_about_time: bool,
+    pub understates_time: bool,
     /// Reports height 0 in every status message (R6).
     pub understates_height: bool,
+    /// One more behaviour that rewrites outgoing messages.
+    pub additional: Option<byzantine::Behaviour>,
+}
+
+#[derive(Default)]
+struct ByzantineReplica {
+    /// By epoch, and by whether the signer has the attestation key.
+    signers: BTreeMap<(Epoch, bool), Signer>,
+    consensus: ConsensusTraffic,
+    clients: ClientTraffic,
+    feeds: BTreeMap<Node, Feed>,
 }
 
 pub(crate) struct Adversary {
     pub(crate) behaviour: Behaviour,
     /// For each gateway, the header that a replica with hidden commits last attested.
     pub(crate) stale_headers: BTreeMap<Node, Digest>,
+    replicas: BTreeMap<ReplicaId, ByzantineReplica>,
     old_frames: BTreeMap<Node, Bytes>,
     rng: ChaCha8Rng,
 }
@@ -55,6 +66,7 @@ impl Adversary {
         Self {
             behaviour: Behaviour::default(),
             stale_headers: BTreeMap::new(),
+            replicas: BTreeMap::new(),
             old_frames: BTreeMap::new(),
             rng,
         }
@@ -63,6 +75,7 @@ impl Adversary {
     /// Returns the frames that `receiver` gets instead of `frame`.
     pub(crate) fn rewrite_frame(
         &mut self,
+        now: WallTime,
         sender: &ReplicaProcess,
         receiver: Node,
         frame: Bytes,
@@ -70,138 +83,101 @@ impl Adversary {
         if self.rng.random_bool(self.behaviour.drop_probability) {
             return Vec::new();
         }
-        let rewritten = match receiver {
-            Node::Replica(_) => self.rewrite_peer_message(sender, &frame),
-            Node::Gateway(_) => self.rewrite_feed_message(sender, receiver, &frame),
-            _ => self.rewrite_response(sender, &frame),
-        };
-        let mut frames = vec![rewritten.unwrap_or(frame)];
+        let mut frames = self
+            .rewrite_message(now, sender, receiver, &frame)
+            .unwrap_or_else(|| vec![frame]);
+        if frames.is_empty() {
+            return frames;
+        }
         if self.rng.random_bool(self.behaviour.tampering_probability) {
             frames.extend(self.old_frames.insert(receiver, frames[0].clone()));
         }
         if self.rng.random_bool(self.behaviour.tampering_probability) {
-            frames[0] = corrupt_message(&frames[0], &mut self.rng);
+            frames[0] = mutate_bytes(&frames[0], &mut self.rng).into();
         }
         frames
     }
 
-    fn rewrite_peer_message(&mut self, sender: &ReplicaProcess, frame: &[u8]) -> Option<Bytes> {
-        let message = match decode_frame(frame)? {
-            PeerMessage::Heartbeat(heartbeat) if self.behaviour.understates_height => {
-                PeerMessage::Heartbeat(Heartbeat {
-                    height: Default::default(),
-                    ..heartbeat
-                })
-            }
-            PeerMessage::ClockReply { sent_at, time } if self.behaviour.lies_about_time => {
-                PeerMessage::ClockReply {
-                    sent_at,
-                    time: time - FALSE_TIME_OFFSET,
-                }
-            }
-            PeerMessage::Consensus(message @ Message::Proposal { .. })
-                if self.behaviour.proposes_empty_blocks =>
-            {
-                PeerMessage::Consensus(create_conflicting_message(sender, message)?)
-            }
-            PeerMessage::Consensus(message)
-                if self
-                    .rng
-                    .random_bool(self.behaviour.equivocation_probability) =>
-            {
-                PeerMessage::Consensus(create_conflicting_message(sender, message)?)
-            }
-            _ => return None,
+    fn select_behaviours(&mut self, now: WallTime) -> Behaviours<'static> {
+        use byzantine::Behaviour::*;
+        let behaviour = self.behaviour;
+        let equivocates = self.rng.random_bool(behaviour.equivocation_probability);
+        let behaviours = [
+            (
+                equivocates || behaviour.proposes_empty_blocks,
+                ProposeEmptyBlocks,
+            ),
+            (equivocates, VoteNil),
+            (behaviour.acknowledges_early, AcknowledgeEarly),
+            (behaviour.signs_stale_state, ProlongLaggingState),
+            (behaviour.understates_time, UnderstateTime),
+            (behaviour.understates_height, UnderstateHeight),
+        ]
+        .into_iter()
+        .filter_map(|(is_active, behaviour)| is_active.then_some(behaviour))
+        .chain(behaviour.additional)
+        .collect();
+        let settings = ByzantineSettings {
+            behaviours,
+            ..ByzantineSettings::default()
         };
-        Some(encode_frame(&message))
+        Behaviours::new(now, vec![(0, settings)], &mut self.rng, |_, _| {})
     }
 
-    fn rewrite_feed_message(
-        &self,
+    fn rewrite_message(
+        &mut self,
+        now: WallTime,
         sender: &ReplicaProcess,
         receiver: Node,
         frame: &[u8],
-    ) -> Option<Bytes> {
-        let (bundle, replica) = (sender.get_bundle(), sender.get_id());
-        let message = match decode_frame(frame)? {
-            FeedMessage::Attestation {
-                header_hash,
-                attestation,
-            } if self.behaviour.signs_stale_state => {
-                let header_hash = self
-                    .stale_headers
-                    .get(&receiver)
-                    .copied()
-                    .unwrap_or(header_hash);
-                let statement = AttestationStatement::new(
-                    bundle,
-                    replica,
-                    header_hash,
-                    attestation.expiry + FALSE_TIME_OFFSET,
-                );
-                FeedMessage::Attestation {
-                    header_hash,
-                    attestation: statement.sign(&sender.find_attestation_key()?),
-                }
-            }
-            FeedMessage::Time { nonce_root, time } if self.behaviour.lies_about_time => {
-                let false_time: WallTime = time.time - FALSE_TIME_OFFSET;
-                let statement = TimeStatement::new(bundle, replica, nonce_root, false_time);
-                FeedMessage::Time {
-                    nonce_root,
-                    time: statement.sign(&sender.find_attestation_key()?),
-                }
-            }
-            _ => return None,
-        };
-        Some(encode_frame(&message))
-    }
-
-    fn rewrite_response(&self, sender: &ReplicaProcess, frame: &[u8]) -> Option<Bytes> {
-        match decode_frame(frame)? {
-            ClientResponse {
-                id,
-                response: Response::Committed(record),
-            } if self.behaviour.acknowledges_early => {
-                let receipt = Receipt::sign(
-                    record,
-                    sender.get_bundle().cluster,
-                    sender.get_id(),
-                    sender.get_identity_key(),
-                );
-                Some(encode_frame(&ClientResponse {
-                    id,
-                    response: Response::Receipt(receipt),
-                }))
-            }
-            _ => None,
-        }
-    }
-}
-
-fn create_conflicting_message(sender: &ReplicaProcess, message: Message) -> Option<Message> {
-    let statement = message.get_statements().first()?.statement;
-    let sign_claim = |claim| {
-        SignedStatement::sign(
-            Statement { claim, ..statement },
-            &ValidatorSet::new(sender.get_bundle()),
-            sender.get_identity_key(),
-        )
-    };
-    match (message, statement.claim) {
-        (Message::Proposal { mut block, .. }, _) => {
-            Arc::make_mut(&mut block).payload = codec::encode(&Payload::default());
-            let proposal = sign_claim(Claim::Proposal {
-                block_digest: block.compute_digest(),
-                polka_round: None,
+    ) -> Option<Vec<Bytes>> {
+        let behaviours = &self.select_behaviours(now);
+        let (id, bundle) = (sender.get_id(), sender.get_bundle());
+        let state = self.replicas.entry(id).or_default();
+        // A replica can lack its attestation key for part of an epoch, and only feeds need it.
+        let attestation_key = matches!(receiver, Node::Gateway(_))
+            .then(|| sender.find_attestation_key())
+            .flatten();
+        let signer = state
+            .signers
+            .entry((bundle.epoch, attestation_key.is_some()))
+            .or_insert_with(|| {
+                let identity_key = sender.get_identity_key();
+                let attestation_key = attestation_key.unwrap_or_else(|| identity_key.clone());
+                Signer::new(id, bundle.clone(), identity_key.clone(), attestation_key)
             });
-            Some(Message::Proposal { proposal, block })
-        }
-        (Message::Vote(_), Claim::Prevote(_)) => {
-            Some(Message::Vote(sign_claim(Claim::Prevote(None))))
-        }
-        (Message::Vote(_), _) => Some(Message::Vote(sign_claim(Claim::Precommit(None)))),
-        _ => None,
+        Some(match receiver {
+            Node::Replica(index) => {
+                let messages = match decode_frame(frame)? {
+                    PeerMessage::Consensus(message) => state
+                        .consensus
+                        .rewrite_message(ReplicaId(index), message, Vec::new, behaviours, signer)
+                        .into_iter()
+                        .map(PeerMessage::Consensus)
+                        .collect(),
+                    message => rewrite_peer_message(message, Vec::new, behaviours),
+                };
+                messages.iter().map(encode_frame).collect()
+            }
+            Node::Gateway(index) => {
+                let message = decode_frame(frame)?;
+                let feed = state.feeds.entry(receiver).or_insert_with(|| {
+                    Feed::new(to_site_id(GATEWAY_SITES[usize::from(index)]), bundle.epoch)
+                });
+                feed.lagging_hash = self.stale_headers.get(&receiver).copied();
+                feed.observe_message(now, &message);
+                feed.rewrite_message(message, behaviours, signer)
+                    .iter()
+                    .map(encode_frame)
+                    .collect()
+            }
+            _ => state
+                .clients
+                .rewrite_response(decode_frame(frame)?, behaviours, signer)
+                .iter()
+                .map(encode_frame)
+                .collect(),
+        })
     }
 }
 

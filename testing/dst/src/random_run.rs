@@ -196,15 +196,31 @@ impl Generator {
     }
 
     fn sample_behaviour(&mut self) -> Vec<Fault> {
+        use qlease_byzantine::Behaviour::*;
         vec![Fault::SetBehaviour(Behaviour {
             drop_probability: self.choose_item(&[0.0, 0.0, 0.3, 1.0]),
             tampering_probability: self.choose_item(&[0.0, 0.05, 0.5]),
             equivocation_probability: self.choose_item(&[0.0, 0.3, 1.0]),
             acknowledges_early: self.rng.random(),
             signs_stale_state: self.rng.random(),
-            lies_about_time: self.rng.random(),
+            understates_time: self.rng.random(),
             understates_height: self.rng.random(),
             proposes_empty_blocks: false,
+            additional: self.rng.random::<bool>().then(|| {
+                self.choose_item(&[
+                    SignStaleState,
+                    SignFutureExpiry,
+                    Equivocate,
+                    CensorRevocations,
+                    CensorRecovery,
+                    FalseHistory,
+                    FalseHeight,
+                    FalsifyTime,
+                    WithholdSignatures,
+                    IntermittentSignatures,
+                    InvalidSignatures,
+                ])
+            }),
         })]
     }
 

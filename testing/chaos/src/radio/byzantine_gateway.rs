@@ -8,11 +8,11 @@ use std::time::Duration;
 use qlease_core::radio::{CookieReply, GatewayMessage, Hint, Refusal, RefusalReason, RobotMessage};
 use qlease_core::session::{SessionRequest, decode_unverified_request};
 use qlease_core::{SiteVersion, codec};
+use qlease_fixtures::mutate_bytes;
 use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RunTime};
 
 use crate::evidence::FaultEvidence;
-use crate::mutation::malform_message;
 use crate::scenario::{ByzantineGateways, GatewayBehaviour};
 
 /// A made-up reply arrives this long after its request, sooner than any true one on a radio.
@@ -158,9 +158,9 @@ impl RobotHook for ByzantineGateway {
             (GatewayBehaviour::DelayReplies, _) => {
                 self.schedule_datagram(now + self.reply_delay, datagram.to_vec())
             }
-            (GatewayBehaviour::MalformReplies, _) => {
-                actions.deliveries.push((source, malform_message(datagram)))
-            }
+            (GatewayBehaviour::MalformReplies, _) => actions
+                .deliveries
+                .push((source, mutate_bytes(datagram, &mut rand::rng()))),
             (GatewayBehaviour::WithholdFragments, GatewayMessage::Fragment(fragment))
                 if fragment.index == 0 => {}
             (GatewayBehaviour::FalseExpiry, GatewayMessage::Summary(mut summary)) => {

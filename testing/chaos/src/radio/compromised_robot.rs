@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use qlease_byzantine::RecentItems;
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, GatewayMessage, Membership, RefusalReason};
 use qlease_core::{ClockReading, Digest, Lease, MonotonicTime, WallTime, ZoneId, codec};
+use qlease_fixtures::mutate_bytes;
 use qlease_robot::Robot;
 use qlease_robot::peer::is_peer_datagram;
 use qlease_robot::peer::message::{Challenge, PeerMessage, SessionMessage};
@@ -13,7 +15,6 @@ use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
 use super::forgery::{recombine_leases, rewrite_holder};
 use crate::evidence::FaultEvidence;
-use crate::mutation::{RecentItems, malform_message};
 use crate::scenario::RobotBehaviour;
 
 /// Evidence key: recombined leases that the product's verifier accepted. Each is a violation of P2.
@@ -76,7 +77,7 @@ impl CompromisedRobot {
         behaviour: RobotBehaviour,
         challenge: &Challenge,
     ) -> Option<Membership> {
-        let lease = self.own_leases.choose_item()?;
+        let lease = self.own_leases.choose_item(&mut rand::rng())?;
         let mut membership = Membership {
             site_version: lease.certificate.header.version,
             grant: lease.grant.clone(),
@@ -93,7 +94,10 @@ impl CompromisedRobot {
                 .zones
                 .extend((0..self.zone_count).map(ZoneId)),
             RobotBehaviour::PresentOtherLease => {
-                membership = self.stolen_memberships.choose_item()?.clone();
+                membership = self
+                    .stolen_memberships
+                    .choose_item(&mut rand::rng())?
+                    .clone();
                 rewrite_holder(&mut membership.grant, &lease.grant);
             }
             _ => return None,
@@ -138,7 +142,8 @@ impl CompromisedRobot {
             .as_ref()
             .is_none_or(|newest| newest.certificate.header != lease.certificate.header)
         {
-            self.own_leases.extend([lease.clone()]);
+            self.own_leases
+                .insert_items([lease.clone()], &mut rand::rng());
         }
         self.newest_lease = Some(lease);
     }
@@ -146,8 +151,10 @@ impl CompromisedRobot {
     /// Presents recombined leases to the offline verifier, as to a lift. Its clock is at zero, so
     /// that only the signatures and proofs can cause a rejection.
     fn present_recombined_leases(&self, now: RunTime, core: &Robot) {
-        let (Some(older), Some(newest)) = (self.own_leases.choose_item(), &self.newest_lease)
-        else {
+        let (Some(older), Some(newest)) = (
+            self.own_leases.choose_item(&mut rand::rng()),
+            &self.newest_lease,
+        ) else {
             return;
         };
         let verifier_time = ClockReading {
@@ -177,7 +184,8 @@ impl RobotHook for CompromisedRobot {
         _: &mut HookActions,
     ) -> bool {
         if let Ok(PeerMessage::Session(message, _)) = codec::decode(datagram, DATAGRAM_SIZE_MAX) {
-            self.stolen_memberships.extend(message.membership);
+            self.stolen_memberships
+                .insert_items(message.membership, &mut rand::rng());
             if let Some(challenge) = message.challenge.filter(|_| self.period.contains(&now)) {
                 self.challenges.push((source, message.key_id, challenge));
                 self.challenged_at = now;
@@ -197,7 +205,9 @@ impl RobotHook for CompromisedRobot {
         actions: &mut HookActions,
     ) -> bool {
         if self.begin_action(now, RobotBehaviour::MalformMessages) {
-            actions.sends.push((destination, malform_message(datagram)));
+            actions
+                .sends
+                .push((destination, mutate_bytes(datagram, &mut rand::rng())));
             // A neighbour also gets each true datagram twice.
             actions
                 .sends

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
+use qlease_byzantine::{Behaviour, Behaviours, ByzantineSettings};
 use qlease_core::{ClusterId, ReplicaId, SiteId, WallTime};
 
 use crate::control::{
-    ActiveFault, Behaviour, ByzantineSettings, DEFAULT_DELAY_MS, DEFAULT_FLOOD_RATE_PER_S, Effect,
-    ReplicaReport, get_control_address, write_message,
+    ActiveFault, DEFAULT_DELAY_MS, DEFAULT_FLOOD_RATE_PER_S, Effect, ReplicaReport,
+    get_control_address, write_message,
 };
 
 /// Evidence is batched, because a flood counts thousands of events a second.
@@ -105,10 +106,12 @@ impl Faults {
                 selected.push((fault.index, settings.clone()));
             }
         });
-        Behaviours {
-            faults: self,
+        Behaviours::new(
+            qlease_clock::read_wall_time(),
             selected,
-        }
+            &mut rand::rng(),
+            |fault_index, behaviour| self.add_evidence(fault_index, behaviour.into(), 1),
+        )
     }
 
     pub(super) fn add_evidence(&self, fault_index: usize, key: &'static str, count: u64) {
@@ -139,48 +142,5 @@ impl Faults {
             tracing::error!(%error, "the control connection to the runner failed");
             std::process::exit(1);
         }
-    }
-}
-
-/// The Byzantine behaviours that apply to one frame.
-pub(super) struct Behaviours<'a> {
-    faults: &'a Faults,
-    selected: Vec<(usize, ByzantineSettings)>,
-}
-
-impl Behaviours<'_> {
-    pub(super) fn is_empty(&self) -> bool {
-        self.selected.is_empty()
-    }
-
-    /// Returns the settings of `behaviour` if it is active.
-    pub(super) fn find_settings(&self, behaviour: Behaviour) -> Option<&ByzantineSettings> {
-        self.selected
-            .iter()
-            .map(|(_, settings)| settings)
-            .find(|settings| settings.behaviours.contains(&behaviour))
-    }
-
-    /// Returns whether `behaviour` is active, and if so counts one action as evidence. Call it as
-    /// the last condition before the action.
-    pub(super) fn begin_action(&self, behaviour: Behaviour) -> bool {
-        let faults = self
-            .selected
-            .iter()
-            .filter(|(_, settings)| settings.behaviours.contains(&behaviour));
-        let mut is_active = false;
-        for (fault_index, _) in faults {
-            self.faults.add_evidence(*fault_index, behaviour.into(), 1);
-            is_active = true;
-        }
-        is_active
-    }
-
-    /// Returns whether to drop a signed message. `intermittent_signatures` drops them in every
-    /// second half of a second, which makes gateways change their choice of signers.
-    pub(super) fn should_withhold_signature(&self) -> bool {
-        let is_second_half = qlease_clock::read_wall_time().0 % 1_000_000 >= 500_000;
-        self.begin_action(Behaviour::WithholdSignatures)
-            || is_second_half && self.begin_action(Behaviour::IntermittentSignatures)
     }
 }

@@ -3,13 +3,8 @@
 //! The core always runs the correct protocol. A Byzantine replica rewrites the core's frames and
 //! signs the results with the replica's real keys.
 
-mod client;
-mod consensus;
 mod disk;
 mod faults;
-mod feed;
-mod peer;
-mod signer;
 mod transport;
 
 use std::collections::HashMap;
@@ -21,7 +16,10 @@ use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qlease_config::{ConfigFile, ReplicaConfig};
+use qlease_byzantine::{
+    Behaviour, Behaviours, ClientTraffic, ConsensusTraffic, Feed, Signer, rewrite_peer_message,
+};
+use qlease_config::{ConfigFile, ReplicaConfig, read_signing_key};
 use qlease_consensus::{Message, Statement};
 use qlease_core::feed::FeedRequest;
 use qlease_core::{ClockReading, MonotonicTime, ReplicaId, WallTime, codec};
@@ -31,14 +29,10 @@ use qlease_replica::message::PeerMessage;
 use qlease_replica::storage::StorageFile;
 use qlease_replica::{Environment, LinkId, Router, SystemEnvironment};
 
-use self::client::ClientTraffic;
-use self::consensus::ConsensusTraffic;
 use self::disk::FaultyDisk;
-use self::faults::{Behaviours, Faults};
-use self::feed::Feed;
-use self::signer::Signer;
+use self::faults::Faults;
 use self::transport::Transport;
-use crate::control::{Behaviour, Effect, ReplicaReport};
+use crate::control::{Effect, ReplicaReport};
 
 #[derive(clap::Args)]
 pub(crate) struct ReplicaArguments {
@@ -56,16 +50,20 @@ pub(crate) struct ReplicaArguments {
 /// Runs a replica until it is stopped.
 pub(crate) fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<()> {
     let config = &ReplicaConfig::load(&arguments.config)?;
-    let signer = Signer::load(config)?;
+    let bundle = config.read_trust_bundle()?;
+    let identity_key = read_signing_key(&config.identity_key_file)?;
+    // R11 erases the file at the first epoch change. From then on, forged attestations are invalid.
+    let attestation_key =
+        read_signing_key(&config.attestation_key_file).unwrap_or_else(|_| identity_key.clone());
     let faults = if arguments.behaviours.is_empty() {
-        Faults::connect(signer.bundle.cluster, config.id)
+        Faults::connect(bundle.cluster, config.id)
             .context("no `qlease-chaos run` controls this cluster; pass --behaviours")?
     } else {
         let start_at = WallTime((arguments.start_at.unwrap_or(0.0) * 1e6) as u64);
         Faults::schedule_behaviours(arguments.behaviours, start_at)
     };
     let environment = FaultyEnvironment {
-        signer,
+        signer: Signer::new(config.id, bundle, identity_key, attestation_key),
         disk: FaultyDisk::new(Arc::clone(&faults)),
         faults,
         transport: OnceLock::new(),
@@ -202,8 +200,8 @@ impl FaultyEnvironment {
         let message = decode_frame(frame)?;
         let mut feeds = self.feeds.lock();
         let feed = feeds.get_mut(&link)?;
-        if let Some(report) = feed.observe_message(&message) {
-            self.faults.send_report(&report);
+        if let Some(report) = feed.observe_message(qlease_clock::read_wall_time(), &message) {
+            self.faults.send_report(&ReplicaReport::Feed(report));
         }
         (!behaviours.is_empty())
             .then(|| encode_frames(feed.rewrite_message(message, behaviours, &self.signer)))
@@ -250,7 +248,7 @@ impl FaultyEnvironment {
                 );
                 encode_frames(messages.into_iter().map(PeerMessage::Consensus))
             }
-            other => encode_frames(peer::rewrite_message(
+            other => encode_frames(rewrite_peer_message(
                 other,
                 create_false_decisions,
                 behaviours,

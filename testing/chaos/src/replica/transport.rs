@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use qlease_byzantine::{Behaviour, Behaviours, RecentItems};
 use qlease_core::{Height, SiteId, codec};
+use qlease_fixtures::mutate_bytes;
 use qlease_replica::message::PeerMessage;
 use qlease_replica::{LinkId, Router};
 
-use super::faults::{Behaviours, Faults};
-use crate::control::Behaviour;
-use crate::mutation::{RecentItems, malform_message};
+use super::faults::Faults;
 
 const FLOOD_BATCHES_PER_S: u32 = 100;
 
@@ -74,18 +74,18 @@ impl Transport {
             let mut sent_frames = self.sent_frames.lock();
             let history = sent_frames.entry((link, site)).or_default();
             let replayed = history
-                .choose_item()
+                .choose_item(&mut rand::rng())
                 .filter(|_| behaviours.begin_action(Behaviour::ReplayMessages))
                 .cloned();
             if needs_history && frame.len() <= STORED_FRAME_SIZE_MAX {
-                history.extend([frame.clone()]);
+                history.insert_items([frame.clone()], &mut rand::rng());
             }
             drop(sent_frames);
             // Most frames stay intact, so that receivers also see faults in established sessions.
             let is_malformed =
                 rand::random_ratio(1, 4) && behaviours.begin_action(Behaviour::MalformMessages);
             let frame = if is_malformed {
-                malform_message(&frame).into()
+                mutate_bytes(&frame, &mut rand::rng()).into()
             } else {
                 frame
             };
@@ -114,8 +114,8 @@ impl Transport {
             let rate_per_s = behaviours
                 .find_settings(Behaviour::FloodMessages)
                 .map_or(0, |settings| settings.flood_rate_per_s);
-            for frame in
-                (0..rate_per_s.div_ceil(FLOOD_BATCHES_PER_S)).filter_map(|_| history.choose_item())
+            for frame in (0..rate_per_s.div_ceil(FLOOD_BATCHES_PER_S))
+                .filter_map(|_| history.choose_item(&mut rand::rng()))
             {
                 behaviours.begin_action(Behaviour::FloodMessages);
                 batch.push((link, create_expensive_frame(link, frame)));

@@ -8,6 +8,7 @@ use std::thread;
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
+use qlease_byzantine::FeedReport;
 use qlease_core::{ClusterId, ReplicaId};
 
 use super::signatures::SignatureLog;
@@ -94,15 +95,15 @@ impl Controller {
                 ReplicaReport::Statement(statement) => {
                     self.signatures.lock().add_statement(statement)
                 }
-                ReplicaReport::SiteVersions { headers, grants } => {
+                ReplicaReport::Feed(FeedReport::SiteVersions { headers, grants }) => {
                     self.signatures.lock().add_site_versions(headers, grants)
                 }
-                ReplicaReport::Attestation {
+                ReplicaReport::Feed(FeedReport::Attestation {
                     header_hash,
                     epoch,
                     expiry,
                     emitted_at,
-                } => {
+                }) => {
                     self.signatures.lock().add_attestation(
                         (header_hash, epoch, replica),
                         expiry,

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use qlease_byzantine::ByzantineSettings;
 use qlease_core::{ReplicaId, SiteId};
 use qlease_registry::ReplicaStatus;
 use qlease_sim::RunTime;
 
 use super::FaultRun;
-use crate::control::{ActiveFault, ByzantineSettings, Effect};
+use crate::control::{ActiveFault, Effect};
 use crate::scenario::Byzantine;
 
 /// How long the search for the proposer, and with it the fault, waits for a replica that is down.

@@ -1,18 +1,21 @@
-//! An operator client that repeats each decision until the product's receipt collector
-//! acknowledges it (R3), and records what it sent and learned.
+//! An operator client that runs the product's [`Submission`] for each decision, and records what
+//! it sent and learned.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use qlease_checker::{self as checker, Action};
+use qlease_client::{DEFAULT_TIMEOUT, Submission, SubmissionEvent, SubmissionResult};
 use qlease_core::{
-    MonotonicTime, ReplicaId, ReplicaKeys, SigningKey, TrustBundle, WallTime, ZoneId, ZoneSet,
+    Digest, MonotonicTime, ReplicaId, ReplicaKeys, SigningKey, TrustBundle, WallTime, ZoneId,
+    ZoneSet,
 };
 use qlease_registry::{
     ClientRequest, ClientResponse, Command, ConfigurationChange, Decision, Labels, Operator,
-    Outcome, Query, QueryAnswer, QueryResult, Receipt, ReceiptCollector, Request, Response,
-    RobotAction, RobotChange, RobotRecord, Role, SignedDecision,
+    Outcome, Query, QueryAnswer, QueryResult, Request, Response, RobotAction, RobotChange,
+    RobotRecord, Role, SignedDecision,
 };
 
 use super::robot::create_robot_key;
@@ -41,21 +44,25 @@ pub enum Operation {
 
 struct PendingDecision {
     signed: SignedDecision,
-    collector: ReceiptCollector,
+    request_id: u64,
+    /// `None` until the next retry time starts one.
+    submission: Option<Submission>,
 }
 
 pub(crate) struct OperatorProcess {
     key: SigningKey,
     replacement_keys: ReplicaKeys,
     pub(crate) bundle: TrustBundle,
-    replicas: BTreeSet<Node>,
+    replicas: BTreeMap<Node, ReplicaId>,
+    confirmed_authors: BTreeSet<Digest>,
+    last_request_id: u64,
     pending: BTreeMap<u64, PendingDecision>,
     /// Decisions that the next timeout sends once, without waiting for their receipts.
     flood: Vec<SignedDecision>,
     pub(crate) decision_count: u64,
     /// The outcomes of the decision that was acknowledged last.
     pub(crate) last_outcomes: Vec<Outcome>,
-    /// The history of [`Operation::ChangeRobot`], by request ID.
+    /// The history of [`Operation::ChangeRobot`], by decision ID.
     pub(crate) records: BTreeMap<u64, checker::DecisionRecord>,
     /// The acknowledged version of the configuration.
     configuration_version: u64,
@@ -70,7 +77,9 @@ impl OperatorProcess {
             key,
             replacement_keys,
             bundle,
-            replicas: BTreeSet::new(),
+            replicas: BTreeMap::new(),
+            confirmed_authors: BTreeSet::new(),
+            last_request_id: UNTRACKED_REQUEST_ID,
             pending: BTreeMap::new(),
             flood: Vec::new(),
             decision_count: 0,
@@ -131,9 +140,14 @@ impl OperatorProcess {
     }
 
     fn queue_decision(&mut self, signed: SignedDecision) {
-        let collector = ReceiptCollector::new(signed.compute_digest());
-        self.pending
-            .insert(self.decision_count, PendingDecision { signed, collector });
+        self.pending.insert(
+            self.decision_count,
+            PendingDecision {
+                signed,
+                request_id: UNTRACKED_REQUEST_ID,
+                submission: None,
+            },
+        );
         self.next_retry_time = MonotonicTime::ZERO;
     }
 
@@ -223,29 +237,99 @@ impl OperatorProcess {
             },
             Request::Query(Query::Robots((0..ROBOT_COUNT).map(to_robot_id).collect())),
         ];
-        let submissions = self
-            .pending
-            .iter()
-            .map(|(id, pending)| (*id, Request::Submit(pending.signed.clone())));
-        let untracked = self.flood.iter().cloned().map(Request::Submit).chain(reads);
-        for (id, request) in
-            submissions.chain(untracked.map(|request| (UNTRACKED_REQUEST_ID, request)))
-        {
-            let frame = encode_frame(&ClientRequest { id, request });
+        for request in self.flood.iter().cloned().map(Request::Submit).chain(reads) {
+            let frame = encode_frame(&ClientRequest {
+                id: UNTRACKED_REQUEST_ID,
+                request,
+            });
             context
                 .messages
                 .extend(receivers.iter().map(|node| (*node, frame.clone())));
         }
     }
 
+    fn iter_submissions(&mut self) -> impl Iterator<Item = (u64, &mut Submission)> {
+        self.pending
+            .values_mut()
+            .filter_map(|pending| Some((pending.request_id, pending.submission.as_mut()?)))
+    }
+
+    /// Starts a submission for each decision that is new, or whose last one was not acknowledged.
+    fn start_submissions(&mut self, now: MonotonicTime) {
+        for pending in self
+            .pending
+            .values_mut()
+            .filter(|pending| pending.submission.is_none())
+        {
+            self.last_request_id += 1;
+            pending.request_id = self.last_request_id;
+            pending.submission = Some(Submission::new(
+                now,
+                pending.signed.clone(),
+                Arc::new(self.bundle.clone()),
+                DEFAULT_TIMEOUT,
+                self.confirmed_authors
+                    .contains(&pending.signed.decision.author),
+            ));
+        }
+    }
+
+    /// Handles the events of every submission, and sends its requests.
+    fn poll_submissions(&mut self, context: &mut StepContext) {
+        let now = context.clocks.monotonic;
+        let mut results = Vec::new();
+        for (decision_id, pending) in &mut self.pending {
+            let Some(submission) = &mut pending.submission else {
+                continue;
+            };
+            submission.handle_timeout(now);
+            while let Some(event) = submission.poll_event() {
+                match event {
+                    SubmissionEvent::KeyConfirmed => {
+                        self.confirmed_authors
+                            .insert(pending.signed.decision.author);
+                        self.last_request_id += 1;
+                        pending.request_id = self.last_request_id;
+                    }
+                    SubmissionEvent::Progress(_) => {}
+                    SubmissionEvent::Finished(result) => results.push((*decision_id, result)),
+                }
+            }
+            while let Some((replica_id, request)) = submission.poll_transmit(now) {
+                let frame = encode_frame(&ClientRequest {
+                    id: pending.request_id,
+                    request: Arc::unwrap_or_clone(request),
+                });
+                let mut is_sent = false;
+                for (node, _) in self.replicas.iter().filter(|(_, id)| **id == replica_id) {
+                    context.messages.push((*node, frame.clone()));
+                    is_sent = true;
+                }
+                submission.handle_send_result(now, replica_id, is_sent);
+            }
+        }
+        for (decision_id, result) in results {
+            self.handle_result(context.true_time, decision_id, result);
+        }
+    }
+
     fn handle_response(
         &mut self,
-        now: WallTime,
+        now: MonotonicTime,
         sender: Node,
         ClientResponse { id, response }: ClientResponse,
     ) {
+        if id != UNTRACKED_REQUEST_ID {
+            if let Some(&replica_id) = self.replicas.get(&sender)
+                && let Some((_, submission)) = self
+                    .iter_submissions()
+                    .find(|(request_id, _)| *request_id == id)
+            {
+                submission.handle_response(now, replica_id, response);
+            }
+            return;
+        }
         match response {
-            Response::Receipt(receipt) => self.handle_receipt(now, id, receipt),
             Response::Answer(QueryAnswer {
                 result: QueryResult::Robots(records),
                 ..
@@ -259,8 +343,8 @@ impl OperatorProcess {
                     };
                     self.bundle = bundle.clone();
                     self.next_retry_time = MonotonicTime::ZERO;
-                    for pending in self.pending.values_mut() {
-                        pending.collector = ReceiptCollector::new(pending.signed.compute_digest());
+                    for (_, submission) in self.iter_submissions() {
+                        submission.handle_trust_bundle(now, Arc::new(bundle.clone()));
                     }
                 }
             }
@@ -268,11 +352,12 @@ impl OperatorProcess {
         }
     }
 
-    fn handle_receipt(&mut self, now: WallTime, id: u64, receipt: Receipt) {
+    fn handle_result(&mut self, now: WallTime, id: u64, result: SubmissionResult) {
         let Some(pending) = self.pending.get_mut(&id) else {
             return;
         };
-        let Ok(Some(acknowledgement)) = pending.collector.add_receipt(receipt, &self.bundle) else {
+        pending.submission = None;
+        let SubmissionResult::Acknowledged(acknowledgement) = result else {
             return;
         };
         let outcome = &acknowledgement.record.outcomes[0];
@@ -298,14 +383,22 @@ impl OperatorProcess {
 
 impl Process for OperatorProcess {
     fn restart(&mut self, _: &mut StepContext, _: [u8; 32]) -> Result<()> {
+        self.confirmed_authors.clear();
+        for pending in self.pending.values_mut() {
+            pending.submission = None;
+        }
         self.next_retry_time = MonotonicTime::ZERO;
         Ok(())
     }
 
     fn handle_input(&mut self, context: &mut StepContext, input: Input) -> Result<()> {
+        let now = context.clocks.monotonic;
         match input {
             Input::Connected(peer) => {
-                self.replicas.insert(peer.node);
+                self.replicas.insert(peer.node, peer.replica_id);
+                for (_, submission) in self.iter_submissions() {
+                    submission.handle_connection(now, peer.replica_id);
+                }
                 self.send_requests(context, &[peer.node]);
             }
             Input::Disconnected(peer) => {
@@ -313,21 +406,28 @@ impl Process for OperatorProcess {
             }
             Input::Frame(peer, frame) => {
                 if let Some(response) = decode_frame(&frame) {
-                    self.handle_response(context.true_time, peer.node, response);
+                    self.handle_response(now, peer.node, response);
                 }
             }
-            Input::Timeout => {
-                self.next_retry_time = context.clocks.monotonic + RETRY_INTERVAL;
-                self.send_requests(context, &Vec::from_iter(self.replicas.iter().copied()));
+            Input::Timeout if now >= self.next_retry_time => {
+                self.start_submissions(now);
+                self.next_retry_time = now + RETRY_INTERVAL;
+                self.send_requests(context, &Vec::from_iter(self.replicas.keys().copied()));
                 self.flood.clear();
             }
-            Input::Start { .. } | Input::Datagram(..) => {}
+            Input::Timeout | Input::Start { .. } | Input::Datagram(..) => {}
         }
+        self.poll_submissions(context);
         Ok(())
     }
 
     fn poll_timeout(&self) -> Option<MonotonicTime> {
-        Some(self.next_retry_time)
+        self.pending
+            .values()
+            .filter_map(|pending| pending.submission.as_ref())
+            .map(Submission::poll_timeout)
+            .chain([self.next_retry_time])
+            .min()
     }
 }
 

@@ -210,7 +210,10 @@ impl Simulation {
                 .network
                 .send_frame(send_time, sender, receiver, frame);
         }
-        for frame in self.adversary.rewrite_frame(replica, receiver, frame) {
+        for frame in self
+            .adversary
+            .rewrite_frame(self.event_loop.now, replica, receiver, frame)
+        {
             self.event_loop
                 .network
                 .send_frame(send_time, sender, receiver, frame);

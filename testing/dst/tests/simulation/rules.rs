@@ -24,7 +24,7 @@ fn start_simulation(chain_duration_ms: u32) -> Result<Simulation> {
     simulation.inject_fault(Fault::SetBehaviour(Behaviour {
         acknowledges_early: true,
         signs_stale_state: true,
-        lies_about_time: true,
+        understates_time: true,
         ..Behaviour::default()
     }))?;
     Ok(simulation)

@@ -8,16 +8,16 @@ use qlease_registry::{
     Response, RobotAction, RobotChange, RobotStatus, SignedDecision,
 };
 
-use super::faults::Behaviours;
-use super::signer::{Signer, corrupt_signature, falsify_time};
-use crate::control::Behaviour;
-use crate::mutation::RecentItems;
+use crate::RecentItems;
+use crate::signer::{Signer, corrupt_signature, falsify_time};
+use crate::{Behaviour, Behaviours};
 
 /// Most submissions that wait for their commit; more than a burst has in flight.
 const SUBMISSION_COUNT_MAX: usize = 1024;
 
+/// The state of all client connections of one replica.
 #[derive(Default)]
-pub(super) struct ClientTraffic {
+pub struct ClientTraffic {
     submissions: VecDeque<(Digest, SignedDecision)>,
     last_record: Option<DecisionRecord>,
     /// Committed decisions and their outcomes.
@@ -26,7 +26,7 @@ pub(super) struct ClientTraffic {
 
 impl ClientTraffic {
     /// Remembers a submission. With `acknowledge_early`, returns a receipt for its predicted record.
-    pub(super) fn handle_submission(
+    pub fn handle_submission(
         &mut self,
         decision: SignedDecision,
         behaviours: &Behaviours<'_>,
@@ -63,16 +63,17 @@ impl ClientTraffic {
     }
 
     /// Returns what a Byzantine replica sends in place of `message`.
-    pub(super) fn rewrite_response(
+    pub fn rewrite_response(
         &mut self,
         mut message: ClientResponse,
         behaviours: &Behaviours<'_>,
         signer: &Signer,
     ) -> Option<ClientResponse> {
         if let Response::Committed(record) = &message.response {
-            self.committed.extend(
+            self.committed.insert_items(
                 self.find_submission(&record.digest)
                     .map(|decision| (decision.clone(), record.outcomes.clone())),
+                &mut *behaviours.borrow_rng(),
             );
             self.last_record = Some(record.clone());
             if behaviours.begin_action(Behaviour::AcknowledgeEarly) {
@@ -98,7 +99,7 @@ impl ClientTraffic {
                     *receipt = signer.sign_receipt(receipt.record.clone());
                 }
                 if behaviours.begin_action(Behaviour::InvalidSignatures) {
-                    corrupt_signature(&mut receipt.signature);
+                    corrupt_signature(&mut receipt.signature, behaviours.sample_value());
                 }
             }
             Response::Answer(answer) => falsify_answer(answer, behaviours),
@@ -116,24 +117,31 @@ impl ClientTraffic {
     }
 
     /// Returns forged and replayed decisions to pass to other replicas.
-    pub(super) fn create_false_decisions(
+    pub fn create_false_decisions(
         &self,
         behaviours: &Behaviours<'_>,
         signer: &Signer,
     ) -> Vec<SignedDecision> {
         let mut decisions = Vec::new();
-        if let Some((decision, outcomes)) = self.committed.choose_item() {
+        let committed = self.committed.choose_item(&mut *behaviours.borrow_rng());
+        if let Some((decision, outcomes)) = committed {
             if behaviours.begin_action(Behaviour::ReplayDecisions) {
                 decisions.push(decision.clone());
             }
             if behaviours.begin_action(Behaviour::ForgeDecisions) {
-                decisions.push(forge_reinstatement(decision.clone(), outcomes, signer));
+                decisions.push(forge_reinstatement(
+                    decision.clone(),
+                    outcomes,
+                    behaviours,
+                    signer,
+                ));
             }
         }
         decisions
     }
 
-    pub(super) fn find_submission(&self, target: &Digest) -> Option<&SignedDecision> {
+    /// Returns the submitted decision whose digest is `target`.
+    pub fn find_submission(&self, target: &Digest) -> Option<&SignedDecision> {
         self.submissions
             .iter()
             .rev()
@@ -157,6 +165,7 @@ fn falsify_answer(answer: &mut QueryAnswer, behaviours: &Behaviours<'_>) {
 fn forge_reinstatement(
     mut signed: SignedDecision,
     outcomes: &[Outcome],
+    behaviours: &Behaviours<'_>,
     signer: &Signer,
 ) -> SignedDecision {
     let entries = signed
@@ -175,7 +184,7 @@ fn forge_reinstatement(
         Outcome::Rejected(_) => None,
     });
     signed.decision.command = Command::ChangeRobots(changes.collect());
-    if rand::random() {
+    if behaviours.sample_value() {
         signed.decision.author = signer.identity_key.get_public_key().compute_fingerprint();
         return signed.decision.sign(&signer.identity_key);
     }

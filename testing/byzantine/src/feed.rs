@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::chain::{CHAIN_LENGTH_MAX, HashChain};
 use qlease_core::feed::FeedMessage;
-use qlease_core::{ChainCommitment, Digest, Epoch, RemovalSet, SiteHeader, SiteId, WallTime};
+use qlease_core::{
+    ChainCommitment, Digest, Epoch, Grant, RemovalSet, SiteHeader, SiteId, WallTime,
+};
 use rand::seq::IndexedRandom;
 
-use super::faults::Behaviours;
-use super::signer::{Signer, corrupt_signature, falsify_time};
-use crate::control::{Behaviour, ReplicaReport};
+use crate::signer::{LARGE_TIME_ERROR, Signer, corrupt_signature, falsify_time};
+use crate::{Behaviour, Behaviours};
 
 /// What `sign_future_expiry` adds. The smallest value is within the replicas' clock tolerance, so
 /// the attestation looks like the freshest correct one.
@@ -18,9 +20,30 @@ const EXPIRY_LEADS_MS: [u64; 3] = [40, 1_000, 3_600_000];
 /// A forged chain gains 100 ms on true time at every tick.
 const FORGED_STEPS_PER_TICK: u16 = 3;
 
+/// What a history checker must learn of a feed message.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum FeedReport {
+    /// A signature, or a chain preimage that extends one to `expiry`.
+    Attestation {
+        header_hash: Digest,
+        epoch: Epoch,
+        expiry: WallTime,
+        emitted_at: WallTime,
+    },
+    /// Consecutive headers of a site, and grants that the last of them contains.
+    SiteVersions {
+        headers: Vec<SiteHeader>,
+        grants: Vec<Grant>,
+    },
+}
+
 /// What the replica's core has sent on one gateway connection.
-pub(super) struct Feed {
-    pub(super) site: SiteId,
+pub struct Feed {
+    /// The subscribed site.
+    pub site: SiteId,
+    /// The header that a lagging correct replica attests, if the driver knows one.
+    pub lagging_hash: Option<Digest>,
     epoch: Epoch,
     attested: Option<AttestedHeader>,
     /// The header that was attested before, or else the site's first.
@@ -39,9 +62,11 @@ struct AttestedHeader {
 }
 
 impl Feed {
-    pub(super) fn new(site: SiteId, epoch: Epoch) -> Self {
+    /// Creates the state of a subscription to `site` from `epoch`.
+    pub fn new(site: SiteId, epoch: Epoch) -> Self {
         Self {
             site,
+            lagging_hash: None,
             epoch,
             attested: None,
             forged_chain: None,
@@ -50,9 +75,9 @@ impl Feed {
     }
 
     /// Follows the core's `message`, and returns what the checker must learn of it.
-    pub(super) fn observe_message(&mut self, message: &FeedMessage) -> Option<ReplicaReport> {
+    pub fn observe_message(&mut self, now: WallTime, message: &FeedMessage) -> Option<FeedReport> {
         match message {
-            FeedMessage::Update(update) => Some(ReplicaReport::SiteVersions {
+            FeedMessage::Update(update) => Some(FeedReport::SiteVersions {
                 headers: vec![update.header.clone()],
                 grants: update
                     .changes
@@ -60,7 +85,7 @@ impl Feed {
                     .filter_map(|(_, grant)| grant.clone())
                     .collect(),
             }),
-            FeedMessage::Snapshot(snapshot) => Some(ReplicaReport::SiteVersions {
+            FeedMessage::Snapshot(snapshot) => Some(FeedReport::SiteVersions {
                 headers: snapshot.headers.clone(),
                 grants: snapshot.grants.clone(),
             }),
@@ -83,13 +108,13 @@ impl Feed {
                 {
                     self.previous_hash = previous.hash;
                 }
-                self.create_attestation_report()
+                self.create_attestation_report(now)
             }
             FeedMessage::Extension(extension) => {
                 let attested = self.attested.as_mut()?;
                 attested.expiry = attested.signed_expiry
                     + attested.chain?.compute_extension_duration(extension.index);
-                self.create_attestation_report()
+                self.create_attestation_report(now)
             }
             FeedMessage::EpochChange(change) => {
                 self.epoch = change.next_bundle.epoch;
@@ -100,7 +125,7 @@ impl Feed {
     }
 
     /// Returns what a Byzantine replica sends in place of the observed `message`.
-    pub(super) fn rewrite_message(
+    pub fn rewrite_message(
         &mut self,
         mut message: FeedMessage,
         behaviours: &Behaviours<'_>,
@@ -113,6 +138,19 @@ impl Feed {
                 if behaviours.should_withhold_signature() =>
             {
                 return None;
+            }
+            FeedMessage::Attestation {
+                header_hash,
+                attestation,
+            } if behaviours.begin_action(Behaviour::ProlongLaggingState) => {
+                *header_hash = self.lagging_hash.unwrap_or(*header_hash);
+                *attestation =
+                    signer.sign_attestation(*header_hash, attestation.expiry + LARGE_TIME_ERROR);
+            }
+            FeedMessage::Time { nonce_root, time }
+                if behaviours.begin_action(Behaviour::UnderstateTime) =>
+            {
+                *time = signer.sign_time(*nonce_root, time.time - LARGE_TIME_ERROR);
             }
             FeedMessage::Attestation { .. } | FeedMessage::Extension(_) => {
                 message = self
@@ -147,12 +185,12 @@ impl Feed {
         Some(message)
     }
 
-    fn create_attestation_report(&self) -> Option<ReplicaReport> {
-        self.attested.map(|attested| ReplicaReport::Attestation {
+    fn create_attestation_report(&self, now: WallTime) -> Option<FeedReport> {
+        self.attested.map(|attested| FeedReport::Attestation {
             header_hash: attested.hash,
             epoch: self.epoch,
             expiry: attested.expiry,
-            emitted_at: qlease_clock::read_wall_time(),
+            emitted_at: now,
         })
     }
 
@@ -174,7 +212,8 @@ impl Feed {
             *index = (*index + FORGED_STEPS_PER_TICK).min(CHAIN_LENGTH_MAX);
             return chain.get_extension(*index).map(FeedMessage::Extension);
         }
-        let (attestation, chain) = signer.sign_chain(attested.hash, attested.expiry, step_ms);
+        let (attestation, chain) =
+            signer.sign_chain(attested.hash, attested.expiry, step_ms, behaviours);
         self.forged_chain = Some((chain, 0));
         Some(FeedMessage::Attestation {
             header_hash: attested.hash,
@@ -189,13 +228,14 @@ impl Feed {
     ) -> Option<FeedMessage> {
         let attested = self.attested?;
         let (mut header_hash, mut expiry) = (attested.hash, attested.expiry);
-        if rand::random() && behaviours.begin_action(Behaviour::Equivocate) {
+        if behaviours.sample_value() && behaviours.begin_action(Behaviour::Equivocate) {
             header_hash = Digest::compute("qlease-chaos/forked-header", &header_hash);
         } else if behaviours.begin_action(Behaviour::SignStaleState) {
             header_hash = self.previous_hash;
         }
         if behaviours.begin_action(Behaviour::SignFutureExpiry) {
-            expiry += Duration::from_millis(*EXPIRY_LEADS_MS.choose(&mut rand::rng())?);
+            expiry +=
+                Duration::from_millis(*EXPIRY_LEADS_MS.choose(&mut *behaviours.borrow_rng())?);
         }
         ((header_hash, expiry) != (attested.hash, attested.expiry)).then(|| {
             FeedMessage::Attestation {
@@ -210,13 +250,13 @@ fn corrupt_message(message: &mut FeedMessage, behaviours: &Behaviours<'_>) {
     let should_corrupt = || behaviours.begin_action(Behaviour::InvalidSignatures);
     match message {
         FeedMessage::Attestation { attestation, .. } if should_corrupt() => {
-            corrupt_signature(&mut attestation.signature)
+            corrupt_signature(&mut attestation.signature, behaviours.sample_value())
         }
         FeedMessage::Time { time, .. } if should_corrupt() => {
-            corrupt_signature(&mut time.signature)
+            corrupt_signature(&mut time.signature, behaviours.sample_value())
         }
         FeedMessage::Extension(extension) if should_corrupt() => {
-            extension.preimage = Digest(rand::random())
+            extension.preimage = Digest(behaviours.sample_value())
         }
         _ => {}
     }

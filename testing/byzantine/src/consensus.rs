@@ -11,26 +11,26 @@ use qlease_core::{Digest, Height, ReplicaId, codec};
 use qlease_registry::SignedDecision;
 use qlease_replica::message::{Nonce, PAYLOAD_SIZE_MAX, Payload};
 
-use super::faults::Behaviours;
-use super::signer::{Signer, corrupt_signature};
-use crate::control::Behaviour;
+use crate::signer::{Signer, corrupt_signature};
+use crate::{Behaviour, Behaviours};
 
+/// The blocks that one replica has proposed or received.
 #[derive(Default)]
-pub(super) struct ConsensusTraffic {
+pub struct ConsensusTraffic {
     /// The block that other replicas see, by the height and digest of the block that the core sees.
     blocks: BTreeMap<(Height, Digest), Arc<Block>>,
 }
 
 impl ConsensusTraffic {
     /// Remembers the block of another replica's proposal.
-    pub(super) fn observe_block(&mut self, block: Arc<Block>) {
+    pub fn observe_block(&mut self, block: Arc<Block>) {
         self.blocks
             .entry((block.height, block.compute_digest()))
             .or_insert(block);
     }
 
     /// Returns what a Byzantine replica sends to `peer` in place of `message`.
-    pub(super) fn rewrite_message(
+    pub fn rewrite_message(
         &mut self,
         peer: ReplicaId,
         message: Message,
@@ -49,6 +49,17 @@ impl ConsensusTraffic {
             return vec![message];
         };
         let Statement { height, claim, .. } = signed.statement;
+        match &message {
+            Message::Proposal { block, .. }
+                if behaviours.begin_action(Behaviour::ProposeEmptyBlocks) =>
+            {
+                return vec![create_empty_proposal(signed.statement, block, signer)];
+            }
+            Message::Vote(_) if behaviours.begin_action(Behaviour::VoteNil) => {
+                return vec![replace_block(signed, None, signer)];
+            }
+            _ => {}
+        }
         self.blocks
             .retain(|(block_height, _), _| *block_height >= height);
         if let Message::Proposal { block, .. } = &message {
@@ -90,7 +101,7 @@ impl ConsensusTraffic {
             | Message::Vote(signed) = message
                 && behaviours.begin_action(Behaviour::InvalidSignatures)
             {
-                corrupt_signature(&mut signed.signature);
+                corrupt_signature(&mut signed.signature, behaviours.sample_value());
             }
         }
         messages
@@ -99,7 +110,7 @@ impl ConsensusTraffic {
 
 /// Returns a different valid block for the same height, without the revocations. It is a function
 /// of `block` alone, so colluding replicas vote for the same one without communicating.
-pub(super) fn create_conflicting_block(block: &Block) -> Arc<Block> {
+pub(crate) fn create_conflicting_block(block: &Block) -> Arc<Block> {
     let mut payload = decode_payload(block);
     payload
         .decisions
@@ -109,6 +120,19 @@ pub(super) fn create_conflicting_block(block: &Block) -> Arc<Block> {
         payload: codec::encode(&payload),
         ..*block
     })
+}
+
+fn create_empty_proposal(statement: Statement, block: &Block, signer: &Signer) -> Message {
+    let block = Arc::new(Block {
+        payload: codec::encode(&Payload::default()),
+        ..*block
+    });
+    let claim = Claim::Proposal {
+        block_digest: block.compute_digest(),
+        polka_round: None,
+    };
+    let proposal = signer.sign_statement(Statement { claim, ..statement });
+    Message::Proposal { proposal, block }
 }
 
 fn alter_own_block(

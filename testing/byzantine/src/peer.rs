@@ -5,14 +5,14 @@ use std::sync::Arc;
 use qlease_core::Height;
 use qlease_registry::SignedDecision;
 use qlease_replica::message::PeerMessage;
+use rand::RngExt;
 
-use super::consensus::create_conflicting_block;
-use super::faults::Behaviours;
-use super::signer::falsify_time;
-use crate::control::Behaviour;
+use crate::consensus::create_conflicting_block;
+use crate::signer::{LARGE_TIME_ERROR, falsify_time};
+use crate::{Behaviour, Behaviours};
 
 /// Returns what a Byzantine replica sends in place of `message`, which is not a consensus message.
-pub(super) fn rewrite_message(
+pub fn rewrite_peer_message(
     mut message: PeerMessage,
     create_false_decisions: impl FnOnce() -> Vec<SignedDecision>,
     behaviours: &Behaviours<'_>,
@@ -28,12 +28,17 @@ pub(super) fn rewrite_message(
                     heartbeat.height.0 + 1_000_000,
                     u64::MAX,
                 ];
-                heartbeat.height = Height(false_heights[rand::random_range(..false_heights.len())]);
+                heartbeat.height = Height(
+                    false_heights[behaviours.borrow_rng().random_range(..false_heights.len())],
+                );
                 heartbeat.first_block_height = heartbeat.height;
                 if let Some((_, mark)) = &mut heartbeat.echo {
                     // Claims that the receiver's disk was rolled back.
                     mark.progress.height.0 += 1;
                 }
+            }
+            if behaviours.begin_action(Behaviour::UnderstateHeight) {
+                heartbeat.height = Height(0);
             }
             if !heartbeat.pending.is_empty()
                 && behaviours.begin_action(Behaviour::CensorRevocations)
@@ -55,7 +60,9 @@ pub(super) fn rewrite_message(
             }
         }
         // Only the sender of the true manifest is asked for chunks, and can falsify those.
-        PeerMessage::Manifest(manifest) if rand::random() && should_falsify_history() => {
+        PeerMessage::Manifest(manifest)
+            if behaviours.sample_value() && should_falsify_history() =>
+        {
             manifest.chunk_hashes.pop();
         }
         PeerMessage::Chunk(chunk) if should_falsify_history() => {
@@ -63,6 +70,11 @@ pub(super) fn rewrite_message(
         }
         PeerMessage::ClockReply { time, .. } if behaviours.begin_action(Behaviour::FalsifyTime) => {
             *time = falsify_time(*time)
+        }
+        PeerMessage::ClockReply { time, .. }
+            if behaviours.begin_action(Behaviour::UnderstateTime) =>
+        {
+            *time = *time - LARGE_TIME_ERROR
         }
         PeerMessage::Closing(..) if behaviours.should_withhold_signature() => return Vec::new(),
         _ => {}

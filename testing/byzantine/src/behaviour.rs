@@ -1,0 +1,142 @@
+//! The behaviours, and the selection of them that applies to one frame.
+
+use std::cell::{RefCell, RefMut};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qlease_core::{ReplicaId, SiteId, WallTime};
+use rand::distr::{Distribution, StandardUniform};
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+
+/// What a Byzantine replica does. `docs/fault-injection.md` describes each value.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+    clap::ValueEnum,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the table in the manual describes each value")]
+pub enum Behaviour {
+    SignStaleState,
+    SignFutureExpiry,
+    AcknowledgeEarly,
+    Equivocate,
+    CensorRevocations,
+    CensorRecovery,
+    ForgeDecisions,
+    ReplayDecisions,
+    FalseHistory,
+    FalseHeight,
+    #[serde(alias = "lie_about_time")]
+    FalsifyTime,
+    WithholdSignatures,
+    IntermittentSignatures,
+    InvalidSignatures,
+    DelayMessages,
+    ReplayMessages,
+    FloodMessages,
+    MalformMessages,
+    ProposeEmptyBlocks,
+    VoteNil,
+    UnderstateHeight,
+    UnderstateTime,
+    ProlongLaggingState,
+}
+
+/// The behaviours of one fault, and their parameters.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ByzantineSettings {
+    /// The active behaviours.
+    pub behaviours: Vec<Behaviour>,
+    /// All replicas of the fault. They do not equivocate to each other.
+    pub colluding_replicas: Vec<ReplicaId>,
+    /// The sites whose gateways are affected; all if empty.
+    pub sites: Vec<SiteId>,
+    /// The delay of `delay_messages`.
+    pub delay_ms: u32,
+    /// The frames per link of `flood_messages`.
+    pub flood_rate_per_s: u32,
+}
+
+/// The Byzantine behaviours that apply to one frame.
+pub struct Behaviours<'a> {
+    now: WallTime,
+    rng: RefCell<ChaCha8Rng>,
+    record_action: Box<dyn Fn(usize, Behaviour) + 'a>,
+    selected: Vec<(usize, ByzantineSettings)>,
+}
+
+impl<'a> Behaviours<'a> {
+    /// `selected` holds each fault's index and settings. `record_action` receives that index at
+    /// every action. All random choices derive from `rng`.
+    pub fn new(
+        now: WallTime,
+        selected: Vec<(usize, ByzantineSettings)>,
+        rng: &mut impl Rng,
+        record_action: impl Fn(usize, Behaviour) + 'a,
+    ) -> Self {
+        Self {
+            now,
+            rng: RefCell::new(ChaCha8Rng::from_rng(rng)),
+            record_action: Box::new(record_action),
+            selected,
+        }
+    }
+
+    pub(crate) fn sample_value<T>(&self) -> T
+    where
+        StandardUniform: Distribution<T>,
+    {
+        self.rng.borrow_mut().random()
+    }
+
+    pub(crate) fn borrow_rng(&self) -> RefMut<'_, ChaCha8Rng> {
+        self.rng.borrow_mut()
+    }
+
+    /// Returns whether no fault applies.
+    pub fn is_empty(&self) -> bool {
+        self.selected.is_empty()
+    }
+
+    /// Returns the settings of `behaviour` if it is active.
+    pub fn find_settings(&self, behaviour: Behaviour) -> Option<&ByzantineSettings> {
+        self.selected
+            .iter()
+            .map(|(_, settings)| settings)
+            .find(|settings| settings.behaviours.contains(&behaviour))
+    }
+
+    /// Returns whether `behaviour` is active, and if so counts one action as evidence. Call it as
+    /// the last condition before the action.
+    pub fn begin_action(&self, behaviour: Behaviour) -> bool {
+        let faults = self
+            .selected
+            .iter()
+            .filter(|(_, settings)| settings.behaviours.contains(&behaviour));
+        let mut is_active = false;
+        for (fault_index, _) in faults {
+            (self.record_action)(*fault_index, behaviour);
+            is_active = true;
+        }
+        is_active
+    }
+
+    /// Returns whether to drop a signed message. `intermittent_signatures` drops them in every
+    /// second half of a second, which makes gateways change their choice of signers.
+    pub fn should_withhold_signature(&self) -> bool {
+        let is_second_half = self.now.0 % 1_000_000 >= 500_000;
+        self.begin_action(Behaviour::WithholdSignatures)
+            || is_second_half && self.begin_action(Behaviour::IntermittentSignatures)
+    }
+}
