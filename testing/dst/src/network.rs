@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qlease_core::WallTime;
+use qlease_fixtures::mutate_bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -132,7 +133,7 @@ impl Network {
         if self.rng.random_bool(self.conditions.tampering_probability) {
             copies.push((
                 self.sample_delay(),
-                corrupt_message(&datagram, &mut self.rng),
+                mutate_bytes(&datagram, &mut self.rng).into(),
             ));
         }
         if !self.rng.random_bool(self.conditions.loss_probability) {
@@ -170,21 +171,4 @@ impl Network {
         self.deliveries
             .insert((time, self.sequence), Delivery { receiver, input });
     }
-}
-
-/// Truncates a non-empty `message` or flips one bit, mostly among the fields before the signatures.
-pub fn corrupt_message(message: &[u8], rng: &mut ChaCha8Rng) -> Bytes {
-    let mut bytes = message.to_vec();
-    let range_end = if rng.random_bool(0.8) {
-        bytes.len().min(96)
-    } else {
-        bytes.len()
-    };
-    let offset = rng.random_range(0..range_end);
-    if rng.random_bool(0.1) {
-        bytes.truncate(offset);
-    } else {
-        bytes[offset] ^= 1 << rng.random_range(0..8);
-    }
-    bytes.into()
 }
