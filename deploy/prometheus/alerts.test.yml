@@ -79,3 +79,17 @@ tests:
           - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
           - { labels: '{alertname="QleaseGatewayDown"}', value: 1 }
           - { labels: '{alertname="QleaseSiteWithoutLeases"}', value: 1 }
+
+  - name: one of two gateways sees a cloned key
+    interval: 1m
+    input_series:
+      - { series: 'qlease_gateway_cloned_keys{instance="a", site="north"}', values: 0 0 0 }
+      - { series: 'qlease_gateway_cloned_keys{instance="b", site="north"}', values: 0 0 1 }
+    promql_expr_test:
+      - expr: &cloned count by (site) (ALERTS{alertname="QleaseRobotKeyCloned", alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: *cloned
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{site="north"}', value: 1 }

@@ -65,3 +65,8 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A gateway is unreachable or has no fresh certificate.
+      - alert: QleaseRobotKeyCloned
+        expr: max by (site) (qlease_gateway_cloned_keys) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Several agents use one robot's key. The console names the robot.

@@ -152,7 +152,7 @@ impl Client {
     }
 
     fn add_decisions(&self, change: &mut SignedChange, changes: Vec<RobotChange>, reason: &str) {
-        for signed in self.sign_robot_changes(changes, reason) {
+        for signed in self.sign_batches(&changes, change.plan.join_token, reason) {
             let mut state = DecisionAttempts::default();
             if let Some(store) = &self.pending_store
                 && only_removes_trust(&signed)

@@ -90,6 +90,7 @@ impl Client {
             .await;
         let findings = [
             explain_registry_state(&robot, &history),
+            explain_cloned_key(&robot, &site_status),
             explain_attestation(&robot, &health),
             explain_enforcement(&robot, &site_status),
             explain_report(&robot, &site_status),
@@ -173,6 +174,14 @@ fn explain_attestation(robot: &RobotView, health: &ClusterHealth) -> Option<Find
     })
 }
 
+fn explain_cloned_key(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding> {
+    site_status.robots.get(&robot.id)?.is_key_cloned.then(|| Finding::new(
+        "cloned_key",
+        "A gateway reports that the robot's key is cloned: several agents have used it at once in the last five minutes, and peers cannot tell them apart.",
+        "Revoke the robot. Find the copy, for example a cloned disk image. Then give each machine its own key, with `qlease robot rotate-key` or a join token.",
+    ))
+}
+
 fn explain_enforcement(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding> {
     let report = site_status.robots.get(&robot.id)?;
     report.is_observe_only.then(|| Finding::new(
@@ -232,7 +241,7 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
             "Check the connections from the site's gateways to the replicas."
         }
         ConservativeReason::NoGrant | ConservativeReason::UnknownSite => {
-            "Check the site name in the robot's configuration."
+            "Check the site name in the robot's configuration, and `qlease site gateways` after a move."
         }
         ConservativeReason::KeyMismatch => {
             "Restore the robot's key, or run `qlease robot rotate-key`."
@@ -288,6 +297,7 @@ mod tests {
         let report = ReportedStatus {
             age_ms,
             is_observe_only,
+            is_key_cloned: false,
             status: qlease_core::status::RobotStatus {
                 conservative_reason: Some(ConservativeReason::NoGrant),
                 mode_duration_ms: 0,

@@ -11,7 +11,9 @@ use std::fmt;
 use std::time::Duration;
 
 use qlease_core::RobotId;
-use qlease_registry::{RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion};
+use qlease_registry::{
+    JoinTokenKey, RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion,
+};
 use serde::Serialize;
 
 use self::identification::Lookup;
@@ -55,6 +57,9 @@ pub struct ChangePlan {
     /// The options with which the plan was made.
     #[serde(skip)]
     pub options: PlanOptions,
+    /// The token against which the entries count, if they approve waiting robots.
+    #[serde(skip)]
+    pub join_token: Option<JoinTokenKey>,
 }
 
 /// An ID to which the change does not apply.

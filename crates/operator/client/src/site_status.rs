@@ -14,7 +14,7 @@ use qlease_core::status::{
     SiteStatusResponse, SiteStatusResponseV2,
 };
 use qlease_core::{RobotId, SiteVersion, codec};
-use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
+use qlease_net::{Endpoint, Identity, NetError, Protocol, ServerKey, connect};
 use qlease_registry::RobotStatus;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ use crate::Client;
 /// How late a periodic report may arrive before it counts as overdue.
 const REPORT_DELAY_MAX: Duration = Duration::from_secs(1);
 
-const UNCONFIRMED_KEY_MESSAGE: &str = "reports are withheld because the replicas have not confirmed the operator's key to the gateway";
+pub(crate) const UNCONFIRMED_KEY_MESSAGE: &str = "reports are withheld because the replicas have not confirmed the operator's key to the gateway";
 
 /// What the gateways of one site report.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -180,9 +180,12 @@ impl Client {
                         .then(|| UNCONFIRMED_KEY_MESSAGE.into());
                     for (robot, report) in response.robots.unwrap_or_default() {
                         let newest = status.robots.entry(robot).or_insert(report);
+                        // A faulty gateway must not hide a clone with a newer report.
+                        let is_key_cloned = newest.is_key_cloned || report.is_key_cloned;
                         if report.age_ms < newest.age_ms {
                             *newest = report;
                         }
+                        newest.is_key_cloned = is_key_cloned;
                     }
                 }
             }
@@ -197,6 +200,20 @@ async fn query_gateway(
     identity: &Identity,
     request: &[u8],
 ) -> Result<SiteStatusResponse, Box<dyn Error + Send + Sync>> {
+    let (protocol, frame) = call_gateway(address, identity, request).await?;
+    let size_max = SITE_STATUS_RESPONSE_SIZE_MAX;
+    Ok(match protocol {
+        Protocol::StatusV2 => codec::decode::<SiteStatusResponseV2>(&frame, size_max)?.into(),
+        _ => codec::decode(&frame, size_max)?,
+    })
+}
+
+/// Sends `request` on a new connection, and returns the negotiated protocol and the response.
+pub(crate) async fn call_gateway(
+    address: &HostAddress,
+    identity: &Identity,
+    request: &[u8],
+) -> Result<(Protocol, bytes::Bytes), NetError> {
     let endpoint = Endpoint {
         address: address.to_string(),
         protocol: Protocol::Status,
@@ -204,12 +221,8 @@ async fn query_gateway(
         identity: Some(identity.clone()),
     };
     let connection = connect(&endpoint).await?;
-    let (protocol, size_max) = (connection.get_protocol(), SITE_STATUS_RESPONSE_SIZE_MAX);
-    let (mut reader, mut writer) = connection.split(size_max);
+    let protocol = connection.get_protocol();
+    let (mut reader, mut writer) = connection.split(SITE_STATUS_RESPONSE_SIZE_MAX);
     writer.write_frame(request).await?;
-    let frame = reader.read_frame().await?;
-    Ok(match protocol {
-        Protocol::StatusV2 => codec::decode::<SiteStatusResponseV2>(&frame, size_max)?.into(),
-        _ => codec::decode(&frame, size_max)?,
-    })
+    Ok((protocol, reader.read_frame().await?))
 }

@@ -9,7 +9,7 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{MonotonicTime, TrustBundle, WallTime};
 use qlease_registry::{
     Acknowledgement, Command, DECISION_ENTRY_COUNT_MAX, DECISION_SIZE_MAX, Decision,
-    DecisionDigest, RobotChange, RulesVersion, SignedDecision,
+    DecisionDigest, JoinTokenKey, RobotChange, RulesVersion, SignedDecision,
 };
 
 use crate::transport::ChannelEvent;
@@ -82,10 +82,24 @@ impl Client {
         changes: Vec<RobotChange>,
         reason: &str,
     ) -> Vec<SignedDecision> {
+        self.sign_batches(&changes, None, reason)
+    }
+
+    /// Does [`Self::sign_robot_changes`], as approvals if there is a `join_token`.
+    pub(crate) fn sign_batches(
+        &self,
+        changes: &[RobotChange],
+        join_token: Option<JoinTokenKey>,
+        reason: &str,
+    ) -> Vec<SignedDecision> {
         let created_at = qlease_clock::read_wall_time();
-        let batches = split_into_batches(&changes).into_iter();
-        batches
-            .map(|batch| self.sign_decision_at(Command::ChangeRobots(batch), reason, created_at))
+        split_into_batches(changes)
+            .into_iter()
+            .map(|batch| match join_token {
+                Some(key) => Command::ApproveRobots(key, batch),
+                None => Command::ChangeRobots(batch),
+            })
+            .map(|command| self.sign_decision_at(command, reason, created_at))
             .collect()
     }
 

@@ -7,6 +7,7 @@ import { createAlert, createElement, createNote, createTime, updateChildren } fr
 import { createChangePage } from "./pages/change.js";
 import { createDecisionListPage, createDecisionPage } from "./pages/decisions.js";
 import { createFleetPage, createSitePage } from "./pages/fleet.js";
+import { createTokenListPage, createTokenPage } from "./pages/join.js";
 import { createOperationPage } from "./pages/operation.js";
 import { createReplicaListPage } from "./pages/replicas.js";
 import { createRobotListPage, createRobotPage } from "./pages/robots.js";
@@ -28,6 +29,7 @@ const SECTIONS = {
   fleet: [createFleetPage, createSitePage],
   robots: [createRobotListPage, createRobotPage],
   change: [createChangePage, createOperationPage],
+  join: [createTokenListPage, createTokenPage],
   replicas: [createReplicaListPage],
   decisions: [createDecisionListPage, createDecisionPage],
 };

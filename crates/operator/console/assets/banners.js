@@ -33,6 +33,7 @@ const GATEWAY_PROBLEMS = [
 /** @param {Schemas["Overview"]} overview */
 export const createBanners = (overview) => [
   ...createClusterAlerts(overview),
+  ...createCloneAlerts(overview.cloned_robots),
   ...createGatewayAlerts(overview.sites),
   ...createPendingAlerts(overview),
   ...overview.feed_warnings.map((warning) => createAlert("warning", `Gateway keys: ${warning}`)),
@@ -85,6 +86,13 @@ function createPendingAlerts({ pending_operations: operations, pending_errors: e
     ...(links.length > 0 ? [createAlert("error", message, ...joinLinks(links))] : []),
     ...errors.map((error) => createAlert("error", `A kept revocation cannot be sent: ${error}`)),
   ];
+}
+
+/** @param {string[]} robotIds */
+function createCloneAlerts(robotIds) {
+  const links = robotIds.map((id) => createLink(`robots/${encodeURIComponent(id)}`, id));
+  const message = "Cloned keys, each in use by several agents at once";
+  return links.length > 0 ? [createAlert("error", message, ...joinLinks(links))] : [];
 }
 
 /** @param {HTMLElement[]} links */

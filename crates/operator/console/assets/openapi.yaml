@@ -124,6 +124,61 @@ paths:
         "503": { $ref: "#/components/responses/Operation", description: The change was not sent }
         "504": { $ref: "#/components/responses/Operation", description: The outcome is unknown. Poll the operation. }
         default: { $ref: "#/components/responses/Error" }
+  /join-tokens:
+    get:
+      operationId: listJoinTokens
+      summary: The join tokens of all sites
+      responses:
+        "200": { description: Newest first, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/JoinToken" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createJoinToken
+      summary: Register a join token
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [site, zones, count, lifetime_s]
+              properties:
+                site: { type: string }
+                zones: { $ref: "#/components/schemas/Names" }
+                labels: { type: string, description: "key=value;key=value" }
+                count: { type: integer, minimum: 1 }
+                lifetime_s: { type: integer, minimum: 1 }
+      responses:
+        "200": { description: The token is acknowledged, content: { application/json: { schema: { $ref: "#/components/schemas/CreatedToken" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /join-tokens/{id}/waiting:
+    post:
+      operationId: listWaitingRobots
+      summary: The robots that hold the token and wait for approval
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } } }
+      responses:
+        "200": { description: Authentic requests in ID order, content: { application/json: { schema: { $ref: "#/components/schemas/WaitingList" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /join-tokens/{id}/approve:
+    post:
+      operationId: approveRobots
+      summary: Enrol the named waiting robots
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } } }
+      responses:
+        "200": { description: Every enrolment is acknowledged, content: { application/json: { schema: { $ref: "#/components/schemas/Report" } } } }
+        "409": { description: Some robots were not enrolled, content: { application/json: { schema: { $ref: "#/components/schemas/Report" } } } }
+        "504": { description: No acknowledgement arrived in time, content: { application/json: { schema: { $ref: "#/components/schemas/Report" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /join-tokens/{id}/revoke:
+    post:
+      operationId: revokeJoinToken
+      summary: Prevent further approvals with the token
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } } }
+      responses:
+        "200": { description: The revoked token, content: { application/json: { schema: { $ref: "#/components/schemas/JoinToken" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /decisions:
     get:
       operationId: listDecisions
@@ -210,13 +265,14 @@ components:
       properties: { name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings]
+      required: [time_ms, age_ms, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
         health: { $ref: "#/components/schemas/Health" }
         read_error: { type: [string, "null"], description: If set then sites come from an earlier poll }
         age_ms: { type: integer, description: The time since the poll began }
         sites_time_ms: { type: [integer, "null"], description: Unix time at which a quorum confirmed the sites. If null then they are unknown. }
+        cloned_robots: { $ref: "#/components/schemas/Names", description: The robots whose key a gateway has seen in use by several agents at once }
         feed_warnings: { type: array, items: { type: string }, description: Open feeds and missing or refused gateway keys }
         pending_operations:
           type: array
@@ -327,6 +383,46 @@ components:
               reason: { type: string }
               sequence: { type: integer }
               digest: { $ref: "#/components/schemas/Digest" }
+    JoinToken:
+      type: object
+      required: [id, site, zones, labels, expires_at, count, used_count, state]
+      properties:
+        id: { type: string }
+        site: { type: string }
+        zones: { $ref: "#/components/schemas/Names" }
+        labels: { $ref: "#/components/schemas/Labels" }
+        expires_at: { type: string, format: date-time }
+        count: { type: integer }
+        used_count: { type: integer }
+        state: { enum: [usable, revoked, expired, used_up] }
+    CreatedToken:
+      type: object
+      required: [id, token_file]
+      properties: { id: { type: string }, token_file: { type: string, description: The content of the file. It holds a secret. } }
+    TokenRequest:
+      type: object
+      properties:
+        token_file: { type: string, description: The content of the file. Only the token's creator sees and approves robots without it. }
+        reason: { type: string }
+        robots:
+          type: array
+          description: Required for an approval
+          items: { type: object, required: [id], properties: { id: { $ref: "#/components/schemas/RobotId" }, key_hash: { $ref: "#/components/schemas/Digest" } } }
+    WaitingRobot:
+      type: object
+      required: [id, key_hash, age_s, problem]
+      properties:
+        id: { $ref: "#/components/schemas/RobotId" }
+        key_hash: { $ref: "#/components/schemas/Digest" }
+        age_s: { type: integer }
+        problem: { type: [string, "null"] }
+    WaitingList:
+      type: object
+      required: [token, robots, warnings]
+      properties:
+        token: { $ref: "#/components/schemas/JoinToken" }
+        robots: { type: array, items: { $ref: "#/components/schemas/WaitingRobot" } }
+        warnings: { $ref: "#/components/schemas/Names" }
     Selector:
       type: object
       description: A robot must meet all given conditions. At least one is required.

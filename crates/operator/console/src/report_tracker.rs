@@ -52,6 +52,7 @@ mod tests {
                     age_ms,
                     status,
                     is_observe_only: false,
+                    is_key_cloned: false,
                 },
             );
             tracker.remove_superseded_reports(

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::str::FromStr;
 
+use qlease_core::directory::GatewayDirectory;
 use serde::{Deserialize, Serialize};
 
 /// `HOST:PORT`, where the host is a name or an IP address.
@@ -21,6 +22,12 @@ impl HostAddress {
     /// Returns the text, which `qlease-resolver` resolves.
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// Returns the well-formed addresses that `directory` has for `site`.
+    pub fn list_published(directory: &GatewayDirectory, site: &str) -> Vec<Self> {
+        let addresses = directory.sites.get(site).into_iter().flatten();
+        addresses.filter_map(|text| text.parse().ok()).collect()
     }
 }
 

@@ -52,6 +52,8 @@ pub struct ReportedStatus {
     pub status: RobotStatus,
     /// Whether the robot enforces no speed limit. `status` is then the one that it would have.
     pub is_observe_only: bool,
+    /// Whether several processes have used the robot's key at once in the last five minutes.
+    pub is_key_cloned: bool,
 }
 
 impl ReportedStatus {

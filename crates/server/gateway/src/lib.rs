@@ -13,6 +13,7 @@
 mod address_pair;
 mod catalog;
 mod gateway;
+mod join_table;
 mod outbox;
 mod responder;
 pub mod runtime;

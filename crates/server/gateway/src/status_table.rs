@@ -12,6 +12,7 @@ use qlease_core::status::{
 use qlease_core::{MonotonicTime, RobotId};
 
 use crate::catalog::Site;
+use crate::responder::DiscoveryState;
 use crate::sessions::{RETENTION_DURATION, Sender, SessionTable};
 
 /// How long after its last report or first renewal an agent without sessions counts as present.
@@ -34,6 +35,7 @@ struct Entry {
 
 #[derive(Debug)]
 pub(crate) struct StatusTable {
+    pub(crate) discovery: DiscoveryState,
     entries: IndexMap<RobotId, Entry>,
     sessions: Arc<Mutex<SessionTable>>,
     /// When each robot that may run an agent without sessions last showed that.
@@ -44,6 +46,7 @@ pub(crate) struct StatusTable {
 impl StatusTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
+            discovery: DiscoveryState::default(),
             entries: IndexMap::new(),
             sessions: Arc::new(SessionTable::new(seed).into()),
             sessionless_agents: IndexMap::new(),
@@ -142,6 +145,7 @@ impl StatusTable {
         now: MonotonicTime,
         robot: Option<&RobotId>,
     ) -> Vec<(RobotId, ReportedStatus)> {
+        let cloned_robots = self.sessions.lock().list_cloned_robots(now);
         let convert_entry = |(robot, entry): (&RobotId, &Entry)| {
             let ReceivedReport {
                 arrival_time,
@@ -156,6 +160,7 @@ impl StatusTable {
                     age_ms,
                     status,
                     is_observe_only,
+                    is_key_cloned: cloned_robots.contains(robot),
                 },
             ))
         };

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use qlease_client::{ClusterHealth, GatewayStatus, ModeCounts};
+use qlease_core::RobotId;
 use qlease_registry::{RobotStatus, SiteSummary};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,7 @@ pub(super) struct Overview {
     pending_operations: Vec<PendingOperation>,
     pending_errors: Vec<String>,
     feed_warnings: Vec<String>,
+    cloned_robots: Vec<RobotId>,
 }
 
 #[derive(Serialize)]
@@ -75,6 +77,8 @@ pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
         id: operation.id,
         robot_count: operation.preview.robot_count,
     });
+    let reports = snapshot.reports.values().flat_map(|site| &site.robots);
+    let cloned_robots = reports.filter(|(_, report)| report.is_key_cloned);
     Json(Overview {
         time_ms: snapshot.time_ms,
         age_ms: read_time_ms().saturating_sub(snapshot.time_ms),
@@ -90,6 +94,7 @@ pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
         sites: sites.collect(),
         pending_operations: pending_operations.collect(),
         pending_errors: state.pending_errors.borrow().clone(),
+        cloned_robots: cloned_robots.map(|(id, _)| id.clone()).collect(),
         feed_warnings: state.feed_warnings.borrow().clone(),
     })
 }

@@ -2,6 +2,7 @@
 
 mod decisions;
 mod fleet;
+mod join;
 mod operations;
 mod robots;
 
@@ -57,6 +58,7 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/decisions", get(decisions::list_decisions))
         .route("/decisions/{digest}", get(decisions::get_decision))
         .route("/events", get(decisions::stream_events))
+        .merge(join::create_router())
         .fallback(async |OriginalUri(uri)| ApiError::NotFound(format!("route {:?}", uri.path())))
         .with_state(state)
 }

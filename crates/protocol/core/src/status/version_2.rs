@@ -42,6 +42,7 @@ impl From<SiteStatusResponseV2> for SiteStatusResponse {
                     age_ms,
                     status,
                     is_observe_only: false,
+                    is_key_cloned: false,
                 },
             )
         };

@@ -1,10 +1,13 @@
 //! `qlease site` and `qlease zone`.
 
-use qlease_registry::{Command, SiteDefinition};
+use qlease_client::create_gateway_command;
+use qlease_config::HostAddress;
+use qlease_registry::{Command, RulesVersion, SiteDefinition};
 use serde_json::json;
 
+use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
-use crate::terminal::format_table;
+use crate::terminal::{format_table, print_note};
 
 #[derive(clap::Subcommand)]
 pub enum SiteCommand {
@@ -23,6 +26,19 @@ pub enum SiteCommand {
             value_delimiter = ','
         )]
         zone_names: Vec<String>,
+        #[command(flatten)]
+        decision: DecisionArguments,
+    },
+    /// List the gateway addresses that robots follow
+    Gateways,
+    /// Publish the addresses at which robots reach a site's gateways
+    SetGateways {
+        /// The site [default: each site, with its gateways in the operator's configuration]
+        #[arg(requires = "gateways")]
+        name: Option<String>,
+        /// All gateways of the site
+        #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
+        gateways: Vec<HostAddress>,
         #[command(flatten)]
         decision: DecisionArguments,
     },
@@ -70,6 +86,29 @@ pub async fn run_site_command(
                 format_table(["SITE", "ZONES", "ACTIVE", "REVOKED", "VERSION"], rows)
             })
         }
+        SiteCommand::Gateways => print_gateways(session).await,
+        SiteCommand::SetGateways {
+            name,
+            gateways,
+            decision,
+        } => {
+            let client = &session.client;
+            client.require_rules_version(RulesVersion::V2).await?;
+            let commands = match name {
+                Some(name) => {
+                    let site_id = client.get_site_directory().await?.find_site(&name)?.id;
+                    vec![create_gateway_command(site_id, &gateways)]
+                }
+                None => client.plan_gateway_publication().await?,
+            };
+            check_results(
+                &client
+                    .submit_commands(commands, decision.get_reason())
+                    .await?,
+            )?;
+            print_note("Running robots learn these addresses within a minute.");
+            print_gateways(session).await
+        }
         SiteCommand::Create {
             name,
             zone_names,
@@ -81,6 +120,16 @@ pub async fn run_site_command(
                 .await
         }
     }
+}
+
+async fn print_gateways(session: &OperatorSession) -> anyhow::Result<()> {
+    let sites = session.client.get_gateway_directory().await?.sites;
+    let rows = sites
+        .iter()
+        .map(|(site, addresses)| [site.clone(), addresses.join(" ")]);
+    session
+        .output
+        .print_result(&sites, || format_table(["SITE", "GATEWAYS"], rows))
 }
 
 pub async fn run_zone_command(

@@ -98,6 +98,8 @@ async fn prepare_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Resul
     let client = Client::connect(ClientOptions::from_config(config)?)?.with_timeout(START_TIMEOUT);
     register_gateway_keys(&client, cluster).await?;
     enrol_fleet(&client, world).await?;
+    let commands = client.plan_gateway_publication().await?;
+    client.submit_commands(commands, "local gateways").await?;
     for site in client.list_sites().await? {
         let addresses = config
             .gateways

@@ -4,6 +4,7 @@
 //! only state for each robot is its session, its rate limit and whether it gets hints.
 
 mod cookie;
+mod discovery;
 mod grants;
 mod hints;
 mod lease;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qlease_config::UdpConfig;
+use qlease_core::discovery::is_discovery_request;
 use qlease_core::radio::{
     Cookie, CookieReply, GatewayMessage, Query, RefusalReason, Request, RobotMessage, Selection,
 };
@@ -24,6 +26,7 @@ use qlease_core::status::{StatusQuery, StatusRequest, is_status_datagram};
 use qlease_core::{MonotonicTime, TimeNonce};
 
 use self::cookie::{CookieKey, CookieStatus};
+pub(crate) use self::discovery::DiscoveryState;
 use self::hints::HintSender;
 use self::reply::Reply;
 use self::sources::{SourceKey, SourceTable};
@@ -98,6 +101,8 @@ impl Responder {
     ) -> Outcome {
         let result = if is_session_datagram(datagram) {
             self.handle_session_datagram(now, catalog, address, datagram, outbox)
+        } else if is_discovery_request(datagram) {
+            self.handle_discovery_request(now, catalog, address, datagram, outbox)
         } else if is_status_datagram(datagram) {
             self.handle_status_request(now, catalog, address, datagram, outbox)
         } else {

@@ -37,6 +37,7 @@ pub(super) struct Metrics {
     epoch: Gauge,
     site_version: Gauge,
     grants: Gauge,
+    pub(super) cloned_keys: Gauge,
     certificate_expiry: Gauge,
 }
 
@@ -71,6 +72,11 @@ impl Metrics {
                 registry,
                 "site_version",
                 "Newest certified site version",
+            ),
+            cloned_keys: register_metric(
+                registry,
+                "cloned_keys",
+                "Robots whose key several processes used at once in the last five minutes",
             ),
             grants: register_metric(registry, "grants", "Grants in the newest certified version"),
             certificate_expiry: register_metric(

@@ -1,5 +1,6 @@
 //! The gateway process: UDP threads for robots, and Tokio tasks for replicas and operators.
 
+mod directory;
 mod feeds;
 mod metrics;
 mod operator_keys;
@@ -169,6 +170,11 @@ impl Server {
                     .map_err(|_| io::Error::other("a UDP thread panicked"))?
             });
         }
+        tasks.spawn(directory::follow_directory(
+            shared.clone(),
+            config.replica_addresses.clone(),
+            identity.clone(),
+        ));
         tasks.spawn(status_server::serve_status(
             listener,
             shared.clone(),

@@ -1,4 +1,4 @@
-//! Serves robots' status reports to operators, one request for each TLS connection.
+//! Serves robots' status reports and join requests to operators, one request for each TLS connection.
 
 use std::error::Error;
 use std::io;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
+use qlease_core::join::{JoinQuery, JoinRequestList};
 use qlease_core::status::{
     SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse, SiteStatusResponseV2,
 };
@@ -26,6 +27,8 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const PREFETCH_DELAY_MIN: Duration = Duration::from_secs(1);
 const PREFETCH_DELAY_MAX: Duration = Duration::from_secs(60);
 
+const CLONE_COUNT_INTERVAL: Duration = Duration::from_secs(2);
+
 struct StatusServer {
     shared: Arc<Shared>,
     operator_keys: OperatorKeys,
@@ -43,6 +46,7 @@ pub(super) async fn serve_status(
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().prefetch_operator_keys());
+    tasks.spawn(server.clone().count_cloned_keys());
     loop {
         if tasks.len() == CONNECTION_COUNT_MAX {
             tasks.join_next().await;
@@ -79,6 +83,15 @@ impl StatusServer {
         }
     }
 
+    async fn count_cloned_keys(self: Arc<Self>) {
+        let sessions = self.shared.status_table.lock().get_sessions();
+        loop {
+            let robots = sessions.lock().list_cloned_robots(read_monotonic_time());
+            self.shared.metrics.cloned_keys.set(robots.len() as i64);
+            tokio::time::sleep(CLONE_COUNT_INTERVAL).await;
+        }
+    }
+
     async fn answer_request(
         self: Arc<Self>,
         connection: Connection,
@@ -95,8 +108,12 @@ impl StatusServer {
             None => false,
         };
         let (mut reader, mut writer) = connection.split(SITE_STATUS_REQUEST_SIZE_MAX);
-        let request: SiteStatusRequest =
-            codec::decode(&reader.read_frame().await?, SITE_STATUS_REQUEST_SIZE_MAX)?;
+        let frame = reader.read_frame().await?;
+        if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
+            let list = codec::encode(&self.list_join_requests(&query, is_operator));
+            return Ok(writer.write_frame(&list).await?);
+        }
+        let request: SiteStatusRequest = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)?;
         let response = self.create_response(&request, is_operator);
         let frame = match protocol {
             Protocol::StatusV2 => codec::encode(&SiteStatusResponseV2::from(response)),
@@ -129,6 +146,15 @@ impl StatusServer {
                     .list_reports(now, request.robot.as_ref())
             }),
         }
+    }
+
+    fn list_join_requests(&self, query: &JoinQuery, is_operator: bool) -> JoinRequestList {
+        if !is_operator {
+            return JoinRequestList::Withheld;
+        }
+        let JoinQuery::ListRequests(token_id) = *query;
+        let table = &mut self.shared.status_table.lock().discovery.join_table;
+        JoinRequestList::Requests(table.list_requests(read_monotonic_time(), token_id))
     }
 
     fn get_newest_bundle(&self) -> Arc<TrustBundle> {

@@ -2,6 +2,7 @@
 //!
 //! Only the key of a grant opens a session, and a robot has one. That bounds the table.
 
+mod clones;
 mod relay;
 mod replay;
 
@@ -18,6 +19,7 @@ use qlease_core::{Digest, MonotonicTime, RobotId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use self::clones::CloneDetector;
 use self::relay::RelayState;
 use self::replay::ReplayFilter;
 use crate::catalog::Site;
@@ -57,6 +59,7 @@ struct Session {
     ciphertext: Box<[u8; 768]>,
     last_report_sequence: u64,
     replay_filter: ReplayFilter,
+    clone_detector: CloneDetector,
     last_use_time: MonotonicTime,
     /// The arrival time and source of the latest session datagram.
     last_datagram: Option<(MonotonicTime, AddressPair)>,
@@ -152,6 +155,9 @@ impl SessionTable {
         {
             return Err(AuthenticationError::Replay);
         }
+        session
+            .clone_detector
+            .record_instance(now, header.instance_id);
         (session.last_use_time, session.last_datagram) = (now, Some((now, address)));
         Ok(Sender {
             session_id: header.session_id,
@@ -188,6 +194,15 @@ impl SessionTable {
         robot: &RobotId,
     ) -> Option<(MonotonicTime, AddressPair)> {
         self.find_session(site, robot)?.get_recent_datagram(now)
+    }
+
+    /// Returns the robots whose key several processes have recently used at once.
+    pub(crate) fn list_cloned_robots(&self, now: MonotonicTime) -> BTreeSet<RobotId> {
+        self.sessions
+            .values()
+            .filter(|session| session.clone_detector.is_key_cloned(now))
+            .map(|session| session.robot.clone())
+            .collect()
     }
 
     /// Sends `reply`, which must fit one datagram, to `recipient`.
@@ -229,6 +244,7 @@ impl SessionTable {
             ciphertext: Box::new(ciphertext.into()),
             last_report_sequence: Welcome::SESSION_SEQUENCE_MIN,
             replay_filter: ReplayFilter::default(),
+            clone_detector: CloneDetector::default(),
             last_use_time: now,
             last_datagram: None,
             relay: RelayState::default(),

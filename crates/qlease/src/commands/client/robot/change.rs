@@ -162,6 +162,15 @@ pub async fn change_robots(
     }
     let plan = client.plan_change(&selector, &operation, options).await?;
     print_notes("revocation to lift", &plan.revocations);
+    if let RobotOperation::Move { site, .. } = &operation
+        && !client
+            .get_gateway_directory()
+            .await?
+            .sites
+            .contains_key(site)
+    {
+        print_note("warning: robots find the new site only after `qlease site set-gateways`");
+    }
     if !plan.is_verified {
         print_note(
             "warning: no quorum confirms the IDs; they are checked after the acknowledgement",

@@ -4,6 +4,7 @@ mod change;
 mod enrol;
 mod import;
 mod inspect;
+mod join;
 mod selector;
 
 use std::path::PathBuf;
@@ -27,6 +28,8 @@ pub enum RobotCommand {
     #[command(alias = "enroll")]
     Enrol(enrol::EnrolArguments),
     #[command(flatten)]
+    Join(join::JoinCommand),
+    #[command(flatten)]
     Change(change::ChangeCommand),
     /// Enrol the robots of a CSV file; importing a file again changes nothing
     Import(import::ImportArguments),
@@ -47,6 +50,7 @@ pub async fn run_command(command: RobotCommand, session: &OperatorSession) -> an
         }
         RobotCommand::Explain { id } => inspect::explain_robot(&id, session).await,
         RobotCommand::Enrol(arguments) => enrol::enrol_robot(arguments, session).await,
+        RobotCommand::Join(command) => join::run_command(command, session).await,
         RobotCommand::Change(command) => change::change_robots(command, session).await,
         RobotCommand::Import(arguments) => import::import_robots(&arguments, session).await,
         RobotCommand::Export {

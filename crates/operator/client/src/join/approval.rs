@@ -1,0 +1,199 @@
+//! Compares the waiting robots with the registry, and plans their enrolment.
+
+use std::collections::{BTreeMap, HashMap};
+use std::str::FromStr;
+
+use qlease_config::HostAddress;
+use qlease_core::{Digest, RobotId};
+use qlease_registry::{RobotChange, RobotRecord, RobotStatus};
+use serde::{Deserialize, Serialize};
+
+use super::{JoinError, TokenReference, TokenView};
+use crate::{ChangePlan, Client, UnappliedCause};
+
+/// The robots that hold a token and are not enrolled with their key.
+#[derive(Clone, Debug, Serialize)]
+pub struct WaitingList {
+    /// The token.
+    pub token: TokenView,
+    /// One entry for each requested pair of ID and key, in ID order.
+    pub robots: Vec<WaitingRobot>,
+    /// The gateways that did not answer or that listed forged requests.
+    pub warnings: Vec<String>,
+}
+
+/// An authentic join request.
+#[derive(Clone, Debug, Serialize)]
+pub struct WaitingRobot {
+    /// The requested ID.
+    pub id: RobotId,
+    /// The hash of the robot's key.
+    pub key_hash: Digest,
+    /// The time since a gateway last received the request.
+    pub age_s: u32,
+    /// Why an approval omits the robot, unless it names the key hash.
+    pub problem: Option<String>,
+    #[serde(skip)]
+    record: RobotRecord,
+}
+
+/// One robot to approve. Its text form is `ID` or `ID=KEY_HASH`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RobotChoice {
+    /// The robot's ID.
+    pub id: RobotId,
+    /// The only key to accept for it.
+    pub key_hash: Option<Digest>,
+}
+
+impl FromStr for RobotChoice {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (id, key_hash) = text
+            .split_once('=')
+            .map_or((text, None), |(id, hash)| (id, Some(hash)));
+        Ok(Self {
+            id: RobotId::from_str(id).map_err(|error| error.to_string())?,
+            key_hash: key_hash
+                .map(str::parse)
+                .transpose()
+                .map_err(|_| "expected a key hash of 64 hexadecimal digits")?,
+        })
+    }
+}
+
+impl Client {
+    /// Asks the gateways of the token's site for its waiting robots.
+    pub async fn list_waiting_robots(
+        &self,
+        reference: &TokenReference,
+    ) -> Result<WaitingList, JoinError> {
+        let token = self.find_join_token(reference).await?;
+        let (secret, file_gateways) = match reference {
+            TokenReference::Id(_) => (self.derive_secret(token.record.token.salt), Vec::new()),
+            TokenReference::File(file) => (file.secret.clone(), file.gateways.clone()),
+        };
+        if secret.compute_token_id() != token.record.token.id {
+            return Err(JoinError::FileRequired);
+        }
+        let gateways = match self.gateways.get(&token.site) {
+            Some(configured) => configured.clone(),
+            None => [
+                HostAddress::list_published(&self.get_gateway_directory().await?, &token.site),
+                file_gateways,
+            ]
+            .into_iter()
+            .find(|gateways| !gateways.is_empty())
+            .ok_or_else(|| JoinError::NoGateways(token.site.clone()))?,
+        };
+        let requests = self.fetch_join_requests(&gateways, &secret).await?;
+        let robot_ids = Vec::from_iter(requests.ages.keys().map(|(id, _)| id.clone()));
+        let records = self.get_robots(&robot_ids).await?;
+        let mut robots: Vec<_> = requests
+            .ages
+            .into_iter()
+            .zip(records)
+            .map(|(((id, key_hash), age_s), record)| WaitingRobot {
+                id,
+                key_hash,
+                age_s,
+                problem: None,
+                record: record.unwrap_or_default(),
+            })
+            .collect();
+        set_problems(&mut robots);
+        robots.retain(|robot| {
+            let enrolment = robot.record.enrolment.as_ref();
+            enrolment.is_none_or(|enrolment| enrolment.key_hash != robot.key_hash)
+        });
+        Ok(WaitingList {
+            token,
+            robots,
+            warnings: requests.warnings,
+        })
+    }
+}
+
+impl WaitingList {
+    /// Plans the enrolment of `choices`, or of all waiting robots if there are none.
+    pub fn plan_approval(&self, choices: &[RobotChoice]) -> Result<ChangePlan, JoinError> {
+        let key_hashes: BTreeMap<_, _> = match choices {
+            [] => self.robots.iter().map(|robot| (&robot.id, None)).collect(),
+            _ => choices
+                .iter()
+                .map(|choice| (&choice.id, choice.key_hash))
+                .collect(),
+        };
+        let record = &self.token.record;
+        let mut plan = ChangePlan {
+            is_verified: true,
+            join_token: Some(record.token.get_key()),
+            ..ChangePlan::default()
+        };
+        for (id, key_hash) in key_hashes {
+            match self.select_robot(id, key_hash) {
+                Ok(robot) => plan.changes.push(RobotChange {
+                    robot_id: id.clone(),
+                    action: record
+                        .token
+                        .create_enrolment(robot.record.version, robot.key_hash),
+                }),
+                Err(message) => {
+                    plan.add_unapplied_id(id, UnappliedCause::Ineligible, message.to_owned())
+                }
+            }
+        }
+        record.check_approval(qlease_clock::read_wall_time(), plan.changes.len())?;
+        Ok(plan)
+    }
+
+    /// Returns the reason of an approval for the audit log: the operator's, or the token's ID.
+    pub fn format_reason(&self, reason: &str) -> String {
+        match reason {
+            "" => format!("join token {}", self.token.id),
+            _ => reason.to_owned(),
+        }
+    }
+
+    fn select_robot(&self, id: &RobotId, key_hash: Option<Digest>) -> Result<&WaitingRobot, &str> {
+        let robot = self.robots[self.robots.partition_point(|robot| robot.id < *id)..]
+            .iter()
+            .take_while(|robot| robot.id == *id)
+            .find(|robot| key_hash.is_none_or(|key_hash| key_hash == robot.key_hash))
+            .ok_or("no such robot waits with this join token")?;
+        match &robot.problem {
+            Some(problem)
+                if key_hash.is_none() || robot.record.status != RobotStatus::Unenrolled =>
+            {
+                Err(problem)
+            }
+            _ => Ok(robot),
+        }
+    }
+}
+
+/// `robots` must be in ID order.
+fn set_problems(robots: &mut [WaitingRobot]) {
+    let mut id_counts = HashMap::<Digest, usize>::new();
+    for robot in robots.iter() {
+        *id_counts.entry(robot.key_hash).or_default() += 1;
+    }
+    for claimants in robots.chunk_by_mut(|left, right| left.id == right.id) {
+        let key_count = claimants.len();
+        for robot in claimants {
+            let remedy =
+                "read the hash with `qlease-agent enrolment` on the robot, and approve ID=KEY_HASH";
+            robot.problem = match (robot.record.status, id_counts[&robot.key_hash]) {
+                (RobotStatus::Active, _) => Some("ID is already enrolled with another key".into()),
+                (status @ (RobotStatus::Revoked | RobotStatus::Retired), _) => {
+                    Some(format!("ID is {status}"))
+                }
+                _ if key_count > 1 => Some(format!("{key_count} keys claim this ID; {remedy}")),
+                (_, id_count @ 2..) => Some(format!("{id_count} IDs claim this key; {remedy}")),
+                _ => None,
+            };
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! `qlease robot join-token`, `waiting` and `approve`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use qlease_client::join::{
+    RobotChoice, TokenReference, TokenTerms, TokenView, WaitingRobot, format_token_id,
+};
+use qlease_config::file::check_absent;
+use qlease_config::{FileAccess, JoinTokenFile, write_file};
+use qlease_registry::{Command, Labels};
+use serde_json::json;
+
+use super::selector::{merge_labels, parse_label};
+use crate::commands::client::session::{DecisionArguments, OperatorSession};
+use crate::terminal::{format_count, format_preview, format_table, print_note, print_notes};
+
+const WAITING_HEADER: [&str; 4] = ["ID", "KEY HASH", "LAST SEEN", "PROBLEM"];
+
+#[derive(clap::Subcommand)]
+pub enum JoinCommand {
+    /// Create, list and revoke the tokens with which robots ask to be enrolled
+    #[command(subcommand)]
+    JoinToken(TokenCommand),
+    /// List the robots that hold a join token and wait for approval
+    Waiting(TokenArguments),
+    /// Enrol the waiting robots that hold a join token
+    Approve {
+        /// Only these robots; a key hash decides between robots that claim one ID
+        #[arg(value_name = "ID[=KEY_HASH]", value_delimiter = ',')]
+        robots: Vec<RobotChoice>,
+        #[command(flatten)]
+        token: TokenArguments,
+        #[command(flatten)]
+        decision: DecisionArguments,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum TokenCommand {
+    /// Write a token file, which any number of robots up to its count may share
+    Create(CreateArguments),
+    /// List the tokens and their use
+    List,
+    /// Prevent further approvals with a token; the robots that it enrolled stay
+    Revoke {
+        #[command(flatten)]
+        token: TokenArguments,
+        #[command(flatten)]
+        decision: DecisionArguments,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct TokenArguments {
+    /// The token's file
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The token's ID; seeing or approving its robots this way needs its creator's key
+    #[arg(long = "token", value_name = "TOKEN_ID")]
+    token_id: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    /// The robots' site
+    #[arg(long, value_name = "NAME")]
+    site: String,
+    /// The robots' zones, separated by commas
+    #[arg(
+        long = "zone",
+        visible_alias = "zones",
+        value_name = "NAME",
+        value_delimiter = ','
+    )]
+    zones: Vec<String>,
+    /// A label of the robots; repeat for several
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
+    labels: Vec<Labels>,
+    /// The most robots that the token enrols
+    #[arg(long, default_value_t = 10_000)]
+    count: u32,
+    /// How long robots can be approved, such as 30m, 12h or 7d
+    #[arg(long = "expires-in", value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration)]
+    lifetime: Duration,
+    /// The file to write; it holds a secret
+    #[arg(long = "out", value_name = "FILE")]
+    output_file: PathBuf,
+    #[command(flatten)]
+    decision: DecisionArguments,
+}
+
+impl TokenArguments {
+    fn into_reference(self) -> anyhow::Result<TokenReference> {
+        Ok(match self.token_file {
+            Some(path) => TokenReference::File(JoinTokenFile::load(&path)?.into()),
+            None => TokenReference::Id(self.token_id.unwrap_or_default()),
+        })
+    }
+}
+
+pub async fn run_command(command: JoinCommand, session: &OperatorSession) -> anyhow::Result<()> {
+    let client = &session.client;
+    match command {
+        JoinCommand::JoinToken(TokenCommand::Create(arguments)) => {
+            create_token(arguments, session).await
+        }
+        JoinCommand::JoinToken(TokenCommand::List) => {
+            let tokens = client.list_join_tokens().await?;
+            let header = ["ID", "STATE", "SITE", "ZONES", "LABELS", "USED", "EXPIRES"];
+            session.output.print_result(&tokens, || {
+                format_table(header, tokens.iter().map(format_token))
+            })
+        }
+        JoinCommand::JoinToken(TokenCommand::Revoke { token, decision }) => {
+            let token = client
+                .revoke_join_token(&token.into_reference()?, decision.get_reason())
+                .await?;
+            session
+                .output
+                .print_outcome(&token, || format!("Revoked join token {}.", token.id));
+            Ok(())
+        }
+        JoinCommand::Waiting(token) => {
+            let list = client.list_waiting_robots(&token.into_reference()?).await?;
+            print_notes("warning", &list.warnings);
+            print_notes("warning", list.plan_approval(&[]).err().as_slice());
+            session.output.print_result(&list.robots, || {
+                format_table(WAITING_HEADER, list.robots.iter().map(format_robot))
+            })
+        }
+        JoinCommand::Approve {
+            robots,
+            token,
+            decision,
+        } => approve_robots(&robots, &token.into_reference()?, &decision, session).await,
+    }
+}
+
+async fn create_token(arguments: CreateArguments, session: &OperatorSession) -> anyhow::Result<()> {
+    let path = &arguments.output_file;
+    // An empty file, as from mktemp, may be replaced.
+    if !path
+        .metadata()
+        .is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0)
+    {
+        check_absent(path)?;
+    }
+    let terms = TokenTerms {
+        site: arguments.site,
+        zones: arguments.zones,
+        labels: merge_labels(&arguments.labels)?,
+        lifetime: arguments.lifetime,
+        robot_count_max: arguments.count,
+    };
+    let (file, command) = session.client.plan_join_token(terms).await?;
+    // Checks the path before the token is registered.
+    write_file(path, &[], FileAccess::Private)?;
+    session
+        .client
+        .apply_token_command(command, arguments.decision.get_reason())
+        .await?;
+    write_file(path, file.encode().as_bytes(), FileAccess::Private)?;
+    let id = format_token_id(file.secret.compute_token_id());
+    let expires_at = qlease_client::format_time(file.expiry);
+    let summary = json!({ "id": id, "count": arguments.count, "expires_at": expires_at });
+    session.output.print_outcome(&summary, || {
+        format!(
+            "Created join token {id} for at most {robots}, until {expires_at}.\n\
+             On each robot:  qlease-agent join ID --token-file {path}\n\
+             Then here:      qlease robot approve --token-file {path}",
+            robots = format_count(arguments.count as usize, "robot"),
+            path = path.display()
+        )
+    });
+    Ok(())
+}
+
+async fn approve_robots(
+    choices: &[RobotChoice],
+    reference: &TokenReference,
+    decision: &DecisionArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
+    let list = session.client.list_waiting_robots(reference).await?;
+    print_notes("warning", &list.warnings);
+    let plan = list.plan_approval(choices)?;
+    if list.robots.is_empty() {
+        print_note("No robot waits with this join token.");
+    }
+    if !plan.changes.is_empty() {
+        let sites = session.client.get_site_directory().await?;
+        decision.confirmation.require_confirmation(|| {
+            let entries = sites.describe_command(&Command::ChangeRobots(plan.changes.clone()));
+            let rows = entries
+                .into_iter()
+                .map(|entry| [entry.target, entry.details]);
+            let robots = format_count(rows.len(), "robot");
+            format!(
+                "{}\nEnrol {robots}?",
+                format_preview(["ID", "ENROLMENT"], rows)
+            )
+        })?;
+    }
+    let reason = list.format_reason(decision.get_reason());
+    session.print_report(
+        &session
+            .send_change(session.client.sign_change(plan, &reason))
+            .await,
+    )
+}
+
+fn format_token(token: &TokenView) -> [String; 7] {
+    [
+        token.id.clone(),
+        token.state.replace('_', " "),
+        token.site.clone(),
+        token.zones.join(","),
+        token.labels.to_string(),
+        format!("{} of {}", token.used_count, token.count),
+        token.expires_at.clone(),
+    ]
+}
+
+fn format_robot(robot: &WaitingRobot) -> [String; 4] {
+    [
+        robot.id.to_string(),
+        robot.key_hash.to_string(),
+        format!("{} s ago", robot.age_s),
+        robot.problem.clone().unwrap_or_default(),
+    ]
+}

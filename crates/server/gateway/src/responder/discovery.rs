@@ -1,0 +1,92 @@
+//! Answers robots that ask to join, look for their site or download the gateway directory.
+
+use qlease_core::discovery::{
+    DIRECTORY_CHUNK_SIZE, DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest,
+    LookupResult,
+};
+use qlease_core::radio::{DATAGRAM_SIZE_MAX, Selection};
+use qlease_core::{MonotonicTime, RobotId, codec};
+
+use super::reply::Reply;
+use super::sources::SourceKey;
+use super::{Outcome, Responder};
+use crate::catalog::Catalog;
+use crate::join_table::JoinTable;
+use crate::{AddressPair, Outbox};
+
+/// The state that all responders share with the runtime's tasks.
+#[derive(Debug, Default)]
+pub(crate) struct DiscoveryState {
+    pub(crate) join_table: JoinTable,
+    pub(crate) directory_version: u64,
+    /// The encoded `SignedDirectory`, or nothing.
+    pub(crate) directory: Vec<u8>,
+}
+
+impl Responder {
+    pub(super) fn handle_discovery_request(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        destination: AddressPair,
+        datagram: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<Outcome, Outcome> {
+        let DiscoveryRequest {
+            query,
+            request_id,
+            cookie,
+        } = codec::decode(datagram, DATAGRAM_SIZE_MAX).map_err(|_| Outcome::Malformed)?;
+        let reply = Reply {
+            destination,
+            source: SourceKey::Address(destination.remote),
+            request_id,
+            selection: Selection::All,
+        };
+        self.serve_plain_request(now, reply, cookie, outbox, |responder, outbox| {
+            let answer = responder.status_table.lock().discovery.answer_query(
+                now,
+                catalog,
+                destination,
+                query,
+            );
+            reply.send_message(&DiscoveryReply { answer, request_id }, outbox);
+            Outcome::Status
+        })
+    }
+}
+
+impl DiscoveryState {
+    fn answer_query(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        source: AddressPair,
+        query: DiscoveryQuery,
+    ) -> DiscoveryAnswer {
+        let look_up_robot = |robot: &RobotId| LookupResult {
+            key_hash: catalog.site.get_grant(robot).map(|grant| grant.key_hash),
+            directory_version: self.directory_version,
+        };
+        match query {
+            DiscoveryQuery::LookUp(robot) => DiscoveryAnswer::Lookup(look_up_robot(&robot)),
+            DiscoveryQuery::Join(request) => {
+                let result = look_up_robot(&request.claim.robot);
+                if result.key_hash == Some(request.claim.key_hash) {
+                    self.join_table.remove_request(source.remote.ip(), &request);
+                } else {
+                    self.join_table
+                        .insert_request(now, source.remote.ip(), request);
+                }
+                DiscoveryAnswer::Lookup(result)
+            }
+            DiscoveryQuery::GetDirectoryChunk(index) => {
+                let chunk = self
+                    .directory
+                    .chunks(DIRECTORY_CHUNK_SIZE)
+                    .nth(index.into());
+                DiscoveryAnswer::DirectoryChunk(chunk.unwrap_or_default().to_vec())
+            }
+        }
+    }
+}
