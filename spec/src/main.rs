@@ -3,6 +3,8 @@
 //! With a mutant's name as its argument, it prints that mutant's counterexample instead.
 
 mod authority;
+mod carry_over;
+mod holder;
 mod robot;
 mod rules;
 
@@ -13,6 +15,8 @@ use std::process::ExitCode;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 use crate::authority::AuthorityModel;
+use crate::carry_over::CarryOverModel;
+use crate::holder::HolderModel;
 use crate::robot::RobotModel;
 use crate::rules::{Configuration, MUTANTS, Rules};
 
@@ -89,6 +93,8 @@ fn find_counterexample(mutant_name: &str) -> Option<Vec<String>> {
 fn check_configuration(configuration: Configuration, rules: Rules) -> CheckResult {
     match configuration {
         Configuration::Robot => check_model(RobotModel { rules }),
+        Configuration::Holder => check_model(HolderModel { rules }),
+        Configuration::CarryOver => check_model(CarryOverModel { rules }),
         _ => check_model(AuthorityModel {
             rules,
             configuration,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use qlease_core::Timing;
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
+use qlease_robot::peer::KEY_PROOF_LIFETIME;
 
 /// Everything that a mutant can change. The default is the product's protocol and timing.
 #[derive(Clone, Debug)]
@@ -25,6 +26,19 @@ pub(crate) struct Rules {
     pub(crate) waits_again_after_restart: bool,
     pub(crate) requires_recovery_nonce: bool,
     pub(crate) checks_header_before_release: bool,
+    pub(crate) key_proof_lifetime_ms: i32,
+    pub(crate) dates_proof_from_nonce: bool,
+    pub(crate) draws_random_nonces: bool,
+    pub(crate) mac_covers_nonce: bool,
+    pub(crate) mac_covers_sender: bool,
+    pub(crate) checks_key_hash: bool,
+    pub(crate) checks_robot_id: bool,
+    pub(crate) removes_cached_grants: bool,
+    pub(crate) removes_cached_subtrees: bool,
+    pub(crate) discards_proofs_after_gap: bool,
+    pub(crate) checks_header_chain: bool,
+    pub(crate) checks_proof_window: bool,
+    pub(crate) checks_removals_after_proof: bool,
 }
 
 impl Default for Rules {
@@ -48,6 +62,19 @@ impl Default for Rules {
             waits_again_after_restart: true,
             requires_recovery_nonce: true,
             checks_header_before_release: true,
+            key_proof_lifetime_ms: to_ms(KEY_PROOF_LIFETIME),
+            dates_proof_from_nonce: true,
+            draws_random_nonces: true,
+            mac_covers_nonce: true,
+            mac_covers_sender: true,
+            checks_key_hash: true,
+            checks_robot_id: true,
+            removes_cached_grants: true,
+            removes_cached_subtrees: true,
+            discards_proofs_after_gap: true,
+            checks_header_chain: true,
+            checks_proof_window: true,
+            checks_removals_after_proof: true,
         }
     }
 }
@@ -63,14 +90,20 @@ pub(crate) enum Configuration {
     Reconfiguration,
     /// A robot that accepts a certificate.
     Robot,
+    /// A robot that checks a neighbour's key proofs.
+    Holder,
+    /// A robot that keeps a neighbour's grant across site versions.
+    CarryOver,
 }
 
 impl Configuration {
-    pub(crate) const ALL: [Self; 4] = [
+    pub(crate) const ALL: [Self; 6] = [
         Self::Signatures,
         Self::Chains,
         Self::Reconfiguration,
         Self::Robot,
+        Self::Holder,
+        Self::CarryOver,
     ];
 }
 
@@ -78,8 +111,8 @@ impl Configuration {
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 15] = {
-    use Configuration::{Chains, Reconfiguration, Robot, Signatures};
+pub(crate) const MUTANTS: [Mutant; 27] = {
+    use Configuration::{CarryOver, Chains, Holder, Reconfiguration, Robot, Signatures};
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
         ("four-receipts", Signatures, |rules| rules.receipt_quorum = 4),
@@ -96,5 +129,17 @@ pub(crate) const MUTANTS: [Mutant; 15] = {
         ("drift-allowance-reversed", Robot, |rules| rules.drift_allowance_ms *= -1),
         ("drift-allowance-zero", Robot, |rules| rules.drift_allowance_ms = 0),
         ("robot-read-order", Robot, |rules| rules.reads_boottime_before_wall_clock = false),
+        ("proof-dated-from-arrival", Holder, |rules| rules.dates_proof_from_nonce = false),
+        ("counter-as-nonce", Holder, |rules| rules.draws_random_nonces = false),
+        ("mac-without-nonce", Holder, |rules| rules.mac_covers_nonce = false),
+        ("mac-without-sender", Holder, |rules| rules.mac_covers_sender = false),
+        ("grant-of-other-key", Holder, |rules| rules.checks_key_hash = false),
+        ("grant-of-other-robot", Holder, |rules| rules.checks_robot_id = false),
+        ("grant-outlives-removal", CarryOver, |rules| rules.removes_cached_grants = false),
+        ("subtree-outlives-removal", CarryOver, |rules| rules.removes_cached_subtrees = false),
+        ("proofs-outlive-gap", CarryOver, |rules| rules.discards_proofs_after_gap = false),
+        ("unchained-headers", CarryOver, |rules| rules.checks_header_chain = false),
+        ("proof-before-gap", CarryOver, |rules| rules.checks_proof_window = false),
+        ("proof-before-removal", CarryOver, |rules| rules.checks_removals_after_proof = false),
     ]
 };
