@@ -66,14 +66,17 @@ def format_address(address: tuple[str, int]) -> str:
 
 def write_config(deployment: Deployment, name: str, settings: dict[str, object]) -> None:
     source = name if name in NODES else "operator"
-    settings["trust_bundle_file"] = "../trust-bundle.toml"
-    settings["replica_addresses"] = [
-        format_address(deployment.get_link_address(source, replica)) for replica in REPLICAS
-    ]
     if source != "operator":
         host, port = deployment.get_address(name)
         settings["listen_address"] = f"{'0.0.0.0' if deployment.server_hosts else host}:{port}"
-    path = deployment.get_config_path(name)
+    routes = [deployment.get_link_address(source, replica) for replica in REPLICAS]
+    write_settings(deployment.get_config_path(name), settings, routes)
+
+
+def write_settings(path: Path, settings: dict[str, object], routes: list[tuple[str, int]]) -> None:
+    """Write the configuration of a node that reaches the replicas at `routes`."""
+    settings["trust_bundle_file"] = "../trust-bundle.toml"
+    settings["replica_addresses"] = [format_address(route) for route in routes]
     path.parent.mkdir(exist_ok=True)
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
 

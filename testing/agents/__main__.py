@@ -1,0 +1,166 @@
+"""Run real agents through an incident, and check that they keep their leases and their trust."""
+
+import argparse
+import asyncio
+import contextlib
+import math
+import shutil
+import signal
+import sys
+import tempfile
+from collections.abc import Awaitable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from agents import network, phases
+from agents.deployment import Deployment
+from agents.fleet import NEIGHBOUR_COUNT, POOL_SIZE, Robot, run_contacts
+from agents.phases import Figures
+
+CASES = ["direct", "shared-address", "nat", "isolated", "rate-limit"]
+FIRST_AGENT_PORT, FLOODER_ID, BOOT_SPREAD_S = 8000, "flooder", 2
+DEGRADED_PERCENT_MAX, REVOCATION_BOUND_MS = 0.1, 2500
+# The emulator agrees if channel use is within this share, and degraded time within this share or
+# this many percentage points.
+CHANNEL_TOLERANCE, DEGRADED_TOLERANCE, DEGRADED_TOLERANCE_POINTS = 0.15, 0.3, 0.5
+
+
+def parse_arguments() -> argparse.Namespace:
+    def resolve_path(text: str) -> Path:
+        return Path(text).resolve()
+
+    parser = argparse.ArgumentParser("testing/agents/run", description=__doc__)
+    parser.add_argument("case", choices=CASES)
+    parser.add_argument("binary", type=resolve_path, help="the `qlease` command to test")
+    parser.add_argument("--agents", type=int, default=200, help="default: %(default)s")
+    parser.add_argument("--seed", type=int, default=1, help="determines the contacts")
+    parser.add_argument("--flood", action="store_true", help="add a flooding robot")
+    parser.add_argument("--capacity-mbit-s", type=float, default=12, help="for `rate-limit`")
+    parser.add_argument(
+        "--upgrade-to",
+        type=resolve_path,
+        metavar="BINARY",
+        help="first replace every process, one at a time",
+    )
+    parser.add_argument("--agents-first", action="store_true", help="upgrade agents before servers")
+    arguments = parser.parse_args()
+    if arguments.agents <= POOL_SIZE:
+        parser.error(f"--agents is {arguments.agents}, expected more than {POOL_SIZE}")
+    return arguments
+
+
+def create_fleet(deployment: Deployment, arguments: argparse.Namespace) -> list[Robot]:
+    def get_address(index: int) -> tuple[str, int]:
+        host_index = 0 if arguments.case == "shared-address" else index
+        return str(network.ROBOT_HOSTS[1 + host_index]), FIRST_AGENT_PORT + index
+
+    robots = [Robot(f"amr-{index}", get_address(index)) for index in range(arguments.agents)]
+    agents = {robot.robot_id: (robot.address, network.GATEWAY_ADDRESSES) for robot in robots}
+    flood_host, flood_port = get_address(len(robots))
+    proxies = [(flood_host, port) for _, port in network.GATEWAY_ADDRESSES]
+    deployment.enrol_agents(agents | {FLOODER_ID: ((flood_host, flood_port), proxies)})
+    if arguments.flood:
+        deployment.start_flood(flood_host)
+        deployment.start_agent(FLOODER_ID, deployment.binary)
+    return robots
+
+
+async def run_phases(
+    deployment: Deployment, robots: list[Robot], arguments: argparse.Namespace
+) -> dict[str, Figures]:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(len(robots)))
+    results = {}
+
+    async def run_phase(name: str, phase: Awaitable[Figures | None]) -> None:
+        results[name] = await phases.measure_phase(robots, phase)
+        print_figures(name, results[name])
+
+    await phases.start_agents(deployment, robots, deployment.binary, BOOT_SPREAD_S / len(robots))
+    # The simulator's applications know their neighbours' addresses.
+    contacts = asyncio.create_task(
+        run_contacts(robots, arguments.seed, arguments.case == "rate-limit")
+    )
+    await asyncio.sleep(phases.WARM_UP_S)
+    await run_phase("steady", asyncio.sleep(phases.STEADY_S))
+    if binary := arguments.upgrade_to:
+        # Every second agent first, so that half of all contacts are between the two builds.
+        halves = [robots[::2], robots[1::2]]
+        if not arguments.agents_first:
+            await run_phase("server upgrade", phases.upgrade_servers(deployment, binary))
+        upgrade = phases.start_agents(
+            deployment, halves[0], binary, phases.AGENT_UPGRADE_INTERVAL_S
+        )
+        await run_phase("first agent upgrade", upgrade)
+    await run_phase("incident", phases.run_incident(deployment, robots))
+    if binary:
+        upgrade = phases.start_agents(
+            deployment, halves[1], binary, phases.AGENT_UPGRADE_INTERVAL_S
+        )
+        await run_phase("second agent upgrade", upgrade)
+        if arguments.agents_first:
+            await run_phase("server upgrade", phases.upgrade_servers(deployment, binary))
+        await run_phase("upgraded", asyncio.sleep(phases.STEADY_S))
+    contacts.cancel()
+    await asyncio.gather(*(robot.disconnect() for robot in robots))
+    return results
+
+
+def print_figures(name: str, figures: Figures) -> None:
+    print(f"{name}:", ", ".join(f"{key}={value:.4g}" for key, value in figures.items()), flush=True)
+
+
+def iter_failures(
+    deployment: Deployment, results: dict[str, Figures], arguments: argparse.Namespace
+) -> Iterator[str]:
+    emulated = {}
+    if arguments.case == "rate-limit":
+        emulated = phases.emulate_phases(
+            deployment, arguments.agents, arguments.capacity_mbit_s, arguments.seed
+        )
+    for name, figures in results.items():
+        if figures["neighbour_count"] < NEIGHBOUR_COUNT / 2:
+            yield f"{name}: robots checked fewer than half of their neighbours"
+        if figures.get("verdict_validity_after_ack_max_ms", 0) > REVOCATION_BOUND_MS:
+            yield f"{name}: a revoked robot was trusted for more than {REVOCATION_BOUND_MS} ms"
+        if name in emulated:
+            print_figures(f"{name} in the emulator", emulated[name])
+            for key, share, points in [
+                ("channel_mbit_s", CHANNEL_TOLERANCE, 0),
+                ("degraded_percent", DEGRADED_TOLERANCE, DEGRADED_TOLERANCE_POINTS),
+            ]:
+                if not math.isclose(
+                    figures[key], emulated[name][key], rel_tol=share, abs_tol=points
+                ):
+                    yield f"{name}: {key} differs from the emulator's"
+        elif figures["degraded_percent"] > DEGRADED_PERCENT_MAX:
+            yield f"{name}: degraded_percent exceeds {DEGRADED_PERCENT_MAX}"
+        elif figures["conservative_percent"] > 0:
+            yield f"{name}: a lease lapsed"
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    network.create_hosts()
+    match arguments.case:
+        case "nat":
+            network.translate_robot_addresses()
+        case "isolated":
+            network.isolate_robots()
+        case "rate-limit":
+            network.limit_channel(arguments.capacity_mbit_s)
+    directory = Path(tempfile.mkdtemp(prefix="qlease-agents-"))
+    with contextlib.closing(Deployment(directory, arguments.binary)) as deployment:
+        deployment.start_servers()
+        results = asyncio.run(
+            run_phases(deployment, create_fleet(deployment, arguments), arguments)
+        )
+        failures = [f"{name} exited" for name in deployment.list_exited_processes()]
+    failures += iter_failures(deployment, results, arguments)
+    if failures:
+        sys.exit("\n".join([*failures, f"FAILED; the logs are in {directory}"]))
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,132 @@
+"""The robots' applications: they begin and end contacts, and measure as the simulator does."""
+
+import asyncio
+import json
+import math
+import random
+import time
+from collections import Counter
+from pathlib import Path
+
+from audit.recorder.deployment import format_address
+
+from agents.deployment import Address
+
+NEIGHBOUR_COUNT, POOL_SIZE, MEAN_CONTACT_S = 10, 22, 4.0
+CHECK_INTERVAL_S, CONTACT_GRACE_S, QUALIFYING_TIME_S = 0.1, 0.5, 2.5
+
+
+def read_clock_s() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class Robot:
+    """A subscriber to one agent. All times are seconds of `CLOCK_BOOTTIME`."""
+
+    def __init__(self, robot_id: str, address: Address) -> None:
+        self.robot_id = robot_id
+        self.address = address
+        self.is_admitted = True
+        self.running_since_s = math.inf
+        self.normal_until_s = 0.0
+        self.contact_starts_s: dict[Robot, float] = {}
+        self.trusted_until_s: dict[str, float] = {}
+        # The latest deadline of any trusting verdict, by peer.
+        self.trusted_until_max_s: dict[str, float] = {}
+        self._writer: asyncio.StreamWriter | None = None
+        self._contact_requests: dict[Robot, dict[str, str]] = {}
+
+    async def connect(self, socket_path: Path) -> None:
+        reader, self._writer = await asyncio.open_unix_connection(socket_path)
+        self._read_task = asyncio.create_task(self._read_updates(reader))
+        self.running_since_s = read_clock_s()
+        for request in [{"method": "subscribe"}, *self._contact_requests.values()]:
+            self._send_request(request)
+
+    async def disconnect(self) -> None:
+        """Close the connection, and raise any error that the agent reported."""
+        writer, self._writer, self.running_since_s = self._writer, None, math.inf
+        if writer:
+            writer.close()
+            await self._read_task
+        self.normal_until_s = 0.0
+        self.trusted_until_s.clear()
+
+    def is_eligible(self, now_s: float) -> bool:
+        return self.is_admitted and self.running_since_s + QUALIFYING_TIME_S <= now_s
+
+    def begin_contact(self, peer: "Robot", knows_address: bool) -> None:
+        request = {"method": "begin_contact", "robot_id": peer.robot_id}
+        if knows_address:
+            request["address"] = format_address(peer.address)
+        self.contact_starts_s[peer], self._contact_requests[peer] = read_clock_s(), request
+        self._send_request(request)
+
+    def end_contact(self, peer: "Robot") -> None:
+        del self.contact_starts_s[peer], self._contact_requests[peer]
+        self._send_request({"method": "end_contact", "robot_id": peer.robot_id})
+
+    def _send_request(self, request: dict[str, str]) -> None:
+        if self._writer:
+            self._writer.write(json.dumps(request).encode() + b"\n")
+
+    async def _read_updates(self, reader: asyncio.StreamReader) -> None:
+        while (line := await reader.readline()).endswith(b"\n"):
+            message = json.loads(line)
+            if message["type"] == "error":
+                raise RuntimeError(f"agent {self.robot_id} answered {message}")
+            if message["type"] != "update":
+                continue
+            motion = message["motion"]
+            self.normal_until_s = (
+                motion["valid_until_us"] / 1e6 if motion["mode"] == "normal" else 0
+            )
+            for robot_id, peer in message["peers"].items():
+                deadline_s = peer["valid_until_us"] / 1e6 if peer["zones"] else 0
+                self.trusted_until_s[robot_id] = deadline_s
+                self.trusted_until_max_s[robot_id] = max(
+                    deadline_s, self.trusted_until_max_s.get(robot_id, 0)
+                )
+
+
+async def run_contacts(robots: list[Robot], seed: int, knows_addresses: bool) -> None:
+    """Let each robot meet the `POOL_SIZE` robots nearest to it on a ring, until cancelled."""
+
+    async def run_pair(first: Robot, second: Robot) -> None:
+        generator = random.Random(f"{seed} {first.robot_id} {second.robot_id}")
+        mean_separation_s = MEAN_CONTACT_S * (POOL_SIZE / NEIGHBOUR_COUNT - 1)
+        while True:
+            await asyncio.sleep(generator.expovariate(1 / mean_separation_s))
+            first.begin_contact(second, knows_addresses)
+            second.begin_contact(first, knows_addresses)
+            await asyncio.sleep(generator.expovariate(1 / MEAN_CONTACT_S))
+            first.end_contact(second)
+            second.end_contact(first)
+
+    distances = range(1, POOL_SIZE // 2 + 1)
+    await asyncio.gather(
+        *(
+            run_pair(robot, robots[index - distance])
+            for index, robot in enumerate(robots)
+            for distance in distances
+        )
+    )
+
+
+async def count_checks(robots: list[Robot], counts: Counter[str]) -> None:
+    """Check every eligible robot at 10 Hz and add the results to `counts`, until cancelled."""
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        now_s = read_clock_s()
+        eligible = {robot for robot in robots if robot.is_eligible(now_s)}
+        for robot in eligible:
+            verdicts = [
+                now_s < robot.trusted_until_s.get(peer.robot_id, 0)
+                for peer, start_s in robot.contact_starts_s.items()
+                if peer in eligible and start_s + CONTACT_GRACE_S <= now_s
+            ]
+            is_conservative = robot.normal_until_s <= now_s
+            counts["eligible"] += 1
+            counts["peer_checks"] += len(verdicts)
+            counts["conservative"] += is_conservative
+            counts["degraded"] += is_conservative or not all(verdicts)

@@ -1,0 +1,127 @@
+"""The measured phases of a run, and the same phases in the emulator."""
+
+import asyncio
+import json
+from collections import Counter
+from collections.abc import Awaitable
+from pathlib import Path
+
+from audit.recorder.deployment import REPLICAS
+
+from agents import network
+from agents.deployment import GATEWAYS, SITE, Deployment
+from agents.fleet import (
+    MEAN_CONTACT_S,
+    NEIGHBOUR_COUNT,
+    POOL_SIZE,
+    Robot,
+    count_checks,
+    read_clock_s,
+)
+
+Figures = dict[str, float]
+WARM_UP_S, STEADY_S, BURST_S, INCIDENT_S = 10, 6, 5, 12
+REVOKED_SHARE = 0.2
+# Longer than a lease, so that the robots depend on a restarted server before the next one stops.
+SERVER_UPGRADE_INTERVAL_S, AGENT_UPGRADE_INTERVAL_S = 4, 0.4
+
+
+async def measure_phase(robots: list[Robot], phase: Awaitable[Figures | None]) -> Figures:
+    counts: Counter[str] = Counter()
+    start_s, start_bits = read_clock_s(), network.read_channel_bits()
+    checks = asyncio.create_task(count_checks(robots, counts))
+    figures = await phase or {}
+    checks.cancel()
+    if bit_count := network.read_channel_bits() - start_bits:
+        figures["channel_mbit_s"] = bit_count / 1e6 / (read_clock_s() - start_s)
+    for key in ("degraded", "conservative"):
+        figures[f"{key}_percent"] = 100 * counts[key] / counts["eligible"]
+    return figures | {"neighbour_count": counts["peer_checks"] / counts["eligible"]}
+
+
+async def run_incident(deployment: Deployment, robots: list[Robot]) -> Figures:
+    """Revoke `REVOKED_SHARE` of `robots` over `BURST_S`, each in a decision of its own."""
+    targets = robots[:: round(1 / REVOKED_SHARE)]
+    acknowledged_at_s: dict[str, float] = {}
+
+    async def revoke_robot(index: int, robot: Robot) -> None:
+        await asyncio.sleep(BURST_S * index / len(targets))
+        robot.is_admitted = False
+        await asyncio.to_thread(
+            deployment.run_qlease, f"robot revoke {robot.robot_id} --reason incident --yes"
+        )
+        acknowledged_at_s[robot.robot_id] = read_clock_s()
+
+    await asyncio.gather(
+        asyncio.sleep(INCIDENT_S), *(revoke_robot(*target) for target in enumerate(targets))
+    )
+    trust_s = max(
+        robot.trusted_until_max_s.get(target, 0) - time_s
+        for robot in robots
+        for target, time_s in acknowledged_at_s.items()
+    )
+    return {"verdict_validity_after_ack_max_ms": 1e3 * trust_s}
+
+
+async def upgrade_servers(deployment: Deployment, binary: Path) -> None:
+    for name in [*REPLICAS, *GATEWAYS]:
+        await asyncio.to_thread(deployment.start_server, name, binary)
+        await asyncio.sleep(SERVER_UPGRADE_INTERVAL_S)
+
+
+async def start_agents(
+    deployment: Deployment, robots: list[Robot], binary: Path, interval_s: float
+) -> None:
+    """Start or restart the agents of `robots` with `binary`, `interval_s` apart."""
+
+    async def start_agent(index: int, robot: Robot) -> None:
+        await asyncio.sleep(index * interval_s)
+        await robot.disconnect()
+        await asyncio.to_thread(deployment.start_agent, robot.robot_id, binary)
+        await robot.connect(deployment.get_socket_path(robot.robot_id))
+
+    await asyncio.gather(*(start_agent(*entry) for entry in enumerate(robots)))
+
+
+def emulate_phases(
+    deployment: Deployment, robot_count: int, capacity_mbit_s: float, seed: int
+) -> dict[str, Figures]:
+    """Run `steady` and `incident` in the simulator, on a radio with only a capacity limit."""
+    (deployment.directory / "scenario.toml").write_text(f"""\
+seed = {seed}
+duration_s = {STEADY_S + INCIDENT_S}
+sites = [{{ name = "{SITE}", robot_count = {robot_count}, zone_count = 1 }}]
+fleet.warm_up_s = {WARM_UP_S}
+windows = [
+  {{ name = "steady", from_s = 0, to_s = {STEADY_S} }},
+  {{ name = "incident", from_s = {STEADY_S}, to_s = {STEADY_S + INCIDENT_S} }},
+]
+
+[neighbours]
+mean_count = {NEIGHBOUR_COUNT}
+mean_contact_s = {MEAN_CONTACT_S}
+pool_size = {POOL_SIZE}
+pair_keys = "cold"
+
+[network.radio]
+robots_per_access_point = {robot_count}
+capacity_mbit_s = {capacity_mbit_s}
+frame_overhead_us = {network.FRAME_OVERHEAD_US}
+queue_ms = {network.QUEUE_MS}
+
+[[decisions.bursts]]
+at_s = {STEADY_S}
+duration_s = {BURST_S}
+count = {round(robot_count * REVOKED_SHARE)}
+""")
+    deployment.run_qlease("sim run scenario.toml --report report.json")
+    report = json.loads((deployment.directory / "report.json").read_text())
+    phases = {}
+    for name, window in report["windows"].items():
+        overhead_bits = (
+            window["radio_frames_per_robot_s"] * network.FRAME_OVERHEAD_US * capacity_mbit_s
+        )
+        robot_bits = 8 * window["radio_bytes_per_robot_s"] + overhead_bits
+        phases[name] = {"channel_mbit_s": robot_count * robot_bits / 1e6}
+        phases[name] |= {key: window[key] for key in ("degraded_percent", "conservative_percent")}
+    return phases
