@@ -87,6 +87,23 @@ mod tests {
     use crate::metrics::Periods;
 
     #[test]
+    fn distrust_of_a_neighbour_delays_recovery() {
+        let mut recorder = Recorder::new(Periods::new(&Scenario::default()), 0..1);
+        let mut availability = Availability::new(0, RunTime::ZERO);
+        (availability.is_eligible, availability.normal_until) = (true, RunTime::MAX);
+        for (until_s, distrusts_neighbour) in [(3.0, true), (9.0, false)] {
+            availability.distrusts_neighbour = distrusts_neighbour;
+            availability.account_time(&mut recorder, RunTime::from_seconds(until_s));
+        }
+        let (fault_ends, window) = ([RunTime::from_seconds(1.0)], RunTime::ZERO..RunTime::MAX);
+        let series = &recorder.measurements.sites[&0].mode_series;
+        assert_eq!(
+            series.find_recovery_ms(&fault_ends, &window, Default::default()),
+            2_000.0
+        );
+    }
+
+    #[test]
     fn degraded_time_is_the_union_of_lapse_and_distrust_while_eligible() {
         let mut recorder = Recorder::new(Periods::new(&Scenario::default()), 0..1);
         recorder.set_time(RunTime::ZERO);

@@ -323,3 +323,23 @@ impl World {
 pub(crate) fn parse_world(text: &str) -> std::sync::Arc<World> {
     World::new(text.parse().unwrap()).unwrap().into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cached_pair_keys_obey_the_cache_capacity() {
+        let world = parse_world(
+            "sites = [{ name = 'a', robot_count = 10001 }]\nneighbours.pool_size = 10000",
+        );
+        let count_keys = |capacity, meeting_count| {
+            (1..=10_000)
+                .filter(|&peer| world.has_cached_pair_key([0, peer], capacity, meeting_count))
+                .count()
+        };
+        assert!((900..1100).contains(&count_keys(1000, 0)));
+        assert_eq!(count_keys(1000, 1000), 0);
+        assert_eq!(count_keys(10_000, 50_000), 10_000);
+    }
+}
