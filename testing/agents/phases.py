@@ -60,7 +60,7 @@ async def run_incident(deployment: Deployment, robots: list[Robot]) -> Figures:
         for robot in robots
         for target, time_s in acknowledged_at_s.items()
     )
-    return {"verdict_validity_after_ack_max_ms": 1e3 * trust_s}
+    return {"verdict_validity_after_ack_max_ms": 1e3 * max(0, trust_s)}
 
 
 async def upgrade_servers(deployment: Deployment, binary: Path) -> None:

@@ -151,7 +151,7 @@ fn intercontinental_links_meet_their_targets() {
 fn overload_keeps_renewals_and_has_no_memory() {
     const SHARE: &str = "windows/overload/busiest_access_point_percent";
     let measure_demand_percent = |overrides: &str| {
-        let overrides = format!("faults = []\nrobot.renew_on_hint = false\n{overrides}");
+        let overrides = format!("faults = []\nrobot.use_spare_airtime = false\n{overrides}");
         let report = run_scenario("overload", &overrides);
         report.assert_at_most("degraded_percent", 0.1);
         report.get_number(SHARE)

@@ -1,5 +1,6 @@
 //! The part of a robot's application that senses neighbours and checks them.
 
+use std::collections::VecDeque;
 use std::iter::Peekable;
 use std::ops::Range;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use qlease_checker::TrustObservation;
 use qlease_core::{MonotonicTime, ZoneId};
 use qlease_robot::Robot;
-use qlease_robot::peer::{CACHED_PEER_COUNT_MAX, PairKeyRecord, PeerHandle, Verdict};
+use qlease_robot::peer::{PairKeyRecord, PeerHandle, Verdict};
 use smallvec::SmallVec;
 
 use super::context::WorkerContext;
@@ -26,6 +27,8 @@ pub(super) struct Neighbours {
     meeting_count: usize,
     /// How long before a meeting its contact begins.
     notice: Duration,
+    /// When the peers of early contacts come near, in order.
+    arrivals: VecDeque<(RunTime, RobotIndex)>,
     /// The peer whose pair key was imported last.
     imported_peer: Option<RobotIndex>,
     contacts: SmallVec<[Contact; INLINE_CONTACT_COUNT]>,
@@ -51,16 +54,23 @@ impl Neighbours {
             meetings: world.schedule_meetings(robot, now).peekable(),
             meeting_count: 0,
             notice: Duration::from_secs_f64(world.get_scenario().neighbours.notice_s),
+            arrivals: VecDeque::new(),
             imported_peer: None,
             contacts: SmallVec::new(),
         }
     }
 
-    /// Returns when the next contact begins.
+    /// Returns when the next contact begins or its peer comes near.
     pub(super) fn poll_timeout(&mut self) -> RunTime {
-        self.meetings
+        let start = self
+            .meetings
             .peek()
-            .map_or(RunTime::MAX, |meeting| meeting.start - self.notice)
+            .map(|meeting| meeting.start - self.notice);
+        let arrival = self.arrivals.front().map(|arrival| arrival.0);
+        start
+            .into_iter()
+            .chain(arrival)
+            .fold(RunTime::MAX, Ord::min)
     }
 
     /// Ends the contacts that are over, and begins and checks those that have started.
@@ -75,6 +85,8 @@ impl Neighbours {
             self.end_contacts(context, profile, core, meeting.start - self.notice);
             if !meeting.is_near {
                 meeting.start = RunTime::MAX;
+            } else if !self.notice.is_zero() {
+                self.arrivals.push_back((meeting.start, meeting.peer));
             }
             match self
                 .contacts
@@ -86,8 +98,9 @@ impl Neighbours {
                     *period = period.start.min(meeting.start)..period.end.max(meeting.end);
                 }
                 None => {
-                    self.contacts
-                        .push(Contact::begin(context, profile, core, now, meeting));
+                    let mut contact = Contact::new(meeting);
+                    contact.begin(context, profile, core, now);
+                    self.contacts.push(contact);
                     self.check_contacts(
                         context,
                         profile,
@@ -99,6 +112,11 @@ impl Neighbours {
             }
         }
         self.end_contacts(context, profile, core, now);
+        while let Some((_, peer)) = self.arrivals.pop_front_if(|arrival| arrival.0 <= now) {
+            if let Some(contact) = self.contacts.iter_mut().find(|other| other.peer == peer) {
+                contact.begin(context, profile, core, now);
+            }
+        }
     }
 
     /// Checks every neighbour, and counts those that should be trusted by `now`: the trusted ones,
@@ -172,7 +190,7 @@ impl Neighbours {
         if self.imported_peer.replace(peer) != Some(peer)
             && world.has_cached_pair_key(
                 [profile.index, peer],
-                CACHED_PEER_COUNT_MAX,
+                world.get_scenario().robot.get_cached_peer_count_max(),
                 self.meeting_count,
             )
         {
@@ -260,28 +278,36 @@ impl Neighbours {
 }
 
 impl Contact {
-    fn begin(
-        context: &mut WorkerContext,
-        profile: &RobotProfile,
-        core: &mut Robot,
-        now: RunTime,
-        meeting: Meeting,
-    ) -> Self {
-        let peer = context.fleet.directory.get_entry(meeting.peer).clone();
-        let monotonic = profile.read_clocks(context, now).monotonic;
-        let handle = context.call_core(profile.site, || {
-            core.begin_contact(monotonic, &peer.robot_id, peer.address)
-                .ok()
-        });
+    fn new(meeting: Meeting) -> Self {
         Self {
             peer: meeting.peer,
-            handle,
+            handle: None,
             period: meeting.start..meeting.end,
             zone: ZoneId(0),
             zone_until: RunTime::MIN,
             trusted_until: None,
             awaits_first_trust: true,
         }
+    }
+
+    /// Tells the core of the peer: first as an early contact if it is not yet near.
+    fn begin(
+        &mut self,
+        context: &mut WorkerContext,
+        profile: &RobotProfile,
+        core: &mut Robot,
+        now: RunTime,
+    ) {
+        let peer = context.fleet.directory.get_entry(self.peer).clone();
+        let monotonic = profile.read_clocks(context, now).monotonic;
+        let begin_contact = if now < self.period.start {
+            Robot::begin_early_contact
+        } else {
+            Robot::begin_contact
+        };
+        self.handle = context.call_core(profile.site, || {
+            begin_contact(core, monotonic, &peer.robot_id, peer.address).ok()
+        });
     }
 
     fn record_trust(&mut self, context: &mut WorkerContext, profile: &RobotProfile, now: RunTime) {
