@@ -68,6 +68,13 @@ pub struct ByzantineSettings {
     pub flood_rate_per_s: u32,
 }
 
+impl ByzantineSettings {
+    /// Returns whether the fault affects a link. `site` is the site of a gateway link.
+    pub fn applies_to(&self, site: Option<SiteId>) -> bool {
+        self.sites.is_empty() || site.is_none_or(|site| self.sites.contains(&site))
+    }
+}
+
 /// The Byzantine behaviours that apply to one frame.
 pub struct Behaviours<'a> {
     now: WallTime,

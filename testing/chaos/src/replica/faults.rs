@@ -100,8 +100,7 @@ impl Faults {
         let mut selected = Vec::new();
         self.visit_faults(|fault| {
             if let Effect::Byzantine(settings) = &fault.effect
-                && (settings.sites.is_empty()
-                    || site.is_none_or(|site| settings.sites.contains(&site)))
+                && settings.applies_to(site)
             {
                 selected.push((fault.index, settings.clone()));
             }

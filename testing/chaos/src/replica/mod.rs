@@ -5,34 +5,26 @@
 
 mod disk;
 mod faults;
+mod rewriter;
 mod transport;
 
-use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use parking_lot::Mutex;
-use qlease_byzantine::{
-    Behaviour, Behaviours, ClientTraffic, ConsensusTraffic, Feed, Signer, rewrite_peer_message,
-};
+use qlease_byzantine::{Behaviour, Signer};
 use qlease_config::{ConfigFile, ReplicaConfig, read_signing_key};
-use qlease_consensus::{Message, Statement};
-use qlease_core::feed::FeedRequest;
-use qlease_core::{ClockReading, MonotonicTime, ReplicaId, WallTime, codec};
-use qlease_registry::{ClientRequest, ClientResponse, Request};
-use qlease_replica::compact_proposal::CompactProposal;
-use qlease_replica::message::PeerMessage;
+use qlease_core::{ClockReading, MonotonicTime, WallTime};
 use qlease_replica::storage::StorageFile;
 use qlease_replica::{Environment, LinkId, Router, SystemEnvironment};
 
 use self::disk::FaultyDisk;
 use self::faults::Faults;
+pub(crate) use self::rewriter::FrameRewriter;
 use self::transport::Transport;
-use crate::control::{Effect, ReplicaReport};
+use crate::control::Effect;
 
 #[derive(clap::Args)]
 pub(crate) struct ReplicaArguments {
@@ -62,28 +54,22 @@ pub(crate) fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<()> {
         let start_at = WallTime((arguments.start_at.unwrap_or(0.0) * 1e6) as u64);
         Faults::schedule_behaviours(arguments.behaviours, start_at)
     };
+    let signer = Signer::new(config.id, bundle, identity_key, attestation_key);
+    let reporter = Arc::clone(&faults);
     let environment = FaultyEnvironment {
-        signer: Signer::new(config.id, bundle, identity_key, attestation_key),
+        rewriter: FrameRewriter::new(signer, move |report| reporter.send_report(&report)),
         disk: FaultyDisk::new(Arc::clone(&faults)),
         faults,
         transport: OnceLock::new(),
-        feeds: Mutex::default(),
-        clients: Mutex::default(),
-        consensus: Mutex::default(),
-        last_reported_statement: Mutex::default(),
     };
     Ok(qlease_replica::run_with(config, Arc::new(environment))?)
 }
 
 struct FaultyEnvironment {
-    signer: Signer,
+    rewriter: FrameRewriter,
     faults: Arc<Faults>,
     disk: Arc<FaultyDisk>,
     transport: OnceLock<Arc<Transport>>,
-    feeds: Mutex<HashMap<LinkId, Feed>>,
-    clients: Mutex<ClientTraffic>,
-    consensus: Mutex<ConsensusTraffic>,
-    last_reported_statement: Mutex<Option<Statement>>,
 }
 
 impl Environment for FaultyEnvironment {
@@ -126,60 +112,24 @@ impl Environment for FaultyEnvironment {
 
     fn filter_inbound(&self, link: LinkId, frame: Bytes) -> Option<Bytes> {
         let behaviours = self.faults.select_behaviours(None);
-        match link {
-            LinkId::Gateway(_) => {
-                if let Some(FeedRequest::Subscribe { site, epoch }) = decode_frame(&frame) {
-                    self.feeds
-                        .lock()
-                        .entry(link)
-                        .or_insert_with(|| Feed::new(site, epoch));
-                }
-            }
-            _ if behaviours.is_empty() => {}
-            LinkId::Replica(_) => {
-                if let Some(PeerMessage::Consensus(Message::Proposal { block, .. })) =
-                    self.decode_peer_frame(&frame)
-                {
-                    self.consensus.lock().observe_block(block);
-                }
-            }
-            LinkId::Client(_) => {
-                if let Some(ClientRequest {
-                    id,
-                    request: Request::Submit(decision),
-                }) = decode_frame(&frame)
-                {
-                    let response =
-                        self.clients
-                            .lock()
-                            .handle_submission(decision, &behaviours, &self.signer);
-                    let frames =
-                        encode_frames(response.map(|response| ClientResponse { id, response }));
-                    self.transport
-                        .get()?
-                        .send_frames(link, None, frames, &behaviours);
-                }
-            }
+        if let Some(frames) = self.rewriter.observe_inbound(link, &frame, &behaviours) {
+            self.transport
+                .get()?
+                .send_frames(link, None, frames, &behaviours);
         }
         Some(frame)
     }
 
     fn filter_outbound(&self, link: LinkId, frame: Bytes) -> Option<Bytes> {
-        let site = self.feeds.lock().get(&link).map(|feed| feed.site);
-        let behaviours = self.faults.select_behaviours(site);
-        let replacements = match link {
-            LinkId::Gateway(_) => self.rewrite_feed_frame(link, &frame, &behaviours),
-            LinkId::Replica(peer) => self.rewrite_peer_frame(peer, &frame, &behaviours),
-            LinkId::Client(_) if behaviours.is_empty() => None,
-            LinkId::Client(_) => decode_frame(&frame).map(|response| {
-                encode_frames(self.clients.lock().rewrite_response(
-                    response,
-                    &behaviours,
-                    &self.signer,
-                ))
-            }),
-        };
-        let Some(frames) = replacements else {
+        let site = self.rewriter.find_site(link);
+        let (behaviours, now) = (
+            self.faults.select_behaviours(site),
+            qlease_clock::read_wall_time(),
+        );
+        let Some(frames) = self
+            .rewriter
+            .rewrite_outbound(now, link, &frame, &behaviours)
+        else {
             return Some(frame);
         };
         self.transport
@@ -187,95 +137,4 @@ impl Environment for FaultyEnvironment {
             .send_frames(link, site, frames, &behaviours);
         None
     }
-}
-
-/// Each method reports `frame` to the runner, and returns its replacements if the replica is Byzantine.
-impl FaultyEnvironment {
-    fn rewrite_feed_frame(
-        &self,
-        link: LinkId,
-        frame: &[u8],
-        behaviours: &Behaviours<'_>,
-    ) -> Option<Vec<Bytes>> {
-        let message = decode_frame(frame)?;
-        let mut feeds = self.feeds.lock();
-        let feed = feeds.get_mut(&link)?;
-        if let Some(report) = feed.observe_message(qlease_clock::read_wall_time(), &message) {
-            self.faults.send_report(&ReplicaReport::Feed(report));
-        }
-        (!behaviours.is_empty())
-            .then(|| encode_frames(feed.rewrite_message(message, behaviours, &self.signer)))
-    }
-
-    fn rewrite_peer_frame(
-        &self,
-        peer: ReplicaId,
-        frame: &[u8],
-        behaviours: &Behaviours<'_>,
-    ) -> Option<Vec<Bytes>> {
-        let message = self.decode_peer_frame(frame)?;
-        if let PeerMessage::CompactProposal(CompactProposal {
-            proposal: signed, ..
-        })
-        | PeerMessage::Consensus(
-            Message::Proposal {
-                proposal: signed, ..
-            }
-            | Message::Vote(signed),
-        ) = &message
-            && self
-                .last_reported_statement
-                .lock()
-                .replace(signed.statement)
-                != Some(signed.statement)
-        {
-            self.faults
-                .send_report(&ReplicaReport::Statement(signed.statement));
-        }
-        let create_false_decisions = || {
-            self.clients
-                .lock()
-                .create_false_decisions(behaviours, &self.signer)
-        };
-        (!behaviours.is_empty()).then(|| match message {
-            PeerMessage::Consensus(message) => {
-                let messages = self.consensus.lock().rewrite_message(
-                    peer,
-                    message,
-                    create_false_decisions,
-                    behaviours,
-                    &self.signer,
-                );
-                encode_frames(messages.into_iter().map(PeerMessage::Consensus))
-            }
-            other => encode_frames(rewrite_peer_message(
-                other,
-                create_false_decisions,
-                behaviours,
-            )),
-        })
-    }
-
-    /// Expands a compact proposal from the observed submissions, so that behaviours see its block.
-    fn decode_peer_frame(&self, frame: &[u8]) -> Option<PeerMessage> {
-        let message = decode_frame(frame)?;
-        if let PeerMessage::CompactProposal(compact) = &message
-            && let clients = self.clients.lock()
-            && let Ok(expanded) = compact.expand(|digest| clients.find_submission(digest))
-        {
-            return Some(PeerMessage::Consensus(expanded));
-        }
-        Some(message)
-    }
-}
-
-fn decode_frame<T: BorshDeserialize>(frame: &[u8]) -> Option<T> {
-    codec::decode(frame, frame.len()).ok()
-}
-
-fn encode_frames<T: BorshSerialize>(messages: impl IntoIterator<Item = T>) -> Vec<Bytes> {
-    messages
-        .into_iter()
-        .map(|message| codec::encode(&message).into())
-        .collect()
 }

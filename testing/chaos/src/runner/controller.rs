@@ -83,33 +83,35 @@ impl Controller {
         let replica = ReplicaId::deserialize_reader(&mut reader)?;
         self.update_replica(replica.0, |replica| replica.streams.push(stream));
         loop {
-            match ReplicaReport::deserialize_reader(&mut reader)? {
-                ReplicaReport::Evidence {
-                    fault_index,
-                    key,
-                    count,
-                } => self
-                    .evidence
-                    .select_fault(fault_index)
-                    .add_count(&key, count),
-                ReplicaReport::Statement(statement) => {
-                    self.signatures.lock().add_statement(statement)
-                }
-                ReplicaReport::Feed(FeedReport::SiteVersions { headers, grants }) => {
-                    self.signatures.lock().add_site_versions(headers, grants)
-                }
-                ReplicaReport::Feed(FeedReport::Attestation {
-                    header_hash,
-                    epoch,
+            self.record_report(replica, ReplicaReport::deserialize_reader(&mut reader)?);
+        }
+    }
+
+    pub(super) fn record_report(&self, replica: ReplicaId, report: ReplicaReport) {
+        match report {
+            ReplicaReport::Evidence {
+                fault_index,
+                key,
+                count,
+            } => self
+                .evidence
+                .select_fault(fault_index)
+                .add_count(&key, count),
+            ReplicaReport::Statement(statement) => self.signatures.lock().add_statement(statement),
+            ReplicaReport::Feed(FeedReport::SiteVersions { headers, grants }) => {
+                self.signatures.lock().add_site_versions(headers, grants)
+            }
+            ReplicaReport::Feed(FeedReport::Attestation {
+                header_hash,
+                epoch,
+                expiry,
+                emitted_at,
+            }) => {
+                self.signatures.lock().add_attestation(
+                    (header_hash, epoch, replica),
                     expiry,
                     emitted_at,
-                }) => {
-                    self.signatures.lock().add_attestation(
-                        (header_hash, epoch, replica),
-                        expiry,
-                        emitted_at,
-                    );
-                }
+                );
             }
         }
     }

@@ -10,6 +10,7 @@ mod process;
 mod replicas;
 mod robots;
 mod signatures;
+mod virtual_replica;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -21,11 +22,12 @@ use qlease_checker::Promise;
 use qlease_cluster::LocalCluster;
 use qlease_sim::scenario::Fault;
 use qlease_sim::{
-    Evidence, Extension, ExtensionError, RobotHook, RobotIndex, RunClock, RunContext, RunOutput,
-    RunTime, World,
+    Evidence, Extension, ExtensionError, ReplicaHook, ReplicaSecrets, RobotHook, RobotIndex,
+    RunClock, RunContext, RunOutput, RunTime, World,
 };
 
 use self::controller::Controller;
+use self::virtual_replica::{TRANSPORT_BEHAVIOURS, VirtualReplicaHook};
 use crate::control::Effect;
 use crate::evidence::FaultEvidence;
 use crate::scenario::{ChaosFault, ChaosKind};
@@ -95,11 +97,6 @@ impl Extension for ChaosExtension {
     ) -> Result<(), ExtensionError> {
         context.cluster.kill_nodes(context.cluster.get_nodes());
         self.controller.join_readers();
-        self.controller.signatures.lock().export_history(
-            &context.world,
-            &self.controller.faulty_replicas.lock(),
-            output,
-        );
         self.add_evidence(&context.world, context.clock, output);
         Ok(())
     }
@@ -109,7 +106,18 @@ impl Extension for ChaosExtension {
         world: &World,
         fault: &Fault,
     ) -> Result<Vec<RobotIndex>, ExtensionError> {
-        match ChaosFault::parse(world, fault)?.kind {
+        let ChaosFault { kind, target, .. } = ChaosFault::parse(world, fault)?;
+        match kind {
+            ChaosKind::Byzantine(settings)
+                if target.proposers == 0
+                    && target.after_acknowledgements == 0
+                    && !settings
+                        .behaviours
+                        .iter()
+                        .any(|behaviour| TRANSPORT_BEHAVIOURS.contains(behaviour)) =>
+            {
+                Ok(Vec::new())
+            }
             ChaosKind::ByzantineGateways(_) => Ok(Vec::new()),
             ChaosKind::CompromisedRobots(settings) if settings.response.is_none() => {
                 Ok(world.select_robots(&settings.robots).collect())
@@ -118,14 +126,28 @@ impl Extension for ChaosExtension {
         }
     }
 
+    fn create_replica_hook(
+        &self,
+        world: &World,
+        secrets: &ReplicaSecrets,
+    ) -> Option<Box<dyn ReplicaHook>> {
+        let hook = VirtualReplicaHook::new(world, secrets.clone(), Arc::clone(&self.controller));
+        Some(Box::new(hook))
+    }
+
     fn finish_virtual_run(&self, world: &World, clock: RunClock, output: &mut RunOutput) {
         self.add_evidence(world, clock, output);
     }
 }
 
 impl ChaosExtension {
-    /// Completes the fault records, and warns of each fault that had no effect.
+    /// Adds the signature pool and the faults' counters, and warns of each fault that had no effect.
     fn add_evidence(&self, world: &World, clock: RunClock, output: &mut RunOutput) {
+        self.controller.signatures.lock().export_history(
+            world,
+            &self.controller.faulty_replicas.lock(),
+            output,
+        );
         for ChaosFault { index, kind, .. } in ChaosFault::list_faults(world) {
             let record = &mut output.faults[index];
             record.evidence = self.controller.evidence.take_evidence(index);

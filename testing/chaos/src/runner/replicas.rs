@@ -21,18 +21,8 @@ impl FaultRun<'_> {
             .faulty_replicas
             .lock()
             .extend(&self.replicas);
-        self.hold_effect(Effect::Byzantine(ByzantineSettings {
-            behaviours: fault.behaviours.clone(),
-            colluding_replicas: self.replicas.iter().copied().map(ReplicaId).collect(),
-            sites: fault
-                .sites
-                .iter()
-                .map(|name| SiteId::from_name(name))
-                .collect(),
-            delay_ms: fault.delay_ms,
-            flood_rate_per_s: fault.flood_rate_per_s,
-        }))
-        .await;
+        self.hold_effect(Effect::Byzantine(fault.create_settings(&self.replicas)))
+            .await;
     }
 
     pub(super) async fn run_clock_error(&self, step_ms: i32, rate_ppm: i32) {
@@ -105,5 +95,21 @@ impl FaultRun<'_> {
             .into_iter()
             .map(|report| report.status)
             .collect()
+    }
+}
+
+impl Byzantine {
+    pub(super) fn create_settings(&self, replicas: &[u8]) -> ByzantineSettings {
+        ByzantineSettings {
+            behaviours: self.behaviours.clone(),
+            colluding_replicas: replicas.iter().copied().map(ReplicaId).collect(),
+            sites: self
+                .sites
+                .iter()
+                .map(|name| SiteId::from_name(name))
+                .collect(),
+            delay_ms: self.delay_ms,
+            flood_rate_per_s: self.flood_rate_per_s,
+        }
     }
 }

@@ -34,14 +34,13 @@ pub struct ReplicaSecrets {
 /// Sits between a replica's core and its connections in virtual time.
 pub trait ReplicaHook {
     /// Sees the frame that the core has just received, if any, and alters the frames that it sends.
-    /// Returns the latest time of the next call, or [`RunTime::MAX`].
     fn intercept_frames(
         &mut self,
         now: RunTime,
         clocks: ClockReading,
         inbound: Option<(LinkId, Bytes)>,
         outbound: &mut Vec<(LinkId, Bytes)>,
-    ) -> RunTime;
+    );
 }
 
 pub(super) struct VirtualReplica {
@@ -135,7 +134,7 @@ impl Server for VirtualReplica {
             .map(|transmit| (transmit.link, transmit.frame))
             .collect();
         if let Some(hook) = &mut self.hook {
-            step.timeout = hook.intercept_frames(step.now, clocks, inbound, &mut outbound);
+            hook.intercept_frames(step.now, clocks, inbound, &mut outbound);
         }
         step.request_timeout(core.poll_timeout());
         for (link, frame) in outbound {
