@@ -13,6 +13,7 @@ use super::FleetState;
 use super::cpu::CpuMeter;
 use super::link::Frame;
 use crate::metrics::{Counter, Recorder};
+use crate::scenario::FaultKind;
 use crate::time::{RunClock, RunTime};
 use crate::world::RobotIndex;
 
@@ -52,6 +53,30 @@ impl WorkerContext {
             sink,
             fleet,
         }
+    }
+
+    /// Adds the access point of `first_robot` with its capacity limits, if the site has a radio.
+    pub(super) fn add_access_point(&mut self, first_robot: RobotIndex) -> Option<AccessPointId> {
+        let scenario = self.fleet.world.get_scenario();
+        let site_name = &scenario.sites[self.fleet.world.find_site(first_robot)].name;
+        let access_point = self
+            .radio
+            .add_access_point(scenario.network.get_radio(site_name)?);
+        self.access_points.insert(first_robot, access_point);
+        for fault in &scenario.faults {
+            if let FaultKind::LimitRadio {
+                site,
+                capacity_percent,
+            } = &fault.kind
+                && site.as_ref().is_none_or(|name| name == site_name)
+            {
+                let period = fault.get_period();
+                let period_us = self.to_unix_us(period.start)..self.to_unix_us(period.end);
+                self.radio
+                    .limit_capacity(access_point, period_us, capacity_percent / 100.0);
+            }
+        }
+        Some(access_point)
     }
 
     /// Runs `work`, which calls a robot core, and charges its CPU time to `site`.

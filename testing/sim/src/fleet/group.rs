@@ -63,7 +63,6 @@ impl RobotGroup {
         create_hook: impl Fn(RobotIndex) -> Option<Box<dyn RobotHook>>,
     ) -> Self {
         let world = fleet.world.clone();
-        let scenario = world.get_scenario();
         let mut group = Self {
             context: WorkerContext::new(fleet, &indexes, sink),
             robots: Vec::with_capacity(indexes.len()),
@@ -76,14 +75,11 @@ impl RobotGroup {
         };
         let mut access_point = None;
         for (slot, index) in indexes.enumerate() {
-            let (site, radio) = (world.find_site(index), &mut group.context.radio);
             let first_robot = find_access_point_start(&world, index);
             if first_robot == index {
-                let config = scenario.network.get_radio(&scenario.sites[site].name);
-                access_point = config.map(|config| radio.add_access_point(config));
-                let entry = access_point.map(|access_point| (index, access_point));
-                group.context.access_points.extend(entry);
+                access_point = group.context.add_access_point(index);
             }
+            let (site, radio) = (world.find_site(index), &mut group.context.radio);
             group.links.push(Link {
                 slot,
                 site,
