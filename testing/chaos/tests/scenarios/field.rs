@@ -51,7 +51,6 @@ fn slow_radio_keeps_full_speed() {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn forty_neighbours_keep_full_speed() {
     assert_full_speed(&run_incident("crowded", 180, 60));
 }
@@ -63,13 +62,11 @@ fn crowded_zone_keeps_full_speed() {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn flooding_robot_slows_no_other() {
     assert_full_speed(&run_scenario("flooding-robot", ""));
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn lossy_radio_meets_its_targets() {
     let report = run_incident("lossy-radio", 120, 40);
     assert_limits(&report, "degraded_percent", [0.1; 2]);
@@ -77,7 +74,6 @@ fn lossy_radio_meets_its_targets() {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn roaming_gaps_end_no_lease() {
     let report = run_incident("roaming", 300, 90);
     assert_limits(&report, "degraded_percent", [0.8; 2]);
@@ -120,7 +116,6 @@ fn stall_causes_no_renewal_storm() {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn boot_causes_no_persistent_collapse() {
     run_scenario("persistent-collapse", &resize_site(200)).assert_at_most("degraded_percent", 0.01);
 }

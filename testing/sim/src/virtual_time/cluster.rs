@@ -23,6 +23,8 @@ pub(super) struct Cluster {
     pub(super) datagrams: Vec<Datagram>,
     /// What has reached the operator, with its sender.
     pub(super) responses: Vec<(Endpoint, Bytes)>,
+    /// Gateways start once the fleet is enrolled.
+    pub(super) is_enrolled: bool,
     machines: BTreeMap<Endpoint, Machine>,
     gateways: BTreeMap<SocketAddr, Endpoint>,
     now: RunTime,
@@ -70,6 +72,7 @@ impl Cluster {
             network: Network::new(scenario, now)?,
             datagrams: Vec::new(),
             responses: Vec::new(),
+            is_enrolled: false,
             machines,
             gateways,
             now,
@@ -137,6 +140,9 @@ impl Cluster {
         let since = std::mem::replace(&mut self.faults_applied_at, self.now);
         let (mut inputs, mut has_changed) = (Vec::new(), false);
         for (&endpoint, machine) in &mut self.machines {
+            if !self.is_enrolled && matches!(endpoint, Endpoint::Gateway { .. }) {
+                continue;
+            }
             let active_faults = scenario.faults.iter().filter(|fault| {
                 let period = fault.get_period();
                 period.start <= self.now && (self.now < period.end || since < period.start)

@@ -125,6 +125,7 @@ impl VirtualRun {
 
     fn run_scenario(mut self) -> Result<RunOutput, SimError> {
         self.enrol_fleet()?;
+        self.cluster.is_enrolled = true;
         let states = self.read_target_states()?;
         self.log.set_versions(&states);
         self.submit_decisions()?;
