@@ -39,11 +39,11 @@ pub(crate) enum Action {
         first_header: usize,
         hides_removals: bool,
     },
-    AcceptProof {
+    VerifyProof {
         version: usize,
     },
     /// The proof ends at the cached node.
-    AcceptShortProof,
+    VerifyShortProof,
 }
 
 impl CarryOverModel {
@@ -91,9 +91,9 @@ impl Model for CarryOverModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.push(Action::AcceptShortProof);
+        actions.push(Action::VerifyShortProof);
         actions
-            .extend((0..=state.certified_version).map(|version| Action::AcceptProof { version }));
+            .extend((0..=state.certified_version).map(|version| Action::VerifyProof { version }));
         for version in state.certified_version + 1..VERSION_COUNT {
             for first_header in state.certified_version + 1..=version {
                 actions.extend(
@@ -119,7 +119,7 @@ impl Model for CarryOverModel {
                 first_header,
                 hides_removals,
             } => self.accept_certificate(&mut state, version, first_header, hides_removals),
-            Action::AcceptProof { version } => {
+            Action::VerifyProof { version } => {
                 let is_removed = state.removals[version + 1..].contains(&true);
                 if self.rules.checks_proof_window && version < state.oldest_version
                     || self.rules.checks_removals_after_proof && is_removed
@@ -128,7 +128,7 @@ impl Model for CarryOverModel {
                 }
                 (state.grant, state.subtree) = (state.history[version], state.history[version]);
             }
-            Action::AcceptShortProof => state.grant = state.subtree,
+            Action::VerifyShortProof => state.grant = state.subtree,
         }
         Some(state)
     }
