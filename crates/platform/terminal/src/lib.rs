@@ -5,6 +5,8 @@
 //! Only a command whose purpose is its output fails on an output error. For any other, such an error
 //! changes neither the effect nor the exit code.
 
+pub mod diagnosis;
+
 use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
 

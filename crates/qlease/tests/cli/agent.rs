@@ -14,7 +14,7 @@ use crate::harness::{PROGRAM, TestCluster};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
-struct AgentProcess(Child);
+pub(crate) struct AgentProcess(pub(crate) Child);
 
 impl Drop for AgentProcess {
     fn drop(&mut self) {
@@ -24,7 +24,11 @@ impl Drop for AgentProcess {
 
 impl AgentProcess {
     #[track_caller]
-    fn wait_for_lease(&mut self, config: &AgentConfig, is_expected: impl Fn(&Status) -> bool) {
+    pub(crate) fn wait_for_lease(
+        &mut self,
+        config: &AgentConfig,
+        is_expected: impl Fn(&Status) -> bool,
+    ) {
         wait_for_ok(|| {
             let status =
                 AgentClient::connect(&config.socket_path).and_then(|client| client.fetch_status());

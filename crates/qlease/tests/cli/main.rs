@@ -8,6 +8,7 @@ mod environment;
 mod gateway;
 mod gateway_keys;
 mod harness;
+mod join;
 mod lease;
 mod local_faults;
 mod offline;

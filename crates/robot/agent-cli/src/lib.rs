@@ -5,6 +5,9 @@
 // The print macros panic on an output error; use the functions of `qlease_terminal`.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod doctor;
+mod join;
+
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -17,10 +20,15 @@ use qlease_config::{
     ConfigFile, FileAccess, HostAddress, OperatorConfig, read_trust_bundle, write_toml,
     write_trust_bundle,
 };
-use qlease_core::{RobotId, ZoneId};
+use qlease_core::{RobotId, TrustBundle, ZoneId};
+use qlease_terminal::diagnosis::report_diagnosis;
 use qlease_terminal::{OutputFormat, format_optional, format_table};
 
+pub use self::doctor::check_agent;
+
 const CONFIG_FILE_NAME: &str = "agent.toml";
+/// The file that the systemd unit reads.
+const SYSTEM_CONFIG_FILE: &str = "/etc/qlease/agent.toml";
 
 /// Set up, run and inspect the daemon of one robot
 #[derive(clap::Args)]
@@ -34,6 +42,8 @@ pub struct AgentArguments {
 
 #[derive(clap::Subcommand)]
 enum AgentCommand {
+    /// Write the configuration from a join token, generate the robot's key and ask for approval
+    Join(join::JoinArguments),
     /// Write DIR/agent.toml, generate the robot's key and print its enrolment record
     Init(Box<InitArguments>),
     /// Generate a key in a state directory that has none, and print its enrolment record
@@ -44,12 +54,14 @@ enum AgentCommand {
     Run(ConfigArgument),
     /// Show the motion mode and the contacts of a running agent
     Status(ConfigArgument),
+    /// Check the files, the running agent and each gateway
+    Doctor(ConfigArgument),
 }
 
 #[derive(clap::Args)]
 struct ConfigArgument {
     /// The agent's configuration file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", default_value = SYSTEM_CONFIG_FILE)]
     config: PathBuf,
 }
 
@@ -95,6 +107,11 @@ struct InitArguments {
 pub fn run_command(arguments: AgentArguments) -> anyhow::Result<()> {
     let output = arguments.output;
     match arguments.command {
+        AgentCommand::Join(arguments) => join::join_cluster(&arguments, output),
+        AgentCommand::Doctor(argument) => report_diagnosis(
+            &block_on(doctor::diagnose_robot(&argument.config))??,
+            output,
+        ),
         AgentCommand::Init(arguments) => {
             print_enrolment(&create_directory(*arguments)?, output, true)
         }
@@ -103,7 +120,7 @@ pub fn run_command(arguments: AgentArguments) -> anyhow::Result<()> {
             print_enrolment(&argument.config, output, true)
         }
         AgentCommand::Enrolment(argument) => print_enrolment(&argument.config, output, false),
-        AgentCommand::Run(argument) => run_daemon(AgentConfig::load(&argument.config)?),
+        AgentCommand::Run(argument) => block_on(run_daemon(&argument.config))?,
         AgentCommand::Status(argument) => {
             let status = AgentClient::connect(AgentConfig::load(&argument.config)?.socket_path)?
                 .fetch_status()?;
@@ -112,9 +129,19 @@ pub fn run_command(arguments: AgentArguments) -> anyhow::Result<()> {
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn run_daemon(config: AgentConfig) -> anyhow::Result<()> {
-    Ok(qlease_agent::run_agent(config, qlease_monitoring::listen_for_shutdown()?).await?)
+fn block_on<T>(future: impl Future<Output = T>) -> std::io::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(future);
+    // A blocked name lookup must not delay the exit.
+    runtime.shutdown_background();
+    Ok(result)
+}
+
+async fn run_daemon(config_file: &Path) -> anyhow::Result<()> {
+    let shutdown = qlease_monitoring::listen_for_shutdown()?;
+    Ok(qlease_agent::run_agent_from_file(config_file, shutdown).await?)
 }
 
 /// Returns the path of the new configuration file.
@@ -132,18 +159,27 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
         observe_only: arguments.observe_only,
         robot: Default::default(),
     };
-    config.validate().map_err(anyhow::Error::msg)?;
-    let directory = arguments.directory;
-    let config_path = directory.join(CONFIG_FILE_NAME);
+    let config_path = arguments.directory.join(CONFIG_FILE_NAME);
     check_absent(&config_path)?;
-    write_trust_bundle(&directory.join(&config.trust_bundle_file), &trust_bundle)?;
+    write_agent_files(&config_path, &config, &trust_bundle)?;
+    Ok(config_path)
+}
+
+/// Writes `config`, whose paths are relative to `config_path`, its trust bundle and a key.
+fn write_agent_files(
+    config_path: &Path,
+    config: &AgentConfig,
+    trust_bundle: &TrustBundle,
+) -> anyhow::Result<()> {
+    config.validate().map_err(anyhow::Error::msg)?;
+    let directory = config_path.with_file_name("");
+    write_trust_bundle(&directory.join(&config.trust_bundle_file), trust_bundle)?;
     match StateDirectory::generate_key(&directory.join(&config.state_directory)) {
         // The existing key may be enrolled.
         Err(error) if error.cause.kind() == ErrorKind::AlreadyExists => {}
         result => result?,
     }
-    write_toml(&config_path, &config, FileAccess::Public)?;
-    Ok(config_path)
+    Ok(write_toml(config_path, config, FileAccess::Public)?)
 }
 
 /// Returns the trust bundle file and the gateways.
@@ -201,12 +237,18 @@ fn format_status(status: &Status) -> String {
         None => "normal".to_owned(),
     };
     let lease = match status.motion.reason {
+        _ if status.setup.is_waiting_for_approval => {
+            "none: waiting for `qlease robot approve`".to_owned()
+        }
         Some(MotionReason::Renewal(reason)) => format!("none: {reason}"),
         _ => format!("valid for zones {}", format_zones(&status.zones)),
     };
+    let gateways = Vec::from_iter(status.setup.gateways.iter().map(HostAddress::as_str));
     let rows = [
         ("motion mode", mode),
         ("lease", lease),
+        ("site", status.setup.site.clone()),
+        ("gateways", gateways.join(" ")),
         ("epoch", status.epoch.to_string()),
         ("site version", format_optional(status.site_version)),
         (
@@ -221,6 +263,11 @@ fn format_status(status: &Status) -> String {
         .storage_error
         .as_ref()
         .map(|error| ["storage".to_owned(), format!("cannot write {error}")]);
+    let reload_row = status
+        .setup
+        .reload_error
+        .clone()
+        .map(|error| ["reload".to_owned(), error]);
     let peer_rows = status.peers.iter().map(|(robot_id, peer)| {
         let verdict = match peer.valid_until_us.as_micros() {
             0 => format!("untrusted: {}", peer.reason),
@@ -233,6 +280,7 @@ fn format_status(status: &Status) -> String {
         rows.map(|(name, value)| [name.to_owned(), value])
             .into_iter()
             .chain(storage_row)
+            .chain(reload_row)
             .chain(peer_rows),
     )
 }

@@ -85,6 +85,12 @@ impl GatewayResolver {
         }
     }
 
+    /// Does [`Self::resolve_addresses`], and returns no address after an error or `timeout`.
+    pub(crate) async fn resolve_within(&self, timeout: Duration) -> Vec<SocketAddr> {
+        let result = tokio::time::timeout(timeout, self.resolve_addresses()).await;
+        result.ok().and_then(Result::ok).unwrap_or_default()
+    }
+
     /// Starts the lookups that are due and gives `robot` the latest addresses, without blocking.
     /// Call it at least twice a second, and at the time that it returns.
     pub fn update_robot(&mut self, robot: &mut Robot, now: MonotonicTime) -> MonotonicTime {
@@ -160,6 +166,16 @@ pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     socket.set_tos_v4(IP_TRAFFIC_CLASS)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
+}
+
+/// Does [`bind_udp_socket`] for the current Tokio runtime.
+pub(crate) async fn open_socket(address: SocketAddr) -> io::Result<tokio::net::UdpSocket> {
+    let socket = bind_udp_socket(address)?;
+    socket.set_nonblocking(true)?;
+    let socket = tokio::net::UdpSocket::from_std(socket)?;
+    // Tokio refuses `try_send_to` until it has once seen the socket writable.
+    socket.writable().await?;
+    Ok(socket)
 }
 
 /// Returns whether a socket that is bound to `local_address` supports the IP version of `address`.

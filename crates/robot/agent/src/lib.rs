@@ -17,18 +17,22 @@
 mod client;
 mod config;
 mod daemon;
+mod discovery;
 mod gateways;
+mod join;
 mod probe;
 pub mod protocol;
+mod site_state;
 mod startup;
 mod store;
 mod surroundings;
 mod verifier;
 
-pub use client::{AgentClient, ClientError, Connection};
+pub use client::{AgentClient, ClientError, Connection, EntryChallenge};
 pub use config::AgentConfig;
-pub use daemon::{AgentError, run_agent};
+pub use daemon::{AgentError, run_agent, run_agent_from_file};
 pub use gateways::{GatewayAddressError, GatewayResolver, bind_udp_socket};
+pub use join::{JoinState, request_enrolment};
 pub use probe::{GatewayProbe, ProbeError, probe_gateways};
 pub use startup::{StartupReport, check_startup};
 pub use store::StateDirectory;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use qlease_config::HostAddress;
 use qlease_core::{Digest, Lease};
+use qlease_robot::RobotConfig;
 use qlease_robot::udp::{FetchError, fetch_lease};
 
 use crate::store::generate_seed;
@@ -46,6 +47,7 @@ pub async fn probe_gateways(
     timeout: Duration,
 ) -> Result<Vec<GatewayProbe>, AgentError> {
     let report = check_startup(config)?;
+    let config = &report.apply_stored_changes(config);
     let probes = config
         .gateways
         .iter()
@@ -69,22 +71,34 @@ async fn probe_gateway(
         Ok(addresses) => addresses,
         Err(error) => return vec![create_probe(None, Err(error.into()))],
     };
-    let (mut local_address, actual) = (config.listen_address, report.key_hash);
-    local_address.set_port(0);
     let probes = addresses.into_iter().map(|address| async move {
         let robot_config = report.create_robot_config(config, vec![address]);
-        let task = tokio::task::spawn_blocking(move || {
-            let socket = bind_udp_socket(local_address).map_err(FetchError::Socket)?;
-            let (lease, _) = fetch_lease(&robot_config, &socket, generate_seed(), timeout)?;
-            match lease.grant.key_hash {
-                enrolled if enrolled != actual => Err(ProbeError::KeyMismatch { enrolled, actual }),
-                _ => Ok(lease),
-            }
-        });
-        create_probe(
-            Some(address),
-            task.await.expect("fetch_lease does not panic"),
-        )
+        let fetch = fetch_own_lease(
+            robot_config,
+            config.listen_address,
+            report.key_hash,
+            timeout,
+        );
+        create_probe(Some(address), fetch.await)
     });
     join_all(probes).await
+}
+
+/// Fetches a fresh lease for the key with the hash `actual`, from a free port of `local_address`.
+pub(crate) async fn fetch_own_lease(
+    config: RobotConfig,
+    mut local_address: SocketAddr,
+    actual: Digest,
+    timeout: Duration,
+) -> Result<Lease, ProbeError> {
+    local_address.set_port(0);
+    let task = tokio::task::spawn_blocking(move || {
+        let socket = bind_udp_socket(local_address).map_err(FetchError::Socket)?;
+        let (lease, _) = fetch_lease(&config, &socket, generate_seed(), timeout)?;
+        match lease.grant.key_hash {
+            enrolled if enrolled != actual => Err(ProbeError::KeyMismatch { enrolled, actual }),
+            _ => Ok(lease),
+        }
+    });
+    task.await.expect("fetch_lease does not panic")
 }

@@ -269,8 +269,26 @@ pub struct Status {
     pub key_exchange_count: u64,
     /// Why the state directory cannot be written, if it cannot.
     pub storage_error: Option<String>,
+    /// The site and gateways in use.
+    #[serde(default)]
+    pub setup: Box<SetupStatus>,
     /// All contacts.
     pub peers: BTreeMap<RobotId, PeerState>,
+}
+
+/// The site and gateways that an agent uses, which can differ from its configuration file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetupStatus {
+    /// The site.
+    pub site: String,
+    /// The site's published and configured gateways.
+    pub gateways: Vec<qlease_config::HostAddress>,
+    /// The version of the gateway directory, or 0 before the first.
+    pub directory_version: u64,
+    /// Whether the robot has a join request and no grant yet.
+    pub is_waiting_for_approval: bool,
+    /// Why the changed configuration or trust bundle is not in use.
+    pub reload_error: Option<String>,
 }
 
 /// Why the agent refused a request.

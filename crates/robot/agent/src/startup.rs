@@ -11,6 +11,7 @@ use qlease_core::{Digest, SiteId, TrustBundle};
 use qlease_robot::RobotConfig;
 
 use crate::gateways::is_reachable;
+use crate::site_state::SiteState;
 use crate::{AgentConfig, AgentError, StateDirectory};
 
 /// The state with which an agent starts.
@@ -31,12 +32,27 @@ impl StartupReport {
         config: &AgentConfig,
         gateways: Vec<SocketAddr>,
     ) -> RobotConfig {
+        config.create_robot_config(&self.trust_bundle, gateways)
+    }
+
+    /// Returns `config` with the site and gateways to which the agent has followed the robot.
+    pub fn apply_stored_changes(&self, config: &AgentConfig) -> AgentConfig {
+        SiteState::load(&config.state_directory, self.trust_bundle.cluster).apply_to_config(config)
+    }
+}
+
+impl AgentConfig {
+    pub(crate) fn create_robot_config(
+        &self,
+        bundle: &Arc<TrustBundle>,
+        gateways: Vec<SocketAddr>,
+    ) -> RobotConfig {
         RobotConfig {
-            robot_id: config.robot_id.clone(),
-            site: SiteId::from_name(&config.site),
-            trust_bundle: Arc::clone(&self.trust_bundle),
+            robot_id: self.robot_id.clone(),
+            site: SiteId::from_name(&self.site),
+            trust_bundle: Arc::clone(bundle),
             gateways,
-            settings: config.robot.clone(),
+            settings: self.robot.clone(),
         }
     }
 }

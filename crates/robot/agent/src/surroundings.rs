@@ -83,7 +83,7 @@ pub struct ZoneState {
 
 impl ZoneState {
     /// Returns `None` if `name` may be among zones whose names the agent is still fetching.
-    fn find_zone(&self, name: &str) -> Result<Option<ZoneId>, RequestError> {
+    pub(crate) fn find_zone(&self, name: &str) -> Result<Option<ZoneId>, RequestError> {
         let Some(name_hashes) = &self.name_hashes else {
             return Ok(None);
         };

@@ -11,10 +11,9 @@ mod sites;
 use std::time::Duration;
 
 use qlease_client::DEFAULT_TIMEOUT;
-use serde::Serialize;
+use qlease_terminal::diagnosis::{Diagnosis, Outcome, Severity, report_diagnosis};
 
 use super::config::{ConfigArguments, ValidConfig};
-use crate::terminal::{OutputFormat, format_count, format_table};
 
 #[derive(clap::Args)]
 pub struct DoctorArguments {
@@ -23,62 +22,6 @@ pub struct DoctorArguments {
     /// Seconds to wait for the answer to each check
     #[arg(long = "timeout", env = "QLEASE_TIMEOUT", value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT.as_secs(), value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout_s: u64,
-}
-
-/// Both sides describe what a check observed.
-type Outcome = Result<String, String>;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Severity {
-    Ok,
-    Warning,
-    Failure,
-}
-
-impl Severity {
-    /// Returns the severity of a problem, given whether the service works in spite of it.
-    fn from_tolerance(is_tolerated: bool) -> Self {
-        if is_tolerated {
-            Self::Warning
-        } else {
-            Self::Failure
-        }
-    }
-}
-
-#[derive(Serialize)]
-struct Check {
-    name: String,
-    result: Severity,
-    details: String,
-    remedy: Option<&'static str>,
-}
-
-/// The checks so far.
-#[derive(Default, Serialize)]
-struct Diagnosis(Vec<Check>);
-
-impl Diagnosis {
-    /// Records a check. `severity` and `remedy` apply if `outcome` is an error.
-    fn add_check(
-        &mut self,
-        name: impl Into<String>,
-        outcome: Outcome,
-        severity: Severity,
-        remedy: &'static str,
-    ) {
-        let (result, details, remedy) = match outcome {
-            Ok(details) => (Severity::Ok, details, None),
-            Err(details) => (severity, details, Some(remedy)),
-        };
-        self.0.push(Check {
-            name: name.into(),
-            result,
-            details,
-            remedy,
-        });
-    }
 }
 
 pub fn run_command(arguments: &DoctorArguments) -> anyhow::Result<()> {
@@ -128,34 +71,6 @@ async fn run_checks(arguments: &DoctorArguments) -> anyhow::Result<Diagnosis> {
         ValidConfig::Agent(config) => agent::check_agent(&config, timeout, &mut diagnosis).await,
     }?;
     Ok(diagnosis)
-}
-
-fn report_diagnosis(diagnosis: &Diagnosis, output: OutputFormat) -> anyhow::Result<()> {
-    let rows = diagnosis.0.iter().map(|check| {
-        let details = check.remedy.map_or_else(
-            || check.details.clone(),
-            |remedy| format!("{}. {remedy}", check.details),
-        );
-        [
-            format!("{:?}", check.result).to_lowercase(),
-            check.name.clone(),
-            details,
-        ]
-    });
-    output.print_outcome(&diagnosis, || {
-        format_table(["RESULT", "CHECK", "DETAILS"], rows)
-    });
-    let failure_count = diagnosis
-        .0
-        .iter()
-        .filter(|check| check.result == Severity::Failure)
-        .count();
-    anyhow::ensure!(
-        failure_count == 0,
-        "{} failed",
-        format_count(failure_count, "check")
-    );
-    Ok(())
 }
 
 fn create_outcome(is_ok: bool, details: String) -> Outcome {

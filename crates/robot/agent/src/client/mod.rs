@@ -5,12 +5,13 @@
 //! wait for the agent and never outlive a deadline.
 
 mod connection;
+mod entry;
 mod sensed_robots;
 mod session;
 mod subscription;
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use qlease_core::{MonotonicTime, RobotId, ZoneId};
@@ -18,6 +19,7 @@ use qlease_robot::Verdict;
 use qlease_robot::peer::MessageAuthenticator;
 
 pub use self::connection::{ClientError, Connection};
+pub use self::entry::EntryChallenge;
 use self::sensed_robots::SensedRobots;
 use self::session::ApplicationSession;
 use self::subscription::Subscription;
@@ -29,6 +31,7 @@ use crate::protocol::{
 /// contacts again. Dropping it ends them.
 #[derive(Debug)]
 pub struct AgentClient {
+    socket_path: PathBuf,
     subscription: Subscription,
     session: Arc<Mutex<ApplicationSession>>,
 }
@@ -39,7 +42,8 @@ impl AgentClient {
         let socket_path = std::path::absolute(socket_path)?;
         let session = Arc::new(Mutex::new(ApplicationSession::new(socket_path.clone())));
         Ok(Self {
-            subscription: Subscription::start(socket_path, Arc::clone(&session))?,
+            subscription: Subscription::start(socket_path.clone(), Arc::clone(&session))?,
+            socket_path,
             session,
         })
     }
@@ -108,13 +112,10 @@ impl AgentClient {
         payload: &[u8],
     ) -> Result<MessageAuthenticator, ClientError> {
         check_payload_size(payload)?;
-        match self.send_request(&Request::AuthenticateMessage {
+        expect_authenticator(self.send_request(&Request::AuthenticateMessage {
             robot_id: robot_id.clone(),
             payload: payload.to_vec(),
-        })? {
-            Response::Authenticator { authenticator } => Ok(MessageAuthenticator(authenticator)),
-            response => Err(ClientError::from_unexpected(&response)),
-        }
+        })?)
     }
 
     /// Verifies that `payload` is a new message from `robot_id`, and returns until when that peer
@@ -133,19 +134,7 @@ impl AgentClient {
             payload: payload.to_vec(),
             authenticator: authenticator.0,
         };
-        match self.send_request(&request)? {
-            Response::Verdict {
-                trusted: true,
-                valid_until_us,
-                ..
-            } if qlease_clock::read_monotonic_time() < valid_until_us => Ok(valid_until_us),
-            Response::Verdict { .. } => Err(RequestError::new(
-                ErrorCode::Rejected,
-                "the verdict expired before it arrived",
-            )
-            .into()),
-            response => Err(ClientError::from_unexpected(&response)),
-        }
+        expect_trust(self.send_request(&request)?)
     }
 
     /// Returns the robot's encoded lease, to present to a [`LeaseVerifier`](crate::LeaseVerifier).
@@ -166,6 +155,34 @@ impl AgentClient {
 
     fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
         lock_mutex(&self.session).send_request(request)
+    }
+}
+
+fn expect_authenticator(response: Response) -> Result<MessageAuthenticator, ClientError> {
+    match response {
+        Response::Authenticator { authenticator } => Ok(MessageAuthenticator(authenticator)),
+        response => Err(ClientError::from_unexpected(&response)),
+    }
+}
+
+/// Returns the deadline of a trusting verdict.
+fn expect_trust(response: Response) -> Result<MonotonicTime, ClientError> {
+    match response {
+        Response::Verdict {
+            trusted: true,
+            valid_until_us,
+            ..
+        } if qlease_clock::read_monotonic_time() < valid_until_us => Ok(valid_until_us),
+        Response::Verdict {
+            reason: Some(reason),
+            ..
+        } => Err(RequestError::new(ErrorCode::Rejected, reason).into()),
+        Response::Verdict { .. } => Err(RequestError::new(
+            ErrorCode::Rejected,
+            "the verdict expired before it arrived",
+        )
+        .into()),
+        response => Err(ClientError::from_unexpected(&response)),
     }
 }
 

@@ -28,7 +28,7 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct Mirror {
     pub(super) greeting: Greeting,
     motion: Motion,
-    zones: ZoneState,
+    pub(super) zones: ZoneState,
     peers: HashMap<RobotId, PeerState>,
 }
 

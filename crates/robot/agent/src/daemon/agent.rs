@@ -16,8 +16,8 @@ use super::sensed_contacts::SensedContacts;
 use super::zone_names::{RobotState, ZoneNames};
 use crate::AgentConfig;
 use crate::protocol::{
-    ErrorCode, Greeting, Motion, PROTOCOL_VERSION, Request, RequestError, Response, Status, Update,
-    check_payload_size,
+    ErrorCode, Greeting, Motion, PROTOCOL_VERSION, Request, RequestError, Response, SetupStatus,
+    Status, Update, check_payload_size,
 };
 use crate::store::generate_seed;
 use crate::surroundings::{CheckContext, Surroundings, ZoneState, validate_arguments};
@@ -54,6 +54,7 @@ impl SharedAgent {
             epoch_changed: Notify::new(),
             agent: Mutex::new(Agent {
                 storage_error: None,
+                setup: SetupStatus::default(),
                 conservative_speed_m_s: config.robot.conservative_speed_m_s,
                 robot,
                 state,
@@ -186,6 +187,7 @@ pub(super) struct Agent {
     /// The whole state, from which each subscriber derives its own updates.
     pub(super) state: watch::Sender<Arc<Update>>,
     pub(super) storage_error: Option<String>,
+    pub(super) setup: SetupStatus,
     pub(super) conservative_speed_m_s: f64,
     contacts: Contacts,
     sensed_contacts: SensedContacts,
@@ -201,6 +203,25 @@ pub(super) struct Outputs {
 }
 
 impl Agent {
+    /// Continues the pair keys and the clients' contacts with `robot`, which has the same key.
+    pub(super) fn replace_robot(&mut self, mut robot: Robot) {
+        for record in self.robot.export_pair_keys() {
+            robot.import_pair_key(&record);
+        }
+        self.contacts
+            .restart_contacts(&mut robot, qlease_clock::read_monotonic_time());
+        self.robot = robot;
+    }
+
+    /// Applies the settings that need no new robot core.
+    pub(super) fn apply_config(&mut self, config: &AgentConfig) {
+        self.robot.set_observe_only(config.observe_only);
+        self.reporter.is_observe_only = config.observe_only;
+        self.conservative_speed_m_s = config.robot.conservative_speed_m_s;
+        self.setup.site.clone_from(&config.site);
+        self.setup.gateways.clone_from(&config.gateways);
+    }
+
     pub(super) fn handle_datagram(
         &mut self,
         now: ClockReading,
@@ -350,6 +371,7 @@ impl Agent {
             slowdown_duration_ms: self.reporter.slowdown_duration.as_millis() as u64,
             key_exchange_count: self.robot.get_peer_statistics().key_exchange_count,
             storage_error: self.storage_error.clone(),
+            setup: self.setup.clone().into(),
             peers,
         }
     }

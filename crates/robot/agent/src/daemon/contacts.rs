@@ -36,6 +36,7 @@ struct Contact {
     handle: Option<PeerHandle>,
     /// Absent if the application supplied the address.
     discovery: Option<Discovery>,
+    supplied_address: Option<SocketAddr>,
 }
 
 /// Gateways are untrusted, so every reported address gets its turn until one authenticates.
@@ -68,6 +69,7 @@ impl Contacts {
         contact.owners.insert(owner);
         if handle.is_some() {
             (contact.handle, contact.discovery) = (handle, None);
+            contact.supplied_address = address;
         } else {
             contact
                 .discovery
@@ -98,6 +100,21 @@ impl Contacts {
             return Err(ContactError::TooManyContacts);
         }
         Ok(())
+    }
+
+    /// Begins every contact again, with a `robot` that replaces the one that issued the handles.
+    pub(super) fn restart_contacts(&mut self, robot: &mut Robot, now: MonotonicTime) {
+        for (robot_id, contact) in &mut self.0 {
+            contact.handle = contact
+                .supplied_address
+                .and_then(|address| robot.begin_contact(now, robot_id, address).ok());
+            if let Some(discovery) = &mut contact.discovery {
+                *discovery = Discovery {
+                    is_early: discovery.is_early,
+                    ..Discovery::default()
+                };
+            }
+        }
     }
 
     /// Ends the contacts of `owner` whose robot ID satisfies `is_selected`.

@@ -5,26 +5,32 @@ mod contacts;
 mod motion;
 mod sensed_contacts;
 mod server;
+mod setup;
 mod storage;
 mod zone_names;
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::{read_clocks, read_monotonic_time, read_slew_offset_us};
+use qlease_config::ConfigFile;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 use qlease_robot::{Robot, RobotConfig};
 use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
 
 use self::agent::SharedAgent;
 use self::server::Server;
+use self::setup::{FileWatcher, SetupTask};
 use self::storage::StateWriter;
-use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
+use crate::discovery::DiscoveryClient;
+use crate::gateways::{REMAINING_LOOKUP_TIMEOUT, open_socket};
+use crate::site_state::SiteState;
 use crate::store::generate_seed;
-use crate::{AgentConfig, GatewayResolver, StateDirectory, bind_udp_socket, check_startup};
+use crate::{AgentConfig, GatewayResolver, StateDirectory, check_startup};
 
 /// The longest sleep. Timers stop during suspend, so this bounds the delay of the first renewal
 /// after resuming.
@@ -54,21 +60,48 @@ pub async fn run_agent(
     config: AgentConfig,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), AgentError> {
-    let report = check_startup(&config)?;
+    run_daemon(config, FileWatcher::new(None), shutdown).await
+}
+
+/// Does [`run_agent`] with the configuration at `path`, and reloads that file when it changes.
+pub async fn run_agent_from_file(
+    path: &Path,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), AgentError> {
+    let watcher = FileWatcher::new(Some(path.to_owned()));
+    run_daemon(AgentConfig::load(path)?, watcher, shutdown).await
+}
+
+async fn run_daemon(
+    file_config: AgentConfig,
+    watcher: FileWatcher,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), AgentError> {
+    let report = check_startup(&file_config)?;
+    let site_state = SiteState::load(&file_config.state_directory, report.trust_bundle.cluster);
+    let config = site_state.apply_to_config(&file_config);
     let state = StateDirectory::open(&config.state_directory)?;
     let address = config.listen_address;
     let convert_error = |cause| AgentError::UdpSocket { address, cause };
     let socket = open_socket(address).await.map_err(convert_error)?;
     let resolver = GatewayResolver::new(&config.gateways, address);
     // Starting with all addresses spreads the fleet over them. `drive_robot` adds any late ones.
-    let gateways =
-        match tokio::time::timeout(REMAINING_LOOKUP_TIMEOUT, resolver.resolve_addresses()).await {
-            Ok(Ok(addresses)) => addresses,
-            _ => Vec::new(),
-        };
-    let mut robot = create_robot(report.create_robot_config(&config, gateways), &state)?;
-    robot.set_observe_only(config.observe_only);
+    let gateways = resolver.resolve_within(REMAINING_LOOKUP_TIMEOUT).await;
+    let robot = create_robot(report.create_robot_config(&config, gateways), &state)?;
     let agent = Arc::new(SharedAgent::new(robot, &config));
+    agent.lock().apply_config(&config);
+    let (resolvers, resolver_updates) = mpsc::unbounded_channel();
+    let setup = SetupTask {
+        agent: &agent,
+        key: state.get_key().clone(),
+        config: file_config,
+        active_config: config.clone(),
+        site_state,
+        client: DiscoveryClient::open(address)
+            .await
+            .map_err(convert_error)?,
+        resolvers,
+    };
     let writer = StateWriter::new(&agent, state, report.storage_error);
     let server = Server::bind(&config.socket_path).map_err(|cause| AgentError::UnixSocket {
         path: config.socket_path.clone(),
@@ -82,20 +115,12 @@ pub async fn run_agent(
         "agent started"
     );
     tokio::select! {
-        () = drive_robot(&agent, &socket, resolver) => {}
+        () = drive_robot(&agent, &socket, resolver, resolver_updates) => {}
+        () = setup.follow_changes(watcher) => {}
         () = server.accept_clients(&agent) => {}
         () = writer.persist_state(&agent, shutdown) => {}
     }
     Ok(())
-}
-
-async fn open_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = bind_udp_socket(address)?;
-    socket.set_nonblocking(true)?;
-    let socket = UdpSocket::from_std(socket)?;
-    // Tokio refuses `try_send_to` until it has once seen the socket writable.
-    socket.writable().await?;
-    Ok(socket)
 }
 
 fn create_robot(robot_config: RobotConfig, state: &StateDirectory) -> Result<Robot, AgentError> {
@@ -116,7 +141,12 @@ fn create_robot(robot_config: RobotConfig, state: &StateDirectory) -> Result<Rob
     Ok(robot)
 }
 
-async fn drive_robot(agent: &SharedAgent, socket: &UdpSocket, mut resolver: GatewayResolver) {
+async fn drive_robot(
+    agent: &SharedAgent,
+    socket: &UdpSocket,
+    mut resolver: GatewayResolver,
+    mut resolver_updates: mpsc::UnboundedReceiver<GatewayResolver>,
+) {
     // The extra byte lets the decoder see that a truncated datagram was too large.
     let mut buffer = [0; DATAGRAM_SIZE_MAX + 1];
     loop {
@@ -141,6 +171,7 @@ async fn drive_robot(agent: &SharedAgent, socket: &UdpSocket, mut resolver: Gate
         tokio::select! {
             () = tokio::time::sleep(sleep_duration.min(SLEEP_DURATION_MAX)) => {}
             () = agent.contacts_changed.notified() => {}
+            Some(update) = resolver_updates.recv() => resolver = update,
             Ok((size, source)) = socket.recv_from(&mut buffer) => {
                 let (mut agent, now) = (agent.lock(), read_clocks());
                 agent.robot.handle_clock_slew(read_slew_offset_us());

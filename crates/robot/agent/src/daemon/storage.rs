@@ -25,6 +25,7 @@ pub(super) struct StateWriter {
 
 struct Snapshot {
     trust_bundle: Arc<TrustBundle>,
+    has_grant: bool,
     pair_keys: Vec<PairKeyRecord>,
 }
 
@@ -73,7 +74,10 @@ impl StateWriter {
     }
 
     fn write_changes(&mut self, current: Snapshot, has_failed: bool) -> Result<(), ConfigError> {
-        if current.trust_bundle.epoch != self.stored.trust_bundle.epoch {
+        // A bundle of the wrong cluster must not erase the newest epoch of the right one (R11).
+        let is_confirmed =
+            current.has_grant || current.trust_bundle.cluster == self.stored.trust_bundle.cluster;
+        if is_confirmed && current.trust_bundle != self.stored.trust_bundle {
             self.directory.write_trust_bundle(&current.trust_bundle)?;
             tracing::info!(epoch = %current.trust_bundle.epoch, "stored a new epoch");
             self.stored.trust_bundle = current.trust_bundle;
@@ -93,6 +97,7 @@ fn create_snapshot(agent: &SharedAgent) -> Snapshot {
     let robot = &agent.lock().robot;
     Snapshot {
         trust_bundle: Arc::clone(robot.get_trust_bundle()),
+        has_grant: robot.get_grant().is_some(),
         pair_keys: robot.export_pair_keys().collect(),
     }
 }

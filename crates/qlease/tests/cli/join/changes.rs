@@ -1,0 +1,179 @@
+//! One agent process follows moves, gateway changes and replaced files.
+
+use std::fs;
+use std::net::{SocketAddr, UdpSocket};
+
+use qlease_cluster::{ClusterSpec, Node};
+use qlease_core::directory::SignedDirectory;
+use qlease_core::discovery::{
+    DIRECTORY_CHUNK_SIZE, DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest,
+    LookupResult,
+};
+use qlease_core::radio::DATAGRAM_SIZE_MAX;
+use qlease_core::{Digest, ZoneId, codec};
+use qlease_fixtures::{WAIT_TIMEOUT, wait_for_ok, wait_until};
+
+use super::{TestAgent, query_gateway};
+use crate::harness::{PROGRAM, TestCluster};
+
+#[test]
+fn agent_follows_routine_changes_without_a_restart() {
+    let spec = ClusterSpec::new(PROGRAM, vec!["north".into(), "south".into()]);
+    let cluster = TestCluster::start_with_spec(spec);
+    cluster.run_for_json("site create north --zone dock");
+    cluster.run_for_json("site create south --zone yard");
+    let [first, second] = cluster.nodes.get_gateway_addresses(0)[..]
+        .try_into()
+        .unwrap();
+    cluster.run_for_json(&format!("site set-gateways north {first}"));
+    let [mut agent, mut peer] =
+        ["amr", "peer"].map(|id| TestAgent::enrol(&cluster, id, " --zone dock"));
+    assert_eq!(agent.config.gateways, [first.into()]);
+    agent
+        .client
+        .begin_contact(&peer.config.robot_id, None)
+        .unwrap();
+    check_faulty_gateway(&cluster, &mut agent);
+
+    // The replacement of a gateway, which the agent also remembers across a restart.
+    cluster.run_for_json("site set-gateways");
+    cluster.run_for_json(&format!("site set-gateways north {second}"));
+    agent.wait_for_lease(|status| status.setup.gateways == [second.into()]);
+    let state_file = peer.config.state_directory.join("sites.toml");
+    wait_until("the peer has stored the new gateway", || {
+        fs::read_to_string(&state_file).is_ok_and(|text| text.contains(&format!("\"{second}\"")))
+    });
+    cluster
+        .nodes
+        .kill_nodes(&[Node::Gateway { site: 0, index: 0 }]);
+    drop(peer);
+    peer = TestAgent::start(&cluster, "peer");
+    peer.wait_for_lease(|_| true);
+
+    cluster.run_for_json("robot move amr peer --to-site south --to-zone yard --yes");
+    agent.wait_for_lease(|status| status.setup.site == "south");
+    wait_until("the contact continues in the new site", || {
+        agent.client.check_peer("peer", ZoneId(0)).is_trusted()
+    });
+    cluster.wait_until_success("agent doctor --config amr/agent.toml");
+    cluster.run_for_json("robot move amr --to-site north --to-zone dock --yes");
+    agent.wait_for_lease(|status| status.setup.site == "north");
+    check_config_reload(&mut agent);
+    check_restore(cluster, &mut agent);
+}
+
+/// While the robot is revoked, a gateway of `south` claims its grant and a newer directory.
+fn check_faulty_gateway(cluster: &TestCluster, agent: &mut TestAgent) {
+    let outdated = wait_for_ok(|| download_directory(cluster.nodes.get_gateway_addresses(0)[0]));
+    let mut forged = outdated.clone();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    let address = socket.local_addr().unwrap();
+    forged.directory.version = 1000;
+    forged
+        .directory
+        .sites
+        .insert("north".into(), vec![address.to_string()]);
+    cluster.run_for_json(&format!("site set-gateways south {address}"));
+    cluster.run_for_json("robot revoke amr --reason test --yes");
+    let expected =
+        agent.wait_for_status(|status| status.setup.directory_version > outdated.directory.version);
+    let key_hash = qlease_agent::check_startup(&agent.config).unwrap().key_hash;
+    // Each download shows that the agent has finished with the previous one.
+    for directory in [&forged, &outdated, &forged] {
+        serve_directory(&socket, key_hash, &codec::encode(directory));
+        assert_eq!(agent.wait_for_status(|_| true).setup, expected.setup);
+    }
+    cluster.run_for_json("robot reinstate amr --reason test --yes");
+    agent.wait_for_lease(|status| status.setup == expected.setup);
+}
+
+fn download_directory(gateway: SocketAddr) -> Result<SignedDirectory, codec::DecodeError> {
+    let chunks = (0..).map_while(|index| {
+        match query_gateway(gateway, DiscoveryQuery::GetDirectoryChunk(index)) {
+            DiscoveryAnswer::DirectoryChunk(chunk) if !chunk.is_empty() => Some(chunk),
+            _ => None,
+        }
+    });
+    codec::decode(&Vec::from_iter(chunks.flatten()), usize::MAX)
+}
+
+/// Claims a grant for `key_hash`, until the last chunk of `directory` is sent.
+fn serve_directory(socket: &UdpSocket, key_hash: Digest, directory: &[u8]) {
+    let (mut buffer, mut is_complete) = ([0; DATAGRAM_SIZE_MAX], false);
+    while !is_complete {
+        let (size, source) = socket.recv_from(&mut buffer).unwrap();
+        let Ok(DiscoveryRequest {
+            query, request_id, ..
+        }) = codec::decode(&buffer[..size], size)
+        else {
+            continue;
+        };
+        let answer = if let DiscoveryQuery::GetDirectoryChunk(index) = query {
+            let chunk = directory
+                .chunks(DIRECTORY_CHUNK_SIZE)
+                .nth(index.into())
+                .unwrap_or_default();
+            is_complete = chunk.len() < DIRECTORY_CHUNK_SIZE;
+            DiscoveryAnswer::DirectoryChunk(chunk.to_vec())
+        } else {
+            DiscoveryAnswer::Lookup(LookupResult {
+                key_hash: Some(key_hash),
+                directory_version: u64::MAX,
+            })
+        };
+        socket
+            .send_to(
+                &codec::encode(&DiscoveryReply { answer, request_id }),
+                source,
+            )
+            .unwrap();
+    }
+}
+
+fn check_config_reload(agent: &mut TestAgent) {
+    fs::write(&agent.config_file, "site =").unwrap();
+    agent.wait_for_lease(|status| status.setup.reload_error.is_some());
+    agent.config.robot.conservative_speed_m_s = 0.2;
+    agent.write_config();
+    agent.wait_for_lease(|status| status.setup.reload_error.is_none());
+    wait_until("the client has the new speed", || {
+        agent.client.get_conservative_speed_m_s() == 0.2
+    });
+    let robot_id = std::mem::replace(&mut agent.config.robot_id, "other".parse().unwrap());
+    agent.write_config();
+    agent.wait_for_lease(|status| {
+        status
+            .setup
+            .reload_error
+            .as_ref()
+            .is_some_and(|error| error.contains("robot_id needs a restart"))
+    });
+    agent.config.robot_id = robot_id;
+}
+
+fn check_restore(cluster: TestCluster, agent: &mut TestAgent) {
+    cluster.run_for_json("backup create --out backup.archive");
+    cluster
+        .run_command("cluster export-bundle --out old.toml")
+        .assert_success();
+    let directory = { cluster }.directory;
+    let (cluster, path) = (
+        TestCluster::start_without_site(),
+        directory.path().display(),
+    );
+    cluster.run_for_json(&format!(
+        "backup restore {path}/backup.archive --trust-bundle {path}/old.toml --assume-no-later-revocations --yes"
+    ));
+    agent.config.gateways = cluster.nodes.get_operator_config().gateways["north"].clone();
+    agent.write_config();
+    agent.wait_for_status(|status| {
+        status.motion.reason.is_some() && status.setup.gateways.ends_with(&agent.config.gateways)
+    });
+    cluster
+        .run_command(&format!(
+            "cluster export-bundle --out {path}/amr/trust-bundle.toml"
+        ))
+        .assert_success();
+    agent.wait_for_lease(|_| true);
+}

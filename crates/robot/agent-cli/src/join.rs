@@ -1,0 +1,117 @@
+//! `qlease-agent join`: sets up a robot from a join token.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use qlease_agent::{AgentConfig, JoinState, StateDirectory, request_enrolment};
+use qlease_config::{ConfigFile, JoinTokenFile, read_toml};
+use qlease_core::RobotId;
+use qlease_terminal::OutputFormat;
+
+use crate::{CONFIG_FILE_NAME, SYSTEM_CONFIG_FILE, block_on, write_agent_files};
+
+#[derive(clap::Args)]
+pub(crate) struct JoinArguments {
+    /// The robot's permanent ID: 1 to 64 characters from A-Z a-z 0-9 _ . : -
+    robot_id: RobotId,
+    /// The file from `qlease robot join-token create`; it can be deleted afterwards
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// Directory for the configuration, the key and the socket [default: those of the systemd unit]
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: Option<PathBuf>,
+    /// UDP address for gateways and peers [default: a free port at each start]
+    #[arg(long = "listen", value_name = "IP:PORT")]
+    listen_address: Option<SocketAddr>,
+    /// Only report what would have slowed the robot down
+    #[arg(long)]
+    observe_only: bool,
+}
+
+/// Joining again keeps the robot's key and its other settings.
+pub(crate) fn join_cluster(arguments: &JoinArguments, output: OutputFormat) -> anyhow::Result<()> {
+    let token = JoinTokenFile::load(&arguments.token_file)?;
+    let expired_duration = qlease_clock::read_wall_time().saturating_duration_since(token.expiry);
+    ensure!(
+        expired_duration.is_zero(),
+        "{}: join token expired {} s ago by this machine's clock; ask an operator for a new one",
+        arguments.token_file.display(),
+        expired_duration.as_secs()
+    );
+    let config_path = match &arguments.directory {
+        Some(directory) => directory.join(CONFIG_FILE_NAME),
+        None => SYSTEM_CONFIG_FILE.into(),
+    };
+    write_agent_files(
+        &config_path,
+        &create_config(arguments, &token, &config_path)?,
+        &token.bundle,
+    )?;
+    let config = AgentConfig::load(&config_path)?;
+    let state = block_on(request_enrolment(&config, &token.secret))??;
+    let key_hash = StateDirectory::read_key(&config.state_directory)?.get_key_hash();
+    let record = serde_json::json!({ "id": config.robot_id, "site": config.site, "key_hash": key_hash, "state": state });
+    output.print_outcome(&record, || {
+        let description = match state {
+            JoinState::GatewayUnreachable => "No gateway answers yet; the running agent repeats the request.",
+            JoinState::Waiting => "It waits for an operator to run `qlease robot approve`.",
+            JoinState::IdInUse => "A gateway says that this ID is enrolled with another key; if this robot replaces that one, an operator runs `qlease robot rotate-key`.",
+            JoinState::Enrolled => "It is already enrolled.",
+        };
+        let start_command = match arguments.directory {
+            Some(_) => format!("qlease-agent run --config {}", config_path.display()),
+            None => "systemctl enable --now qlease-agent".into(),
+        };
+        format!("Robot {} has the key hash {key_hash}.\n{description}\nStart the agent with: {start_command}", config.robot_id)
+    });
+    Ok(())
+}
+
+/// Creates the configuration to write, with its paths still relative.
+fn create_config(
+    arguments: &JoinArguments,
+    token: &JoinTokenFile,
+    config_path: &Path,
+) -> anyhow::Result<AgentConfig> {
+    let (state_directory, socket_path) = match arguments.directory {
+        Some(_) => ("state", "agent.sock"),
+        None => ("/var/lib/qlease-agent", "/run/qlease/agent.sock"),
+    };
+    let has_ipv6_gateway = token
+        .gateways
+        .iter()
+        .any(|gateway| gateway.as_str().starts_with('['));
+    let mut config = if config_path.exists() {
+        read_toml(config_path)?
+    } else {
+        AgentConfig {
+            robot_id: arguments.robot_id.clone(),
+            site: String::new(),
+            gateways: Vec::new(),
+            listen_address: if has_ipv6_gateway {
+                "[::]:0"
+            } else {
+                "0.0.0.0:0"
+            }
+            .parse()?,
+            socket_path: socket_path.into(),
+            trust_bundle_file: "trust-bundle.toml".into(),
+            state_directory: state_directory.into(),
+            observe_only: false,
+            robot: Default::default(),
+        }
+    };
+    ensure!(
+        config.robot_id == arguments.robot_id,
+        "{} belongs to robot {}, expected {}; delete it and its state_directory to join as another robot",
+        config_path.display(),
+        config.robot_id,
+        arguments.robot_id
+    );
+    config.site.clone_from(&token.site);
+    config.gateways.clone_from(&token.gateways);
+    config.listen_address = arguments.listen_address.unwrap_or(config.listen_address);
+    config.observe_only |= arguments.observe_only;
+    Ok(config)
+}

@@ -1,0 +1,139 @@
+//! The challenge with which equipment, such as a lift or a charger, admits a robot.
+//!
+//! The equipment runs an agent of its own, so its verdict follows epochs and quorum time. The
+//! response is a message authenticator over the challenge, which only the robot's key can produce.
+
+use std::time::Duration;
+
+use qlease_clock::read_monotonic_time;
+use qlease_core::{MonotonicTime, RobotId, ZoneId};
+use qlease_robot::peer::MessageAuthenticator;
+
+use super::{AgentClient, ClientError, Connection, expect_authenticator, expect_trust};
+use crate::protocol::{ErrorCode, Request, RequestError, Response};
+use crate::store::generate_seed;
+
+/// How long either side waits for its contact with the other. It covers two address lookups.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A request for entry in progress. It holds a contact and one connection to the agent.
+#[derive(Debug)]
+pub struct EntryChallenge {
+    /// Absent after the first response.
+    connection: Option<Connection>,
+    robot_id: RobotId,
+    zone: ZoneId,
+    nonce: [u8; Self::NONCE_SIZE],
+}
+
+impl AgentClient {
+    /// On the equipment: challenges whoever claims to be `robot_id`. Fails unless that robot becomes
+    /// trusted in the zone called `zone` within 3 s.
+    pub fn challenge_robot(
+        &self,
+        robot_id: &RobotId,
+        zone: &str,
+    ) -> Result<EntryChallenge, ClientError> {
+        let zone = self.wait_for_zone(zone)?;
+        let request = Request::CheckPeer {
+            robot_id: robot_id.clone(),
+            zone,
+        };
+        let (connection, _) = self.wait_for_contact(robot_id, &request, expect_trust)?;
+        Ok(EntryChallenge {
+            connection: Some(connection),
+            robot_id: robot_id.clone(),
+            zone,
+            nonce: generate_seed(),
+        })
+    }
+
+    /// On the robot: computes the response to `nonce`, which only `equipment_id` accepts.
+    pub fn answer_challenge(
+        &self,
+        equipment_id: &RobotId,
+        nonce: &[u8; EntryChallenge::NONCE_SIZE],
+    ) -> Result<MessageAuthenticator, ClientError> {
+        let request = Request::AuthenticateMessage {
+            robot_id: equipment_id.clone(),
+            payload: create_payload(nonce),
+        };
+        Ok(self
+            .wait_for_contact(equipment_id, &request, expect_authenticator)?
+            .1)
+    }
+
+    fn wait_for_zone(&self, name: &str) -> Result<ZoneId, ClientError> {
+        retry_while_refused(|| {
+            // This makes the agent fetch a name that it lacks.
+            self.check_surroundings(name, &[], &[])?;
+            let zone = self.subscription.read_mirror().zones.find_zone(name)?;
+            Ok(zone.ok_or_else(|| {
+                RequestError::new(ErrorCode::NotReady, "agent has no zone names yet")
+            })?)
+        })
+    }
+
+    /// Repeats `request` until `extract` accepts its response. The contact belongs to a new
+    /// connection, so it is independent of the application's contacts.
+    fn wait_for_contact<T>(
+        &self,
+        robot_id: &RobotId,
+        request: &Request,
+        extract: fn(Response) -> Result<T, ClientError>,
+    ) -> Result<(Connection, T), ClientError> {
+        let (mut connection, _) = Connection::open(&self.socket_path)?;
+        connection.send_request(&Request::BeginContact {
+            robot_id: robot_id.clone(),
+            address: None,
+        })?;
+        let value = retry_while_refused(|| connection.send_request(request).and_then(extract))?;
+        Ok((connection, value))
+    }
+}
+
+impl EntryChallenge {
+    /// The size of a nonce in bytes.
+    pub const NONCE_SIZE: usize = 32;
+
+    /// Returns the bytes to send to the requester.
+    pub fn get_nonce(&self) -> &[u8; Self::NONCE_SIZE] {
+        &self.nonce
+    }
+
+    /// Returns until when the robot is admitted, if `response` comes from the holder of its key. A
+    /// challenge accepts one attempt.
+    pub fn verify_response(
+        &mut self,
+        response: MessageAuthenticator,
+    ) -> Result<MonotonicTime, ClientError> {
+        let mut connection = self.connection.take().ok_or_else(|| {
+            RequestError::new(ErrorCode::Rejected, "challenge was already answered")
+        })?;
+        expect_trust(connection.send_request(&Request::VerifyMessage {
+            robot_id: self.robot_id.clone(),
+            zone: self.zone,
+            payload: create_payload(&self.nonce),
+            authenticator: response.0,
+        })?)
+    }
+}
+
+fn retry_while_refused<T>(
+    mut attempt: impl FnMut() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    let deadline = read_monotonic_time() + CONTACT_TIMEOUT;
+    loop {
+        match attempt() {
+            Err(ClientError::Refused(_)) if read_monotonic_time() < deadline => {
+                std::thread::sleep(POLL_INTERVAL)
+            }
+            result => return result,
+        }
+    }
+}
+
+fn create_payload(nonce: &[u8]) -> Vec<u8> {
+    [b"qlease/entry\0", nonce].concat()
+}

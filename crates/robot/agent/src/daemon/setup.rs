@@ -1,0 +1,132 @@
+//! Keeps a running agent's site, gateways, settings and trust bundle up to date.
+
+mod reload;
+mod search;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qlease_clock::read_clocks;
+use qlease_core::{SiteId, TrustBundle};
+use qlease_robot::{Robot, RobotConfig, RobotKey};
+use tokio::sync::mpsc;
+
+pub(super) use self::reload::FileWatcher;
+use self::search::SiteSearch;
+use super::agent::SharedAgent;
+use crate::discovery::DiscoveryClient;
+use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
+use crate::site_state::SiteState;
+use crate::store::generate_seed;
+use crate::{AgentConfig, GatewayResolver, join};
+
+/// How often the files and the motion mode are examined.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) struct SetupTask<'a> {
+    pub(super) agent: &'a SharedAgent,
+    pub(super) key: RobotKey,
+    /// The last valid content of the configuration file.
+    pub(super) config: AgentConfig,
+    /// The configuration with which the robot core runs.
+    pub(super) active_config: AgentConfig,
+    pub(super) site_state: SiteState,
+    pub(super) client: DiscoveryClient,
+    /// Passes changed gateways to the UDP task.
+    pub(super) resolvers: mpsc::UnboundedSender<GatewayResolver>,
+}
+
+impl SetupTask<'_> {
+    /// Runs until the future is dropped.
+    pub(super) async fn follow_changes(mut self, mut watcher: FileWatcher) {
+        let (mut search, mut stored_state) = (SiteSearch::new(), self.site_state.clone());
+        loop {
+            let request = self.access_state(join::read_request).await;
+            self.publish_status(request.is_some());
+            search.advance_search(&mut self, request).await;
+            if stored_state != self.site_state {
+                let state = self.site_state.clone();
+                // `StateWriter` reports an unwritable directory.
+                if self
+                    .access_state(move |path| state.store(path))
+                    .await
+                    .is_ok()
+                {
+                    stored_state = self.site_state.clone();
+                }
+            }
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            watcher.reload_changed_files(&mut self).await;
+        }
+    }
+
+    /// Runs `access` on the state directory, in a thread so that a slow disk delays no renewal.
+    async fn access_state<T: Send + 'static>(
+        &self,
+        access: impl FnOnce(&Path) -> T + Send + 'static,
+    ) -> T {
+        let path = self.config.state_directory.clone();
+        run_blocking(move || access(&path)).await
+    }
+
+    /// Makes the core use `config` and `site_state`, and `bundle` unless it is outdated (R11).
+    async fn apply_changes(&mut self, bundle: Option<Arc<TrustBundle>>) {
+        let config = self.site_state.apply_to_config(&self.config);
+        let resolver = GatewayResolver::new(&config.gateways, config.listen_address);
+        let gateways = resolver.resolve_within(REMAINING_LOOKUP_TIMEOUT).await;
+        let mut agent = self.agent.lock();
+        let held_bundle = agent.robot.get_trust_bundle();
+        let bundle = bundle.filter(|bundle| {
+            bundle.cluster != held_bundle.cluster || bundle.epoch > held_bundle.epoch
+        });
+        if bundle.is_some()
+            || config.site != self.active_config.site
+            || config.robot != self.active_config.robot
+        {
+            let robot_config = RobotConfig {
+                gateways,
+                ..self.create_robot_config(&config.site, bundle.as_ref().unwrap_or(held_bundle))
+            };
+            let robot = Robot::with_pending_gateways(
+                robot_config,
+                self.key.clone(),
+                generate_seed(),
+                read_clocks(),
+            )
+            .expect("the settings and the trust bundle were validated when they were read");
+            agent.replace_robot(robot);
+            tracing::info!(site = config.site, "restarted the robot core");
+        }
+        agent.apply_config(&config);
+        if config.gateways != self.active_config.gateways {
+            self.resolvers.send(resolver).ok();
+        }
+        self.agent.contacts_changed.notify_one();
+        self.active_config = config;
+    }
+
+    /// Creates a configuration without gateways.
+    fn create_robot_config(&self, site: &str, bundle: &Arc<TrustBundle>) -> RobotConfig {
+        RobotConfig {
+            site: SiteId::from_name(site),
+            ..self.config.create_robot_config(bundle, Vec::new())
+        }
+    }
+
+    fn get_trust_bundle(&self) -> Arc<TrustBundle> {
+        Arc::clone(self.agent.lock().robot.get_trust_bundle())
+    }
+
+    fn publish_status(&self, has_join_request: bool) {
+        let agent = &mut *self.agent.lock();
+        agent.setup.is_waiting_for_approval = has_join_request && agent.robot.get_grant().is_none();
+        agent.setup.directory_version = self.site_state.get_directory().version;
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(function)
+        .await
+        .expect("file access does not panic")
+}

@@ -1,0 +1,233 @@
+//! Repeats the join request, follows the gateway directory and finds the robot after a move.
+//!
+//! A gateway's claim only prompts a download. The gateways change with a newer directory that a
+//! quorum has signed, and the site with a fresh lease for a newer grant of the robot's own key.
+
+use std::collections::HashMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use qlease_clock::read_monotonic_time;
+use qlease_config::HostAddress;
+use qlease_core::discovery::DiscoveryQuery;
+use qlease_core::join::JoinRequest;
+use qlease_core::{ClusterId, MonotonicTime};
+use qlease_robot::{ConservativeReason, MotionMode};
+
+use super::SetupTask;
+use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
+use crate::probe::fetch_own_lease;
+use crate::store::generate_integer;
+use crate::{GatewayResolver, join};
+
+/// The mean interval between lookups with a lease. Each costs two small frames for each gateway.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(20);
+/// The first and the longest mean interval between lookups without a lease.
+const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL_MAX: Duration = Duration::from_secs(4);
+/// The longest mean interval between searches of other sites, which every revoked robot repeats.
+const SEARCH_INTERVAL_MAX: Duration = Duration::from_secs(16);
+/// An outage shorter than this adds no traffic, unless a gateway denies the grant.
+const OUTAGE_DELAY: Duration = Duration::from_secs(4);
+const SEARCHED_SITE_COUNT_MAX: usize = 16;
+/// Bounds the time that a faulty gateway gains by a false claim.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct SiteSearch {
+    lookup_time: MonotonicTime,
+    last_lease_time: MonotonicTime,
+    retry: Backoff,
+    search: Backoff,
+    request: Option<JoinRequest>,
+    next_site_index: usize,
+    /// The newest version of the robot's grant. It increases with each move (R5).
+    grant_versions: HashMap<ClusterId, u64>,
+}
+
+#[derive(Default)]
+struct Backoff {
+    due_time: MonotonicTime,
+    interval: Duration,
+}
+
+impl Backoff {
+    /// Returns whether an attempt is due, and if so schedules the next.
+    fn start_attempt(&mut self, now: MonotonicTime, interval_max: Duration) -> bool {
+        let is_due = now >= self.due_time;
+        if is_due {
+            self.interval = (2 * self.interval).clamp(RETRY_INTERVAL_MIN, interval_max);
+            self.due_time = now + add_jitter(self.interval);
+        }
+        is_due
+    }
+}
+
+impl SiteSearch {
+    pub(super) fn new() -> Self {
+        let now = read_monotonic_time();
+        Self {
+            lookup_time: now + add_jitter(LOOKUP_INTERVAL / 2),
+            last_lease_time: now,
+            ..Self::default()
+        }
+    }
+
+    /// Does the lookups that are due. `request` is the stored join request.
+    pub(super) async fn advance_search(
+        &mut self,
+        task: &mut SetupTask<'_>,
+        request: Option<JoinRequest>,
+    ) {
+        let now = read_monotonic_time();
+        if std::mem::replace(&mut self.request, request) != self.request {
+            self.retry = Backoff::default();
+        }
+        let MotionMode::Conservative { reason, .. } = self.observe_robot(task, now) else {
+            (self.last_lease_time, self.retry, self.search) =
+                (now, Backoff::default(), Backoff::default());
+            if now >= self.lookup_time {
+                self.lookup_time = now + add_jitter(LOOKUP_INTERVAL);
+                // The join request of an enrolled robot removes itself from the gateways.
+                self.query_own_gateways(task).await;
+                if self.request.is_some() {
+                    task.access_state(|path| fs::remove_file(join::get_request_path(path)))
+                        .await
+                        .ok();
+                }
+            }
+            return;
+        };
+        if self.request.is_some() {
+            self.lookup_time = now;
+        }
+        let is_search_needed = matches!(
+            reason,
+            ConservativeReason::NoGrant | ConservativeReason::UnknownSite
+        ) || now >= self.last_lease_time + OUTAGE_DELAY;
+        if (is_search_needed || self.request.is_some())
+            && self.retry.start_attempt(now, RETRY_INTERVAL_MAX)
+        {
+            self.query_own_gateways(task).await;
+        }
+        if is_search_needed && self.search.start_attempt(now, SEARCH_INTERVAL_MAX) {
+            self.search_other_sites(task).await;
+        }
+    }
+
+    fn observe_robot(&mut self, task: &SetupTask<'_>, now: MonotonicTime) -> MotionMode {
+        let robot = &task.agent.lock().robot;
+        if let Some(grant) = robot.get_grant() {
+            self.advance_grant_version(robot.get_trust_bundle().cluster, grant.version);
+        }
+        robot.get_motion_mode(now)
+    }
+
+    /// Returns whether `version` is the newest so far.
+    fn advance_grant_version(&mut self, cluster: ClusterId, version: u64) -> bool {
+        let newest = self.grant_versions.entry(cluster).or_default();
+        *newest = version.max(*newest);
+        version == *newest
+    }
+
+    async fn query_own_gateways(&mut self, task: &mut SetupTask<'_>) {
+        let query = match &self.request {
+            Some(request) => DiscoveryQuery::Join(request.clone()),
+            None => DiscoveryQuery::LookUp(task.config.robot_id.clone()),
+        };
+        let gateways = resolve_gateways(task, &task.active_config.gateways).await;
+        self.look_up_robot(task, &gateways, &query).await;
+    }
+
+    /// Updates the directory, and returns the `gateways` that claim a grant for the robot's key.
+    async fn look_up_robot(
+        &mut self,
+        task: &mut SetupTask<'_>,
+        gateways: &[SocketAddr],
+        query: &DiscoveryQuery,
+    ) -> Vec<SocketAddr> {
+        let results = task.client.look_up_robot(gateways, query).await;
+        let version = task.site_state.get_directory().version;
+        // A random choice keeps a faulty gateway from being the source every time.
+        let source = results
+            .iter()
+            .filter(|(_, result)| result.directory_version > version)
+            .min_by_key(|_| generate_integer());
+        if let Some(&(gateway, _)) = source {
+            let bundle = task.get_trust_bundle();
+            let download = task.client.download_directory(gateway, &bundle);
+            if let Ok(Some(directory)) = tokio::time::timeout(DOWNLOAD_TIMEOUT, download).await
+                && directory.version > version
+            {
+                task.site_state.set_directory(&task.config, directory);
+                task.apply_changes(None).await;
+                self.search = Backoff::default();
+            }
+        }
+        let key_hash = Some(task.key.get_key_hash());
+        let claims = results
+            .iter()
+            .filter(|(_, result)| result.key_hash == key_hash);
+        claims.map(|(gateway, _)| *gateway).collect()
+    }
+
+    async fn search_other_sites(&mut self, task: &mut SetupTask<'_>) {
+        let candidates = self.list_candidates(task).await;
+        let gateways = Vec::from_iter(candidates.iter().map(|(_, gateway)| *gateway));
+        let query = DiscoveryQuery::LookUp(task.config.robot_id.clone());
+        let claimants = self.look_up_robot(task, &gateways, &query).await;
+        let (bundle, key_hash) = (task.get_trust_bundle(), task.key.get_key_hash());
+        let mut fetches = FuturesUnordered::new();
+        for (site, gateway) in candidates {
+            if claimants.contains(&gateway) {
+                let mut config = task.create_robot_config(&site, &bundle);
+                config.gateways.push(gateway);
+                let fetch = fetch_own_lease(
+                    config,
+                    task.config.listen_address,
+                    key_hash,
+                    DOWNLOAD_TIMEOUT,
+                );
+                fetches.push(async move { (site, fetch.await) });
+            }
+        }
+        while let Some((site, result)) = fetches.next().await {
+            if result
+                .is_ok_and(|lease| self.advance_grant_version(bundle.cluster, lease.grant.version))
+            {
+                tracing::info!(site, "robot was moved to another site");
+                task.site_state.set_site(&task.config, &site);
+                return task.apply_changes(None).await;
+            }
+        }
+    }
+
+    /// Returns each gateway of the next sites in turn, with its site.
+    async fn list_candidates(&mut self, task: &SetupTask<'_>) -> Vec<(String, SocketAddr)> {
+        let mut sites = task.site_state.list_sites(&task.config);
+        sites.retain(|(site, _)| *site != task.active_config.site);
+        let first_index = self.next_site_index.checked_rem(sites.len()).unwrap_or(0);
+        self.next_site_index = first_index + SEARCHED_SITE_COUNT_MAX;
+        sites.rotate_left(first_index);
+        sites.truncate(SEARCHED_SITE_COUNT_MAX);
+        let lookups = sites.into_iter().map(|(site, gateways)| async move {
+            let addresses = resolve_gateways(task, &gateways).await.into_iter();
+            Vec::from_iter(addresses.map(|address| (site.clone(), address)))
+        });
+        join_all(lookups).await.concat()
+    }
+}
+
+async fn resolve_gateways(task: &SetupTask<'_>, gateways: &[HostAddress]) -> Vec<SocketAddr> {
+    GatewayResolver::new(gateways, task.config.listen_address)
+        .resolve_within(2 * REMAINING_LOOKUP_TIMEOUT)
+        .await
+}
+
+/// Returns a uniformly random duration from 50% to 150% of `mean`.
+fn add_jitter(mean: Duration) -> Duration {
+    mean.mul_f64(0.5 + f64::from(generate_integer()) / f64::from(u32::MAX))
+}

@@ -1,0 +1,129 @@
+//! Sends discovery requests to gateways, from a socket of its own so that they never delay a renewal.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use qlease_core::directory::{GatewayDirectory, SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory};
+use qlease_core::discovery::{
+    DIRECTORY_CHUNK_SIZE, DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest,
+    LookupResult,
+};
+use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX, GatewayMessage};
+use qlease_core::{TrustBundle, codec};
+use tokio::net::UdpSocket;
+use tokio::time::{Instant, timeout_at};
+
+use crate::gateways::open_socket;
+use crate::store::generate_integer;
+
+const ATTEMPT_COUNT: usize = 3;
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(300);
+const COOKIE_COUNT_MAX: usize = 256;
+
+pub(crate) struct DiscoveryClient {
+    socket: UdpSocket,
+    cookies: HashMap<SocketAddr, Cookie>,
+}
+
+impl DiscoveryClient {
+    /// Binds a free port of the IP address of `local_address`.
+    pub(crate) async fn open(mut local_address: SocketAddr) -> io::Result<Self> {
+        local_address.set_port(0);
+        Ok(Self {
+            socket: open_socket(local_address).await?,
+            cookies: HashMap::new(),
+        })
+    }
+
+    /// Sends a `LookUp` or `Join` query to all `gateways`, and returns the results that arrive.
+    pub(crate) async fn look_up_robot(
+        &mut self,
+        gateways: &[SocketAddr],
+        query: &DiscoveryQuery,
+    ) -> Vec<(SocketAddr, LookupResult)> {
+        let answers = self.query_gateways(gateways, query).await.into_iter();
+        let results = answers.filter_map(|(gateway, answer)| match answer {
+            DiscoveryAnswer::Lookup(result) => Some((gateway, result)),
+            DiscoveryAnswer::DirectoryChunk(_) => None,
+        });
+        results.collect()
+    }
+
+    /// Returns the directory of `gateway` if it arrives and a quorum of `bundle` has signed it.
+    pub(crate) async fn download_directory(
+        &mut self,
+        gateway: SocketAddr,
+        bundle: &TrustBundle,
+    ) -> Option<GatewayDirectory> {
+        let mut bytes = Vec::new();
+        for index in 0..=(SIGNED_DIRECTORY_SIZE_MAX / DIRECTORY_CHUNK_SIZE) as u16 {
+            let query = DiscoveryQuery::GetDirectoryChunk(index);
+            let (_, DiscoveryAnswer::DirectoryChunk(chunk)) =
+                self.query_gateways(&[gateway], &query).await.pop()?
+            else {
+                return None;
+            };
+            bytes.extend(&chunk);
+            if chunk.len() < DIRECTORY_CHUNK_SIZE {
+                break;
+            }
+        }
+        let signed: SignedDirectory = codec::decode(&bytes, SIGNED_DIRECTORY_SIZE_MAX).ok()?;
+        signed.verify(bundle).ok()
+    }
+
+    async fn query_gateways(
+        &mut self,
+        gateways: &[SocketAddr],
+        query: &DiscoveryQuery,
+    ) -> Vec<(SocketAddr, DiscoveryAnswer)> {
+        if self.cookies.len() > COOKIE_COUNT_MAX {
+            self.cookies.clear();
+        }
+        // Each gateway has its own request ID, so none can answer for another.
+        let mut pending: HashMap<_, _> = gateways
+            .iter()
+            .map(|&gateway| (generate_integer(), gateway))
+            .collect();
+        let (mut answers, mut buffer) = (Vec::new(), [0; DATAGRAM_SIZE_MAX]);
+        for _ in 0..ATTEMPT_COUNT {
+            for (&request_id, &gateway) in &pending {
+                self.send_request(gateway, request_id, query);
+            }
+            let (deadline, mut repeatable) = (Instant::now() + ATTEMPT_TIMEOUT, pending.clone());
+            while !pending.is_empty()
+                && Instant::now() < deadline
+                && let Ok(Ok(size)) = timeout_at(deadline, self.socket.recv(&mut buffer)).await
+            {
+                if let Ok(DiscoveryReply { answer, request_id }) =
+                    codec::decode(&buffer[..size], size)
+                {
+                    answers.extend(pending.remove(&request_id).map(|gateway| (gateway, answer)));
+                } else if let Ok(GatewayMessage::Cookie(reply)) =
+                    GatewayMessage::decode(&buffer[..size])
+                    && let Some(gateway) = repeatable.remove(&reply.request_id)
+                {
+                    self.cookies.insert(gateway, reply.cookie);
+                    if !reply.is_request_served {
+                        self.send_request(gateway, reply.request_id, query);
+                    }
+                }
+            }
+        }
+        answers
+    }
+
+    fn send_request(&self, gateway: SocketAddr, request_id: u32, query: &DiscoveryQuery) {
+        let request = DiscoveryRequest {
+            query: query.clone(),
+            request_id,
+            cookie: self.cookies.get(&gateway).copied().unwrap_or_default(),
+        };
+        // A failed send counts as a lost datagram.
+        self.socket
+            .try_send_to(&codec::encode(&request), gateway)
+            .ok();
+    }
+}
