@@ -166,6 +166,11 @@ impl AirtimeBudget {
         self.early_work_start.is_some_and(|start| start <= now)
     }
 
+    /// Returns whether a recent queue suspends early work.
+    pub(crate) fn is_congested(&self, now: MonotonicTime) -> bool {
+        self.early_work_start.is_some_and(|start| now < start)
+    }
+
     /// Returns whether the newest sample alone shows a queue. A probe uses it to decide on an early
     /// download.
     pub(crate) fn is_latest_sample_delayed(&self) -> bool {

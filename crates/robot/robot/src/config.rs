@@ -41,6 +41,9 @@ pub struct RobotSettings {
     pub quorum_time_interval_s: u32,
     /// Whether to renew early when a gateway hints that a neighbour was revoked.
     pub renew_on_hint: bool,
+    /// How datagrams reach peers.
+    #[serde(skip_serializing_if = "PeerRouting::is_default")]
+    pub peer_routing: PeerRouting,
     /// Whether to use spare airtime for early work: hinted renewals, early contacts, and fresher
     /// leases and key proofs where the robot observes roaming gaps.
     pub use_spare_airtime: bool,
@@ -56,9 +59,31 @@ impl Default for RobotSettings {
             conservative_speed_m_s: 0.3,
             quorum_time_interval_s: 300,
             renew_on_hint: true,
+            peer_routing: PeerRouting::default(),
             use_spare_airtime: true,
             cached_peer_count_max: None,
         }
+    }
+}
+
+/// Whether key proofs travel directly or through a gateway. `journal/relay.md` compares them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerRouting {
+    /// Directly, unless the radio is congested or the peer does not answer.
+    #[default]
+    Automatic,
+    /// Never through a gateway, which spares gateways that load. It is not the default, because it
+    /// fails behind NAT or client isolation and needs more frames. Use it if gateways are short of CPU.
+    Direct,
+    /// In batches through a gateway even on an idle radio, which saves frames. It is not the default,
+    /// because it delays first trust and loads the gateway. Use it if other traffic shares the channel.
+    Relay,
+}
+
+impl PeerRouting {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
     }
 }
 

@@ -27,7 +27,7 @@ pub mod udp;
 mod view;
 
 pub use budget::TrafficClass;
-pub use config::{ConfigError, GATEWAY_COUNT_MAX, RobotConfig, RobotSettings};
+pub use config::{ConfigError, GATEWAY_COUNT_MAX, PeerRouting, RobotConfig, RobotSettings};
 pub use error::{DatagramError, ObjectError};
 pub use event::{Event, Renewal, Transmit};
 pub use locator::LOCATED_ADDRESS_COUNT_MAX;

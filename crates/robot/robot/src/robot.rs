@@ -76,7 +76,7 @@ impl Robot {
             renewal_seed,
             now.monotonic,
         );
-        Ok(Self {
+        let mut robot = Self {
             view: SiteView::new(&config.trust_bundle.timing),
             outbox: Outbox::default(),
             reporter: StatusReporter::new(
@@ -93,7 +93,9 @@ impl Robot {
                 config.settings.get_cached_peer_count_max(),
             ),
             settings: config.settings,
-        })
+        };
+        robot.peers.set_routing(robot.settings.peer_routing);
+        Ok(robot)
     }
 
     /// Replaces the gateways, of which there may be none. The lease, the contacts and the state of
@@ -106,6 +108,8 @@ impl Robot {
         check_gateway_limit(addresses)?;
         if self.renewal.set_gateways(now, addresses).is_some() {
             self.sessions.update_timeout(&self.renewal.channel);
+            self.peers.set_routing(self.settings.peer_routing);
+            self.update_relay_gateways();
         }
         Ok(())
     }
@@ -170,6 +174,7 @@ impl Robot {
         if let GatewayMessage::Cookie(reply) = &message {
             self.sessions
                 .handle_cookie(&mut self.renewal.channel, reply);
+            self.update_relay_gateways();
         }
         let result = match message {
             GatewayMessage::Hint(hint) => return self.handle_hint(now.monotonic, source, &hint),
@@ -191,6 +196,7 @@ impl Robot {
         self.renewal.handle_timeout(now.monotonic, &mut self.outbox);
         let (peers, mut context) = self.borrow_peers(now.monotonic);
         peers.handle_timeout(&mut context);
+        self.send_peer_requests(now.monotonic);
         self.report_status(now.monotonic);
     }
 
@@ -200,6 +206,8 @@ impl Robot {
             .poll_timeout()
             .min(self.peers.poll_timeout(&self.renewal.channel.budget))
             .min(self.sessions.poll_timeout())
+            .min(self.peers.poll_relay_timeout())
+            .min(self.peers.poll_grant_request_timeout())
             .min(self.reporter.poll_timeout(&self.view))
     }
 

@@ -6,7 +6,7 @@ use core::net::SocketAddr;
 use core::time::Duration;
 
 use foldhash::fast::FixedState;
-use qlease_core::{MonotonicTime, RobotId, ZoneSet};
+use qlease_core::{MonotonicTime, RobotId, SiteVersion, ZoneSet};
 use smallvec::SmallVec;
 
 use super::cache::{EntryIndex, GrantState, PeerCache};
@@ -15,7 +15,7 @@ use super::key::PairKey;
 use super::message::ProofRequest;
 use super::nonce::{IssuedNonces, PeerNonces};
 use super::reply_limit::ReplyLimit;
-use super::route::{Route, Urgency};
+use super::route::{RequestRoute, Route, Urgency};
 use super::state::ContactState;
 use super::{ContactError, DistrustReason};
 use crate::TrafficClass;
@@ -78,6 +78,9 @@ pub(super) struct PeerSession {
     /// A request of the peer that no own proof satisfied yet.
     pub(super) deferred_peer_request: Option<ProofRequest>,
     pub(super) reply_limit: ReplyLimit,
+    pub(super) route: RequestRoute,
+    /// The site version under which a gateway was last asked for the peer's grant.
+    pub(super) gateway_query_version: Option<SiteVersion>,
 }
 
 impl Contact {
@@ -240,6 +243,8 @@ impl ContactTable {
                 grant_query: GrantQuery::None,
                 deferred_peer_request: None,
                 reply_limit: ReplyLimit::default(),
+                route: RequestRoute::default(),
+                gateway_query_version: None,
             }),
         }))
     }

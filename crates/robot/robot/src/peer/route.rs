@@ -1,14 +1,34 @@
-//! How peer datagrams travel. What they contain, and when they are due, does not depend on it.
+//! How peer datagrams travel: directly or through a gateway. What they contain does not depend on it.
 
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 use core::net::SocketAddr;
 use core::time::Duration;
 
+use qlease_core::session::RelayItem;
 use qlease_core::{MonotonicTime, RobotId};
 
 use super::contact::Contact;
+use super::path::{PathAttempts, PathTable, PeerPath};
+use super::relay::{RelayBatch, RelayQueue};
 use super::set::{Endpoint, PeerContext, PeerSet};
-use crate::TrafficClass;
+use super::state::ContactState;
+use crate::{PeerRouting, TrafficClass};
+
+/// The queues that a request and its reply pass through a gateway: the sender's and the gateway's, twice.
+const BATCHING_STAGE_COUNT: u32 = 4;
+/// The part of a key proof's lifetime that batching leaves for retransmissions.
+const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(450);
+
+/// How much earlier a batched key proof is renewed.
+const REFRESH_ALLOWANCE: Duration = Duration::from_millis(700);
+/// The longest batching delay of such a renewal in each stage.
+const REFRESH_DELAY_MAX: Duration = Duration::from_millis(200);
+/// A batch takes the renewals that are due within this time.
+const PIGGYBACK_WINDOW: Duration = Duration::from_millis(200);
+/// The batching delay of a new contact in each stage, for each contact that the robot has.
+const NEW_CONTACT_DELAY_STEP: Duration = Duration::from_millis(1);
+const NEW_CONTACT_DELAY_MAX: Duration = Duration::from_millis(30);
 
 /// Above the 99th percentile of a round trip across one access point, which is four hops.
 const TIMEOUT_MIN: Duration = Duration::from_millis(45);
@@ -19,12 +39,33 @@ pub(crate) enum Route {
     /// The peer's own socket.
     Direct(SocketAddr),
     /// A gateway's session with this robot.
-    #[cfg_attr(
-        not(test),
-        expect(dead_code, reason = "the relay transport constructs it")
-    )]
-    #[cfg_attr(test, allow(dead_code))]
-    Relay(RobotId),
+    Relay(RobotId, RelayOptions),
+}
+
+impl Route {
+    fn get_path(&self) -> PeerPath {
+        match self {
+            Self::Direct(_) => PeerPath::Direct,
+            Self::Relay(_, options) => PeerPath::Gateway(options.gateway_index),
+        }
+    }
+}
+
+/// How a datagram is relayed. All values compare equal, because they do not change its peer.
+#[derive(Clone, Copy, Debug, Eq)]
+pub(crate) struct RelayOptions {
+    pub(crate) gateway_index: u8,
+    pub(crate) batching_delay_ms: u8,
+}
+
+impl PartialEq for RelayOptions {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Hash for RelayOptions {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 /// How soon a datagram is needed.
@@ -43,20 +84,66 @@ impl Urgency {
     };
 }
 
-/// A peer datagram that a gateway is to forward.
-#[derive(Debug)]
-#[expect(dead_code, reason = "the relay transport reads it")]
-pub(crate) struct RelayItem {
-    pub(crate) peer: RobotId,
-    pub(crate) payload: Vec<u8>,
-    pub(crate) urgency: Urgency,
+/// The routing state that all contacts share.
+#[derive(Default)]
+pub(super) struct Router {
+    routing: PeerRouting,
+    paths: PathTable,
+    queue: RelayQueue,
+}
+
+/// How the current request of one contact travels.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RequestRoute {
+    attempts: PathAttempts,
+    /// The path of the previous step of a key exchange. The responder keeps its state by source, so
+    /// a direct exchange stays direct and a relayed one stays relayed.
+    exchange_path: Option<(u64, PeerPath)>,
 }
 
 impl PeerSet {
-    /// Returns the next datagram for [`Route::Relay`].
-    #[expect(dead_code, reason = "the relay transport calls it")]
-    pub(crate) fn pop_relay_item(&mut self) -> Option<RelayItem> {
-        self.endpoint.relay_items.pop_front()
+    /// Sets `routing`, and discards all state that refers to a gateway by its index.
+    pub(crate) fn set_routing(&mut self, routing: PeerRouting) {
+        self.endpoint.router = Router {
+            routing,
+            ..Router::default()
+        };
+    }
+
+    /// Sets the gateways that can relay, in the order of preference.
+    pub(crate) fn set_relay_gateways(&mut self, indexes: impl Iterator<Item = u8>) {
+        let router = &mut self.endpoint.router;
+        if router.routing != PeerRouting::Direct {
+            router.paths.gateway_indexes = indexes.collect();
+        }
+    }
+
+    /// Returns when [`Self::pop_relay_batch`] is next due.
+    #[inline]
+    pub(crate) fn poll_relay_timeout(&self) -> MonotonicTime {
+        self.endpoint.router.queue.poll_timeout()
+    }
+
+    /// Returns the next batch that is due. Key proofs that would soon need a frame of their own are
+    /// renewed in it.
+    pub(crate) fn pop_relay_batch(&mut self, context: &mut PeerContext<'_>) -> Option<RelayBatch> {
+        let (now, endpoint) = (context.now, &mut self.endpoint);
+        if now < endpoint.router.queue.poll_timeout() {
+            return None;
+        }
+        if endpoint.is_batching(context) {
+            for contact in self.contacts.iter_mut() {
+                if contact.is_leader
+                    && !contact.is_approaching
+                    && matches!(contact.state, ContactState::Idle)
+                    && now < contact.key_proof_deadline
+                    && contact.send_at <= now + PIGGYBACK_WINDOW
+                {
+                    endpoint.send_request(context, contact);
+                }
+            }
+        }
+        endpoint.router.queue.pop_due_batch(now)
     }
 }
 
@@ -65,13 +152,29 @@ impl Contact {
     pub(super) fn is_at(&self, route: &Route) -> bool {
         match route {
             Route::Direct(address) => self.session.address == *address,
-            Route::Relay(robot_id) => self.robot_id == *robot_id,
+            Route::Relay(robot_id, _) => self.robot_id == *robot_id,
         }
     }
 
-    /// Selects the route of the next request. A reply takes the route of its request.
-    pub(super) fn select_route(&self, _context: &PeerContext<'_>) -> Route {
-        Route::Direct(self.session.address)
+    /// Notes that a request has left over `route`, and adds the time that it and its reply may wait
+    /// in batches to the retransmission timer, which the caller has just started.
+    pub(super) fn record_route(&mut self, now: MonotonicTime, route: &Route) {
+        let request = &mut self.session.route;
+        if self.state.get_attempts().count <= 1 {
+            request.attempts = PathAttempts::default();
+        }
+        request.attempts.record_attempt(route.get_path());
+        if let Route::Relay(_, options) = route {
+            let allowance =
+                BATCHING_STAGE_COUNT * Duration::from_millis(options.batching_delay_ms.into());
+            let slack = (self.key_proof_deadline - RETRANSMISSION_MARGIN)
+                .saturating_duration_since(self.send_at);
+            self.send_at += allowance.min(if now < self.key_proof_deadline {
+                slack
+            } else {
+                BATCHING_STAGE_COUNT * NEW_CONTACT_DELAY_MAX
+            });
+        }
     }
 }
 
@@ -83,6 +186,83 @@ impl PeerContext<'_> {
 }
 
 impl Endpoint {
+    /// Selects the route of the next request to `contact`. A reply takes the route of its request.
+    pub(super) fn select_route(
+        &self,
+        context: &PeerContext<'_>,
+        contact: &Contact,
+        urgency: Urgency,
+    ) -> Route {
+        // A key exchange step fills a frame by itself.
+        let prefers_relay = self.prefers_relay(context) && !contact.state.needs_key();
+        let mut paths = self.router.paths.rank_paths(context.now, prefers_relay);
+        if let Some((exchange_id, previous)) = contact.session.route.exchange_path
+            && contact
+                .state
+                .get_initiator()
+                .is_some_and(|initiator| initiator.exchange_id == exchange_id)
+        {
+            paths.retain(|path| (*path == PeerPath::Direct) == (previous == PeerPath::Direct));
+            paths.sort_by_key(|path| *path != previous);
+        }
+        let attempt_count = usize::from(contact.state.get_attempts().count);
+        let Some(&PeerPath::Gateway(gateway_index)) = paths.iter().cycle().nth(attempt_count)
+        else {
+            return Route::Direct(contact.session.address);
+        };
+        let delay = match urgency.class {
+            _ if !prefers_relay || attempt_count > 0 => Duration::ZERO,
+            TrafficClass::NewContact => self.compute_new_contact_delay(),
+            _ => {
+                let slack = (urgency.deadline - RETRANSMISSION_MARGIN)
+                    .saturating_duration_since(context.now);
+                (slack / BATCHING_STAGE_COUNT).min(REFRESH_DELAY_MAX)
+            }
+        };
+        let options = RelayOptions {
+            gateway_index,
+            batching_delay_ms: delay.as_millis() as u8,
+        };
+        Route::Relay(contact.robot_id.clone(), options)
+    }
+
+    /// Notes that the current request of `contact` was answered over `source`.
+    pub(super) fn record_reply_route(
+        &mut self,
+        now: MonotonicTime,
+        contact: &mut Contact,
+        source: &Route,
+    ) {
+        let (request, path) = (&mut contact.session.route, source.get_path());
+        self.router
+            .paths
+            .record_reply(now, core::mem::take(&mut request.attempts), path);
+        request.exchange_path = contact
+            .state
+            .get_initiator()
+            .map(|initiator| (initiator.exchange_id, path));
+    }
+
+    /// Returns how much earlier `contact` renews its key proof, to leave time for batching.
+    pub(super) fn compute_refresh_allowance(
+        &self,
+        context: &PeerContext<'_>,
+        contact: &Contact,
+    ) -> Duration {
+        REFRESH_ALLOWANCE * u32::from(contact.is_leader && self.is_batching(context))
+    }
+
+    /// Returns how much longer the follower of a new `contact` waits for the leader's batched request.
+    pub(super) fn compute_opening_allowance(
+        &self,
+        context: &PeerContext<'_>,
+        contact: &Contact,
+    ) -> Duration {
+        self.compute_new_contact_delay()
+            * (BATCHING_STAGE_COUNT / 2)
+            * u32::from(!contact.is_leader && self.is_batching(context))
+    }
+
     pub(super) fn send_datagram(
         &mut self,
         context: &mut PeerContext<'_>,
@@ -96,11 +276,34 @@ impl Endpoint {
                     .outbox
                     .push_transmit(*address, payload, urgency.class)
             }
-            Route::Relay(peer) => self.relay_items.push_back(RelayItem {
-                peer: peer.clone(),
-                payload,
-                urgency,
-            }),
+            Route::Relay(peer, options) => {
+                let item = RelayItem {
+                    peer: peer.clone(),
+                    batching_delay_ms: options.batching_delay_ms,
+                    payload,
+                };
+                self.router.queue.push_item(
+                    context.now,
+                    options.gateway_index,
+                    item,
+                    urgency.class,
+                );
+            }
         }
+    }
+
+    fn prefers_relay(&self, context: &PeerContext<'_>) -> bool {
+        self.router.routing == PeerRouting::Relay || context.budget.is_congested(context.now)
+    }
+
+    /// Returns whether the first transmission of a challenge waits in a batch.
+    fn is_batching(&self, context: &PeerContext<'_>) -> bool {
+        self.prefers_relay(context)
+            && self.router.paths.rank_paths(context.now, true)[0] != PeerPath::Direct
+    }
+
+    /// Waiting pays only if further contacts begin meanwhile, so the delay grows with their number.
+    fn compute_new_contact_delay(&self) -> Duration {
+        (NEW_CONTACT_DELAY_STEP * self.contact_count).min(NEW_CONTACT_DELAY_MAX)
     }
 }

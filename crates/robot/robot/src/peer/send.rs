@@ -34,11 +34,12 @@ impl Endpoint {
         let payload = self
             .encode_exchange_request(context, contact)
             .or_else(|| self.encode_challenge(context, contact));
+        let route = self.select_route(context, contact, urgency);
         if let Some(payload) = payload {
-            let route = contact.select_route(context);
             self.send_datagram(context, &route, payload, urgency);
         }
         contact.schedule_retransmission(context);
+        contact.record_route(context.now, &route);
     }
 
     /// Sends the own proof for which the peer of `contact` has been waiting, if the robot has it now.
@@ -57,7 +58,7 @@ impl Endpoint {
                 ..SessionMessage::default()
             };
             let payload = self.encode_session(self.cache[entry].get_key(), message, None);
-            let route = contact.select_route(context);
+            let route = self.select_route(context, contact, Urgency::NEW_CONTACT);
             self.send_datagram(context, &route, payload, Urgency::NEW_CONTACT);
         }
     }

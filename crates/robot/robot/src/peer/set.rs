@@ -1,7 +1,6 @@
 //! All peer state of one robot, and its inputs from the application and from lease renewal.
 
 use alloc::boxed::Box;
-use alloc::collections::VecDeque;
 use core::cell::OnceCell;
 use core::fmt;
 use core::net::SocketAddr;
@@ -13,10 +12,11 @@ use rand_chacha::ChaCha20Rng;
 use super::cache::{EntryIndex, GrantChange, PeerCache};
 use super::contact::{CONTACT_COUNT_MAX, Contact, ContactTable};
 use super::exchange::{KemKeys, Responders};
+use super::gateway_grants::GrantRequests;
 use super::grant::GrantQuery;
 use super::hint::HintedRemovals;
 use super::reply_limit::UnknownSourceLimits;
-use super::route::RelayItem;
+use super::route::Router;
 use super::state::ContactState;
 use super::subtree::SubtreeCache;
 use super::{ContactError, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, RobotKey};
@@ -58,7 +58,8 @@ pub(super) struct Endpoint {
     pub(super) responders: Responders,
     pub(super) rng: ChaCha20Rng,
     pub(super) unknown_source_limits: UnknownSourceLimits,
-    pub(super) relay_items: VecDeque<RelayItem>,
+    pub(super) router: Router,
+    pub(super) grant_requests: GrantRequests,
     pub(super) contact_count: u32,
     pub(super) last_message_sequence: u64,
     /// The low byte of the robot's own grant version.
@@ -116,7 +117,8 @@ impl PeerSet {
             subtrees: SubtreeCache::default(),
             responders: Responders::default(),
             rng,
-            relay_items: VecDeque::new(),
+            router: Router::default(),
+            grant_requests: GrantRequests::default(),
             contact_count: 0,
             last_message_sequence: 0,
             grant_version_byte: 0,
@@ -157,6 +159,7 @@ impl PeerSet {
             .clear_decided_hints(context.view.get_version());
         for contact in self.contacts.iter_mut() {
             endpoint.send_deferred_proof(context, contact);
+            endpoint.request_missing_grant(context, contact);
             if has_ignored_proof {
                 contact.session.grant_query = GrantQuery::None;
             }
@@ -220,6 +223,7 @@ impl PeerSet {
         let handle = contact.handle;
         if has_new_address || has_arrived {
             contact.schedule_opening(context);
+            contact.send_at += endpoint.compute_opening_allowance(context, contact);
             self.handle_timeout(context);
         }
         Ok(handle)

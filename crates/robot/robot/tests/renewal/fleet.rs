@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use qlease_core::{ClockReading, Digest, MonotonicTime};
-use qlease_robot::{Event, Robot};
+use qlease_robot::{Event, PeerHandle, Robot};
 
 use crate::harness::CHAIN_LENGTH;
 use crate::site::{Reply, ScriptedSite, create_robot_key, get_gateway_address, get_true_time};
@@ -61,6 +61,19 @@ impl Fleet {
         );
         let seed = Digest::compute("test-boot", &(index, self.now.0)).0;
         Robot::new(config, key, seed, self.read_clocks()).unwrap()
+    }
+
+    pub(crate) fn begin_contact(&mut self, observer: usize, target: usize) -> PeerHandle {
+        let robot_id = self.site.create_robot_config(target as u32).robot_id;
+        self.robots[observer]
+            .begin_contact(self.now, &robot_id, get_robot_address(target))
+            .unwrap()
+    }
+
+    pub(crate) fn is_trusted(&self, observer: usize, handle: PeerHandle) -> bool {
+        self.robots[observer]
+            .get_peer_lease(self.now, handle)
+            .is_ok()
     }
 
     pub(crate) fn count_slow_robots(&self) -> usize {

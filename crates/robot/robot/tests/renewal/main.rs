@@ -5,6 +5,7 @@ mod fleet;
 mod harness;
 mod liveness;
 mod memory;
+mod relay;
 mod reports;
 mod safety;
 mod sessions;

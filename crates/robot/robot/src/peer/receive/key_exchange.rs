@@ -89,6 +89,7 @@ impl PeerSet {
                     &reply.payload,
                 )?;
                 (*attempts, *yields_to_peer) = (Attempts::default(), false);
+                endpoint.record_reply_route(context.now, contact, source);
                 endpoint.send_request(context, contact);
                 return Ok(());
             }

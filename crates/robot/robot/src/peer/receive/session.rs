@@ -54,11 +54,13 @@ impl PeerSet {
                     .session
                     .grant_query
                     .handle_answer(sent_at, has_proof);
+                endpoint.record_reply_route(context.now, contact, source);
+                endpoint.request_missing_grant(context, contact);
                 contact.state.handle_answer(sent_at);
             }
             if let Some(challenge) = message.challenge.filter(|_| contact.is_at(source)) {
                 reply = match message.echo {
-                    None => Some(endpoint.plan_second_message(context, contact)),
+                    None => Some(endpoint.plan_second_message(context, contact, source)),
                     Some(_) => plan_third_message(contact, &challenge),
                 };
                 contact
@@ -184,7 +186,12 @@ impl Endpoint {
 
     /// The answer to an opening challenge carries the robot's own, so that both robots renew
     /// together with three messages instead of four.
-    fn plan_second_message(&mut self, context: &PeerContext<'_>, contact: &mut Contact) -> Reply {
+    fn plan_second_message(
+        &mut self,
+        context: &PeerContext<'_>,
+        contact: &mut Contact,
+        source: &Route,
+    ) -> Reply {
         let mut urgency = self.compute_urgency(context.now, contact);
         if context.view.get_version().is_none() {
             return Reply {
@@ -203,6 +210,7 @@ impl Endpoint {
         } else {
             contact.session.request_class = urgency.class;
             contact.schedule_retransmission(context);
+            contact.record_route(context.now, source);
         }
         Reply {
             own_challenge: Some(challenge),

@@ -1,0 +1,117 @@
+//! Ranks the paths to peers: the direct one, and one through each gateway.
+//!
+//! Successive transmissions of a request take successive paths. A withholding gateway, a peer
+//! without sessions and an access point that isolates its clients therefore each cost one or two
+//! timeouts, and no datagram is sent twice at once. A path that often fails where another succeeds
+//! is ranked last.
+
+use core::time::Duration;
+
+use qlease_core::MonotonicTime;
+use smallvec::SmallVec;
+
+use crate::GATEWAY_COUNT_MAX;
+
+/// The weight of the newest request in a path's failure rate.
+const FAILURE_RATE_GAIN: f32 = 1.0 / 8.0;
+/// Reached after five consecutive failures. A loss of 10% on each of four hops gives 0.34.
+const FAILURE_RATE_MAX: f32 = 0.45;
+/// How long a path is ranked last before it is tried first again.
+const DEMOTION_DURATION: Duration = Duration::from_secs(20);
+/// A request with more transmissions than this met an outage of all paths, such as a roaming gap.
+const CONCLUSIVE_ATTEMPT_COUNT_MAX: u8 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PeerPath {
+    Direct,
+    Gateway(u8),
+}
+
+impl PeerPath {
+    fn to_index(self) -> usize {
+        match self {
+            Self::Direct => GATEWAY_COUNT_MAX,
+            Self::Gateway(index) => index.into(),
+        }
+    }
+}
+
+/// The paths that the transmissions of one request have taken.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PathAttempts {
+    mask: u16,
+    count: u8,
+}
+
+impl PathAttempts {
+    pub(super) fn record_attempt(&mut self, path: PeerPath) {
+        self.mask |= 1 << path.to_index();
+        self.count = self.count.saturating_add(1);
+    }
+
+    fn has_index(self, index: usize) -> bool {
+        self.mask >> index & 1 == 1
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct PathHealth {
+    failure_rate: f32,
+    demoted_until: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(super) struct PathTable {
+    /// The gateways with a session, in the order in which every robot prefers them.
+    pub(super) gateway_indexes: SmallVec<[u8; GATEWAY_COUNT_MAX]>,
+    health: [PathHealth; GATEWAY_COUNT_MAX + 1],
+}
+
+impl PathTable {
+    /// Lists the paths of successive transmissions. The direct path appears twice unless it is
+    /// demoted, so that ordinary loss puts little load on the gateways.
+    pub(super) fn rank_paths(
+        &self,
+        now: MonotonicTime,
+        prefers_relay: bool,
+    ) -> SmallVec<[PeerPath; GATEWAY_COUNT_MAX + 2]> {
+        let is_demoted = |path: &PeerPath| now < self.health[path.to_index()].demoted_until;
+        let mut paths =
+            SmallVec::from_iter(self.gateway_indexes.iter().copied().map(PeerPath::Gateway));
+        paths.sort_by_key(is_demoted);
+        let healthy_count = paths.partition_point(|path| !is_demoted(path));
+        if is_demoted(&PeerPath::Direct) {
+            paths.push(PeerPath::Direct);
+        } else {
+            paths.insert_many(
+                healthy_count.min(prefers_relay.into()),
+                [PeerPath::Direct; 2],
+            );
+        }
+        paths
+    }
+
+    /// Records that the first reply to a request with `attempts` came over `path`.
+    pub(super) fn record_reply(
+        &mut self,
+        now: MonotonicTime,
+        attempts: PathAttempts,
+        path: PeerPath,
+    ) {
+        if attempts.count > CONCLUSIVE_ATTEMPT_COUNT_MAX || !attempts.has_index(path.to_index()) {
+            return;
+        }
+        for (index, health) in self.health.iter_mut().enumerate() {
+            if attempts.has_index(index) {
+                let has_failed = index != path.to_index();
+                health.failure_rate +=
+                    FAILURE_RATE_GAIN * (f32::from(has_failed) - health.failure_rate);
+                if has_failed && health.failure_rate > FAILURE_RATE_MAX {
+                    health.demoted_until = now + DEMOTION_DURATION;
+                } else if health.failure_rate < FAILURE_RATE_MAX / 2.0 {
+                    health.demoted_until = MonotonicTime::ZERO;
+                }
+            }
+        }
+    }
+}
