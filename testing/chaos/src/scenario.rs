@@ -145,6 +145,7 @@ pub(crate) enum GatewayBehaviour {
     ReplayReplies,
     MalformReplies,
     WithholdFragments,
+    WithholdRelayed,
     FalseRefusals,
     FalseExpiry,
     FalseHints,

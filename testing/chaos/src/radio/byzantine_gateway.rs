@@ -6,11 +6,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qlease_core::radio::{CookieReply, GatewayMessage, Hint, Refusal, RefusalReason, RobotMessage};
-use qlease_core::session::{SessionRequest, decode_unverified_request};
-use qlease_core::{SiteVersion, codec};
+use qlease_core::session::{
+    SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
+};
+use qlease_core::{Digest, SiteVersion, codec};
 use qlease_fixtures::mutate_bytes;
 use qlease_robot::Robot;
-use qlease_sim::{HookActions, RobotHook, RunTime};
+use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime};
 
 use crate::evidence::FaultEvidence;
 use crate::scenario::{ByzantineGateways, GatewayBehaviour};
@@ -23,6 +25,9 @@ const FALSE_HINT_INTERVAL: Duration = Duration::from_millis(200);
 /// Most earlier replies that are kept for replay.
 const RECORDED_REPLY_COUNT_MAX: usize = 4;
 
+/// `withhold_relayed` affects one pair of robots in this many, so that the gateway mostly works.
+const WITHHELD_PAIR_DIVISOR: u8 = 4;
+
 const FALSE_REASONS: [RefusalReason; 6] = [
     RefusalReason::Unchanged,
     RefusalReason::NoGrant,
@@ -34,6 +39,7 @@ const FALSE_REASONS: [RefusalReason; 6] = [
 
 pub(super) struct ByzantineGateway {
     address: SocketAddr,
+    robot: RobotIndex,
     behaviours: Vec<GatewayBehaviour>,
     reply_delay: Duration,
     period: Range<RunTime>,
@@ -48,12 +54,14 @@ pub(super) struct ByzantineGateway {
 impl ByzantineGateway {
     pub(super) fn new(
         address: SocketAddr,
+        robot: RobotIndex,
         fault: &ByzantineGateways,
         period: Range<RunTime>,
         evidence: FaultEvidence,
     ) -> Self {
         Self {
             address,
+            robot,
             behaviours: fault.behaviours.clone(),
             reply_delay: Duration::from_millis(fault.delay_ms.into()),
             next_hint_at: if fault.behaviours.contains(&GatewayBehaviour::FalseHints) {
@@ -73,6 +81,19 @@ impl ByzantineGateway {
         self.period
             .contains(&now)
             .then(|| self.behaviours[request_id as usize % self.behaviours.len()])
+    }
+
+    fn should_withhold(&self, now: RunTime, datagram: &[u8]) -> bool {
+        self.period.contains(&now)
+            && self.behaviours.contains(&GatewayBehaviour::WithholdRelayed)
+            && match decode_unverified_reply(datagram) {
+                Ok(SessionReply::Grants(_)) => true,
+                Ok(SessionReply::Relay(items)) => items.iter().any(|item| {
+                    let pair_hash = Digest::compute("withheld pair", &(self.robot, &item.peer));
+                    pair_hash.0[0].is_multiple_of(WITHHELD_PAIR_DIVISOR)
+                }),
+                _ => false,
+            }
     }
 
     fn schedule_datagram(&mut self, arrival: RunTime, datagram: Vec<u8>) {
@@ -142,6 +163,11 @@ impl RobotHook for ByzantineGateway {
         datagram: &[u8],
         actions: &mut HookActions,
     ) -> bool {
+        if source == self.address && self.should_withhold(now, datagram) {
+            self.evidence
+                .add_count(GatewayBehaviour::WithholdRelayed.into(), 1);
+            return false;
+        }
         let Some(Ok(message @ (GatewayMessage::Fragment(_) | GatewayMessage::Summary(_)))) =
             (source == self.address).then(|| GatewayMessage::decode(datagram))
         else {

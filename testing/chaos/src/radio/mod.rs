@@ -69,6 +69,7 @@ pub(crate) fn create_hook(
                     {
                         hooks.push(Box::new(ByzantineGateway::new(
                             address,
+                            robot,
                             &settings,
                             period.clone(),
                             evidence.clone(),

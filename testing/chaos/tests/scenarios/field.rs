@@ -100,6 +100,17 @@ fn zone_closure_slows_no_robot() {
     report.assert_at_most("windows/burst/degraded_percent", 0.01);
 }
 
+#[test]
+#[ignore = "misses its target"]
+fn withholding_gateway_slows_no_robot() {
+    assert_full_speed(&run_incident("withholding-gateway", 250, 75));
+}
+
+#[test]
+fn isolated_robots_keep_full_speed() {
+    assert_full_speed(&run_incident("isolated-robots", 120, 40));
+}
+
 /// In a smaller site, most pairs would have met during the warm-up.
 #[test]
 #[ignore = "misses its target"]

@@ -86,6 +86,7 @@ impl RobotGroup {
                 station: access_point.map(|access_point| radio.add_station(access_point)),
                 access_point: first_robot,
                 reach: Reach::Nobody,
+                is_isolated: false,
             });
             group.robots.push(SimulatedRobot::new(
                 &group.context,

@@ -45,6 +45,8 @@ pub(super) struct Link {
     /// The first robot of the station's access point.
     pub(super) access_point: RobotIndex,
     pub(super) reach: Reach,
+    /// Whether the access point drops datagrams from other robots, after their first hop.
+    pub(super) is_isolated: bool,
 }
 
 impl Link {
@@ -87,7 +89,8 @@ impl Link {
             } else {
                 (Counter::PeerBytes, Reach::Peers)
             };
-        if self.reach < required_reach {
+        let is_from_peer = (direction, required_reach) == (Direction::Inbound, Reach::Peers);
+        if self.reach < required_reach || self.is_isolated && is_from_peer {
             return None;
         }
         let length = payload.as_ref().len();

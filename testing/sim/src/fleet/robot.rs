@@ -184,6 +184,13 @@ impl SimulatedRobot {
             }
         }
         link.move_station(context, location);
+        link.is_isolated = false;
+        for fault in &context.fleet.world.get_scenario().faults {
+            if matches!(fault.kind, FaultKind::IsolateRobots {}) {
+                self.schedule_transition(&fault.get_period(), time);
+                link.is_isolated |= fault.get_period().contains(&time);
+            }
+        }
         link.reach = reach;
         self.set_power(context, now, power);
     }

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use crate::time::RunTime;
 
 /// The values of `kind` that [`FaultKind`] parses. Others belong to an [`crate::Extension`].
-pub(crate) const BUILT_IN_KINDS: [&str; 10] = [
+pub(crate) const BUILT_IN_KINDS: [&str; 11] = [
     "kill",
     "pause",
     "restart_all",
@@ -16,6 +16,7 @@ pub(crate) const BUILT_IN_KINDS: [&str; 10] = [
     "disconnect_robots",
     "step_robot_clocks",
     "crowd_robots",
+    "isolate_robots",
     "limit_radio",
     "external",
 ];
@@ -95,6 +96,8 @@ pub enum FaultKind {
         /// Mean number of further neighbours of each.
         mean_count: f64,
     },
+    /// Drops all direct traffic between robots. They stay eligible.
+    IsolateRobots {},
     /// Leaves the fleet only a part of each access point's channel time.
     LimitRadio {
         /// The affected site. By default, all.
