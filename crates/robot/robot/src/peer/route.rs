@@ -233,10 +233,14 @@ impl Endpoint {
         contact: &mut Contact,
         source: &Route,
     ) {
+        // No correct gateway relays for a robot without a grant, so its contact shows nothing.
+        let is_conclusive =
+            contact.state.needs_key() || contact.get_zones(&self.cache, now).is_ok();
         let (request, path) = (&mut contact.session.route, source.get_path());
-        self.router
-            .paths
-            .record_reply(now, core::mem::take(&mut request.attempts), path);
+        let attempts = core::mem::take(&mut request.attempts);
+        if is_conclusive {
+            self.router.paths.record_reply(now, attempts, path);
+        }
         request.exchange_path = contact
             .state
             .get_initiator()

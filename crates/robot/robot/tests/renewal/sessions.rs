@@ -213,3 +213,35 @@ fn every_gateway_locates_a_peer_for_a_robot_until_that_robot_is_revoked() {
         fleet.site.change_grants(fleet.now, [], [0]);
     }
 }
+
+#[test]
+fn hints_pause_in_an_incident_and_after_a_stall() {
+    let mut fleet = Fleet::boot(1);
+    let mut indexes = 1..;
+    let mut count_hints_of_revocation = |fleet: &mut Fleet| {
+        fleet.site.change_grants(fleet.now, [], indexes.next());
+        let mut hint_count = 0;
+        fleet.run_steps(300, |fleet| {
+            let messages = fleet
+                .in_flight
+                .iter()
+                .map(|datagram| GatewayMessage::decode(&datagram.payload));
+            hint_count += messages
+                .filter(|message| matches!(message, Ok(GatewayMessage::Hint(_))))
+                .count();
+        });
+        hint_count
+    };
+    fleet.run_for(3000);
+    assert_eq!(
+        [(); 6].map(|()| count_hints_of_revocation(&mut fleet)),
+        [2, 2, 0, 0, 0, 0]
+    );
+    fleet.run_for(3000);
+    assert_eq!(count_hints_of_revocation(&mut fleet), 2);
+    fleet.site.is_stalled = true;
+    fleet.run_for(4000);
+    fleet.site.is_stalled = false;
+    fleet.run_for(500);
+    assert_eq!(count_hints_of_revocation(&mut fleet), 0);
+}

@@ -281,9 +281,13 @@ impl Responder {
         if let Err(reason) = result {
             reply.send_refusal(reason, outbox);
         }
-        if let (Query::Lease(query), Ok(_) | Err(RefusalReason::Unchanged)) =
-            (&request.query, result)
-        {
+        self.hints.detect_stall(now, catalog);
+        // A robot probes all its gateways, and needs the hints of only one.
+        let is_subscriber = match reply.source {
+            SourceKey::Session(_) => result.is_ok() && request.selection != Selection::Probe,
+            SourceKey::Address(_) => matches!(result, Ok(_) | Err(RefusalReason::Unchanged)),
+        };
+        if let (Query::Lease(query), true) = (&request.query, is_subscriber) {
             let duration = catalog.timing.get_lease_duration() * u32::from(!options.declines_hints);
             let is_new =
                 self.sources

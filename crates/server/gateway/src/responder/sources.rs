@@ -95,10 +95,15 @@ impl SourceTable {
     }
 
     /// Iterates over the sources that renewed here recently.
-    pub(super) fn iter_subscribers(&self, now: MonotonicTime) -> impl Iterator<Item = AddressPair> {
-        let sources = self.sources.values();
-        sources
-            .filter_map(move |source| source.subscriber.filter(|_| now < source.subscribed_until))
+    pub(super) fn iter_subscribers(
+        &self,
+        now: MonotonicTime,
+    ) -> impl Iterator<Item = (SourceKey, AddressPair)> {
+        let sources = self
+            .sources
+            .iter()
+            .filter(move |(_, source)| now < source.subscribed_until);
+        sources.filter_map(|(key, source)| Some((*key, source.subscriber?)))
     }
 
     /// Returns the key of the entry that has the budget of `key`.
