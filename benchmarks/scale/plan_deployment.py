@@ -94,8 +94,6 @@ def write_configs(
                 "site": site,
                 "listen_address": f"0.0.0.0:{port}",
                 "key_file": f"gateway-{site}-{index}/gateway.key",
-                # All robots of a shard share their host's address.
-                "udp.rate_limit_per_ip": False,
                 "udp.thread_count": gateway_thread_count,
             }
             write_toml(directory / host / f"gateway-{site}-{index}.toml", common | gateway)

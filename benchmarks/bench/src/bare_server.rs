@@ -14,7 +14,7 @@ use qlease_gateway::Outbox;
 use qlease_gateway::runtime::{BatchSocket, bind_sockets};
 
 use crate::cores::{CURRENT_THREAD, pin_thread};
-use crate::generator::{REQUEST_ID_RANGE, Target};
+use crate::generator::{REQUEST_ID_RANGE, SESSION_REQUEST_ID_RANGE, Target};
 
 /// The longest wait for a datagram of the recorded reply.
 const RECORDING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -86,14 +86,15 @@ fn serve_reply(
     while !is_stopped.load(Ordering::Relaxed) {
         for (source, request) in socket
             .receive_batch()?
-            .filter(|(_, request)| request.len() >= REQUEST_ID_RANGE.end)
+            .filter(|(_, request)| request.len() >= SESSION_REQUEST_ID_RANGE.end)
         {
             for burst in reply {
                 outbox.write_burst(source, |output| {
                     let start = output.len();
                     output.extend_from_slice(burst);
                     for datagram in output[start..].chunks_mut(DATAGRAM_SIZE_MAX) {
-                        datagram[REQUEST_ID_RANGE].copy_from_slice(&request[REQUEST_ID_RANGE]);
+                        datagram[REQUEST_ID_RANGE]
+                            .copy_from_slice(&request[SESSION_REQUEST_ID_RANGE]);
                     }
                 });
             }

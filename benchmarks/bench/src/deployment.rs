@@ -17,10 +17,12 @@ use qlease_fixtures::{create_enrol_action, create_site};
 use qlease_registry::{Command, Outcome, RobotChange};
 use qlease_robot::udp::fetch_lease;
 use qlease_robot::{RobotConfig, RobotKey};
+use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use crate::generator::Target;
+use crate::session::RobotSession;
 
 /// The first robots of each site run the full robot core. They and the next one are not generated.
 pub const SAMPLE_ROBOT_COUNT: u32 = 32;
@@ -61,7 +63,8 @@ pub struct DeploymentArguments {
 pub struct Deployment {
     pub site_count: usize,
     workload: Workload,
-    grant_count: u32,
+    /// Of the generated robots, by site.
+    sessions: Vec<Arc<[RobotSession]>>,
     _runtime: Runtime,
     pub cluster: LocalCluster,
     _directory: TempDir,
@@ -110,10 +113,17 @@ impl Deployment {
             }
             anyhow::Ok(())
         })?;
+        let open_sessions = |site| {
+            let gateway = cluster.get_gateway_addresses(site)[0];
+            (SAMPLE_ROBOT_COUNT + 1..arguments.grant_count)
+                .into_par_iter()
+                .map(|index| RobotSession::open(gateway, create_robot_id(site, index)))
+                .collect()
+        };
         Ok(Self {
             site_count,
             workload: arguments.workload,
-            grant_count: arguments.grant_count,
+            sessions: (0..site_count).map(open_sessions).collect::<Result<_>>()?,
             _runtime: runtime,
             cluster,
             _directory: directory,
@@ -167,14 +177,11 @@ impl Deployment {
         }
         query.attestations.sort_by_key(|tag| tag.0);
         query.attestations.dedup();
-        let robot_ids = (SAMPLE_ROBOT_COUNT + 1..self.grant_count)
-            .map(|index| create_robot_id(site, index))
-            .collect();
         Ok(Target {
             address: config.gateways[0],
             site: config.site,
             query,
-            robot_ids,
+            sessions: self.sessions[site].clone(),
             is_mixed: self.workload == Workload::Mixed,
         })
     }
@@ -227,12 +234,7 @@ async fn change_sites(client: Client, site_count: usize, first_index: u32) {
 
 fn create_enrolment(site: usize, index: u32) -> RobotChange {
     let robot_id = create_robot_id(site, index);
-    // A generated robot never uses its key, so it gets a hash that matches none.
-    let key_hash = if index < SAMPLE_ROBOT_COUNT {
-        derive_robot_key(&robot_id).get_key_hash()
-    } else {
-        Digest::compute("qlease/benchmark-hash", &robot_id)
-    };
+    let key_hash = derive_robot_key(&robot_id).get_key_hash();
     let site_id = SiteId::from_name(&format_site_name(site));
     let action = create_enrol_action(key_hash, site_id, [ZoneId(0)].into_iter().collect());
     RobotChange { robot_id, action }

@@ -1,7 +1,7 @@
 //! A light request generator. Its robots count datagrams, but verify nothing and never retry.
 //!
-//! Each robot has its own source address in 127.0.0.0/8 and its own cookie, so the gateway does the
-//! same work as for a real fleet. A request ID is the robot's index in its generator.
+//! Each robot has its own source address in 127.0.0.0/8 and its own cookie, and renews in a session, so
+//! the gateway does the same work as for a real fleet. A request ID is the robot's index in its generator.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
@@ -16,16 +16,24 @@ use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use qlease_clock::read_wall_time;
 use qlease_config::UdpConfig;
 use qlease_core::radio::{
-    Cookie, DATAGRAM_SIZE_MAX, GatewayMessage, LeaseQuery, Query, Request, RobotMessage, Selection,
+    Cookie, DATAGRAM_SIZE_MAX, GatewayMessage, LeaseQuery, Query, Request, Selection,
 };
+use qlease_core::session::{RenewalOptions, SessionRequest};
 use qlease_core::timing::RENEWAL_BUDGET;
-use qlease_core::{Epoch, RobotId, SiteId, Timing, WallTime, codec};
+use qlease_core::{Epoch, GrantIndex, SiteId, Timing, WallTime};
 use qlease_gateway::runtime::{BatchSocket, bind_sockets};
 
 use crate::measurement::Measurement;
+use crate::session::RobotSession;
 
-/// The position of the request ID in a request and in every reply datagram.
+/// The position of the request ID in every reply datagram.
 pub const REQUEST_ID_RANGE: std::ops::Range<usize> = 2..6;
+
+/// The position of the request ID in a request, after the session header.
+pub const SESSION_REQUEST_ID_RANGE: std::ops::Range<usize> = 31..35;
+
+/// The neighbours whose grants each renewal names, as in the reference workload.
+const CONTACT_COUNT: u32 = 10;
 
 /// The source address of each generator's robot 0.
 const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
@@ -43,28 +51,38 @@ pub struct Target {
     pub site: SiteId,
     /// The query, except for its robot ID.
     pub query: LeaseQuery,
-    pub robot_ids: Arc<[RobotId]>,
+    pub sessions: Arc<[RobotSession]>,
     /// Whether every third robot omits what it holds, and so downloads a whole lease.
     pub is_mixed: bool,
 }
 
 impl Target {
     pub fn encode_request(&self, request_id: u32, cookie: Cookie, robot_number: usize) -> Vec<u8> {
+        let session = self.get_session(robot_number);
         let mut query = LeaseQuery {
-            robot: self.robot_ids[robot_number % self.robot_ids.len()].clone(),
+            robot: session.robot_id.clone(),
             ..self.query.clone()
         };
         if self.is_mixed && request_id.is_multiple_of(3) {
             (query.site_version, query.attestations) = (None, Vec::new());
         }
-        codec::encode(&RobotMessage::Request(Request {
+        let request = Request {
             request_id,
             cookie,
             site: self.site,
             epoch: Epoch(0),
             query: Query::Lease(query),
             selection: Selection::All,
-        }))
+        };
+        let options = RenewalOptions {
+            declines_hints: false,
+            contact_grants: (0..CONTACT_COUNT).map(GrantIndex).collect(),
+        };
+        session.encode_request(cookie, &SessionRequest::Object { request, options })
+    }
+
+    fn get_session(&self, robot_number: usize) -> &RobotSession {
+        &self.sessions[robot_number % self.sessions.len()]
     }
 }
 
@@ -72,7 +90,8 @@ impl Target {
 pub enum Pacing {
     /// A request follows each reply, which saturates the server.
     ClosedLoop,
-    /// Each robot renews at the default interval, whatever the server does.
+    /// Each robot renews at the default interval, whatever the server does. With every second renewal
+    /// it also sends the keep-alive that its other gateway would get.
     OpenLoop,
 }
 
@@ -208,7 +227,14 @@ impl Generator {
                 if is_finished || due_time > now {
                     break;
                 }
-                self.send_request(target, sent_count % self.robots.len(), due_time)?;
+                let (round, index) = (
+                    sent_count / self.robots.len(),
+                    sent_count % self.robots.len(),
+                );
+                self.send_request(target, index, due_time)?;
+                if matches!(pacing, Pacing::OpenLoop) && (round + index).is_multiple_of(2) {
+                    self.send_keep_alive(target, index)?;
+                }
                 sent_count += 1;
             }
             while self.receive_replies(&mut receiver)? {}
@@ -220,6 +246,24 @@ impl Generator {
         (robot.due_time, robot.fragment_count) = (Some(due_time), 0);
         let request =
             target.encode_request(index as u32, robot.cookie, self.first_robot_number + index);
+        self.outstanding.push_back(index);
+        self.measurement.due_count += 1;
+        self.send_datagram(target, index, &request)
+    }
+
+    fn send_keep_alive(&self, target: &Target, index: usize) -> Result<()> {
+        let request = SessionRequest::KeepAlive {
+            needs_confirmation: false,
+        };
+        let session = target.get_session(self.first_robot_number + index);
+        self.send_datagram(
+            target,
+            index,
+            &session.encode_request(self.robots[index].cookie, &request),
+        )
+    }
+
+    fn send_datagram(&self, target: &Target, index: usize, datagram: &[u8]) -> Result<()> {
         let source = in_addr {
             s_addr: (FIRST_SOURCE.to_bits() + index as u32).to_be(),
         };
@@ -234,13 +278,11 @@ impl Generator {
         );
         sendmsg(
             descriptor,
-            &[IoSlice::new(&request)],
+            &[IoSlice::new(datagram)],
             &[ControlMessage::Ipv4PacketInfo(&packet_info)],
             MsgFlags::empty(),
             Some(&destination),
         )?;
-        self.outstanding.push_back(index);
-        self.measurement.due_count += 1;
         Ok(())
     }
 

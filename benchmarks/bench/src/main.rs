@@ -10,6 +10,7 @@ mod etcd;
 mod generator;
 mod measurement;
 mod sample;
+mod session;
 mod suites;
 mod throughput;
 

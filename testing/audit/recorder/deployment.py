@@ -124,8 +124,7 @@ def create_deployment(deployment: Deployment) -> None:
         site = gateway.split("-")[0]
         names = ["--site", site, "--name", gateway]
         run_qlease("keygen", "gateway", *names, "--out-dir", directory / gateway)
-        # All robots share the address of the recorder's host.
-        settings = {"site": site, "key_file": "gateway.key", "udp.rate_limit_per_ip": False}
+        settings = {"site": site, "key_file": "gateway.key"}
         write_config(deployment, gateway, settings)
     for index, replica in enumerate(REPLICAS):
         run_qlease("keygen", "replica", "--out-dir", directory / replica)

@@ -46,8 +46,8 @@ impl RobotKey {
         encode_public_key(&self.expand_private_key())
     }
 
-    /// Decapsulates a gateway's report key.
-    pub(crate) fn decapsulate_secret(&self, ciphertext: &[u8; 768]) -> [u8; 32] {
+    /// Decapsulates the secret of a session with a gateway.
+    pub fn decapsulate_secret(&self, ciphertext: &[u8; 768]) -> [u8; 32] {
         self.expand_private_key()
             .decapsulate(ciphertext.into())
             .into()

@@ -1,0 +1,56 @@
+//! The gateway sessions of generated robots.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use qlease_clock::read_wall_time;
+use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX};
+use qlease_core::session::{SessionKey, SessionRequest};
+use qlease_core::status::{StatusQuery, StatusReply, StatusRequest, Welcome};
+use qlease_core::{RobotId, codec};
+
+use crate::deployment::derive_robot_key;
+
+const HELLO_TIMEOUT: Duration = Duration::from_millis(200);
+const HELLO_COUNT_MAX: usize = 50;
+
+pub struct RobotSession {
+    pub robot_id: RobotId,
+    key: SessionKey,
+}
+
+impl RobotSession {
+    pub fn open(gateway: SocketAddr, robot_id: RobotId) -> Result<Self> {
+        let robot_key = derive_robot_key(&robot_id);
+        let hello = codec::encode(&StatusRequest {
+            query: StatusQuery::Hello {
+                robot: robot_id.clone(),
+                public_key: Box::new(robot_key.derive_public_key()),
+            },
+            request_id: 0,
+            cookie: Cookie::default(),
+        });
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
+        let mut buffer = [0; DATAGRAM_SIZE_MAX];
+        for _ in 0..HELLO_COUNT_MAX {
+            socket.send_to(&hello, gateway)?;
+            while let Ok(size) = socket.recv(&mut buffer) {
+                if let Ok(StatusReply::Welcome { ciphertext, .. }) =
+                    StatusReply::decode(&buffer[..size])
+                {
+                    let key = SessionKey::new(&robot_key.decapsulate_secret(&ciphertext));
+                    return Ok(Self { robot_id, key });
+                }
+            }
+        }
+        bail!("gateway {gateway} answered none of {HELLO_COUNT_MAX} hellos of {robot_id}")
+    }
+
+    /// The clock serves as the sequence number, so that several generators can share a session.
+    pub fn encode_request(&self, cookie: Cookie, request: &SessionRequest) -> Vec<u8> {
+        let sequence = Welcome::SESSION_SEQUENCE_MIN + read_wall_time().0;
+        self.key.encode_request(0, sequence, cookie, request)
+    }
+}
