@@ -20,12 +20,12 @@ const BATCHING_STAGE_COUNT: u32 = 4;
 /// The part of a key proof's lifetime that batching leaves for retransmissions.
 const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(450);
 
-/// How much earlier a batched key proof is renewed.
-const REFRESH_ALLOWANCE: Duration = Duration::from_millis(700);
+/// How long before its end a key proof is renewed in a batch that leaves anyway.
+const PIGGYBACK_MARGIN: Duration = Duration::from_millis(1700);
+/// How long before its end a key proof starts a batch.
+const BATCHED_REFRESH_MARGIN: Duration = Duration::from_millis(900);
 /// The longest batching delay of such a renewal in each stage.
-const REFRESH_DELAY_MAX: Duration = Duration::from_millis(200);
-/// A batch takes the renewals that are due within this time.
-const PIGGYBACK_WINDOW: Duration = Duration::from_millis(200);
+const REFRESH_DELAY_MAX: Duration = Duration::from_millis(250);
 /// The batching delay of a new contact in each stage, for each contact that the robot has.
 const NEW_CONTACT_DELAY_STEP: Duration = Duration::from_millis(1);
 const NEW_CONTACT_DELAY_MAX: Duration = Duration::from_millis(30);
@@ -136,8 +136,8 @@ impl PeerSet {
                 if contact.is_leader
                     && !contact.is_approaching
                     && matches!(contact.state, ContactState::Idle)
-                    && now < contact.key_proof_deadline
-                    && contact.send_at <= now + PIGGYBACK_WINDOW
+                    && contact.key_proof_deadline <= now + PIGGYBACK_MARGIN
+                    && contact.get_zones(&endpoint.cache, now).is_ok()
                 {
                     endpoint.send_request(context, contact);
                 }
@@ -247,13 +247,17 @@ impl Endpoint {
             .map(|initiator| (initiator.exchange_id, path));
     }
 
-    /// Returns how much earlier `contact` renews its key proof, to leave time for batching.
-    pub(super) fn compute_refresh_allowance(
+    /// Returns `refresh_time`, or an earlier time that leaves room for batching.
+    pub(super) fn adjust_refresh_time(
         &self,
         context: &PeerContext<'_>,
         contact: &Contact,
-    ) -> Duration {
-        REFRESH_ALLOWANCE * u32::from(contact.is_leader && self.is_batching(context))
+        refresh_time: MonotonicTime,
+    ) -> MonotonicTime {
+        if contact.is_leader && self.is_batching(context) {
+            return refresh_time.min(contact.key_proof_deadline - BATCHED_REFRESH_MARGIN);
+        }
+        refresh_time
     }
 
     /// Returns how much longer the follower of a new `contact` waits for the leader's batched request.

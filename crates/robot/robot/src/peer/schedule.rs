@@ -104,8 +104,11 @@ impl Endpoint {
         if session.sent_version_byte != self.grant_version_byte {
             return context.now;
         }
-        let refresh_at = self.compute_refresh_time(context, contact)
-            - self.compute_refresh_allowance(context, contact);
+        let refresh_at = self.adjust_refresh_time(
+            context,
+            contact,
+            self.compute_refresh_time(context, contact),
+        );
         let Some(request) = self.build_proof_request(context, contact) else {
             return refresh_at;
         };
