@@ -1,6 +1,7 @@
-"""Measures peer checks through each interface, and the cost of an agent with ten peers."""
+"""Measures checks through each interface, and the cost of an agent with ten peers."""
 
 import json
+import math
 import socket
 import statistics
 import subprocess
@@ -15,10 +16,17 @@ PEER_COUNT = 10
 RUN_COUNT = 5
 
 
-def measure_c_check_ns(agent: Agent, peer_ids: list[str]) -> float:
-    return float(
-        subprocess.check_output([C_BUILD_DIRECTORY / "benchmark", agent.socket_path, *peer_ids])
-    )
+def measure_c_call_ns(agent: Agent, method: str, peer_ids: list[str]) -> float:
+    program = C_BUILD_DIRECTORY / "benchmark"
+    return float(subprocess.check_output([program, agent.socket_path, method, *peer_ids]))
+
+
+def measure_python_surroundings_ns(agent: Agent, peer_ids: list[str]) -> float:
+    client, call_count = agent.client, 200_000
+    start_ns = time.perf_counter_ns()
+    for _ in range(call_count):
+        assert client.check_surroundings("zone-0", peer_ids).speed_limit_m_s == math.inf
+    return (time.perf_counter_ns() - start_ns) / call_count
 
 
 def measure_python_check_ns(agent: Agent, peer_ids: list[str]) -> float:
@@ -29,18 +37,17 @@ def measure_python_check_ns(agent: Agent, peer_ids: list[str]) -> float:
     return (time.perf_counter_ns() - start_ns) / len(sequence)
 
 
-def measure_socket_check_us(agent: Agent, peer_ids: list[str]) -> float:
-    sequence = peer_ids * 2000
+def measure_socket_call_us(
+    agent: Agent, requests: list[object], expected: dict[str, object]
+) -> float:
+    sequence = requests * (20_000 // len(requests))
     with socket.socket(socket.AF_UNIX) as connection, connection.makefile() as reader:
         connection.connect(str(agent.socket_path))
         reader.readline()
         start_ns = time.perf_counter_ns()
-        for peer_id in sequence:
-            connection.sendall(
-                json.dumps({"method": "check_peer", "robot_id": peer_id, "zone": 0}).encode()
-                + b"\n"
-            )
-            assert json.loads(reader.readline())["trusted"]
+        for request in sequence:
+            connection.sendall(json.dumps(request).encode() + b"\n")
+            assert json.loads(reader.readline()).items() >= expected.items()
         return (time.perf_counter_ns() - start_ns) / len(sequence) / 1000
 
 
@@ -56,7 +63,7 @@ def measure_cpu_percent(agent: Agent) -> float:
 
 def print_runs(name: str, measure: Callable[[], float]) -> None:
     values = [measure() for _ in range(RUN_COUNT)]
-    print(f"{name}: median {statistics.median(values):.3g}, {min(values):.3g} to {max(values):.3g}")
+    print(f"{name}: median {statistics.median(values):.4g}, {min(values):.4g} to {max(values):.4g}")
 
 
 def run_benchmarks(workspace: Workspace) -> None:
@@ -64,9 +71,25 @@ def run_benchmarks(workspace: Workspace) -> None:
     for peer in peers:
         establish_trust(agent, peer)
     peer_ids = [peer.robot_id for peer in peers]
-    print_runs("C check, ns", lambda: measure_c_check_ns(agent, peer_ids))
+    print_runs("C check, ns", lambda: measure_c_call_ns(agent, "check_peer", peer_ids))
     print_runs("Python check, ns", lambda: measure_python_check_ns(agent, peer_ids))
-    print_runs("socket check, us", lambda: measure_socket_check_us(agent, peer_ids))
+    checks: list[object] = [
+        {"method": "check_peer", "robot_id": peer_id, "zone": 0} for peer_id in peer_ids
+    ]
+    print_runs("socket check, us", lambda: measure_socket_call_us(agent, checks, {"trusted": True}))
+    print_runs(
+        "C surroundings, ns", lambda: measure_c_call_ns(agent, "check_surroundings", peer_ids)
+    )
+    print_runs(
+        "C surroundings of 100 entries, ns",
+        lambda: measure_c_call_ns(agent, "check_surroundings", peer_ids * 10),
+    )
+    print_runs("Python surroundings, ns", lambda: measure_python_surroundings_ns(agent, peer_ids))
+    request = {"method": "check_surroundings", "zone": "zone-0", "neighbours": peer_ids}
+    print_runs(
+        "socket surroundings, us",
+        lambda: measure_socket_call_us(agent, [request], {"speed_limit_m_s": None}),
+    )
     print_runs("agent CPU, % of a core", lambda: measure_cpu_percent(agent))
     for line in Path(f"/proc/{agent.program.process.pid}/status").read_text().splitlines():
         if line.startswith(("VmHWM", "RssAnon")):

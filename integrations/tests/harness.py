@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -109,6 +110,12 @@ class Workspace(ExitStack):
             "robot", "enrol", robot_id, *options, *(f"--label={label}" for label in labels)
         )
         return robot_id
+
+    def start_adapter(self, socket_path: Path, *options: str) -> Program:
+        program = Path(sys.executable).with_name("qlease-ros2")
+        return self.start_program(
+            program, f"--agent-socket={socket_path}", "--max-speed=2", *options
+        )
 
     def revoke_robot(self, robot_id: str) -> None:
         self.run_qlease("robot", "revoke", robot_id, "--reason=test", "--yes")

@@ -103,6 +103,32 @@ def test_agents_discover_peers_on_any_gateway(workspace: Workspace) -> None:
         establish_trust(first, other)
 
 
+def test_python_surroundings_are_limited_within_the_bound_after_a_revocation(
+    workspace: Workspace, agents: Pair
+) -> None:
+    client, peer_id = agents[0].client, agents[1].robot_id
+    wait_until(lambda: client.check_surroundings("zone-0", [peer_id]).speed_limit_m_s == math.inf)
+    with pytest.raises(ValueError, match='zone "absent" is unknown'):
+        client.check_surroundings("absent", [])
+    with pytest.raises(ValueError, match=r"approaching\[0\]"):
+        client.check_surroundings("zone-0", (), approaching=["a/b"])
+    with pytest.raises(TypeError):
+        client.check_surroundings("zone-0", peer_id)
+
+    workspace.revoke_robot(peer_id)
+    bound = read_boot_time() + REVOCATION_BOUND_S
+    while (result := client.check_surroundings("zone-0", [peer_id])).speed_limit_m_s == math.inf:
+        assert result.valid_until <= bound
+        time.sleep(0.005)
+    assert result.speed_limit_m_s == client.conservative_speed_m_s == 0.3
+
+    def list_untrusted() -> list[tuple[str | None, str]]:
+        result = client.check_surroundings("zone-0", [peer_id, None])
+        return [(item.robot_id, item.reason) for item in result.untrusted]
+
+    wait_until(lambda: list_untrusted() == [(peer_id, "grant_removed"), (None, "unidentified")])
+
+
 def test_c_api(agents: Pair) -> None:
     first, second = agents
     trust_bundle = first.socket_path.with_name("trust-bundle.toml")

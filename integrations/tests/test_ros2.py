@@ -1,9 +1,11 @@
 """The ROS 2 adapter against a real agent and Cyclone DDS endpoints, on loopback only."""
 
+import json
 import math
 import signal
 import struct
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -11,19 +13,23 @@ from cyclonedds.domain import DomainParticipant
 from cyclonedds.pub import DataWriter
 from cyclonedds.qos import Policy, Qos
 from cyclonedds.sub import DataReader
-from harness import Agent, Program, Workspace, wait_until
+from harness import REPOSITORY, Agent, Program, Workspace, wait_until
 from qlease_ros2.discovery import LOCALHOST_CONFIG, create_domain_config
 from qlease_ros2.limits import CommandClamp, clamp_twist, decode_limit, encode_limit
 from qlease_ros2.messages import (
+    BEST_EFFORT_QOS,
     QOS,
+    DiagnosticArray,
     Header,
     SpeedLimit,
+    String,
     Time,
     Twist,
     TwistStamped,
     Vector3,
     create_topic,
 )
+from qlease_ros2.surroundings import parse_neighbours
 
 DOMAIN_ID = 77
 HEADER = Header(Time(1, 2), "map")
@@ -53,12 +59,7 @@ def participant(workspace: Workspace, monkeypatch: pytest.MonkeyPatch) -> Domain
 
 def start_adapter(workspace: Workspace, *options: str) -> tuple[Agent, Program]:
     agent = workspace.start_agent()
-    return agent, workspace.start_program(
-        Path(sys.executable).with_name("qlease-ros2"),
-        f"--agent-socket={agent.socket_path}",
-        "--max-speed=2",
-        *options,
-    )
+    return agent, workspace.start_adapter(agent.socket_path, *options)
 
 
 def test_subscriber_gets_the_minimum_limit_again_after_its_restart(
@@ -169,6 +170,125 @@ def test_commands_are_clamped_when_the_agent_freezes(
     agent.program.process.send_signal(signal.SIGSTOP)
     wait_until(lambda: check_output(0.3))
     wait_until(lambda: reader.take() == [create_command(0.0)])
+
+
+def create_writer(
+    participant: DomainParticipant, topic: str, message_type: type, qos: Qos = QOS
+) -> DataWriter:
+    return DataWriter(participant, create_topic(participant, topic, message_type), qos)
+
+
+def create_reader(participant: DomainParticipant, topic: str, message_type: type) -> DataReader:
+    qos = Qos(Policy.History.KeepAll, base=QOS)
+    return DataReader(participant, create_topic(participant, topic, message_type), qos)
+
+
+def wait_for_speed(writer: DataWriter, reader: DataReader, expected_speed: float) -> None:
+    def check_output() -> bool:
+        writer.write(Twist(Vector3(1.2)))
+        return Twist(Vector3(expected_speed)) in reader.take(100)
+
+    wait_until(check_output, timeout_s=20)
+
+
+def test_best_effort_twist_flows_by_default_even_before_the_agent_starts(
+    workspace: Workspace, participant: DomainParticipant
+) -> None:
+    robot_id = workspace.enrol_robot()
+    workspace.start_adapter(workspace.directory / robot_id / "agent.sock")
+    writer = create_writer(participant, "cmd_vel_unclamped", Twist, BEST_EFFORT_QOS)
+    reader = create_reader(participant, "cmd_vel", Twist)
+    wait_for_speed(writer, reader, 0.3)
+    workspace.start_agent(robot_id)
+    wait_for_speed(writer, reader, 1.2)
+
+
+def test_agent_unit_does_not_wait_for_the_network() -> None:
+    unit = (REPOSITORY / "deploy/systemd/qlease-agent.service").read_text()
+    assert "network-online.target" not in unit
+
+
+def test_command_that_bypasses_the_clamp_is_corrected_and_wrong_topics_are_reported(
+    workspace: Workspace, participant: DomainParticipant
+) -> None:
+    adapter = workspace.start_adapter(workspace.directory / "absent.sock", "--no-stamped")
+    writers = [
+        create_writer(participant, "cmd_vel", Twist),
+        create_writer(participant, "cmd_vel_unclamped", TwistStamped),
+    ]
+    wait_for_speed(writers[0], create_reader(participant, "cmd_vel", Twist), 0.3)
+    wait_until(
+        lambda: "has the type geometry_msgs::msg::dds_::TwistStamped_" in adapter.read_last_line()
+    )
+    status = wait_until(create_reader(participant, "diagnostics", DiagnosticArray).take)[0].status[
+        0
+    ]
+    assert status.level == 2
+    assert "another node publishes cmd_vel" in status.message
+    writers.clear()
+    wait_until(lambda: adapter.read_last_line().endswith("limit 0.3 m/s: agent_unavailable"))
+
+
+def test_unchanged_speed_limit_is_not_published_in_every_cycle(
+    workspace: Workspace, participant: DomainParticipant
+) -> None:
+    workspace.start_adapter(workspace.directory / "absent.sock")
+    reader = create_reader(participant, "speed_limit", SpeedLimit)
+    wait_until(reader.take)
+    time.sleep(2)
+    assert len(reader.take(100)) <= 2
+
+
+def test_only_valid_inputs_give_full_speed(
+    workspace: Workspace, participant: DomainParticipant
+) -> None:
+    start_adapter(
+        workspace, "--zone-input=zone", "--neighbour-input=front", "--neighbour-input=rear"
+    )
+    writers = {
+        topic: create_writer(participant, topic, String) for topic in ("zone", "front", "rear")
+    }
+    reader = create_reader(participant, "qlease/verdicts", String)
+
+    def wait_for_verdicts(inputs: dict[str, str], expected_text: str) -> dict[str, object]:
+        def find_message() -> str | None:
+            for topic, text in inputs.items():
+                writers[topic].write(String(text))
+            return next(
+                (item.data for item in reader.take(100) if expected_text in item.data), None
+            )
+
+        return json.loads(wait_until(find_message, timeout_s=20))
+
+    valid = {"zone": "zone-0", "front": "[]", "rear": '{"neighbours": [], "approaching": ["a"]}'}
+    for inputs, expected_text in [
+        ({"front": "[]", "rear": "[]"}, "no message on zone"),
+        (valid | {"zone": "zone-1"}, "zone_not_admitted"),
+        (valid | {"zone": "absent"}, "is unknown"),
+        (valid | {"front": '["a/b"]'}, "contains '/'"),
+        (valid | {"front": "a, b"}, "front: message is not JSON"),
+        (valid | {"rear": "[null]"}, "unidentified"),
+        ({"front": "[]"}, "no message on rear"),
+    ]:
+        assert wait_for_verdicts(inputs, expected_text)["speed_limit_m_s"] == 0.3
+        assert wait_for_verdicts(valid, '"speed_limit_m_s": null')["zone"] == "zone-0"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "",
+        "null",
+        "{}",
+        '"a"',
+        "[1]",
+        '{"neighbours": [], "neighbors": ["a"]}',
+        pytest.param("[" * 100_000, id="nested"),
+    ],
+)
+def test_malformed_neighbour_message_is_not_an_empty_list(text: str) -> None:
+    with pytest.raises(ValueError, match=r"expected|not JSON"):
+        parse_neighbours(text)
 
 
 def test_speed_limit_has_the_cdr_layout_of_the_nav2_message() -> None:

@@ -6,6 +6,7 @@ import signal
 import socket
 import sys
 import time
+import uuid
 from pathlib import Path
 
 import pytest
@@ -21,7 +22,10 @@ MANUFACTURER = "acme"
 class Warehouse:
     """A broker, the bridge, virtual robots, and an observer of their messages."""
 
-    def __init__(self, workspace: Workspace, version: str, topic_prefix: str) -> None:
+    def __init__(
+        self, workspace: Workspace, version: str, topic_prefix: str, *options: str
+    ) -> None:
+        self.options = options
         self.workspace, self.version, self.topic_prefix = workspace, version, topic_prefix
         self.paused_by_serial_number: dict[str, bool] = {}
         self.actions: list[tuple[str, str]] = []
@@ -44,6 +48,7 @@ class Warehouse:
             "--broker-host=127.0.0.1",
             f"--broker-port={self.port}",
             f"--qlease={QLEASE}",
+            *self.options,
         )
 
     def start_broker(self) -> Program:
@@ -74,7 +79,9 @@ class Warehouse:
 
     def resume_robot(self, serial_number: str) -> None:
         """Send stopPause, as a fleet manager would."""
-        message = build_pause_message(Vehicle(MANUFACTURER, serial_number), self.version, 0)
+        message = build_pause_message(
+            Vehicle(MANUFACTURER, serial_number), self.version, 0, str(uuid.uuid4())
+        )
         self.observer.publish(
             f"{self.topic_prefix}/{MANUFACTURER}/{serial_number}/instantActions",
             message.replace("startPause", "stopPause"),
@@ -122,6 +129,24 @@ def test_revoked_robot_is_paused_across_a_broker_restart(
     assert [action for action in warehouse.actions if action != (revoked, "startPause")] == [
         (revoked, "stopPause")
     ]
+
+
+def test_vehicle_of_version_2_0_is_paused_despite_a_trailing_slash(workspace: Workspace) -> None:
+    warehouse = Warehouse(workspace, "2.0.0", "site/v2", "--topic-prefix=site/v2/")
+    robot_id = warehouse.start_robot("old")
+    workspace.revoke_robot(robot_id)
+    wait_until(lambda: warehouse.paused_by_serial_number["old"])
+    workspace.run_qlease("robot", "reinstate", robot_id, "--reason=test", "--yes")
+
+
+def test_patch_version_has_the_topics_of_its_major_version(workspace: Workspace) -> None:
+    warehouse = Warehouse(workspace, "3.0.1", "vda5050/v3")
+    robot_id = workspace.enrol_robot(
+        f"vda5050.manufacturer={MANUFACTURER}", "vda5050.serial_number=new"
+    )
+    workspace.revoke_robot(robot_id)
+    wait_until(lambda: ("new", "startPause") in warehouse.actions)
+    workspace.run_qlease("robot", "reinstate", robot_id, "--reason=test", "--yes")
 
 
 def test_retired_robot_is_paused_until_its_vehicle_is_enrolled_again(workspace: Workspace) -> None:

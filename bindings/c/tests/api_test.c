@@ -1,5 +1,6 @@
 // Calls every function with valid and invalid arguments. Both agents must hold leases for zone 0.
 // Usage: api_test SENDER_SOCKET SENDER_ID RECEIVER_SOCKET RECEIVER_ID TRUST_BUNDLE SITE
+#include <math.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -48,6 +49,35 @@ static void test_invalid_arguments(QleaseClient *client) {
   ASSERT_STATUS(INVALID_ARGUMENT, qlease_end_contact(client, NULL));
   qlease_free_client(NULL);
   qlease_free_verifier(NULL);
+}
+
+static void test_surroundings(QleaseClient *client, const char *own_id, const char *peer_id) {
+  const char *neighbours[] = {peer_id, NULL, own_id, own_id, "a/b"};
+  QleaseUntrustedNeighbour untrusted[5];
+  QleaseSurroundings result = {0};
+  for (int attempt = 0; attempt < 3000 && !isinf(result.speed_limit_m_s); attempt++, usleep(10000)) {
+    ASSERT_STATUS(OK, qlease_check_surroundings(client, "zone-0", neighbours, 1, NULL, 0, NULL, &result));
+  }
+  ASSERT(isinf(result.speed_limit_m_s) && result.untrusted_count == 0 && result.valid_until_us > 0);
+  ASSERT_STATUS(OK, qlease_check_surroundings(client, "zone-0", neighbours, 4, neighbours, 1, untrusted, &result));
+  ASSERT(result.speed_limit_m_s == 0.3 && result.untrusted_count == 2);
+  ASSERT(untrusted[0].index == 1 && strcmp(untrusted[0].reason, "unidentified") == 0);
+  ASSERT(untrusted[1].index == 2 && strcmp(untrusted[1].reason, "own_id") == 0);
+  ASSERT_STATUS(OK, qlease_check_surroundings(client, "zone-1", NULL, 0, NULL, 0, NULL, &result));
+  ASSERT(result.speed_limit_m_s == 0.3 && strcmp(result.reason, "zone_not_admitted") == 0);
+
+#define ASSERT_REFUSED(expected_text, ...)                                                \
+  result.speed_limit_m_s = INFINITY;                                                      \
+  ASSERT_STATUS(INVALID_ARGUMENT, qlease_check_surroundings(__VA_ARGS__, NULL, &result)); \
+  ASSERT(result.speed_limit_m_s == 0.3 && strstr(qlease_get_last_error(), expected_text))
+  ASSERT_REFUSED("\"absent\" is unknown", client, "absent", NULL, 0, NULL, 0);
+  ASSERT_REFUSED("neighbours[4]", client, "zone-0", neighbours, 5, NULL, 0);
+  ASSERT_REFUSED("neighbours", client, "zone-0", NULL, 1, NULL, 0);
+  ASSERT_REFUSED("neighbours", client, "zone-0", neighbours, SIZE_MAX / 8, NULL, 0);
+  ASSERT_REFUSED("approaching", client, "zone-0", NULL, 0, neighbours, 2);
+  ASSERT_REFUSED("zone", client, NULL, NULL, 0, NULL, 0);
+  ASSERT_REFUSED("client", NULL, "zone-0", NULL, 0, NULL, 0);
+  ASSERT_STATUS(INVALID_ARGUMENT, qlease_check_surroundings(client, "zone-0", NULL, 0, NULL, 0, NULL, NULL));
 }
 
 static void test_messages(QleaseClient *sender, const char *sender_id, QleaseClient *receiver, const char *receiver_id) {
@@ -100,6 +130,7 @@ int main(int argc, char **argv) {
   wait_for_trust(sender, argv[4]);
   wait_for_trust(receiver, argv[2]);
   test_invalid_arguments(sender);
+  test_surroundings(sender, argv[2], argv[4]);
   test_messages(sender, argv[2], receiver, argv[4]);
   test_leases(sender, argv[2], argv[5], argv[6]);
   ASSERT_STATUS(OK, qlease_end_contact(sender, argv[4]));

@@ -1,1 +1,1 @@
-"""Applies the qlease motion mode to ROS 2 over DDS."""
+"""Applies the qlease speed limit to ROS 2 over DDS."""

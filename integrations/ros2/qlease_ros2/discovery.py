@@ -1,6 +1,16 @@
 """Applies ROS 2's discovery variables, which Cyclone DDS itself ignores."""
 
+import contextlib
 from collections.abc import Mapping
+
+from cyclonedds.core import DDSException
+from cyclonedds.domain import Domain
+
+# Where loopback supports multicast, a confined node listens on no well-known unicast port.
+LOOPBACK_INTERFACE_CONFIG = """<CycloneDDS><Domain><General>
+  <Interfaces><NetworkInterface address="127.0.0.1"/></Interfaces>
+  <AllowMulticast>spdp</AllowMulticast>
+</General></Domain></CycloneDDS>"""
 
 # The participant limit is that of ROS 2 nodes, so that each side probes the other's ports.
 LOCALHOST_CONFIG = """<CycloneDDS><Domain>
@@ -11,6 +21,18 @@ LOCALHOST_CONFIG = """<CycloneDDS><Domain>
     <Peers><Peer address="localhost"/></Peers>
   </Discovery>
 </Domain></CycloneDDS>"""
+
+
+def create_domain(domain_id: int, environment: Mapping[str, str]) -> Domain:
+    """Create the domain, on the loopback interface if ROS 2 nodes are confined to that."""
+    if environment.get("ROS_LOCALHOST_ONLY") == "1":
+        user_config = environment.get("CYCLONEDDS_URI", "")
+        # Cyclone DDS refuses the interface if $CYCLONEDDS_URI already selects it.
+        with contextlib.suppress(DDSException):
+            return Domain(
+                domain_id, f"{LOCALHOST_CONFIG},{LOOPBACK_INTERFACE_CONFIG},{user_config}"
+            )
+    return Domain(domain_id, create_domain_config(environment))
 
 
 def create_domain_config(environment: Mapping[str, str]) -> str:

@@ -1,7 +1,8 @@
-"""Publish the agent's motion mode as a Nav2 speed limit, and clamp velocity commands to it."""
+"""Apply qlease's speed limit to Nav2 and to velocity commands, and publish its verdicts."""
 
 import argparse
 import contextlib
+import logging
 import math
 import os
 import signal
@@ -9,18 +10,27 @@ import sys
 import time
 from pathlib import Path
 
-import qlease
-from cyclonedds.core import InstanceState, ReadCondition, SampleState, ViewState, WaitSet
-from cyclonedds.domain import Domain, DomainParticipant
-from cyclonedds.util import duration
+from cyclonedds.domain import DomainParticipant
 
-from qlease_ros2.discovery import create_domain_config
+from qlease_ros2.agent import AgentConnector
+from qlease_ros2.discovery import create_domain
+from qlease_ros2.endpoints import PublisherDirectory
 from qlease_ros2.limits import CommandClamp
-from qlease_ros2.outputs import SpeedLimitOutput, VelocityOutput
+from qlease_ros2.messages import Twist, TwistStamped
+from qlease_ros2.outputs import SpeedLimitOutput, StatusOutput
 from qlease_ros2.state import InputLimits
+from qlease_ros2.surroundings import NeighbourInput, SurroundingsChecker, ZoneInput
+from qlease_ros2.velocity import Command, VelocityOutput
 
-# A restarted Nav2 controller has no limit until the next message.
-PUBLISH_INTERVAL_S = 0.1
+# The longest time between two checks: half of what the revocation bound allows for.
+CHECK_INTERVAL_S = 0.05
+
+# The accepted types for each value of --stamped.
+COMMAND_TYPES: dict[bool | None, list[type[Command]]] = {
+    None: [Twist, TwistStamped],
+    False: [Twist],
+    True: [TwistStamped],
+}
 
 # The largest DDS domain whose ports fit 16 bits.
 DOMAIN_ID_MAX = 232
@@ -29,43 +39,58 @@ DOMAIN_ID_MAX = 232
 def main() -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     arguments = parse_arguments()
-    try:
-        client = qlease.Client(arguments.agent_socket)
-    except qlease.QleaseError as error:
-        sys.exit(f"error: {error}")
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     try:
         inputs = InputLimits(arguments.limit_input, arguments.state_file)
     except (OSError, ValueError) as error:
         sys.exit(f"error: --state-file {arguments.state_file}: {error}")
     with contextlib.suppress(KeyboardInterrupt):
-        run_outputs(client, inputs, arguments)
+        run_adapter(inputs, arguments)
 
 
-def run_outputs(client: qlease.Client, inputs: InputLimits, arguments: argparse.Namespace) -> None:
+def run_adapter(inputs: InputLimits, arguments: argparse.Namespace) -> None:
     # The domain is deleted with its last reference.
-    _domain = Domain(arguments.domain_id, create_domain_config(os.environ))
+    _domain = create_domain(arguments.domain_id, os.environ)
     participant = DomainParticipant(arguments.domain_id)
+    publishers = PublisherDirectory(participant)
+    checker = create_checker(participant, arguments)
     speed_limit = SpeedLimitOutput(participant, arguments.limit_output, inputs, arguments.max_speed)
+    status = StatusOutput(participant, arguments.verdict_output, arguments.diagnostics_output)
     velocity = VelocityOutput(
         participant,
-        arguments.cmd_vel_output,
         arguments.cmd_vel_input,
-        arguments.stamped,
+        arguments.cmd_vel_output,
+        COMMAND_TYPES[arguments.stamped],
         CommandClamp(arguments.cmd_vel_timeout),
     )
-    wait_set = WaitSet(participant)
-    wait_set.attach(
-        ReadCondition(velocity.reader, SampleState.Any | ViewState.Any | InstanceState.Any)
-    )
-    publish_at = -math.inf
     while True:
+        publishers.receive_changes()
+        velocity.follow_publishers(publishers)
         now = time.clock_gettime(time.CLOCK_BOOTTIME)
-        lease_limit = client.get_motion().speed_limit_m_s
-        velocity.forward_commands(now, lease_limit)
-        if now >= publish_at:
-            publish_at = now + PUBLISH_INTERVAL_S
-            speed_limit.publish_limit(lease_limit)
-        wait_set.wait(duration(seconds=publish_at - now))
+        verdicts = checker.check_surroundings(now)
+        velocity.forward_commands(now, verdicts.speed_limit_m_s)
+        speed_limit.publish_limit(now, verdicts.speed_limit_m_s)
+        bypasses = [
+            f"another node publishes {topic}; remap it to an input of the adapter"
+            for topic in (arguments.cmd_vel_output, arguments.limit_output)
+            if publishers.get_type_names(topic)
+        ]
+        status.publish_status(now, verdicts, bypasses + velocity.list_problems(publishers))
+        velocity.wait_for_command(CHECK_INTERVAL_S)
+
+
+def create_checker(
+    participant: DomainParticipant, arguments: argparse.Namespace
+) -> SurroundingsChecker:
+    has_zone = arguments.zone or arguments.zone_input
+    return SurroundingsChecker(
+        AgentConnector(arguments.agent_socket, arguments.startup_speed),
+        ZoneInput(participant, arguments.zone_input, arguments.zone) if has_zone else None,
+        [
+            NeighbourInput(participant, topic, arguments.neighbour_timeout)
+            for topic in arguments.neighbour_input
+        ],
+    )
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -83,6 +108,32 @@ def parse_arguments() -> argparse.Namespace:
         default=os.environ.get("ROS_DOMAIN_ID") or "0",
         help="default: $ROS_DOMAIN_ID or 0",
     )
+    zone = parser.add_mutually_exclusive_group()
+    zone.add_argument(
+        "--zone-input", type=parse_name, help="String topic with the name of the current zone"
+    )
+    zone.add_argument("--zone", type=parse_name, help="the zone of a robot that never leaves it")
+    parser.add_argument(
+        "--neighbour-input",
+        action="append",
+        default=[],
+        type=parse_name,
+        help="String topic with the sensed robots in JSON; repeatable",
+    )
+    parser.add_argument(
+        "--neighbour-timeout",
+        type=parse_positive_number,
+        default=0.5,
+        help="seconds of silence until the conservative speed applies; default: %(default)s",
+    )
+    parser.add_argument(
+        "--startup-speed",
+        type=parse_positive_number,
+        default=0.3,
+        help="the limit in m/s until the agent first answers; default: %(default)s",
+    )
+    parser.add_argument("--verdict-output", default="qlease/verdicts", help="default: %(default)s")
+    parser.add_argument("--diagnostics-output", default="diagnostics", help="default: %(default)s")
     parser.add_argument(
         "--limit-input",
         action="append",
@@ -101,14 +152,19 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--stamped",
         action=argparse.BooleanOptionalAction,
-        default=True,
-        help="use TwistStamped, as Nav2 does by default, instead of Twist",
+        help="accept only TwistStamped, or only Twist; default: the publisher's type",
     )
     parser.add_argument("--state-file", type=Path, help="keeps the input limits across restarts")
     arguments = parser.parse_args()
     if arguments.limit_input and arguments.state_file is None:
         parser.error("--limit-input requires --state-file")
+    if arguments.neighbour_input and not (arguments.zone or arguments.zone_input):
+        parser.error("--neighbour-input requires --zone-input or --zone")
     topics = [
+        *filter(None, [arguments.zone_input]),
+        *arguments.neighbour_input,
+        arguments.verdict_output,
+        arguments.diagnostics_output,
         *arguments.limit_input,
         arguments.limit_output,
         arguments.cmd_vel_input,
@@ -119,6 +175,13 @@ def parse_arguments() -> argparse.Namespace:
     if not 0 <= arguments.domain_id <= DOMAIN_ID_MAX:
         parser.error(f"--domain-id is {arguments.domain_id}, expected 0 to {DOMAIN_ID_MAX}")
     return arguments
+
+
+def parse_name(text: str) -> str:
+    """Refuse the value of an unset shell variable, which would otherwise turn a check off."""
+    if not text:
+        raise argparse.ArgumentTypeError("name is empty")
+    return text
 
 
 def parse_positive_number(text: str) -> float:

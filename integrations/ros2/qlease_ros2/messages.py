@@ -1,11 +1,13 @@
 """ROS 2 messages as DDS types, and the mapping of ROS 2 topic names."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
+from enum import IntEnum
+from typing import Annotated, TypeVar
 
 from cyclonedds.domain import DomainParticipant
 from cyclonedds.idl import IdlStruct
-from cyclonedds.idl.types import float64, int32, uint32
+from cyclonedds.idl.types import byte, float64, int32, sequence, uint32
 from cyclonedds.qos import Policy, Qos
 from cyclonedds.topic import Topic
 from cyclonedds.util import duration
@@ -19,10 +21,13 @@ QOS = Qos(
     Policy.DataRepresentation(use_cdrv0_representation=True),
 )
 
+# Matches every writer. It suits inputs that are published continuously.
+BEST_EFFORT_QOS = Qos(Policy.Reliability.BestEffort, base=QOS)
+
 # A reader matches only writers that offer at least its reliability and durability, and gets a
 # latched message only if it is transient-local itself. Ordered from the weakest to the strongest.
-LIMIT_READER_QOS_PROFILES = (
-    Qos(Policy.Reliability.BestEffort, base=QOS),
+LATCHED_INPUT_QOS_PROFILES = (
+    BEST_EFFORT_QOS,
     QOS,
     Qos(Policy.Durability.TransientLocal, base=QOS),
 )
@@ -66,7 +71,43 @@ class TwistStamped(IdlStruct, typename="geometry_msgs::msg::dds_::TwistStamped_"
     twist: Twist
 
 
+@dataclass
+class String(IdlStruct, typename="std_msgs::msg::dds_::String_"):
+    data: str
+
+
+@dataclass
+class KeyValue(IdlStruct, typename="diagnostic_msgs::msg::dds_::KeyValue_"):
+    key: str
+    value: str
+
+
+class DiagnosticLevel(IntEnum):
+    OK = 0
+    WARN = 1
+    ERROR = 2
+
+
+@dataclass
+class DiagnosticStatus(IdlStruct, typename="diagnostic_msgs::msg::dds_::DiagnosticStatus_"):
+    level: byte
+    name: str
+    message: str
+    hardware_id: str
+    values: Annotated[Sequence[KeyValue], sequence(KeyValue)]
+
+
+@dataclass
+class DiagnosticArray(IdlStruct, typename="diagnostic_msgs::msg::dds_::DiagnosticArray_"):
+    header: Header
+    status: Annotated[Sequence[DiagnosticStatus], sequence(DiagnosticStatus)]
+
+
+def format_topic_name(ros_name: str) -> str:
+    return f"rt/{ros_name.lstrip('/')}"
+
+
 def create_topic(
     participant: DomainParticipant, ros_name: str, message_type: type[Message]
 ) -> Topic[Message]:
-    return Topic(participant, f"rt/{ros_name.lstrip('/')}", message_type)
+    return Topic(participant, format_topic_name(ros_name), message_type)

@@ -1,26 +1,39 @@
-"""The two DDS outputs: Nav2's speed limit, and clamped velocity commands."""
+"""Publishes Nav2's speed limit, the verdicts and the diagnostics."""
 
+import json
+import logging
+import math
 import time
+from dataclasses import asdict
 
 from cyclonedds.domain import DomainParticipant
-from cyclonedds.pub import DataWriter
-from cyclonedds.sub import DataReader
 
-from qlease_ros2.limits import CommandClamp, decode_limit, encode_limit
+from qlease_ros2.endpoints import StatePublisher, Subscription
+from qlease_ros2.limits import decode_limit, encode_limit
 from qlease_ros2.messages import (
-    LIMIT_READER_QOS_PROFILES,
-    QOS,
+    LATCHED_INPUT_QOS_PROFILES,
+    DiagnosticArray,
+    DiagnosticLevel,
+    DiagnosticStatus,
     Header,
+    KeyValue,
     SpeedLimit,
+    String,
     Time,
-    Twist,
-    TwistStamped,
-    create_topic,
 )
 from qlease_ros2.state import InputLimits
+from qlease_ros2.surroundings import Verdicts
 
 # Nav2 drops a speed limit whose frame_id is empty, and otherwise ignores the value.
 FRAME_ID = "base_link"
+
+# In DWB, each message frees parameters that the control thread may be reading (navigation2 #5706).
+SPEED_LIMIT_REPEAT_INTERVAL_S = 5.0
+
+# The default period of ROS 2's diagnostic updater.
+STATUS_REPEAT_INTERVAL_S = 1.0
+
+logger = logging.getLogger(__name__)
 
 
 def create_header(frame_id: str) -> Header:
@@ -38,62 +51,71 @@ class SpeedLimitOutput:
         max_speed: float,
     ) -> None:
         self._max_speed = max_speed
-        self._writer = DataWriter(
-            participant, create_topic(participant, output_topic, SpeedLimit), QOS
+        self._publisher = StatePublisher(
+            participant, output_topic, SpeedLimit, SPEED_LIMIT_REPEAT_INTERVAL_S
         )
-        self._readers = [
-            (name, DataReader(participant, create_topic(participant, name, SpeedLimit), qos))
-            for name in inputs.topics
-            for qos in LIMIT_READER_QOS_PROFILES
-        ]
+        self._subscriptions = {
+            topic: Subscription(participant, topic, SpeedLimit, LATCHED_INPUT_QOS_PROFILES)
+            for topic in inputs.topics
+        }
         self._inputs = inputs
 
-    def publish_limit(self, lease_limit: float) -> None:
-        for topic, reader in self._readers:
-            for sample in reader.take():
-                limit = (
-                    decode_limit(sample, self._max_speed)
-                    if isinstance(sample, SpeedLimit)
-                    else None
-                )
-                if limit is not None:
+    def publish_limit(self, now: float, qlease_limit: float) -> None:
+        for topic, subscription in self._subscriptions.items():
+            for message in subscription.take_messages():
+                if (limit := decode_limit(message, self._max_speed)) is not None:
                     self._inputs.set_limit(topic, limit)
-        value = encode_limit(min(lease_limit, self._inputs.get_minimum()), self._max_speed)
-        self._writer.write(SpeedLimit(create_header(FRAME_ID), percentage=False, speed_limit=value))
+        value = encode_limit(min(qlease_limit, self._inputs.get_minimum()), self._max_speed)
+        self._publisher.publish_state(
+            now, value, lambda: SpeedLimit(create_header(FRAME_ID), False, value)
+        )
 
 
-class VelocityOutput:
-    """Forwards velocity commands through a CommandClamp."""
+class StatusOutput:
+    """Publishes the verdicts and the diagnostics, and logs each change of their summary."""
 
     def __init__(
-        self,
-        participant: DomainParticipant,
-        output_topic: str,
-        input_topic: str,
-        is_stamped: bool,
-        clamp: CommandClamp,
+        self, participant: DomainParticipant, verdict_topic: str, diagnostics_topic: str
     ) -> None:
-        message_type: type[Twist | TwistStamped] = TwistStamped if is_stamped else Twist
-        self.reader = DataReader(
-            participant, create_topic(participant, input_topic, message_type), QOS
+        interval_s = STATUS_REPEAT_INTERVAL_S
+        self._verdicts = StatePublisher(participant, verdict_topic, String, interval_s)
+        self._diagnostics = StatePublisher(
+            participant, diagnostics_topic, DiagnosticArray, interval_s
         )
-        self._writer = DataWriter(
-            participant, create_topic(participant, output_topic, message_type), QOS
-        )
-        self._clamp = clamp
-        self._last_header: Header | None = None
+        self._logged_summary = ""
 
-    def forward_commands(self, now: float, lease_limit: float) -> None:
-        for sample in self.reader.take():
-            if isinstance(sample, TwistStamped):
-                self._last_header, sample = sample.header, sample.twist
-            if isinstance(sample, Twist):
-                self._publish_twist(self._clamp.handle_command(now, sample, lease_limit))
-        correction = self._clamp.poll_correction(now, lease_limit)
-        if correction is not None:
-            self._publish_twist(correction)
+    def publish_status(self, now: float, verdicts: Verdicts, problems: list[str]) -> None:
+        """`problems` describes topics that are connected wrongly."""
+        level, summary = summarize_status(verdicts, problems)
+        if summary != self._logged_summary:
+            self._logged_summary = summary
+            logger.log((logging.INFO, logging.WARNING, logging.ERROR)[level], "%s", summary)
 
-    def _publish_twist(self, twist: Twist) -> None:
-        self._writer.write(
-            twist if self._last_header is None else TwistStamped(self._last_header, twist)
+        def create_diagnostics() -> DiagnosticArray:
+            fields = encode_verdicts(verdicts).items()
+            values = [KeyValue(key, json.dumps(value)) for key, value in fields]
+            status = DiagnosticStatus(level, "qlease: surroundings", summary, "qlease", values)
+            return DiagnosticArray(create_header(""), [status])
+
+        self._verdicts.publish_state(
+            now, verdicts, lambda: String(json.dumps(encode_verdicts(verdicts)))
         )
+        self._diagnostics.publish_state(now, summary, create_diagnostics)
+
+
+def encode_verdicts(verdicts: Verdicts) -> dict[str, object]:
+    """Return the fields of `verdicts` for JSON, which has no infinity."""
+    limit = verdicts.speed_limit_m_s
+    return asdict(verdicts) | {"speed_limit_m_s": limit if limit < math.inf else None}
+
+
+def summarize_status(verdicts: Verdicts, problems: list[str]) -> tuple[DiagnosticLevel, str]:
+    errors = [*filter(None, [verdicts.error]), *problems]
+    cause = verdicts.reason or ("untrusted_neighbour" if verdicts.untrusted else None)
+    if cause is None:
+        level, summary = DiagnosticLevel.OK, "no limit"
+    elif verdicts.speed_limit_m_s < math.inf:
+        level, summary = DiagnosticLevel.WARN, f"limit {verdicts.speed_limit_m_s} m/s: {cause}"
+    else:
+        level, summary = DiagnosticLevel.WARN, f"no limit in observe-only mode: {cause}"
+    return DiagnosticLevel.ERROR if errors else level, "; ".join([summary, *errors])

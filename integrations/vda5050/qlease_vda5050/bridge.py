@@ -1,4 +1,4 @@
-"""Sends startPause to each revoked or retired vehicle until its state confirms the pause.
+"""Sends startPause to each revoked or retired vehicle whenever its PauseTracker asks for one.
 
 The bridge never sends stopPause, which could also clear a pause that a person has set.
 """
@@ -6,25 +6,29 @@ The bridge never sends stopPause, which could also clear a pause that a person h
 import json
 import logging
 import threading
-import uuid
+import time
 from collections import Counter
 from datetime import datetime, timezone
 
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.reasoncodes import ReasonCode
 
+from qlease_vda5050.pause import PauseTracker
 from qlease_vda5050.registry import Vehicle
 
 logger = logging.getLogger(__name__)
 
 
-def build_pause_message(vehicle: Vehicle, version: str, header_id: int) -> str:
+def build_pause_message(vehicle: Vehicle, version: str, header_id: int, action_id: str) -> str:
     timestamp = datetime.now(timezone.utc).isoformat(timespec="milliseconds")
     action = {
         "actionType": "startPause",
-        "actionId": f"qlease-{uuid.uuid4()}",
+        "actionId": action_id,
         "blockingType": "NONE",
     }
+    if version.startswith("2.0."):
+        # The text of version 2.0.0 requires actionType, and its JSON schema actionName.
+        action["actionName"] = "startPause"
     return json.dumps(
         {
             "headerId": header_id,
@@ -47,9 +51,8 @@ class PauseBridge:
         self._lock = threading.Lock()
         # Orders the subscription changes of the pollers. No MQTT callback takes it.
         self._update_lock = threading.Lock()
-        self._vehicles_by_topic: dict[str, Vehicle] = {}
+        self._trackers_by_topic: dict[str, PauseTracker] = {}
         self._vehicles_by_status: dict[str, set[Vehicle]] = {}
-        self._confirmed: set[Vehicle] = set()
         self._header_ids: Counter[Vehicle] = Counter()
         client.on_connect = self._handle_connect
         client.on_message = self._handle_state
@@ -63,23 +66,28 @@ class PauseBridge:
     def _replace_vehicles(self, vehicles: set[Vehicle]) -> None:
         current = {self._format_topic(vehicle, "state"): vehicle for vehicle in vehicles}
         with self._lock:
-            previous, self._vehicles_by_topic = self._vehicles_by_topic, current
-            self._confirmed &= vehicles
+            previous = self._trackers_by_topic
+            self._trackers_by_topic = {
+                topic: previous.get(topic) or PauseTracker(vehicle)
+                for topic, vehicle in current.items()
+            }
         for topic in current.keys() - previous.keys():
             self._client.subscribe(topic)
         for topic in previous.keys() - current.keys():
             self._client.unsubscribe(topic)
 
     def send_pauses(self) -> None:
+        messages = {}
         with self._lock:
-            unconfirmed = set(self._vehicles_by_topic.values()) - self._confirmed
-            header_ids = {vehicle: self._header_ids[vehicle] for vehicle in unconfirmed}
-            self._header_ids.update(unconfirmed)
-        for vehicle, header_id in header_ids.items():
-            self._client.publish(
-                self._format_topic(vehicle, "instantActions"),
-                build_pause_message(vehicle, self._version, header_id),
-            )
+            for tracker in self._trackers_by_topic.values():
+                if action_id := tracker.poll_action_id(time.monotonic()):
+                    vehicle, header_id = tracker.vehicle, self._header_ids[tracker.vehicle]
+                    messages[vehicle] = build_pause_message(
+                        vehicle, self._version, header_id, action_id
+                    )
+                    self._header_ids[vehicle] += 1
+        for vehicle, message in messages.items():
+            self._client.publish(self._format_topic(vehicle, "instantActions"), message)
 
     def _handle_connect(
         self,
@@ -94,8 +102,11 @@ class PauseBridge:
         )
         with self._lock:
             # A vehicle may have resumed while its states could not arrive.
-            self._confirmed.clear()
-            topics = list(self._vehicles_by_topic)
+            self._trackers_by_topic = {
+                topic: PauseTracker(tracker.vehicle)
+                for topic, tracker in self._trackers_by_topic.items()
+            }
+            topics = list(self._trackers_by_topic)
         for topic in topics:
             client.subscribe(topic)
 
@@ -104,13 +115,11 @@ class PauseBridge:
             state = json.loads(message.payload)
         except (ValueError, RecursionError):
             state = None
-        # A retained state can be arbitrarily old.
-        is_paused = isinstance(state, dict) and state.get("paused") is True and not message.retain
         with self._lock:
-            vehicle = self._vehicles_by_topic.get(message.topic)
-            if vehicle is not None and is_paused != (vehicle in self._confirmed):
-                self._confirmed ^= {vehicle}
-                logger.info("%s reports paused=%s", vehicle, is_paused)
+            tracker = self._trackers_by_topic.get(message.topic)
+            # A retained state can be arbitrarily old.
+            if tracker is not None and isinstance(state, dict) and not message.retain:
+                tracker.handle_state(state)
 
     def _format_topic(self, vehicle: Vehicle, name: str) -> str:
         return f"{self._topic_prefix}/{vehicle.manufacturer}/{vehicle.serial_number}/{name}"

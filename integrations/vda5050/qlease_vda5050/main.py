@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import logging
 import os
+import re
 import shutil
 import signal
 import sys
@@ -24,11 +25,10 @@ from qlease_vda5050.retired import RetiredRobots
 
 logger = logging.getLogger(__name__)
 
-TOPIC_PREFIXES = {"2.1.0": "uagv/v2", "3.0.0": "vda5050/v3"}
+TOPIC_PREFIXES = {"2": "uagv/v2", "3": "vda5050/v3"}
 REGISTRY_POLL_INTERVAL_S = 1
 
-# Instant actions use QoS 0, so the bridge repeats them itself.
-PAUSE_RETRY_INTERVAL_S = 1
+PAUSE_POLL_INTERVAL_S = 0.1
 RECONNECT_DELAY_MAX_S = 2
 
 MQTT_PORT = 1883
@@ -57,7 +57,7 @@ def main() -> None:
     bridge = PauseBridge(
         client,
         arguments.vda_version,
-        arguments.topic_prefix or TOPIC_PREFIXES[arguments.vda_version],
+        arguments.topic_prefix.rstrip("/") or TOPIC_PREFIXES[arguments.vda_version[0]],
     )
     client.connect_async(arguments.broker_host, arguments.broker_port)
     client.loop_start()
@@ -75,7 +75,7 @@ def main() -> None:
     with contextlib.suppress(KeyboardInterrupt):
         while all(poller.is_alive() for poller in pollers):
             bridge.send_pauses()
-            time.sleep(PAUSE_RETRY_INTERVAL_S)
+            time.sleep(PAUSE_POLL_INTERVAL_S)
         raise SystemExit("error: a registry poller stopped")
 
 
@@ -100,7 +100,7 @@ def poll_registry(bridge: PauseBridge, status: str, fetch_vehicles: FetchVehicle
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--site", required=True)
-    parser.add_argument("--vda-version", required=True, choices=TOPIC_PREFIXES)
+    parser.add_argument("--vda-version", required=True, help="2.x.y or 3.x.y, such as 2.1.0")
     parser.add_argument("--broker-host", required=True)
     parser.add_argument(
         "--broker-port", type=int, help=f"default: {MQTT_PORT}, or {MQTT_TLS_PORT} with --ca-file"
@@ -111,9 +111,13 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="send MQTT_PASSWORD to another host without TLS",
     )
-    parser.add_argument("--topic-prefix", default="", help=f"default by version: {TOPIC_PREFIXES}")
+    parser.add_argument(
+        "--topic-prefix", default="", help=f"default by major version: {TOPIC_PREFIXES}"
+    )
     parser.add_argument("--qlease", default="qlease", help="path of the qlease program")
     arguments = parser.parse_args()
+    if not re.fullmatch(r"[23]\.[0-9]+\.[0-9]+", arguments.vda_version):
+        parser.error(f"--vda-version is {arguments.vda_version!r}, expected 2.x.y or 3.x.y")
     has_tls = arguments.ca_file is not None
     if arguments.broker_port is None:
         arguments.broker_port = MQTT_TLS_PORT if has_tls else MQTT_PORT

@@ -92,6 +92,13 @@ fn assert_served(cluster: &mut ReplicaCluster, key_hash: Digest) {
 }
 
 fn is_rejected(cluster: &mut ReplicaCluster, key_hash: Digest, request: Request) -> bool {
+    matches!(
+        send_request(cluster, key_hash, request),
+        Response::Rejected(_)
+    )
+}
+
+fn send_request(cluster: &mut ReplicaCluster, key_hash: Digest, request: Request) -> Response {
     let request = ClientRequest {
         id: u64::MAX,
         request,
@@ -99,7 +106,25 @@ fn is_rejected(cluster: &mut ReplicaCluster, key_hash: Digest, request: Request)
     cluster.deliver_message(0, LinkId::Client(create_client(key_hash)), &request);
     let (_, message) = cluster.outputs[0].responses.pop().unwrap();
     assert_eq!(message.id, request.id);
-    matches!(message.response, Response::Rejected(_))
+    message.response
+}
+
+#[test]
+fn zone_table_is_signed_only_for_a_gateway_of_its_site() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.decide_command(create_addition("north", &[FIRST_KEY]));
+    cluster.decide_command(create_addition("south", &[SECOND_KEY]));
+    for key_hash in [NO_KEY, FIRST_KEY, SECOND_KEY] {
+        let request = Request::GetZoneTable {
+            site: SiteId::from_name("north"),
+            zone_count_min: 0,
+        };
+        let response = send_request(&mut cluster, key_hash, request);
+        assert_eq!(
+            matches!(response, Response::ZoneTable(Some(_))),
+            key_hash == FIRST_KEY
+        );
+    }
 }
 
 #[test]

@@ -1,0 +1,90 @@
+"""DDS readers and writers with the delivery behaviour that the adapter's topics share."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Generic
+
+from cyclonedds.builtin import BuiltinDataReader, BuiltinTopicDcpsPublication
+from cyclonedds.core import InstanceState
+from cyclonedds.domain import DomainParticipant
+from cyclonedds.pub import DataWriter
+from cyclonedds.qos import Qos
+from cyclonedds.sub import DataReader
+
+from qlease_ros2.messages import QOS, Message, create_topic, format_topic_name
+
+# The writer can discover a subscriber before that subscriber accepts its messages.
+NEW_SUBSCRIBER_REPEAT_DELAY_S = 0.5
+
+# The most discovery events that one cycle handles.
+DISCOVERY_BATCH_SIZE = 256
+
+
+class Subscription(Generic[Message]):
+    """Reads one topic with each of `qos_profiles`."""
+
+    def __init__(
+        self,
+        participant: DomainParticipant,
+        topic: str,
+        message_type: type[Message],
+        qos_profiles: Sequence[Qos],
+    ) -> None:
+        dds_topic = create_topic(participant, topic, message_type)
+        self.readers = [DataReader(participant, dds_topic, qos) for qos in qos_profiles]
+        self._message_type = message_type
+
+    def take_messages(self) -> list[Message]:
+        samples = [sample for reader in self.readers for sample in reader.take()]
+        return [sample for sample in samples if isinstance(sample, self._message_type)]
+
+
+class StatePublisher(Generic[Message]):
+    """Publishes a state when it changes, when a subscriber appears, and at `repeat_interval_s`."""
+
+    def __init__(
+        self,
+        participant: DomainParticipant,
+        topic: str,
+        message_type: type[Message],
+        repeat_interval_s: float,
+    ) -> None:
+        self._writer = DataWriter(participant, create_topic(participant, topic, message_type), QOS)
+        self._repeat_interval_s = repeat_interval_s
+        self._repeat_at = -math.inf
+        self._subscribers: set[int] = set()
+        self._state: object = None
+
+    def publish_state(
+        self, now: float, state: object, create_message: Callable[[], Message]
+    ) -> None:
+        subscribers = set(self._writer.get_matched_subscriptions())
+        has_new_subscriber = not subscribers <= self._subscribers
+        if has_new_subscriber or state != self._state or now >= self._repeat_at:
+            self._writer.write(create_message())
+        if has_new_subscriber:
+            self._repeat_at = now + NEW_SUBSCRIBER_REPEAT_DELAY_S
+        elif now >= self._repeat_at:
+            self._repeat_at = now + self._repeat_interval_s
+        self._state, self._subscribers = state, subscribers
+
+
+class PublisherDirectory:
+    """The topics and types on which other participants publish."""
+
+    def __init__(self, participant: DomainParticipant) -> None:
+        self._reader = BuiltinDataReader(participant, BuiltinTopicDcpsPublication)
+        self._own_key = participant.guid
+        self._publishers: dict[int, tuple[str, str]] = {}
+
+    def receive_changes(self) -> None:
+        for sample in self._reader.take(DISCOVERY_BATCH_SIZE):
+            info = sample.sample_info
+            if info.instance_state != InstanceState.Alive:
+                self._publishers.pop(info.instance_handle, None)
+            elif sample.participant_key != self._own_key:
+                self._publishers[info.instance_handle] = (sample.topic_name, sample.type_name)
+
+    def get_type_names(self, topic: str) -> set[str]:
+        dds_name = format_topic_name(topic)
+        return {type_name for name, type_name in self._publishers.values() if name == dds_name}
