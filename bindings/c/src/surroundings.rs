@@ -71,20 +71,20 @@ pub unsafe extern "C" fn qlease_check_surroundings(
         };
         // SAFETY: the crate's contract.
         let read_id = |pointer, name| unsafe { read_text(pointer, name) };
-        let neighbours = neighbours
-            .iter()
-            .map(|&id| {
+        let mut neighbour_ids = Vec::with_capacity(neighbours.len());
+        for &id in neighbours {
+            neighbour_ids.push(
                 (!id.is_null())
                     .then(|| read_id(id, "neighbours"))
-                    .transpose()
-            })
-            .collect::<Result<Vec<_>, _>>()?;
+                    .transpose()?,
+            );
+        }
         let approaching = approaching
             .iter()
             .map(|&id| read_id(id, "approaching"))
             .collect::<Result<Vec<_>, _>>()?;
         let client = &require_pointer(client, "client")?.0;
-        let result = client.check_surroundings(zone, &neighbours, &approaching)?;
+        let result = client.check_surroundings(zone, &neighbour_ids, &approaching)?;
         if !untrusted.is_null() {
             for (position, neighbour) in result.untrusted.iter().enumerate() {
                 let element = QleaseUntrustedNeighbour {

@@ -110,28 +110,31 @@ pub(crate) struct CheckContext<'a> {
 }
 
 impl CheckContext<'_> {
-    /// Evaluates arguments that passed [`validate_arguments`]. It fails only for an unknown zone.
+    /// Evaluates arguments that passed [`validate_arguments`]. Only untrusted IDs are parsed, because the
+    /// ID of a contact is valid.
     #[inline]
     pub(crate) fn check_surroundings<'a>(
         &self,
         zone_name: &str,
-        neighbours: &[Option<RobotId>],
-        find_peer: impl Fn(&RobotId) -> Option<&'a PeerState>,
+        neighbours: &[Option<&str>],
+        find_peer: impl Fn(&str) -> Option<&'a PeerState>,
     ) -> Result<Surroundings, RequestError> {
         let zone = self.zones.find_zone(zone_name)?;
         let mut valid_until_us = self.motion.valid_until_us;
         let (mut untrusted, mut untrusted_ids) = (Vec::new(), HashSet::new());
-        for (index, robot_id) in neighbours.iter().enumerate() {
+        for (index, &robot_id) in neighbours.iter().enumerate() {
             let result = match robot_id {
                 None => Err(NeighbourReason::Unidentified),
-                Some(robot_id) if robot_id == self.own_id => Err(NeighbourReason::OwnId),
+                Some(robot_id) if robot_id == self.own_id.as_str() => Err(NeighbourReason::OwnId),
                 Some(robot_id) => self.check_peer(find_peer(robot_id), zone),
             };
             match result {
                 Ok(deadline) => valid_until_us = valid_until_us.min(deadline),
                 Err(_) if robot_id.is_some() && !untrusted_ids.insert(robot_id) => {}
                 Err(reason) => untrusted.push(UntrustedNeighbour {
-                    robot_id: robot_id.clone(),
+                    robot_id: robot_id
+                        .map(|id| parse_robot_id("neighbours", index, id))
+                        .transpose()?,
                     reason,
                     index,
                 }),
@@ -185,8 +188,17 @@ pub(crate) fn validate_arguments(zone: &str, robot_count: usize) -> Result<(), R
     Ok(())
 }
 
+/// Parses the element at `index` of the argument called `name`.
+pub(crate) fn parse_robot_id(
+    name: &str,
+    index: usize,
+    text: &str,
+) -> Result<RobotId, RequestError> {
+    RobotId::new(text).map_err(|error| reject_request(format!("{name}[{index}]: {error}")))
+}
+
 #[cold]
-pub(crate) fn reject_request(message: String) -> RequestError {
+fn reject_request(message: String) -> RequestError {
     RequestError::new(ErrorCode::InvalidRequest, message)
 }
 

@@ -66,7 +66,12 @@ impl AgentClient {
         neighbours: &[Option<&str>],
         approaching: &[&str],
     ) -> Result<Surroundings, ClientError> {
-        let robots = SensedRobots::parse(zone, neighbours, approaching)?;
+        let robots = SensedRobots {
+            zone,
+            neighbours,
+            approaching,
+        };
+        robots.validate()?;
         Ok(self.subscription.check_surroundings(robots)?)
     }
 

@@ -10,46 +10,32 @@ use std::time::Duration;
 
 use hashbrown::DefaultHashBuilder;
 use qlease_core::{MonotonicTime, RobotId};
+use serde::Serialize;
 use socket2::SockRef;
 
-use crate::protocol::{Request, RequestError};
-use crate::surroundings::{reject_request, validate_arguments};
+use crate::protocol::RequestError;
+use crate::surroundings::{parse_robot_id, validate_arguments};
 
 /// How often unchanged arguments are sent again, so that another client's calls end no contact.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The validated arguments of one check.
+/// The arguments of one check. They serialize as [`Request::CheckSurroundings`](crate::protocol::Request).
+#[derive(Serialize)]
+#[serde(tag = "method", rename = "check_surroundings")]
 pub(super) struct SensedRobots<'a> {
     pub(super) zone: &'a str,
-    pub(super) neighbours: Vec<Option<RobotId>>,
-    approaching: Vec<RobotId>,
+    pub(super) neighbours: &'a [Option<&'a str>],
+    pub(super) approaching: &'a [&'a str],
 }
 
-impl<'a> SensedRobots<'a> {
-    pub(super) fn parse(
-        zone: &'a str,
-        neighbours: &[Option<&str>],
-        approaching: &[&str],
-    ) -> Result<Self, RequestError> {
-        validate_arguments(zone, neighbours.len() + approaching.len())?;
-        let parse_id = |name, index, text| {
-            RobotId::new(text).map_err(|error| reject_request(format!("{name}[{index}]: {error}")))
-        };
-        let mut robots = Self {
-            zone,
-            neighbours: Vec::with_capacity(neighbours.len()),
-            approaching: Vec::with_capacity(approaching.len()),
-        };
-        for (index, text) in neighbours.iter().enumerate() {
-            let robot_id = text.map(|text| parse_id("neighbours", index, text));
-            robots.neighbours.push(robot_id.transpose()?);
+impl SensedRobots<'_> {
+    /// Checks the sizes and the approaching robots. The check itself finds a malformed neighbour.
+    pub(super) fn validate(&self) -> Result<(), RequestError> {
+        validate_arguments(self.zone, self.neighbours.len() + self.approaching.len())?;
+        for (index, text) in self.approaching.iter().enumerate() {
+            parse_robot_id("approaching", index, text)?;
         }
-        for (index, text) in approaching.iter().enumerate() {
-            robots
-                .approaching
-                .push(parse_id("approaching", index, text)?);
-        }
-        Ok(robots)
+        Ok(())
     }
 
     /// Computes a hash that ignores the order of the robots, which often follows their distance.
@@ -80,17 +66,19 @@ impl SensedRobotSender {
         robots: SensedRobots,
     ) {
         let fingerprint = robots.compute_fingerprint(&self.hasher);
-        if self.is_response_pending || (fingerprint == self.fingerprint && now < self.repeat_at) {
+        if self.is_response_pending
+            || (fingerprint == self.fingerprint && now < self.repeat_at)
+            || robots
+                .neighbours
+                .iter()
+                .flatten()
+                .any(|id| RobotId::new(id).is_err())
+        {
             return;
         }
         self.is_response_pending = true;
         (self.fingerprint, self.repeat_at) = (fingerprint, now + REPEAT_INTERVAL);
-        let request = Request::CheckSurroundings {
-            zone: robots.zone.to_owned(),
-            neighbours: robots.neighbours,
-            approaching: robots.approaching,
-        };
-        let mut line = serde_json::to_vec(&request).expect("a request is valid JSON");
+        let mut line = serde_json::to_vec(&robots).expect("a request is valid JSON");
         line.push(b'\n');
         let flags = libc::MSG_NOSIGNAL | libc::MSG_DONTWAIT;
         if SockRef::from(stream).send_with_flags(&line, flags).ok() != Some(line.len()) {

@@ -136,7 +136,7 @@ impl Subscription {
             zones: &mirror.zones,
         };
         let result =
-            context.check_surroundings(robots.zone, &robots.neighbours, |id| mirror.peers.get(id));
+            context.check_surroundings(robots.zone, robots.neighbours, |id| mirror.peers.get(id));
         drop(mirror);
         // An unknown zone is sent too, because that makes the agent look for new zones.
         if let Ok(mut sender) = self.shared.sender.try_lock()

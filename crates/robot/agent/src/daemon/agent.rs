@@ -312,6 +312,8 @@ impl Agent {
             approaching.iter().filter(is_peer),
         );
         let peers = self.contacts.build_states(&self.robot, now);
+        let neighbours =
+            Vec::from_iter(neighbours.iter().map(|id| id.as_ref().map(RobotId::as_str)));
         let context = CheckContext {
             now,
             own_id,
@@ -320,7 +322,7 @@ impl Agent {
             zones: &self.build_zone_state(),
         };
         context
-            .check_surroundings(zone, neighbours, |robot_id| peers.get(robot_id))
+            .check_surroundings(zone, &neighbours, |robot_id| peers.get(robot_id))
             .inspect_err(|_| self.zone_names.request_refresh(now))
     }
 

@@ -36,8 +36,8 @@ fn run_check(motion: Motion, zones: &ZoneState, zone: &str, neighbours: Value) -
         motion,
         zones,
     };
-    let neighbours: Vec<_> = serde_json::from_value(neighbours).unwrap();
-    let result = context.check_surroundings(zone, &neighbours, |id| peers.get(id.as_str()));
+    let neighbours = Vec::deserialize(&neighbours).unwrap();
+    let result = context.check_surroundings(zone, &neighbours, |id| peers.get(id));
     json!(result.map_or_else(Response::Error, Response::Surroundings))
 }
 
