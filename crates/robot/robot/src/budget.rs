@@ -14,16 +14,15 @@
 use core::time::Duration;
 
 use qlease_core::MonotonicTime;
-use qlease_core::rate_limit::TokenBucket;
 
 /// A queueing delay per hop that the jitter of an idle Wi-Fi link rarely reaches twice in a row.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(8);
 /// Requests to peers are paced above this delay per hop. A contact then still takes under 500 ms.
-const PACING_QUEUE_DELAY: Duration = Duration::from_millis(50);
+const PACING_QUEUE_DELAY: Duration = Duration::from_millis(70);
 /// The interval between paced requests, as a multiple of the delay above [`PACING_QUEUE_DELAY`].
-const PACING_GAIN: u32 = 16;
+const PACING_GAIN: u32 = 24;
 /// The longest interval between paced requests. Each one also measures the queue again.
-const PACING_INTERVAL_MAX: Duration = Duration::from_millis(1200);
+const PACING_INTERVAL_MAX: Duration = Duration::from_millis(2500);
 /// A longer delay per hop counts as queueing even if the robot has never measured a shorter one.
 const BASE_DELAY_MAX: Duration = Duration::from_millis(25);
 /// Lets the base delay follow a move to a slower access point within minutes.
@@ -36,6 +35,8 @@ const EARLY_WORK_RAMP: Duration = Duration::from_secs(4);
 /// Each second with a queue suspends early work for this many seconds, so that it stays off where
 /// every new certificate fills the channel.
 const SUSPENSION_FACTOR: u32 = 30;
+/// Suspension that has no effect after a long time without a queue, so that jitter stops nothing.
+const SUSPENSION_CREDIT: Duration = Duration::from_secs(4);
 /// The time that one sample stands for, at most.
 const SAMPLE_PERIOD_MAX: Duration = Duration::from_millis(250);
 /// Early work resumes this long after the last queue at the latest.
@@ -47,6 +48,26 @@ const GAP_DURATION_MIN: Duration = Duration::from_millis(200);
 const GAP_MEMORY: Duration = Duration::from_secs(600);
 /// A robot expects gaps for this long after its first contact, in which it would observe one.
 const INITIAL_GAP_MEMORY: Duration = Duration::from_secs(20);
+
+/// Above the 99th percentile of a round trip to a peer on an idle radio.
+const PEER_TIMEOUT_MIN: Duration = Duration::from_millis(45);
+/// Without any reply for this long, the robot assumes that its own link is in a roaming gap.
+const LINK_SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
+/// A longer silence is an outage, whose end need not be noticed at once.
+const GAP_DURATION_MAX: Duration = Duration::from_secs(4);
+
+/// Site versions that a robot downloads without seeing a queue before it assumes headroom.
+const HEADROOM_CERTIFICATE_COUNT: u8 = 4;
+/// The queue per hop that timeouts allow for until then. A new site version builds a queue faster
+/// than round trips reveal it, and spurious retransmissions would then sustain it.
+const INITIAL_QUEUE_ALLOWANCE: Duration = Duration::from_millis(25);
+/// The longest queue per hop that timeouts allow for unless it is present. It leaves three
+/// transmissions in a contact's first 500 ms.
+const QUEUE_ALLOWANCE_MAX: Duration = Duration::from_millis(45);
+/// The weight of the newest request in the loss rate.
+const LOSS_RATE_GAIN: f32 = 1.0 / 64.0;
+/// If more requests than this need a retransmission, silence is more likely loss than a queue.
+const LOSS_RATE_MAX: f32 = 0.1;
 
 /// Why a robot sends a datagram, from the highest priority to the lowest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -93,7 +114,16 @@ pub(crate) struct AirtimeBudget {
     early_work_start: Option<MonotonicTime>,
     /// `None` before the first gap and the first trusted neighbour.
     gaps_expected_until: Option<MonotonicTime>,
-    peer_requests: TokenBucket,
+    peer_request_sent_at: MonotonicTime,
+    /// The queue per hop that the next site version may cause.
+    expected_queue_delay: Duration,
+    /// Site versions downloaded since the last queue.
+    idle_certificate_count: u8,
+    /// The share of requests whose first transmission was lost.
+    loss_rate: f32,
+    /// The first request to a peer since the latest reply.
+    silent_since: Option<MonotonicTime>,
+    has_link_returned: bool,
 }
 
 impl AirtimeBudget {
@@ -105,7 +135,12 @@ impl AirtimeBudget {
             sampled_at: MonotonicTime::ZERO,
             early_work_start: None,
             gaps_expected_until: None,
-            peer_requests: TokenBucket::default(),
+            peer_request_sent_at: MonotonicTime::ZERO,
+            expected_queue_delay: Duration::ZERO,
+            loss_rate: 0.0,
+            idle_certificate_count: 0,
+            silent_since: None,
+            has_link_returned: false,
         }
     }
 
@@ -120,17 +155,23 @@ impl AirtimeBudget {
         self.queue_delays = [hop_delay - *base_delay, first, second];
         let period = now.saturating_duration_since(self.sampled_at);
         self.sampled_at = now;
-        match path {
-            Path::Gateway => self.early_work_start.get_or_insert(now),
-            Path::Peer => self
-                .gaps_expected_until
-                .get_or_insert(now + INITIAL_GAP_MEMORY),
-        };
-        if self.is_busy(self.get_queue_delay())
+        self.record_reply(now - sample);
+        if path == Path::Peer {
+            self.gaps_expected_until
+                .get_or_insert(now + INITIAL_GAP_MEMORY);
+        } else if self.early_work_start.is_none() {
+            self.early_work_start = Some(now);
+            self.expected_queue_delay = INITIAL_QUEUE_ALLOWANCE;
+        }
+        let queue_delay = self.get_queue_delay();
+        if self.is_busy(queue_delay)
             && let Some(start) = &mut self.early_work_start
         {
+            self.expected_queue_delay = self.expected_queue_delay.max(2 * queue_delay);
+            self.idle_certificate_count = 0;
             let suspension = SUSPENSION_FACTOR * period.min(SAMPLE_PERIOD_MAX);
-            *start = ((*start).max(now) + suspension).min(now + SUSPENSION_MAX);
+            *start = ((*start).max(now - EARLY_WORK_RAMP - SUSPENSION_CREDIT) + suspension)
+                .min(now + SUSPENSION_MAX);
         }
     }
 
@@ -141,19 +182,80 @@ impl AirtimeBudget {
         }
     }
 
+    /// Records a reply to the transmission of `sent_at`, over any path.
+    pub(crate) fn record_reply(&mut self, sent_at: MonotonicTime) {
+        // A reply that was only delayed answers a transmission from before the silence.
+        self.has_link_returned |= self.is_link_silent(sent_at - LINK_SILENCE_TIMEOUT / 8);
+        self.silent_since = None;
+    }
+
+    /// Records whether a peer's answer came only for a retransmission.
+    pub(crate) fn record_loss(&mut self, is_lost: bool) {
+        self.loss_rate += LOSS_RATE_GAIN
+            * (f32::from(is_lost && !self.is_latest_sample_delayed()) - self.loss_rate);
+    }
+
+    /// Records the download of a new site version, which every robot of the access point repeats.
+    pub(crate) fn record_certificate(&mut self) {
+        self.idle_certificate_count = self.idle_certificate_count.saturating_add(1);
+        if self.idle_certificate_count >= HEADROOM_CERTIFICATE_COUNT {
+            self.expected_queue_delay = Duration::ZERO;
+        }
+    }
+
+    /// Returns when the robot assumes a roaming gap, unless a reply arrives.
+    pub(crate) fn get_link_silence_time(&self) -> MonotonicTime {
+        match self.silent_since {
+            Some(since) if self.has_spare_airtime(since) => since + LINK_SILENCE_TIMEOUT,
+            _ => MonotonicTime::MAX,
+        }
+    }
+
+    /// Returns whether the robot is probably in a roaming gap, and so probes its gateways without backoff.
+    pub(crate) fn is_link_silent(&self, now: MonotonicTime) -> bool {
+        let start = self.get_link_silence_time();
+        start <= now && now < start + GAP_DURATION_MAX
+    }
+
+    /// Returns, once, whether a roaming gap has ended.
+    pub(crate) fn take_link_return(&mut self) -> bool {
+        core::mem::take(&mut self.has_link_returned)
+    }
+
+    /// Returns how much longer than on an idle channel a reply over `path` may take.
+    pub(crate) fn compute_queue_allowance(&self, path: Path) -> Duration {
+        let expected = self.expected_queue_delay
+            * u32::from(
+                self.loss_rate < LOSS_RATE_MAX
+                    && (path == Path::Peer || self.is_congested(self.sampled_at)),
+            );
+        let latest = 2 * self.queue_delays[0] * u32::from(self.is_latest_sample_delayed());
+        let present = self.get_queue_delay();
+        let allowance = expected
+            .max(latest)
+            .max(2 * present)
+            .min(QUEUE_ALLOWANCE_MAX);
+        let is_paced = !self.compute_pacing_interval().is_zero();
+        path.get_hop_count() * allowance.max(present * (1 + u32::from(is_paced)))
+    }
+
     /// Returns the estimated queueing delay of one hop.
     pub(crate) fn get_queue_delay(&self) -> Duration {
         let [first, second, third] = self.queue_delays;
         first.clamp(second.min(third), second.max(third))
     }
 
-    /// Estimates the round trip to a peer.
-    pub(crate) fn estimate_peer_round_trip(&self) -> Duration {
-        let base_delay = match self.sampled_at {
-            MonotonicTime::ZERO => Duration::ZERO,
-            _ => self.get_base_delay(),
-        };
-        Path::Peer.get_hop_count() * (base_delay + self.get_queue_delay())
+    /// Returns the round trip to a peer if the queue does not grow.
+    pub(crate) fn compute_peer_timeout_min(&self) -> Duration {
+        PEER_TIMEOUT_MIN + Path::Peer.get_hop_count() * self.get_queue_delay()
+    }
+
+    /// Returns how long the first transmission of a request waits for a peer's reply.
+    pub(crate) fn compute_peer_timeout(&self) -> Duration {
+        let has_sample = self.sampled_at != MonotonicTime::ZERO;
+        let idle_round_trip =
+            Path::Peer.get_hop_count() * self.get_base_delay() * u32::from(has_sample);
+        (2 * idle_round_trip + self.compute_queue_allowance(Path::Peer)).max(PEER_TIMEOUT_MIN)
     }
 
     /// Returns whether [`TrafficClass::Early`] may be sent.
@@ -197,18 +299,22 @@ impl AirtimeBudget {
     pub(crate) fn get_peer_request_time(&self) -> MonotonicTime {
         match self.compute_pacing_interval() {
             Duration::ZERO => MonotonicTime::ZERO,
-            _ => self.peer_requests.get_ready_time(Duration::ZERO),
+            interval => self.peer_request_sent_at + interval,
         }
     }
 
     /// Charges one request to a peer, with the replies that it causes.
     pub(crate) fn charge_peer_request(&mut self, now: MonotonicTime) {
-        self.peer_requests
-            .charge_cost(now, self.compute_pacing_interval());
+        self.silent_since.get_or_insert(now);
+        self.peer_request_sent_at = now;
     }
 
     fn compute_pacing_interval(&self) -> Duration {
-        let excess = self.get_queue_delay().saturating_sub(PACING_QUEUE_DELAY);
+        // One sample without a queue ends the pacing.
+        let excess = self
+            .get_queue_delay()
+            .min(self.queue_delays[0])
+            .saturating_sub(PACING_QUEUE_DELAY);
         (PACING_GAIN * excess).min(PACING_INTERVAL_MAX)
     }
 

@@ -49,6 +49,7 @@ pub(crate) struct RenewalClient {
     transfers: Vec<Transfer>,
     /// The lease transfer is an early probe, which becomes a download only if it finds no queue.
     is_probing: bool,
+    link_probed_at: MonotonicTime,
     pub(crate) channel: Channel,
     schedule: Schedule,
     clock: QuorumClock,
@@ -74,6 +75,7 @@ impl RenewalClient {
             failure_reason: ConservativeReason::Starting,
             transfers: Vec::new(),
             is_probing: false,
+            link_probed_at: now,
             schedule: Schedule::new(now, &mut channel, timing.get_renewal_interval()),
             channel,
             clock: QuorumClock::new(now, timing, refresh_interval),
@@ -139,12 +141,19 @@ impl RenewalClient {
 
     #[inline]
     pub(crate) fn poll_timeout(&self) -> MonotonicTime {
-        self.timeout
+        self.timeout.min(self.get_link_probe_time())
+    }
+
+    /// Returns when a probe tests whether silent peers mean a gap of the robot's own link.
+    fn get_link_probe_time(&self) -> MonotonicTime {
+        Some(self.channel.budget.get_link_silence_time())
+            .filter(|time| *time > self.link_probed_at)
+            .unwrap_or(MonotonicTime::MAX)
     }
 
     /// Starts the transfers and sends the requests that are due.
     pub(crate) fn handle_timeout(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
-        if now < self.timeout {
+        if now < self.poll_timeout() {
             return;
         }
         self.schedule
@@ -361,7 +370,11 @@ impl RenewalClient {
     /// Starts the renewal or the probe that is due. An early transfer serves a renewal that becomes
     /// due while it runs.
     fn start_lease_transfer(&mut self, now: MonotonicTime) {
-        let is_probe_due = self.schedule.take_probe(now, &self.channel.budget);
+        let mut is_probe_due = self.schedule.take_probe(now, &self.channel.budget);
+        if self.get_link_probe_time() <= now {
+            self.link_probed_at = now;
+            is_probe_due = true;
+        }
         let is_due = self.schedule.get_due_time() <= now;
         self.is_probing &= !is_due;
         if self.schedule.is_renewal_required(now) {

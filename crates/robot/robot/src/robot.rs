@@ -20,7 +20,8 @@ use crate::reporter::StatusReporter;
 use crate::session::SessionClient;
 use crate::view::SiteView;
 use crate::{
-    ConfigError, DatagramError, Event, MotionMode, RobotConfig, RobotKey, RobotSettings, Transmit,
+    ConfigError, ConservativeReason, DatagramError, Event, MotionMode, RobotConfig, RobotKey,
+    RobotSettings, Transmit,
 };
 
 /// The protocol state of one robot.
@@ -180,6 +181,9 @@ impl Robot {
             GatewayMessage::Hint(hint) => return self.handle_hint(now.monotonic, source, &hint),
             reply => self.renewal.handle_reply(now, &mut self.outbox, reply),
         };
+        if self.renewal.channel.budget.take_link_return() {
+            self.peers.handle_link_return();
+        }
         if let Some(change) = result? {
             self.apply_lease_change(now.monotonic, change);
         }
@@ -302,6 +306,7 @@ impl Robot {
             peers.handle_site_change(&mut context, &site_change);
             let contact_grants = core::mem::take(&mut site_change.contact_grants);
             self.view.apply_change(now, site_change);
+            self.renewal.channel.budget.record_certificate();
             let (peers, mut context) = self.borrow_peers(now);
             peers.install_replaced_grants(&mut context, contact_grants);
         }
@@ -321,6 +326,7 @@ impl Robot {
             now,
             view: &self.view,
             outbox: &mut self.outbox,
+            is_grant_denied: self.renewal.get_failure_reason() == ConservativeReason::NoGrant,
             budget: &mut self.renewal.channel.budget,
         };
         (&mut self.peers, context)

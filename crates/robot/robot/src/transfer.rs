@@ -17,7 +17,8 @@ use qlease_core::{ChainExtension, MonotonicTime, ReplicaId};
 
 pub(crate) use self::channel::{Channel, GatewayLink, GatewayMapping};
 pub(crate) use self::exchange::compute_backoff;
-use self::exchange::{Exchange, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, State};
+use self::exchange::{Exchange, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, RECOVERY_SPREAD, State};
+use crate::budget::Path;
 use crate::event::Outbox;
 
 /// Half of the renewal budget, which leaves the other half for a download from a backup.
@@ -52,6 +53,8 @@ pub(crate) enum Outcome {
 pub(crate) struct Transfer {
     query: Query,
     started_at: MonotonicTime,
+    /// When the download starts, once an outage has ended.
+    recovery_at: Option<MonotonicTime>,
     /// By gateway index.
     exchanges: Vec<Exchange>,
 }
@@ -63,12 +66,17 @@ impl Transfer {
             if index == channel.primary_index {
                 Exchange::new(index, State::Ready, now)
             } else {
-                Exchange::new(index, State::Standby, now + BACKUP_DELAY)
+                Exchange::new(
+                    index,
+                    State::Standby,
+                    now + BACKUP_DELAY.max(channel.budget.compute_queue_allowance(Path::Gateway)),
+                )
             }
         });
         Self {
             query,
             started_at: now,
+            recovery_at: None,
             exchanges: exchanges.collect(),
         }
     }
@@ -146,6 +154,13 @@ impl Transfer {
                     true
                 }
                 (State::Standby, _) | (State::Ready, Some(_)) => true,
+                (State::Ready, None) if self.exchanges[index].is_in_outage() => true,
+                (State::Incomplete, None)
+                    if self.exchanges[index].is_in_outage()
+                        && self.defer_recovery(now, channel, index) =>
+                {
+                    continue;
+                }
                 (State::Incomplete, Some(start)) if now < start => {
                     // The probe at `start` measures the round trip again.
                     self.exchanges[index].schedule_request(State::Ready, start);
@@ -183,6 +198,15 @@ impl Transfer {
         exchange.schedule_poll(now, channel, IDLE_POLL_DELAY_MAX);
         exchange.omits_tags = true;
         self.activate_backups(now);
+    }
+
+    /// Defers the first download after an outage to a random time. Returns whether that is after `now`.
+    fn defer_recovery(&mut self, now: MonotonicTime, channel: &mut Channel, index: usize) -> bool {
+        let start = *self
+            .recovery_at
+            .get_or_insert_with(|| now + channel.sample_delay(RECOVERY_SPREAD));
+        self.exchanges[index].deadline = start;
+        now < start
     }
 
     /// Computes when exchange `index` may start a download, if another one has already started.

@@ -26,8 +26,8 @@ pub const KEY_PROOF_LIFETIME: Duration = Duration::from_secs(3);
 /// Simultaneous contacts: 25 times the usual number of neighbours.
 pub const CONTACT_COUNT_MAX: usize = 256;
 
-/// Contacts that are stored in the robot itself. With ten on average, 25 at once are rare.
-const INLINE_CONTACT_COUNT: usize = 24;
+/// Contacts that are stored in the robot itself. With ten on average, 21 at once are rare.
+const INLINE_CONTACT_COUNT: usize = 20;
 
 /// Identifies one contact. A handle is never reused, so that of an ended contact stays untrusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,6 +113,14 @@ impl Contact {
             }
             GrantState::Verified { zones, .. } => Ok(zones),
         }
+    }
+
+    /// Returns whether the peer's grant was removed, and the peer has answered that it has no new one.
+    /// It announces a new one itself.
+    pub(super) fn is_known_revoked(&self, cache: &PeerCache) -> bool {
+        matches!(self.get_grant(cache), GrantState::Removed)
+            && matches!(self.session.grant_query, GrantQuery::Deferred(_))
+            && self.session.peer_nonces.is_mutual()
     }
 
     /// Returns the key that the robot's own exchange has derived, and no tag has confirmed yet.

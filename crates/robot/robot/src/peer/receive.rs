@@ -51,6 +51,9 @@ impl PeerSet {
                     return Err(PeerError::InvalidTag);
                 };
                 self.handle_session(context, source, &sender, message);
+                if context.budget.take_link_return() {
+                    self.handle_link_return();
+                }
                 Ok(())
             }
             PeerMessage::UnknownKey(nonce) => self.handle_unknown_key(context, source, &nonce),

@@ -30,9 +30,6 @@ const REFRESH_DELAY_MAX: Duration = Duration::from_millis(250);
 const NEW_CONTACT_DELAY_STEP: Duration = Duration::from_millis(1);
 const NEW_CONTACT_DELAY_MAX: Duration = Duration::from_millis(30);
 
-/// Above the 99th percentile of a round trip across one access point, which is four hops.
-const TIMEOUT_MIN: Duration = Duration::from_millis(45);
-
 /// The origin or the destination of a peer datagram. Neither is authenticated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Route {
@@ -181,7 +178,7 @@ impl Contact {
 impl PeerContext<'_> {
     /// Returns how long the first transmission of a request waits for its reply.
     pub(super) fn compute_reply_timeout(&self) -> Duration {
-        (2 * self.budget.estimate_peer_round_trip()).max(TIMEOUT_MIN)
+        self.budget.compute_peer_timeout()
     }
 }
 

@@ -11,25 +11,24 @@ use super::route::Urgency;
 use super::set::{Endpoint, PeerContext, PeerSet};
 use super::state::ContactState;
 use crate::TrafficClass;
-use crate::budget::AirtimeBudget;
+use crate::budget::{AirtimeBudget, Path};
 
 /// How long before a key proof ends its leader renews it: time for five transmissions.
 const REFRESH_MARGIN: Duration = Duration::from_millis(500);
 /// Spare airtime adds up to this much to the margin, which gives a key proof every second.
 const EARLY_MARGIN_MAX: Duration = Duration::from_millis(1500);
 /// Each contact beyond this count shortens the early margin, so that a crowd does not multiply it.
-const EARLY_CONTACT_COUNT_MAX: u32 = 24;
+const EARLY_CONTACT_COUNT_MAX: u32 = 14;
 /// A key proof that is renewed with more time left than this counts as early work.
 const EARLY_REMAINING_MIN: Duration = Duration::from_millis(700);
-/// How much later than the leader the follower renews. It only sends if the leader's first two
-/// transmissions were lost or the contact is one-sided.
-const FOLLOWER_REFRESH_DELAY: Duration = Duration::from_millis(80);
 
 /// The interval of proof requests to a peer that has none yet. A peer that senses this robot sends
 /// its proof unasked once it has one, so only one-sided contacts are polled.
 const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a contact with an approaching robot checks for spare airtime.
 const SPARE_AIRTIME_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The silence after which timeouts grow. A new contact is overdue soon after.
+const BACKOFF_START: Duration = Duration::from_millis(300);
 /// The end of the backoff, unless the round trip itself needs a longer timeout.
 const BACKOFF_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
@@ -43,6 +42,15 @@ impl PeerSet {
             .map(|contact| contact.send_at)
             .fold(MonotonicTime::MAX, Ord::min)
             .max(budget.get_peer_request_time())
+    }
+
+    /// Repeats the requests that a gap has swallowed.
+    pub(crate) fn handle_link_return(&mut self) {
+        for contact in self.contacts.iter_mut() {
+            if contact.state.get_attempts().count > 0 {
+                contact.send_at = MonotonicTime::ZERO;
+            }
+        }
     }
 
     /// Sends the requests that are due, most urgent first, as far as the budget permits.
@@ -127,7 +135,9 @@ impl Endpoint {
         let margin_max = EARLY_MARGIN_MAX * EARLY_CONTACT_COUNT_MAX
             / self.contact_count.max(EARLY_CONTACT_COUNT_MAX);
         let margin = REFRESH_MARGIN + context.budget.compute_early_margin(context.now, margin_max);
-        let delay = FOLLOWER_REFRESH_DELAY * u32::from(!contact.is_leader);
+        // The follower only sends if the leader's first transmissions were lost or the contact is one-sided.
+        let delay =
+            margin / 2 * u32::from(!contact.is_leader && contact.session.peer_nonces.is_mutual());
         contact.key_proof_deadline - (margin - delay)
     }
 
@@ -144,7 +154,12 @@ impl Endpoint {
         if context.view.get_version().is_none() {
             return MonotonicTime::MAX;
         }
-        if contact.is_approaching && !context.budget.permits_early_work(now) {
+        // A revoked robot has no certificate under which it could trust anyone.
+        if now > context.view.get_valid_until() && context.is_grant_denied {
+            return MonotonicTime::MAX;
+        }
+        let is_optional = contact.is_approaching || contact.is_known_revoked(&self.cache);
+        if is_optional && !context.budget.permits_early_work(now) {
             return now + SPARE_AIRTIME_POLL_INTERVAL;
         }
         match contact.state {
@@ -165,7 +180,8 @@ impl Contact {
             + match (self.is_leader, self.state.needs_key()) {
                 (true, _) => Duration::ZERO,
                 // 30 ms on an idle radio: the 99th percentile of two hops.
-                (false, false) => timeout * 2 / 3,
+                (false, false) => (timeout * 2 / 3)
+                    .max(context.budget.compute_queue_allowance(Path::Peer) * 3 / 2),
                 // A duplicate key exchange is expensive, so this allows for one retransmission.
                 (false, true) => timeout * 5 / 3,
             };
@@ -180,17 +196,24 @@ impl Contact {
 
     /// Records the transmission of a request, and starts its retransmission timer.
     ///
-    /// The timeout is a fraction of the silence so far. With spare airtime that fraction is small
-    /// for a challenge, so that the robot notices the end of a roaming gap at once.
+    /// The timeout shrinks as the key proof's deadline approaches. Without a key proof it grows with
+    /// the silence, so that absent peers cost little.
     pub(super) fn schedule_retransmission(&mut self, context: &PeerContext<'_>) {
         let now = context.now;
         self.state.handle_transmission(now);
-        let is_cheap = context.budget.has_spare_airtime(now) && !self.state.needs_key();
-        let backoff =
-            self.state.get_attempts().compute_silence(now) / if is_cheap { 16 } else { 2 };
+        let backoff = self
+            .state
+            .get_attempts()
+            .compute_silence(now)
+            .saturating_sub(BACKOFF_START)
+            / 2;
+        let timeout = context.compute_reply_timeout();
         self.send_at = now
-            + context
-                .compute_reply_timeout()
-                .max(backoff.min(BACKOFF_TIMEOUT_MAX));
+            + match self.key_proof_deadline.saturating_duration_since(now) {
+                Duration::ZERO => timeout.max(backoff.min(BACKOFF_TIMEOUT_MAX)),
+                remaining => timeout
+                    .min((remaining / 3).max(context.budget.compute_peer_timeout_min()))
+                    .max(remaining / 6),
+            };
     }
 }

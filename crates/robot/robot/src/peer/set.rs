@@ -87,6 +87,8 @@ pub(crate) struct PeerContext<'a> {
     pub(crate) view: &'a SiteView,
     pub(crate) outbox: &'a mut Outbox,
     pub(crate) budget: &'a mut AirtimeBudget,
+    /// A gateway's latest claim is that the robot has no grant.
+    pub(crate) is_grant_denied: bool,
 }
 
 impl PeerContext<'_> {
@@ -152,6 +154,7 @@ impl PeerSet {
     /// the contacts that waited for a certificate.
     pub(crate) fn handle_renewal(&mut self, context: &mut PeerContext<'_>) {
         let endpoint = &mut self.endpoint;
+        endpoint.subtrees.expire_changes(context.now);
         let own_membership = context.view.get_own_membership();
         endpoint.grant_version_byte = own_membership.map_or(0, |own| own.grant.version as u8);
         let has_ignored_proof = endpoint

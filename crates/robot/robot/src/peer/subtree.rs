@@ -8,15 +8,19 @@
 //! way inherit the invariant.
 
 use alloc::vec::Vec;
+use core::time::Duration;
 
 use qlease_core::merkle::hash_children;
 use qlease_core::radio::Membership;
-use qlease_core::{Digest, GrantIndex, RemovalSet};
+use qlease_core::{Digest, GrantIndex, MonotonicTime, RemovalSet};
 use smallvec::SmallVec;
 
 /// The children of nodes with a lower number are cached, in 8 KiB. Another level would save 32 bytes
 /// in each hit, and cost 16 bytes in each request (`journal/robot-cost.md`).
 const PARENT_COUNT: u32 = u128::BITS;
+
+/// Just under the default renewal interval.
+const CHANGE_MEMORY: Duration = Duration::from_millis(1800);
 
 /// The cacheable nodes on a path, each as its number and its children.
 type Parents = SmallVec<[(u32, [Digest; 2]); PARENT_COUNT.ilog2() as usize]>;
@@ -25,14 +29,27 @@ type Parents = SmallVec<[(u32, [Digest; 2]); PARENT_COUNT.ilog2() as usize]>;
 pub(super) struct SubtreeCache {
     /// Bit `n` is set if `children[n]` is valid.
     known_mask: u128,
+    /// The nodes above the removals of the current and the previous [`CHANGE_MEMORY`].
+    changed_masks: [u128; 2],
+    masks_rotated_at: MonotonicTime,
     /// The number of siblings in a full proof.
     depth: usize,
     children: Vec<[Digest; 2]>,
 }
 
 impl SubtreeCache {
+    /// Returns the nodes at which a requested proof may end. A peer that has not renewed since a
+    /// removal has an older value of the nodes above it, and its short proof would fail.
     pub(super) fn get_known_mask(&self) -> u128 {
-        self.known_mask
+        self.known_mask & !(self.changed_masks[0] | self.changed_masks[1])
+    }
+
+    /// Forgets the removals of which every peer knows by `now`.
+    pub(super) fn expire_changes(&mut self, now: MonotonicTime) {
+        if now >= self.masks_rotated_at + CHANGE_MEMORY {
+            self.changed_masks = [0, self.changed_masks[0]];
+            self.masks_rotated_at = now;
+        }
     }
 
     /// Returns whether the proof of `membership` leads to a cached node, and if so caches its path.
@@ -78,6 +95,7 @@ impl SubtreeCache {
         {
             for height in 1..=self.depth {
                 self.known_mask &= !compute_bit(leaf >> height);
+                self.changed_masks[0] |= compute_bit(leaf >> height);
             }
         }
     }

@@ -18,7 +18,7 @@ use crate::session::LinkSession;
 /// The reply timeout before the first round-trip sample.
 const REPLY_TIMEOUT_INITIAL: Duration = Duration::from_millis(60);
 /// Above the 99th percentile of a healthy Wi-Fi round trip, whose tail the variance underestimates.
-const REPLY_TIMEOUT_MIN: Duration = Duration::from_millis(30);
+pub(super) const REPLY_TIMEOUT_MIN: Duration = Duration::from_millis(30);
 /// The length of a full access point queue. A timeout costs only a probe, so it need not be longer.
 pub(super) const REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(250);
 

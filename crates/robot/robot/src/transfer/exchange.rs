@@ -11,7 +11,7 @@ use qlease_core::radio::{GatewayMessage, ObjectId, Query, RefusalReason, Selecti
 use smallvec::SmallVec;
 
 use super::assembly::Assembly;
-use super::channel::{Channel, REPLY_TIMEOUT_MAX};
+use super::channel::{Channel, REPLY_TIMEOUT_MAX, REPLY_TIMEOUT_MIN};
 use super::{Object, Outcome};
 use crate::budget::Path;
 use crate::event::Outbox;
@@ -24,6 +24,10 @@ const FAST_TIMEOUT_COUNT: u32 = 3;
 const POLL_DELAY_INITIAL: Duration = Duration::from_millis(25);
 /// The longest delay between polls during an outage, which bounds the time to recover from it.
 const OUTAGE_POLL_DELAY_MAX: Duration = Duration::from_millis(300);
+/// Refusals, about 300 ms, after which every robot of the site is waiting for the same certificate.
+const OUTAGE_FAILURE_COUNT: u32 = 4;
+/// Spreads their downloads at the end of the outage. It is the airtime of 150 certificates.
+pub(super) const RECOVERY_SPREAD: Duration = Duration::from_millis(500);
 /// The longest delay between polls that only an operator's action can make succeed.
 pub(super) const IDLE_POLL_DELAY_MAX: Duration = Duration::from_millis(1500);
 /// Covers a gateway's batching of time nonces and its round trip to the replicas.
@@ -94,6 +98,15 @@ impl Exchange {
         self.requests.iter().any(|request| request.id == request_id)
     }
 
+    /// Returns whether the gateway has had no newer certificate for some time. Polls are then probes.
+    pub(super) fn is_in_outage(&self) -> bool {
+        self.failure_count >= OUTAGE_FAILURE_COUNT
+            && matches!(
+                self.latest_refusal,
+                Some(RefusalReason::Unchanged | RefusalReason::NotReady)
+            )
+    }
+
     /// Sends a probe, or else a request for the fragments that are missing.
     pub(super) fn send_request(
         &mut self,
@@ -131,10 +144,17 @@ impl Exchange {
             is_probe,
             is_answered: false,
         });
-        let timeout = channel.links[self.gateway_index].compute_reply_timeout();
-        let doubling_count = self.timeout_count.saturating_sub(FAST_TIMEOUT_COUNT);
+        let timeout = channel.links[self.gateway_index]
+            .compute_reply_timeout()
+            .max(REPLY_TIMEOUT_MIN / 2 + channel.budget.compute_queue_allowance(Path::Gateway));
+        let doubling_count = if channel.budget.is_link_silent(now) {
+            0
+        } else {
+            self.timeout_count.saturating_sub(FAST_TIMEOUT_COUNT)
+        };
         self.state = State::AwaitingReply;
-        self.deadline = now + compute_backoff(timeout, doubling_count, REPLY_TIMEOUT_MAX);
+        self.deadline =
+            now + compute_backoff(timeout, doubling_count, REPLY_TIMEOUT_MAX.max(timeout));
     }
 
     /// Handles a reply to one of this exchange's requests.

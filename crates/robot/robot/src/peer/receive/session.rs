@@ -8,7 +8,8 @@ use crate::budget::Path;
 use crate::peer::PeerEventKind;
 use crate::peer::cache::EntryIndex;
 use crate::peer::contact::{Contact, KEY_PROOF_LIFETIME};
-use crate::peer::message::{Challenge, ProofRequest, SessionMessage};
+use crate::peer::grant::GrantQuery;
+use crate::peer::message::{Challenge, ProofRequest, SessionMessage, Timestamp};
 use crate::peer::reply_limit::ReplyKind;
 use crate::peer::route::{Route, Urgency};
 use crate::peer::set::{Endpoint, PeerContext, PeerSet};
@@ -44,7 +45,13 @@ impl PeerSet {
             urgency: Urgency::NEW_CONTACT,
         });
         for contact in self.contacts.iter_linked_mut(entry) {
-            contact.session.announced_version_byte = Some(message.grant_version_byte);
+            let announced = contact
+                .session
+                .announced_version_byte
+                .replace(message.grant_version_byte);
+            if announced.is_some_and(|previous| previous != message.grant_version_byte) {
+                contact.session.grant_query = GrantQuery::None;
+            }
             if let Some(sent_at) =
                 endpoint.accept_answer(context, contact, source, sender, &message)
             {
@@ -170,8 +177,10 @@ impl Endpoint {
                     .budget
                     .record_round_trip(now, Path::Peer, round_trip);
             }
+            let silence = contact.state.get_attempts().compute_silence(sent_at);
+            context.budget.record_reply(sent_at);
+            context.budget.record_loss(silence > Timestamp::RESOLUTION);
             if was_proven {
-                let silence = contact.state.get_attempts().compute_silence(sent_at);
                 context.budget.record_silence(now, silence);
             }
             let kind = if was_trusted {
