@@ -122,8 +122,12 @@ pub struct UplinkConfig {
     pub capacity_mbit_s: f64,
     /// Largest random addition to the one-way delay, on top of the wide-area network's.
     pub jitter_ms: f64,
-    /// Share of TCP segments lost, on top of the wide-area network's.
+    /// Share of packets lost, on top of the wide-area network's.
     pub loss_percent: f64,
+    /// Whether a firewall drops all UDP datagrams.
+    pub blocks_udp: bool,
+    /// Whether the site has a second such link, which the gateways with odd indexes use.
+    pub has_backup: bool,
 }
 
 impl UplinkConfig {
@@ -132,6 +136,8 @@ impl UplinkConfig {
         capacity_mbit_s: f64::INFINITY,
         jitter_ms: 0.0,
         loss_percent: 0.0,
+        blocks_udp: false,
+        has_backup: false,
     };
 
     pub(crate) fn validate_ranges(&self) -> Result<(), ConfigError> {
@@ -161,7 +167,7 @@ pub struct WanConfig {
     pub operator_location: usize,
     /// Largest random addition to the one-way delay.
     pub jitter_ms: f64,
-    /// Share of TCP segments lost. A loss delays the stream by a retransmission.
+    /// Share of packets lost. A loss delays a TCP stream by a retransmission.
     pub loss_percent: f64,
 }
 

@@ -5,10 +5,13 @@
 //! every version of the site, and fresh attestations or chain extensions in between. The gateway
 //! trusts updates and snapshots only once they hash to a header that a quorum attests.
 
+pub mod datagram;
+
 use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
+use self::datagram::DatagramRoute;
 use crate::codec::{create_data_error, read_bounded_vec, read_element_count};
 use crate::merkle::LEAF_COUNT_MAX;
 use crate::{
@@ -49,6 +52,8 @@ pub enum FeedRequest {
         /// The Merkle root of a batch of robot nonces.
         nonce_root: Digest,
     },
+    /// Requests some messages as datagrams, or none. Only for a replica that has issued a ticket.
+    SetDatagramRoute(Option<DatagramRoute>),
 }
 
 /// A message from a replica to a gateway.

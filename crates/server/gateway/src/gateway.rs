@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use qlease_config::UdpConfig;
-use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::{MonotonicTime, ReplicaId, SiteId, TrustBundle};
+use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
+use qlease_core::{MonotonicTime, ReplicaId, SiteId, TrustBundle, codec};
 
 use crate::catalog::Catalog;
 use crate::responder::Responder;
@@ -14,7 +14,8 @@ use crate::{AddressPair, FeedError, NotReady, Outbox, Outcome};
 
 /// A gateway without sockets or clocks. Equal seeds and inputs give equal outputs.
 ///
-/// After each `handle_*` call, drain [`Self::poll_feed_request`], and call [`Self::handle_timeout`]
+/// After each `handle_*` call, drain [`Self::poll_feed_request`] and [`Self::poll_feed_datagram`],
+/// follow [`Self::is_feed_suspended`], and call [`Self::handle_timeout`]
 /// at the time that [`Self::poll_timeout`] returns, which may be in the past. `now` never decreases.
 #[derive(Debug)]
 pub struct Gateway {
@@ -28,7 +29,7 @@ impl Gateway {
     pub fn new(site: SiteId, bundle: TrustBundle, seed: [u8; 32]) -> Self {
         Self {
             catalog: Catalog::new(site, &bundle, seed),
-            subscriber: Subscriber::new(site, bundle),
+            subscriber: Subscriber::new(site, bundle, seed),
             responder: Responder::new(
                 seed,
                 &UdpConfig::default(),
@@ -54,11 +55,40 @@ impl Gateway {
         replica: ReplicaId,
         message: FeedMessage,
     ) -> Result<(), FeedError> {
-        let result = self.subscriber.handle_message(now, replica, message);
+        self.handle_feed_frame(now, replica, &codec::encode(&message))
+    }
+
+    /// Like [`Self::handle_feed_message`], for a message that is still encoded.
+    pub fn handle_feed_frame(
+        &mut self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+        frame: &[u8],
+    ) -> Result<(), FeedError> {
+        let message = codec::decode(frame, FEED_MESSAGE_SIZE_MAX);
+        let result = self
+            .subscriber
+            .handle_frame(now, replica, frame.len(), message);
+        self.apply_publications(now);
+        result
+    }
+
+    /// Processes a datagram from the address of `replica`. An error is informational.
+    pub fn handle_feed_datagram(
+        &mut self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+        datagram: &[u8],
+    ) -> Result<(), FeedError> {
+        let result = self.subscriber.handle_datagram(now, replica, datagram);
+        self.apply_publications(now);
+        result
+    }
+
+    fn apply_publications(&mut self, now: MonotonicTime) {
         while let Some(publication) = self.subscriber.poll_publication() {
             self.catalog.apply_publication(now, publication);
         }
-        result
     }
 
     /// Answers one datagram from `source` into `outbox`.
@@ -87,6 +117,16 @@ impl Gateway {
     /// Returns the next message to send to a replica.
     pub fn poll_feed_request(&mut self) -> Option<(ReplicaId, FeedRequest)> {
         self.subscriber.poll_request()
+    }
+
+    /// Returns the next datagram to send to a replica.
+    pub fn poll_feed_datagram(&mut self) -> Option<(ReplicaId, Vec<u8>)> {
+        self.subscriber.poll_datagram()
+    }
+
+    /// Returns whether `replica` has exceeded its budget, so that its connection must stay closed.
+    pub fn is_feed_suspended(&self, replica: ReplicaId) -> bool {
+        self.subscriber.is_suspended(replica)
     }
 
     /// Returns when [`Self::handle_timeout`] is due.

@@ -103,6 +103,8 @@ impl Inputs {
                 FeedRequest::GetTime { nonce_root } => {
                     AttesterInput::GetTime { link, nonce_root }.into()
                 }
+                // It concerns only the transport.
+                FeedRequest::SetDatagramRoute(_) => Self::default(),
             },
             LinkId::Client(client) => {
                 LedgerInput::Client(client, codec::decode(frame, size_max)?).into()

@@ -9,6 +9,7 @@
 
 mod attester;
 pub mod compact_proposal;
+mod datagram_feeds;
 mod error;
 mod event;
 mod input;
@@ -23,6 +24,7 @@ mod runtime;
 pub mod storage;
 
 pub use attester::AttestationSchedule;
+pub use datagram_feeds::DatagramFeeds;
 pub use error::ReplicaError;
 pub use ledger::initialize_storage;
 pub use link::{ClientId, ConnectionId, LinkId, Transmit};

@@ -25,6 +25,7 @@ impl FaultRun<'_> {
             destinations.push(Node::Operator);
             destinations.extend((0..scenario.cluster.replica_count.into()).map(Node::Replica));
             destinations.extend((0..scenario.sites.len()).map(Node::Site));
+            destinations.extend((0..scenario.sites.len()).map(Node::SiteBackup));
             destinations.retain(|node| !sources.contains(node));
         }
         let mut paths = Vec::new();

@@ -126,7 +126,10 @@ impl Endpoint {
                 Ok(Node::Replica((*index).into()))
             }
             Self::Named(name) if name == "operator" => Ok(Node::Operator),
-            Self::Named(name) => find_site(scenario, name).map(Node::Site),
+            Self::Named(name) => match name.strip_suffix("/backup") {
+                Some(name) => find_site(scenario, name).map(Node::SiteBackup),
+                None => find_site(scenario, name).map(Node::Site),
+            },
         }
     }
 }

@@ -1,5 +1,6 @@
-//! Wide-area emulation with TCP proxies on loopback.
+//! Wide-area emulation with TCP and UDP proxies on loopback.
 
+mod datagram_proxy;
 mod path;
 mod proxy;
 
@@ -10,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, UdpSocket};
 use tokio::runtime::{Builder, Runtime};
 
 use self::path::{Bottleneck, Path, PathConditions};
@@ -26,6 +27,8 @@ pub enum Node {
     Replica(usize),
     /// The gateways of the site with this index.
     Site(usize),
+    /// The gateways that use the backup uplink of the site with this index.
+    SiteBackup(usize),
     /// The operator client.
     Operator,
 }
@@ -33,6 +36,8 @@ pub enum Node {
 /// Traffic in one direction between two nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WanStatistics {
+    /// Bytes that took capacity, whether or not they arrived.
+    pub sent_bytes: u64,
     /// Bytes written to the receiver.
     pub delivered_bytes: u64,
     /// Bytes that the sender wrote while the direction was blocked.
@@ -55,8 +60,9 @@ pub struct Wan {
 struct Site {
     location: Option<usize>,
     uplink: UplinkConfig,
-    outbound: Arc<Bottleneck>,
-    inbound: Arc<Bottleneck>,
+    /// Each for the first and the backup uplink.
+    outbound: [Arc<Bottleneck>; 2],
+    inbound: [Arc<Bottleneck>; 2],
 }
 
 impl Wan {
@@ -71,8 +77,8 @@ impl Wan {
             .map_err(io::Error::other)?;
         let create_site = |name: &str| {
             let site = network.get_site(name);
-            let [outbound, inbound] =
-                [(); 2].map(|()| Arc::new(Bottleneck::new(site.uplink.capacity_mbit_s)));
+            let [outbound, inbound] = [(); 2]
+                .map(|()| [(); 2].map(|()| Arc::new(Bottleneck::new(site.uplink.capacity_mbit_s))));
             Site {
                 location: site.location,
                 uplink: site.uplink,
@@ -100,10 +106,14 @@ impl Wan {
     /// Returns a loopback address at which `from` reaches `to`, which listens on `target`.
     pub fn add_proxy(&self, from: Node, to: Node, target: SocketAddr) -> io::Result<SocketAddr> {
         let _context = self.runtime.as_ref().map(Runtime::enter);
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        listener.set_nonblocking(true)?;
+        let (listener, socket) = bind_port()?;
         let address = listener.local_addr()?;
-        let listener = TcpListener::from_std(listener)?;
+        tokio::spawn(datagram_proxy::relay_datagrams(
+            socket,
+            target,
+            self.get_path(from, to),
+            self.get_path(to, from),
+        ));
         tokio::spawn(proxy::accept_connections(
             listener,
             target,
@@ -126,6 +136,28 @@ impl Wan {
         path.schedule_arrival(now.into(), byte_count).into()
     }
 
+    /// Like [`Self::schedule_arrival`], for a datagram. Returns `None` if it is lost.
+    pub fn schedule_datagram(
+        &self,
+        from: Node,
+        to: Node,
+        now: Instant,
+        byte_count: usize,
+    ) -> Option<Instant> {
+        let path = self.get_path(from, to);
+        path.schedule_datagram(now.into(), byte_count)
+            .map(Into::into)
+    }
+
+    /// Returns the node of the gateway with `index` in `site`.
+    pub fn get_gateway_node(&self, site: usize, index: usize) -> Node {
+        if self.sites[site].uplink.has_backup && index % 2 == 1 {
+            Node::SiteBackup(site)
+        } else {
+            Node::Site(site)
+        }
+    }
+
     /// Stops delivering what `from` sends to `to`. As in a real partition, connections stay open
     /// and neither end is notified.
     pub fn block(&self, from: Node, to: Node) {
@@ -145,6 +177,7 @@ impl Wan {
     pub fn get_statistics(&self, from: Node, to: Node) -> WanStatistics {
         let path = self.get_path(from, to);
         WanStatistics {
+            sent_bytes: path.sent_bytes.load(Ordering::Relaxed),
             delivered_bytes: path.delivered_bytes.load(Ordering::Relaxed),
             blocked_bytes: path.blocked_bytes.load(Ordering::Relaxed),
         }
@@ -166,11 +199,18 @@ impl Wan {
             one_way_delay: Duration::from_secs_f64(round_trip_ms / 2e3),
             jitter_ms: self.config.jitter_ms,
             loss_percent: self.config.loss_percent,
+            blocks_udp: false,
             bottlenecks: Vec::new(),
         };
-        let outbound = self.find_site(from).map(|site| (site, &site.outbound));
-        let inbound = self.find_site(to).map(|site| (site, &site.inbound));
+        let get_uplink_index = |node| usize::from(matches!(node, Node::SiteBackup(_)));
+        let outbound = self
+            .find_site(from)
+            .map(|site| (site, &site.outbound[get_uplink_index(from)]));
+        let inbound = self
+            .find_site(to)
+            .map(|site| (site, &site.inbound[get_uplink_index(to)]));
         for (site, bottleneck) in outbound.into_iter().chain(inbound) {
+            conditions.blocks_udp |= site.uplink.blocks_udp;
             conditions.jitter_ms += site.uplink.jitter_ms;
             conditions.loss_percent =
                 (conditions.loss_percent + site.uplink.loss_percent).min(100.0);
@@ -187,7 +227,7 @@ impl Wan {
                 .get(index)
                 .copied()
                 .unwrap_or(index),
-            Node::Site(index) => self
+            Node::Site(index) | Node::SiteBackup(index) => self
                 .find_site(node)
                 .and_then(|site| site.location)
                 .unwrap_or(index),
@@ -198,7 +238,7 @@ impl Wan {
 
     fn find_site(&self, node: Node) -> Option<&Site> {
         match node {
-            Node::Site(index) => self.sites.get(index),
+            Node::Site(index) | Node::SiteBackup(index) => self.sites.get(index),
             Node::Replica(_) | Node::Operator => None,
         }
     }
@@ -210,6 +250,23 @@ impl Drop for Wan {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+/// Binds a loopback port that is free for both TCP and UDP.
+fn bind_port() -> io::Result<(TcpListener, UdpSocket)> {
+    loop {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let socket = match std::net::UdpSocket::bind(listener.local_addr()?) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
+            result => result?,
+        };
+        listener.set_nonblocking(true)?;
+        socket.set_nonblocking(true)?;
+        return Ok((
+            TcpListener::from_std(listener)?,
+            UdpSocket::from_std(socket)?,
+        ));
     }
 }
 

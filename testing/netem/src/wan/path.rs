@@ -1,6 +1,6 @@
 //! The conditions of one direction between two nodes, shared by all their connections.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ use super::lock_mutex;
 /// TCP payload of one packet at a 1,500-byte MTU.
 const SEGMENT_BYTES: usize = 1448;
 
+/// The IPv4 and UDP headers. TCP is charged only for its payload.
+const DATAGRAM_HEADER_BYTES: usize = 28;
+
 /// A lost segment is resent by a tail loss probe, two round trips later.
 const RETRANSMISSION_ONE_WAY_DELAYS: u32 = 4;
 
@@ -22,6 +25,7 @@ pub(super) struct PathConditions {
     pub(super) one_way_delay: Duration,
     pub(super) jitter_ms: f64,
     pub(super) loss_percent: f64,
+    pub(super) blocks_udp: bool,
     pub(super) bottlenecks: Vec<Arc<Bottleneck>>,
 }
 
@@ -31,6 +35,7 @@ pub(super) struct Path {
     random: Mutex<ChaCha8Rng>,
     /// Number of partitions that block this direction.
     pub(super) block_count: watch::Sender<u32>,
+    pub(super) sent_bytes: AtomicU64,
     pub(super) delivered_bytes: AtomicU64,
     pub(super) blocked_bytes: AtomicU64,
 }
@@ -41,6 +46,7 @@ impl Path {
             conditions,
             random: Mutex::new(ChaCha8Rng::seed_from_u64(seed)),
             block_count: watch::Sender::new(0),
+            sent_bytes: AtomicU64::new(0),
             delivered_bytes: AtomicU64::new(0),
             blocked_bytes: AtomicU64::new(0),
         }
@@ -48,6 +54,29 @@ impl Path {
 
     /// Reserves capacity for `byte_count` bytes sent at `now`, and returns when they arrive.
     pub(super) fn schedule_arrival(&self, now: Instant, byte_count: usize) -> Instant {
+        let (arrival, is_lost) = self.transmit_bytes(now, byte_count);
+        arrival + self.conditions.one_way_delay * RETRANSMISSION_ONE_WAY_DELAYS * is_lost.into()
+    }
+
+    /// Like [`Self::schedule_arrival`], for a datagram. A lost one takes capacity too.
+    pub(super) fn schedule_datagram(&self, now: Instant, byte_count: usize) -> Option<Instant> {
+        let (arrival, is_lost) = self.transmit_bytes(now, byte_count + DATAGRAM_HEADER_BYTES);
+        if self.is_blocked() {
+            self.blocked_bytes
+                .fetch_add(byte_count as u64, Ordering::Relaxed);
+            return None;
+        }
+        (!is_lost && !self.conditions.blocks_udp).then_some(arrival)
+    }
+
+    pub(super) fn is_blocked(&self) -> bool {
+        *self.block_count.borrow() > 0
+    }
+
+    /// Returns the arrival time, and whether a packet is lost.
+    fn transmit_bytes(&self, now: Instant, byte_count: usize) -> (Instant, bool) {
+        self.sent_bytes
+            .fetch_add(byte_count as u64, Ordering::Relaxed);
         let conditions = &self.conditions;
         let mut arrival = now;
         for bottleneck in &conditions.bottlenecks {
@@ -56,12 +85,9 @@ impl Path {
         let mut random = lock_mutex(&self.random);
         arrival += conditions.one_way_delay
             + Duration::from_secs_f64(random.random::<f64>() * conditions.jitter_ms / 1e3);
-        if (0..byte_count.div_ceil(SEGMENT_BYTES))
-            .any(|_| random.random_bool(conditions.loss_percent / 100.0))
-        {
-            arrival += conditions.one_way_delay * RETRANSMISSION_ONE_WAY_DELAYS;
-        }
-        arrival
+        let is_lost = (0..byte_count.div_ceil(SEGMENT_BYTES))
+            .any(|_| random.random_bool(conditions.loss_percent / 100.0));
+        (arrival, is_lost)
     }
 
     /// Returns when `arrival` has passed and the path is not blocked.

@@ -80,7 +80,7 @@ async fn relay_stream(
         let mut buffer = vec![0; CHUNK_BYTES];
         loop {
             let length = reader.read(&mut buffer).await.unwrap_or(0);
-            if *path.block_count.borrow() > 0 {
+            if path.is_blocked() {
                 path.blocked_bytes
                     .fetch_add(length as u64, Ordering::Relaxed);
             }

@@ -81,7 +81,11 @@ pub async fn run_scenario(
     });
     let robots = robots.start_robots(&context, options, &*extension)?;
 
-    let (faults, last_acknowledged_at, mut output) = tokio::try_join!(
+    let ((), faults, last_acknowledged_at, mut output) = tokio::try_join!(
+        async {
+            servers::log_uplink_traffic(&context).await;
+            Ok(())
+        },
         run_faults(&context, &extension),
         async { Ok(context.operator.submit_decisions(clock).await) },
         async { Ok(observe_servers(&world, clock, list_servers(&context.cluster)).await) },

@@ -10,9 +10,10 @@ use qlease_netem::{Node as WanNode, Wan};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::Extension;
+use super::{Extension, RunContext};
 use crate::error::SimError;
 use crate::operator::enrol_fleet;
+use crate::time::RunTime;
 use crate::world::World;
 
 /// Allows hundreds of gateways to load their sites on a busy machine.
@@ -65,6 +66,31 @@ pub(super) async fn start_servers(
     Ok((cluster, wan, client))
 }
 
+/// Logs the mean rate at which the replicas send to each site in the measured time.
+pub(super) async fn log_uplink_traffic(context: &RunContext) {
+    let (Some(wan), scenario) = (&context.wan, context.world.get_scenario()) else {
+        return;
+    };
+    let sum_bytes = |site| -> u64 {
+        let replicas = (0..scenario.cluster.replica_count.into()).map(WanNode::Replica);
+        replicas
+            .flat_map(|from| {
+                [WanNode::Site(site), WanNode::SiteBackup(site)]
+                    .map(|to| wan.get_statistics(from, to).sent_bytes)
+            })
+            .sum()
+    };
+    context.clock.sleep_until(RunTime(0)).await;
+    let initial_bytes = Vec::from_iter((0..scenario.sites.len()).map(sum_bytes));
+    let end_time = context.world.get_end_time();
+    context.clock.sleep_until(end_time).await;
+    for (index, site) in scenario.sites.iter().enumerate() {
+        let kbit_s =
+            (sum_bytes(index) - initial_bytes[index]) as f64 * 8e-3 / end_time.as_seconds();
+        tracing::info!(site = %site.name, kbit_s = kbit_s.round(), "uplink traffic");
+    }
+}
+
 /// Describes the servers that have ended by themselves since the last call.
 pub(super) fn list_server_failures(cluster: &LocalCluster) -> impl Iterator<Item = SimError> {
     cluster
@@ -103,7 +129,7 @@ fn insert_proxies(
             let source = match node {
                 Node::Replica(index) if index == replica => continue,
                 Node::Replica(index) => WanNode::Replica(index.into()),
-                Node::Gateway { site, .. } => WanNode::Site(site),
+                Node::Gateway { site, index } => wan.get_gateway_node(site, index),
             };
             cluster.set_route(node, replica, add_proxy(source)?);
         }

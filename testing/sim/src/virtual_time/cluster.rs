@@ -38,6 +38,7 @@ struct Machine {
     timeout: RunTime,
     /// What has arrived during a pause.
     inputs: VecDeque<Input>,
+    suspended_replicas: Vec<Endpoint>,
 }
 
 /// From least to most active.
@@ -65,6 +66,7 @@ impl Cluster {
                 state: State::Killed,
                 timeout: RunTime::MAX,
                 inputs: VecDeque::new(),
+                suspended_replicas: Vec::new(),
             };
             machines.insert(endpoint, machine);
         }
@@ -130,6 +132,14 @@ impl Cluster {
                 for (receiver, frame) in step.frames {
                     self.network.send_frame(self.now, endpoint, receiver, frame);
                 }
+                for (receiver, datagram) in step.feed_datagrams {
+                    self.network
+                        .send_datagram(self.now, endpoint, receiver, datagram);
+                }
+                if machine.suspended_replicas != step.suspended_replicas {
+                    machine.suspended_replicas = step.suspended_replicas;
+                    self.update_connections();
+                }
             }
         }
         Ok(())
@@ -186,10 +196,14 @@ impl Cluster {
                 .chain([Endpoint::Operator])
                 .filter(|&client| client > replica)
             {
+                let is_suspended = self
+                    .machines
+                    .get(&client)
+                    .is_some_and(|machine| machine.suspended_replicas.contains(&replica));
                 self.network.set_connected(
                     self.now,
                     [replica, client],
-                    is_alive(replica) && is_alive(client),
+                    is_alive(replica) && is_alive(client) && !is_suspended,
                 );
             }
         }

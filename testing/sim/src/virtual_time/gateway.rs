@@ -50,10 +50,10 @@ impl Server for VirtualGateway {
             Input::Connection(Endpoint::Replica(index), event) => match event {
                 Event::Connected => core.handle_connected(ReplicaId(index)),
                 Event::Disconnected => core.handle_disconnected(ReplicaId(index)),
-                Event::Frame(frame) => {
-                    // Byzantine replicas cause both kinds of error.
-                    let _ = codec::decode(&frame, frame.len())
-                        .map(|message| core.handle_feed_message(now, ReplicaId(index), message));
+                // Byzantine replicas cause errors.
+                Event::Frame(frame) => drop(core.handle_feed_frame(now, ReplicaId(index), &frame)),
+                Event::Datagram(datagram) => {
+                    drop(core.handle_feed_datagram(now, ReplicaId(index), &datagram))
                 }
             },
             Input::Connection(..) => {}
@@ -66,6 +66,16 @@ impl Server for VirtualGateway {
             step.frames
                 .push((Endpoint::Replica(replica.0), codec::encode(&request).into()));
         }
+        while let Some((replica, datagram)) = core.poll_feed_datagram() {
+            step.feed_datagrams
+                .push((Endpoint::Replica(replica.0), datagram));
+        }
+        let suspended = self
+            .bundle
+            .iter_replica_ids()
+            .filter(|&replica| core.is_feed_suspended(replica));
+        step.suspended_replicas
+            .extend(suspended.map(|replica| Endpoint::Replica(replica.0)));
         for (destination, payload) in outbox.iter_datagrams() {
             step.datagrams.push(Datagram {
                 source: self.address,

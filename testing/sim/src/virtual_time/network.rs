@@ -1,4 +1,4 @@
-//! Ordered connections to the replicas, with the delays of the emulated wide-area network.
+//! Ordered connections and datagrams to the replicas, with the delays of the emulated wide-area network.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,10 +25,10 @@ impl Endpoint {
         Digest::compute("simulated gateway key", &format!("{self:?}"))
     }
 
-    fn to_node(self) -> Node {
+    fn to_node(self, wan: &Wan) -> Node {
         match self {
             Self::Replica(index) => Node::Replica(index.into()),
-            Self::Gateway { site, .. } => Node::Site(site),
+            Self::Gateway { site, index } => wan.get_gateway_node(site, index),
             Self::Operator => Node::Operator,
         }
     }
@@ -38,6 +38,7 @@ pub(super) enum Event {
     Connected,
     Disconnected,
     Frame(Bytes),
+    Datagram(Vec<u8>),
 }
 
 pub(super) struct Delivery {
@@ -102,13 +103,36 @@ impl Network {
             return;
         };
         let sent_at = self.origin.0 + now.duration_since(self.origin.1);
-        let delay =
-            self.wan
-                .schedule_arrival(sender.to_node(), receiver.to_node(), sent_at, frame.len())
-                - sent_at;
+        let delay = self.wan.schedule_arrival(
+            sender.to_node(&self.wan),
+            receiver.to_node(&self.wan),
+            sent_at,
+            frame.len(),
+        ) - sent_at;
         let arrival = (now + delay).max(*latest_arrival);
         *latest_arrival = arrival;
         self.schedule_event(arrival, (sender, receiver), Event::Frame(frame));
+    }
+
+    pub(super) fn send_datagram(
+        &mut self,
+        now: RunTime,
+        sender: Endpoint,
+        receiver: Endpoint,
+        datagram: Vec<u8>,
+    ) {
+        let sent_at = self.origin.0 + now.duration_since(self.origin.1);
+        let [from, to] = [sender, receiver].map(|endpoint| endpoint.to_node(&self.wan));
+        if let Some(arrival) = self
+            .wan
+            .schedule_datagram(from, to, sent_at, datagram.len())
+        {
+            self.schedule_event(
+                now + (arrival - sent_at),
+                (sender, receiver),
+                Event::Datagram(datagram),
+            );
+        }
     }
 
     pub(super) fn poll_timeout(&self) -> RunTime {

@@ -9,7 +9,7 @@ use qlease_registry::Genesis;
 use qlease_replica::keys::MemoryKeyStore;
 use qlease_replica::storage::MemoryStorage;
 use qlease_replica::{
-    AttestationSchedule, ClientId, ConnectionId, LinkId, Replica, ReplicaOptions,
+    AttestationSchedule, ClientId, ConnectionId, DatagramFeeds, LinkId, Replica, ReplicaOptions,
     initialize_storage,
 };
 
@@ -49,6 +49,7 @@ pub(super) struct VirtualReplica {
     storage: MemoryStorage,
     key_store: MemoryKeyStore,
     core: Option<Replica>,
+    datagram_feeds: DatagramFeeds,
     hook: Option<Box<dyn ReplicaHook>>,
     links: BTreeMap<Endpoint, LinkId>,
     connection_count: u64,
@@ -75,6 +76,7 @@ impl VirtualReplica {
             storage,
             key_store: MemoryKeyStore::new(secrets.attestation_key),
             core: None,
+            datagram_feeds: DatagramFeeds::new([0; 32]),
             hook,
             links: BTreeMap::new(),
             connection_count: 0,
@@ -102,6 +104,7 @@ impl Server for VirtualReplica {
         if let Input::Start { seed } = input {
             self.links.clear();
             self.options.seed = seed;
+            self.datagram_feeds = DatagramFeeds::new(seed);
             let (storage, key_store) = (self.storage.clone(), self.key_store.clone());
             self.core = Some(Replica::new(
                 clocks,
@@ -119,10 +122,20 @@ impl Server for VirtualReplica {
             }
             Input::Connection(peer, Event::Disconnected) => {
                 if let Some(link) = self.links.remove(&peer) {
+                    self.datagram_feeds.remove_link(link);
                     core.handle_disconnected(clocks, link)?;
                 }
             }
+            Input::Connection(peer, Event::Datagram(datagram)) => {
+                // Virtual datagrams are routed by endpoint, so any address serves.
+                let answer = self
+                    .datagram_feeds
+                    .answer_probe(([127, 0, 0, 1], 0).into(), &datagram);
+                step.feed_datagrams
+                    .extend(answer.map(|answer| (peer, answer)));
+            }
             Input::Connection(peer, Event::Frame(frame)) => {
+                self.datagram_feeds.handle_frame(self.links[&peer], &frame);
                 core.handle_frame(clocks, self.links[&peer], &frame)?;
                 inbound = Some((self.links[&peer], frame));
             }
@@ -138,8 +151,18 @@ impl Server for VirtualReplica {
         }
         step.request_timeout(core.poll_timeout());
         for (link, frame) in outbound {
-            let receiver = self.links.iter().find(|(_, other)| **other == link);
-            step.frames.extend(receiver.map(|(&peer, _)| (peer, frame)));
+            let Some((&peer, _)) = self.links.iter().find(|(_, other)| **other == link) else {
+                continue;
+            };
+            match self
+                .datagram_feeds
+                .convert_frame(clocks.monotonic, link, &frame)
+            {
+                Some((_, datagrams)) => step
+                    .feed_datagrams
+                    .extend(datagrams.into_iter().map(|datagram| (peer, datagram))),
+                None => step.frames.push((peer, frame)),
+            }
         }
         Ok(())
     }

@@ -24,6 +24,9 @@ pub(super) struct Step {
     pub(super) clocks: ClockReading,
     pub(super) frames: Vec<(Endpoint, Bytes)>,
     pub(super) datagrams: Vec<Datagram>,
+    pub(super) feed_datagrams: Vec<(Endpoint, Vec<u8>)>,
+    /// The replicas to which the server keeps no connection.
+    pub(super) suspended_replicas: Vec<Endpoint>,
     /// When the server needs its next [`Input::Timeout`].
     pub(super) timeout: RunTime,
 }
@@ -39,6 +42,8 @@ impl Step {
             },
             frames: Vec::new(),
             datagrams: Vec::new(),
+            feed_datagrams: Vec::new(),
+            suspended_replicas: Vec::new(),
             timeout: RunTime::MAX,
         }
     }

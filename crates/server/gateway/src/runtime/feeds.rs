@@ -1,20 +1,19 @@
 //! The task that connects the subscriber to the replicas and to the catalog.
 
-use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
-use qlease_core::codec::{self, DecodeError};
-use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage};
-use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, ReplicaId, TimeNonce};
-use qlease_net::{Endpoint, Identity, Link, LinkConfig, LinkEvent, NetError, Protocol, ServerKey};
-use tokio::sync::{mpsc, watch};
+use qlease_net::{Endpoint, Identity, Protocol, ServerKey};
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
 
 use super::Shared;
+use super::feed_link::{FeedEvent, FeedLink};
 use super::worker::WorkerHandle;
+use crate::FeedError;
 use crate::catalog::Publication;
 use crate::subscriber::Subscriber;
 
@@ -22,40 +21,21 @@ use crate::subscriber::Subscriber;
 /// waits behind at most this many messages of a flooding replica.
 const EVENT_COUNT_MAX: usize = 8;
 
-/// The capacity in bytes of the queue of requests to one replica: several hundred requests.
-const REQUEST_QUEUE_SIZE: usize = 64 << 10;
-
-/// A larger frame is decoded on another thread, so that it delays only its own feed.
-const INLINE_DECODE_SIZE_MAX: usize = 64 << 10;
-
-/// Limits the processing of one replica's messages to one part in this many of the time. A correct
-/// replica needs under 1%, while one false chain extension can cost 4,096 hashes.
-const PROCESSING_COST_FACTOR: u32 = 10;
-
-/// The burst allowance of one replica: 0.5 s of processing.
-const PROCESSING_CAPACITY: Duration = Duration::from_secs(5);
-
-/// The most time charged for one message, so that a pause of the gateway throttles no replica.
-const PROCESSING_DURATION_MAX: Duration = Duration::from_millis(50);
-
 /// The shortest interval between warnings about one replica's messages.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-enum FeedEvent {
-    Connected,
-    Message(Result<FeedMessage, DecodeError>),
-    Disconnected(NetError),
-}
-
-struct ReplicaLink {
-    link: Link,
-    budget: watch::Sender<TokenBucket>,
+struct ReplicaFeed {
+    endpoint: Endpoint,
+    /// `None` while the feed is suspended.
+    link: Option<FeedLink>,
+    socket: Option<Arc<UdpSocket>>,
     next_warning_time: MonotonicTime,
 }
 
 struct FeedDriver {
     subscriber: Subscriber,
-    replicas: Vec<ReplicaLink>,
+    replicas: Vec<ReplicaFeed>,
+    event_sender: mpsc::Sender<(ReplicaId, FeedEvent)>,
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
 }
@@ -69,12 +49,16 @@ pub(super) async fn run_feeds(
     mut nonces: mpsc::Receiver<TimeNonce>,
 ) -> std::io::Result<()> {
     let (event_sender, mut events) = mpsc::channel(EVENT_COUNT_MAX);
-    let replicas = (0..)
-        .zip(endpoints)
-        .map(|(index, endpoint)| spawn_link(ReplicaId(index), endpoint, event_sender.clone()));
+    let replicas = endpoints.into_iter().map(|endpoint| ReplicaFeed {
+        endpoint,
+        link: None,
+        socket: None,
+        next_warning_time: MonotonicTime::ZERO,
+    });
     let mut driver = FeedDriver {
         subscriber,
         replicas: replicas.collect(),
+        event_sender,
         shared,
         workers,
     };
@@ -96,45 +80,71 @@ pub(super) async fn run_feeds(
 
 impl FeedDriver {
     fn handle_event(&mut self, now: MonotonicTime, replica: ReplicaId, event: FeedEvent) {
-        match event {
-            FeedEvent::Message(Ok(message)) => {
-                if let Err(error) = self.subscriber.handle_message(now, replica, message) {
-                    self.report_error(now, error.get_faulty_replica().unwrap_or(replica), &error);
-                }
+        let feed = &mut self.replicas[usize::from(replica.0)];
+        let Some(link) = &feed.link else {
+            return;
+        };
+        let result = match event {
+            FeedEvent::Frame(size, message) => {
+                self.subscriber.handle_frame(now, replica, size, message)
             }
-            FeedEvent::Message(Err(error)) => self.report_error(now, replica, &error),
-            FeedEvent::Connected => {
+            FeedEvent::Datagram(datagram) => {
+                self.subscriber.handle_datagram(now, replica, &datagram)
+            }
+            FeedEvent::Connected(socket) => {
                 tracing::info!(%replica, "connected to replica");
+                feed.socket = socket;
                 self.shared.metrics.record_connection_state(replica, true);
                 self.subscriber.handle_connected(replica);
+                Ok(())
             }
             FeedEvent::Disconnected(error) => {
                 tracing::warn!(%replica, %error, "no connection to replica");
                 self.shared.metrics.record_connection_state(replica, false);
                 self.subscriber.handle_disconnected(replica);
+                Ok(())
             }
+        };
+        link.charge_processing(now);
+        if let Err(error) = result {
+            self.report_error(now, error.get_faulty_replica().unwrap_or(replica), &error);
         }
-        let duration = read_monotonic_time().saturating_duration_since(now);
-        let cost = PROCESSING_COST_FACTOR * duration.min(PROCESSING_DURATION_MAX);
-        self.replicas[usize::from(replica.0)]
-            .budget
-            .send_modify(|budget| budget.charge_cost(now, cost));
     }
 
-    fn report_error(&mut self, now: MonotonicTime, replica: ReplicaId, error: &dyn Display) {
+    fn report_error(&mut self, now: MonotonicTime, replica: ReplicaId, error: &FeedError) {
         self.shared.metrics.record_feed_error(replica);
         let next_warning_time = &mut self.replicas[usize::from(replica.0)].next_warning_time;
-        if now >= *next_warning_time {
+        if now >= *next_warning_time || matches!(error, FeedError::BudgetExceeded(_)) {
             *next_warning_time = now + WARNING_INTERVAL;
             tracing::warn!(%replica, %error, "rejected a feed message");
         }
     }
 
+    /// Closes the link of each suspended feed, and opens the others.
+    fn update_links(&mut self) {
+        for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.replicas) {
+            if !self.subscriber.is_suspended(replica) {
+                feed.link.get_or_insert_with(|| {
+                    FeedLink::spawn(replica, feed.endpoint.clone(), self.event_sender.clone())
+                });
+            } else if feed.link.take().is_some() {
+                feed.socket = None;
+                self.shared.metrics.record_connection_state(replica, false);
+            }
+        }
+    }
+
     fn flush_outputs(&mut self, now: MonotonicTime) {
+        self.update_links();
+        while let Some((replica, probe)) = self.subscriber.poll_datagram() {
+            if let Some(socket) = &self.replicas[usize::from(replica.0)].socket {
+                // The subscriber repeats a lost probe.
+                let _ = socket.try_send(&probe);
+            }
+        }
         while let Some((replica, request)) = self.subscriber.poll_request() {
-            if let Some(replica) = self.replicas.get(usize::from(replica.0)) {
-                // A failure closes the connection, and the next one starts with a subscription.
-                let _ = replica.link.try_send(codec::encode(&request).into());
+            if let Some(link) = &self.replicas[usize::from(replica.0)].link {
+                link.send_request(&request);
             }
         }
         let mut publications = std::iter::from_fn(|| self.subscriber.poll_publication()).peekable();
@@ -165,55 +175,5 @@ pub(super) fn create_endpoint(address: &HostAddress, identity: &Identity) -> End
         // server cannot pass the gateway's proof on, because that covers the whole handshake.
         server_key: ServerKey::Unverified,
         identity: Some(identity.clone()),
-    }
-}
-
-fn spawn_link(
-    replica: ReplicaId,
-    endpoint: Endpoint,
-    events: mpsc::Sender<(ReplicaId, FeedEvent)>,
-) -> ReplicaLink {
-    let config = LinkConfig {
-        endpoint,
-        max_frame_bytes: FEED_MESSAGE_SIZE_MAX,
-        max_queue_bytes: REQUEST_QUEUE_SIZE,
-    };
-    let (link_sender, link_events) = mpsc::channel(1);
-    let budget = watch::Sender::default();
-    tokio::spawn(decode_frames(link_events, budget.subscribe(), events));
-    ReplicaLink {
-        link: Link::spawn(config, replica, link_sender),
-        budget,
-        next_warning_time: MonotonicTime::ZERO,
-    }
-}
-
-/// Converts the events of one link, within its `budget`, until either channel closes.
-async fn decode_frames(
-    mut link_events: mpsc::Receiver<(ReplicaId, LinkEvent)>,
-    budget: watch::Receiver<TokenBucket>,
-    events: mpsc::Sender<(ReplicaId, FeedEvent)>,
-) -> Option<()> {
-    loop {
-        let (replica, event) = link_events.recv().await?;
-        let ready_time = budget.borrow().get_ready_time(PROCESSING_CAPACITY);
-        let delay = ready_time.saturating_duration_since(read_monotonic_time());
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
-        let event = match event {
-            LinkEvent::Connected { .. } => FeedEvent::Connected,
-            LinkEvent::Disconnected(error) => FeedEvent::Disconnected(error),
-            LinkEvent::Frame(frame) => {
-                let is_small = frame.len() <= INLINE_DECODE_SIZE_MAX;
-                let decode = move || codec::decode(&frame, FEED_MESSAGE_SIZE_MAX);
-                FeedEvent::Message(if is_small {
-                    decode()
-                } else {
-                    tokio::task::spawn_blocking(decode).await.ok()?
-                })
-            }
-        };
-        events.send((replica, event)).await.ok()?;
     }
 }

@@ -1,6 +1,7 @@
 //! The gateway process: UDP threads for robots, and Tokio tasks for replicas and operators.
 
 mod directory;
+mod feed_link;
 mod feeds;
 mod metrics;
 mod operator_keys;
@@ -196,7 +197,7 @@ impl Server {
             .iter()
             .map(|address| feeds::create_endpoint(address, &identity));
         tasks.spawn(feeds::run_feeds(
-            Subscriber::new(site, bundle),
+            Subscriber::new(site, bundle, seed),
             endpoints.collect(),
             shared.clone(),
             workers,

@@ -4,6 +4,7 @@ use qlease_clock::read_monotonic_time;
 use qlease_config::GatewayConfig;
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage};
+use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ReplicaId, SiteId};
 use qlease_net::{NetError, connect};
 
@@ -32,7 +33,11 @@ pub async fn probe_feed(config: &GatewayConfig, replica: ReplicaId) -> Result<()
     bundle.get_replica_keys(replica).map_err(FeedError::from)?;
     let endpoint = create_endpoint(&config.replica_addresses[usize::from(replica.0)], &identity);
     let (mut reader, mut writer) = connect(&endpoint).await?.split(FEED_MESSAGE_SIZE_MAX);
-    let mut subscriber = Subscriber::new(SiteId::from_name(&config.site), bundle);
+    let mut subscriber = Subscriber::new(
+        SiteId::from_name(&config.site),
+        bundle,
+        generate_random_bytes(),
+    );
     subscriber.handle_connected(replica);
     loop {
         while let Some((_, request)) = subscriber.poll_request() {

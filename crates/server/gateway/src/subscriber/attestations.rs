@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use qlease_core::feed::datagram::ChainTag;
 use qlease_core::radio::AttestationTag;
 use qlease_core::{
     Attestation, ChainExtension, Digest, MonotonicTime, TrustBundle, VerifiedAttestation,
@@ -71,10 +72,11 @@ impl AttestationLog {
         Ok(())
     }
 
-    /// Extends the latest attestation, and returns the hash of its header.
+    /// Extends the attestation of `chain`, or else the latest, and returns the hash of its header.
     pub(super) fn apply_extension(
         &mut self,
         now: MonotonicTime,
+        chain: Option<ChainTag>,
         extension: ChainExtension,
     ) -> Result<Digest, FeedError> {
         let Entry {
@@ -82,7 +84,10 @@ impl AttestationLog {
             candidate,
         } = self
             .entries
-            .back_mut()
+            .iter_mut()
+            .rfind(|entry| {
+                chain.is_none() || chain == ChainTag::from_attestation(&entry.candidate.attestation)
+            })
             .ok_or(FeedError::UnexpectedExtension)?;
         verified.apply_extension(extension)?;
         if verified.get_expiry() > candidate.expiry {

@@ -4,8 +4,11 @@
 //! epoch changes carry signatures, and grants must hash to a header that a quorum attests.
 
 mod attestations;
+mod budget;
+mod datagrams;
 mod site_sync;
 mod time_batcher;
+mod transport;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +22,8 @@ use qlease_core::{
 };
 
 use self::attestations::AttestationLog;
+use self::budget::Budgets;
+use self::datagrams::DatagramPath;
 use self::site_sync::SiteSync;
 use self::time_batcher::TimeBatcher;
 use crate::catalog::Publication;
@@ -63,6 +68,10 @@ pub enum FeedError {
     UnknownSite,
     #[error(transparent)]
     Refused(#[from] FeedRefusal),
+    #[error(transparent)]
+    Decode(#[from] codec::DecodeError),
+    #[error("replica sends far more than the others; its feed is suspended for up to {0:?}")]
+    BudgetExceeded(Duration),
 }
 
 impl FeedError {
@@ -85,6 +94,16 @@ struct Feed {
     history_epoch: Epoch,
     unanswered_count: u8,
     next_resubscribe_time: MonotonicTime,
+    path: DatagramPath,
+    /// Whether the last chain value in a datagram belongs to no known attestation.
+    is_chain_unknown: bool,
+    /// Whether an update or a subscription has come since the last attestation.
+    is_attestation_expected: bool,
+    /// Fragments since the last restored frame.
+    fragment_count: usize,
+    requested_snapshot_count: u32,
+    /// The newest epoch that the replica has sent a change to.
+    received_epoch: Epoch,
 }
 
 #[derive(Debug)]
@@ -95,16 +114,23 @@ pub(crate) struct Subscriber {
     feeds: [Feed; REPLICA_COUNT_MAX],
     site_sync: SiteSync,
     time_batcher: TimeBatcher,
+    budgets: Budgets,
+    /// Secret. It advances with each token.
+    token_seed: Digest,
+    probes: VecDeque<(ReplicaId, Vec<u8>)>,
     requests: VecDeque<(ReplicaId, FeedRequest)>,
     publications: VecDeque<Publication>,
 }
 
 impl Subscriber {
-    pub(crate) fn new(site: SiteId, bundle: TrustBundle) -> Self {
+    pub(crate) fn new(site: SiteId, bundle: TrustBundle, seed: [u8; 32]) -> Self {
         let history_epoch = Epoch(bundle.epoch.0.saturating_sub(EARLIER_EPOCH_COUNT_MAX));
         Self {
             site,
             configured_epoch: bundle.epoch,
+            budgets: Budgets::new(bundle.get_fault_count_max()),
+            token_seed: Digest(seed),
+            probes: VecDeque::new(),
             bundle,
             feeds: std::array::from_fn(|_| Feed {
                 history_epoch,
@@ -118,8 +144,12 @@ impl Subscriber {
     }
 
     pub(crate) fn handle_connected(&mut self, replica: ReplicaId) {
-        if let Some(feed) = self.feeds.get_mut(usize::from(replica.0)) {
+        if let Some(feed) = self.feeds.get_mut(usize::from(replica.0))
+            && !self.budgets.is_suspended(replica)
+        {
             (feed.is_connected, feed.unanswered_count) = (true, 0);
+            self.token_seed = Digest::compute("qlease/feed-token", &self.token_seed);
+            feed.path = DatagramPath::new(self.token_seed.get_prefix());
             self.send_subscription(replica);
             if let Some(nonce_root) = self.time_batcher.get_open_root() {
                 self.requests
@@ -131,6 +161,7 @@ impl Subscriber {
     pub(crate) fn handle_disconnected(&mut self, replica: ReplicaId) {
         if let Some(feed) = self.feeds.get_mut(usize::from(replica.0)) {
             feed.is_connected = false;
+            feed.path = DatagramPath::default();
         }
     }
 
@@ -160,7 +191,7 @@ impl Subscriber {
             }
             FeedMessage::Extension(_) if feed.is_attestation_discarded => return Ok(()),
             FeedMessage::Extension(extension) => {
-                let result = feed.attestations.apply_extension(now, extension);
+                let result = feed.attestations.apply_extension(now, None, extension);
                 result.inspect_err(|_| self.repair_feed(now, replica))?
             }
             FeedMessage::Update(update) => {
@@ -183,6 +214,10 @@ impl Subscriber {
             FeedMessage::UnknownSite => return Err(FeedError::UnknownSite),
             FeedMessage::Refused(refusal) => return Err(refusal.into()),
         };
+        self.handle_attested_header(attested_hash)
+    }
+
+    fn handle_attested_header(&mut self, attested_hash: Digest) -> Result<(), FeedError> {
         if attested_hash == self.site_sync.get_header_hash() {
             self.publish_attestations();
             return Ok(());
@@ -199,14 +234,17 @@ impl Subscriber {
     }
 
     pub(crate) fn handle_timeout(&mut self, now: MonotonicTime) {
+        self.handle_transport_timeout(now);
         let snapshot_source = self
             .site_sync
             .choose_snapshot_source(now, |replica, header_hash| {
                 let feed = &self.feeds[usize::from(replica.0)];
                 feed.is_connected && feed.attestations.find_candidate(header_hash).is_some()
             });
-        self.requests
-            .extend(snapshot_source.map(|replica| (replica, FeedRequest::GetSnapshot)));
+        if let Some(replica) = snapshot_source {
+            self.feeds[usize::from(replica.0)].requested_snapshot_count += 1;
+            self.requests.push_back((replica, FeedRequest::GetSnapshot));
+        }
 
         let Some(nonce_root) = self.time_batcher.close_batch(now) else {
             return;
@@ -224,6 +262,7 @@ impl Subscriber {
         [
             self.site_sync.poll_timeout(),
             self.time_batcher.poll_timeout(),
+            self.poll_transport_timeout(),
         ]
         .into_iter()
         .flatten()
@@ -332,7 +371,8 @@ impl Subscriber {
     }
 
     fn send_subscription(&mut self, replica: ReplicaId) {
-        let feed = &self.feeds[usize::from(replica.0)];
+        let feed = &mut self.feeds[usize::from(replica.0)];
+        feed.is_attestation_expected = true;
         let epoch = if feed.history_epoch < self.configured_epoch {
             feed.history_epoch
         } else {

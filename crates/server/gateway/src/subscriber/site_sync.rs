@@ -84,6 +84,12 @@ impl SiteSync {
         self.header_hash
     }
 
+    /// Returns whether `header_hash` is that of the current version or of a queued update.
+    pub(super) fn contains_header(&self, header_hash: Digest) -> bool {
+        let mut updates = self.sources.iter().flat_map(|source| &source.updates);
+        header_hash == self.header_hash || updates.any(|(hash, _)| *hash == header_hash)
+    }
+
     pub(super) fn insert_certified_hash(&mut self, header_hash: Digest) {
         if !self.certified_hashes.contains(&header_hash) {
             if self.certified_hashes.len() == CERTIFIED_HASH_COUNT_MAX {

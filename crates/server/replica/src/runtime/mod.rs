@@ -3,6 +3,7 @@
 mod admission;
 mod environment;
 mod epoch_fetch;
+mod feed_socket;
 mod network;
 mod quota;
 mod router;
@@ -23,6 +24,7 @@ use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 pub use self::environment::{Environment, SystemEnvironment};
+use self::feed_socket::FeedSocket;
 use self::network::{Dispatcher, Network};
 pub use self::router::Router;
 use self::startup::load_startup_files;
@@ -81,9 +83,11 @@ pub async fn run_until(
     key_store.finish_erasure()?;
     let identity = Identity::new(&options.identity_key)?;
     let listener = Listener::bind(config.listen_address, &identity).await?;
+    let feed_socket = FeedSocket::bind(listener.get_local_address(), options.seed).await
+.inspect_err(|error| tracing::warn!(%error, "cannot bind listen_address for UDP; feeds use only TCP"));
     let context = Context {
         environment,
-        router: Router::default(),
+        router: Router::new(feed_socket.ok()),
         gateway_keys: watch::Sender::default(),
         metrics: Arc::default(),
         stop: CancellationToken::new(),
@@ -120,6 +124,7 @@ pub async fn run_until(
     tokio::select! {
         () = network.fetch_missed_epochs(bundle.clone()) => {}
         () = network.serve_connections(listener, bundle) => {}
+        () = context.router.answer_probes() => {}
         () = context.stop.cancelled() => {}
         () = shutdown => {}
     }

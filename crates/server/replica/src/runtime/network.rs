@@ -323,6 +323,7 @@ impl Dispatcher {
             .filter_inbound(link, reader.read_frame().await?)
         {
             let inputs = Inputs::from_frame(link, &frame)?;
+            self.context.router.handle_frame(link, &frame);
             let is_expensive = inputs
                 .ledger
                 .as_ref()

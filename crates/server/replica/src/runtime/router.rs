@@ -6,6 +6,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 use bytes::Bytes;
 use qlease_net::{FrameSender, Link, SendError};
 
+use super::feed_socket::FeedSocket;
 use super::send_budget::SendBudget;
 use crate::LinkId;
 
@@ -18,20 +19,38 @@ pub(super) enum Route {
 
 /// The open connections of a replica. Clones share them, and work from any thread.
 #[derive(Clone, Debug, Default)]
-pub struct Router(Arc<RwLock<HashMap<LinkId, Route>>>);
+pub struct Router {
+    routes: Arc<RwLock<HashMap<LinkId, Route>>>,
+    feed_socket: Option<Arc<FeedSocket>>,
+}
 
 impl Router {
+    pub(super) fn new(feed_socket: Option<FeedSocket>) -> Self {
+        Self {
+            routes: Arc::default(),
+            feed_socket: feed_socket.map(Arc::new),
+        }
+    }
+
     /// Queues `frame` without waiting and without any filter. The frame is dropped if `link` is not
     /// connected. If its queue is full, the connection is closed.
     pub fn send_frame(&self, link: LinkId, frame: Bytes) {
         let result = match self
-            .0
+            .routes
             .read()
             .unwrap_or_else(PoisonError::into_inner)
             .get(&link)
         {
             Some(Route::Outgoing(sender)) => sender.try_send(frame),
             Some(Route::Accepted(sender, _)) if sender.is_closed() => Err(SendError::Closed),
+            Some(Route::Accepted(..))
+                if self
+                    .feed_socket
+                    .as_ref()
+                    .is_some_and(|socket| socket.try_send_frame(link, &frame)) =>
+            {
+                Ok(())
+            }
             Some(Route::Accepted(sender, budget)) => match budget.charge_frame(frame) {
                 Some(frame) => sender.try_send(frame),
                 None => {
@@ -46,8 +65,23 @@ impl Router {
         }
     }
 
+    /// Never completes.
+    pub(super) async fn answer_probes(&self) {
+        match &self.feed_socket {
+            Some(socket) => socket.answer_probes().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Applies a received `frame` if it sets a gateway's datagram route.
+    pub(super) fn handle_frame(&self, link: LinkId, frame: &[u8]) {
+        if let Some(socket) = &self.feed_socket {
+            socket.lock_feeds().handle_frame(link, frame);
+        }
+    }
+
     pub(super) fn add_route(&self, link: LinkId, route: Route) {
-        self.0
+        self.routes
             .write()
             .unwrap_or_else(PoisonError::into_inner)
             .insert(link, route);
@@ -57,17 +91,20 @@ impl Router {
     /// and reads slowly would keep a socket that no connection limit counts.
     pub(super) fn remove_route(&self, link: LinkId) {
         let route = self
-            .0
+            .routes
             .write()
             .unwrap_or_else(PoisonError::into_inner)
             .remove(&link);
+        if let Some(socket) = &self.feed_socket {
+            socket.lock_feeds().remove_link(link);
+        }
         if let Some(Route::Accepted(sender, _)) = route {
             sender.close();
         }
     }
 
     pub(super) fn remove_all_routes(&self) {
-        self.0
+        self.routes
             .write()
             .unwrap_or_else(PoisonError::into_inner)
             .clear();

@@ -1,0 +1,155 @@
+//! The connection and the UDP socket of one replica's feed.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use qlease_clock::read_monotonic_time;
+use qlease_core::codec::{self, DecodeError};
+use qlease_core::feed::datagram::FEED_DATAGRAM_SIZE_MAX;
+use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
+use qlease_core::rate_limit::TokenBucket;
+use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError};
+use tokio::net::UdpSocket;
+use tokio::sync::{mpsc, watch};
+
+/// The capacity in bytes of the queue of requests to one replica: several hundred requests.
+const REQUEST_QUEUE_SIZE: usize = 64 << 10;
+
+/// A larger frame is decoded on another thread, so that it delays only its own feed.
+const INLINE_DECODE_SIZE_MAX: usize = 64 << 10;
+
+/// Limits the processing of one replica's messages to one part in this many of the time. A correct
+/// replica needs under 1%, while one false chain extension can cost 4,096 hashes.
+const PROCESSING_COST_FACTOR: u32 = 10;
+
+/// The burst allowance of one replica: 0.5 s of processing.
+const PROCESSING_CAPACITY: Duration = Duration::from_secs(5);
+
+/// The most time charged for one message, so that a pause of the gateway throttles no replica.
+const PROCESSING_DURATION_MAX: Duration = Duration::from_millis(50);
+
+pub(super) enum FeedEvent {
+    /// With a socket that is connected to the replica's UDP port.
+    Connected(Option<Arc<UdpSocket>>),
+    /// With the frame's size.
+    Frame(usize, Result<FeedMessage, DecodeError>),
+    Datagram(Vec<u8>),
+    Disconnected(NetError),
+}
+
+/// Dropping it closes the connection.
+pub(super) struct FeedLink {
+    link: Link,
+    processing_budget: watch::Sender<TokenBucket>,
+}
+
+impl FeedLink {
+    pub(super) fn spawn(
+        replica: ReplicaId,
+        endpoint: Endpoint,
+        events: mpsc::Sender<(ReplicaId, FeedEvent)>,
+    ) -> Self {
+        let config = LinkConfig {
+            endpoint,
+            max_frame_bytes: FEED_MESSAGE_SIZE_MAX,
+            max_queue_bytes: REQUEST_QUEUE_SIZE,
+        };
+        let (link_sender, link_events) = mpsc::channel(1);
+        let processing_budget = watch::Sender::default();
+        tokio::spawn(forward_events(
+            replica,
+            link_events,
+            processing_budget.subscribe(),
+            events,
+        ));
+        Self {
+            link: Link::spawn(config, (), link_sender),
+            processing_budget,
+        }
+    }
+
+    pub(super) fn send_request(&self, request: &FeedRequest) {
+        // A failure closes the connection, and the next one starts with a subscription.
+        let _ = self.link.try_send(codec::encode(request).into());
+    }
+
+    /// Charges the processing of one event, which began at `start_time` and has just ended.
+    pub(super) fn charge_processing(&self, start_time: MonotonicTime) {
+        let duration = read_monotonic_time().saturating_duration_since(start_time);
+        let cost = PROCESSING_COST_FACTOR * duration.min(PROCESSING_DURATION_MAX);
+        self.processing_budget
+            .send_modify(|budget| budget.charge_cost(start_time, cost));
+    }
+}
+
+/// Forwards the frames and datagrams of one link, within its `budget`, until either channel closes.
+async fn forward_events(
+    replica: ReplicaId,
+    mut link_events: mpsc::Receiver<((), LinkEvent)>,
+    budget: watch::Receiver<TokenBucket>,
+    events: mpsc::Sender<(ReplicaId, FeedEvent)>,
+) -> Option<()> {
+    let mut socket = None;
+    loop {
+        let ready_time = budget.borrow().get_ready_time(PROCESSING_CAPACITY);
+        let delay = ready_time.saturating_duration_since(read_monotonic_time());
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let event = tokio::select! {
+            // An attestation on the connection comes before the datagrams that extend it.
+            biased;
+            event = link_events.recv() => convert_event(event?.1).await?,
+            Some(datagram) = receive_datagram(socket.as_deref()) => FeedEvent::Datagram(datagram),
+        };
+        if let FeedEvent::Connected(connected) = &event {
+            socket.clone_from(connected);
+        }
+        events.send((replica, event)).await.ok()?;
+    }
+}
+
+async fn convert_event(event: LinkEvent) -> Option<FeedEvent> {
+    Some(match event {
+        LinkEvent::Connected { peer_address, .. } => {
+            let socket = connect_socket(peer_address).await.inspect_err(|error| {
+tracing::warn!(%peer_address, %error, "cannot open a UDP socket; the feed uses only TCP");
+});
+            FeedEvent::Connected(socket.ok().map(Arc::new))
+        }
+        LinkEvent::Disconnected(error) => FeedEvent::Disconnected(error),
+        LinkEvent::Frame(frame) => {
+            let size = frame.len();
+            let decode =
+                move || FeedEvent::Frame(size, codec::decode(&frame, FEED_MESSAGE_SIZE_MAX));
+            if size <= INLINE_DECODE_SIZE_MAX {
+                decode()
+            } else {
+                tokio::task::spawn_blocking(decode).await.ok()?
+            }
+        }
+    })
+}
+
+async fn connect_socket(peer_address: SocketAddr) -> io::Result<UdpSocket> {
+    let local_ip: IpAddr = match peer_address {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let socket = UdpSocket::bind((local_ip, 0)).await?;
+    socket.connect(peer_address).await?;
+    Ok(socket)
+}
+
+/// Skips errors, which report an ICMP answer to a probe.
+async fn receive_datagram(socket: Option<&UdpSocket>) -> Option<Vec<u8>> {
+    let mut buffer = [0; FEED_DATAGRAM_SIZE_MAX];
+    loop {
+        if let Ok(size) = socket?.recv(&mut buffer).await {
+            return Some(buffer[..size].to_vec());
+        }
+    }
+}

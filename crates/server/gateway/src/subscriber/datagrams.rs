@@ -1,0 +1,94 @@
+//! Chooses between TCP and UDP for one connection's chain values and attestations.
+//!
+//! A feed starts on TCP, and requests datagrams only after an answer to its probe. So a replica
+//! without datagrams, or a firewall that blocks them, leaves it on TCP.
+
+use std::time::Duration;
+
+use qlease_core::MonotonicTime;
+use qlease_core::feed::FeedRequest;
+use qlease_core::feed::datagram::{
+    AddressTicket, DatagramBody, DatagramRoute, FeedDatagram, FeedToken, FrameAssembler,
+    PROBE_PADDING_SIZE,
+};
+
+/// The time between probes doubles from this value.
+const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(500);
+
+/// NAT and firewall entries for UDP commonly last 30 s.
+const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(8);
+
+/// A feed returns to TCP after this long without a message. It exceeds every attestation interval.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// How long after a lost datagram attestations come with parity. At 0.1%, a loss occurs every 25 s.
+const PARITY_DURATION: Duration = Duration::from_secs(300);
+
+#[derive(Debug, Default)]
+pub(super) struct DatagramPath {
+    pub(super) token: FeedToken,
+    pub(super) assembler: FrameAssembler,
+    next_probe_time: MonotonicTime,
+    probe_interval: Duration,
+    is_ticket_expected: bool,
+    ticket: Option<AddressTicket>,
+    requested_route: Option<DatagramRoute>,
+    last_message_time: MonotonicTime,
+    last_sequence: u16,
+    parity_end_time: MonotonicTime,
+}
+
+impl DatagramPath {
+    pub(super) fn new(token: FeedToken) -> Self {
+        Self {
+            token,
+            ..Self::default()
+        }
+    }
+
+    /// Records a message on either transport, and returns a probe if one is due.
+    pub(super) fn record_message(&mut self, now: MonotonicTime) -> Option<FeedDatagram> {
+        self.last_message_time = now;
+        if now < self.next_probe_time {
+            return None;
+        }
+        self.probe_interval =
+            (2 * self.probe_interval).clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX);
+        self.next_probe_time = now + self.probe_interval;
+        self.is_ticket_expected = true;
+        Some(FeedDatagram {
+            body: DatagramBody::Probe([0; PROBE_PADDING_SIZE]),
+            token: self.token,
+        })
+    }
+
+    pub(super) fn set_ticket(&mut self, ticket: AddressTicket) {
+        if std::mem::take(&mut self.is_ticket_expected) {
+            self.ticket = Some(ticket);
+        }
+    }
+
+    pub(super) fn record_sequence(&mut self, now: MonotonicTime, sequence: u16) {
+        if sequence != std::mem::replace(&mut self.last_sequence, sequence).wrapping_add(1) {
+            self.parity_end_time = now + PARITY_DURATION;
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.ticket.map(|_| self.last_message_time + IDLE_TIMEOUT)
+    }
+
+    /// Returns a request if the replica must change the route.
+    pub(super) fn poll_request(&mut self, now: MonotonicTime) -> Option<FeedRequest> {
+        if self.poll_timeout().is_some_and(|timeout| timeout <= now) {
+            self.ticket = None;
+        }
+        let route = self.ticket.map(|ticket| DatagramRoute {
+            token: self.token,
+            ticket,
+            includes_attestations: now < self.parity_end_time,
+        });
+        (std::mem::replace(&mut self.requested_route, route) != route)
+            .then_some(FeedRequest::SetDatagramRoute(route))
+    }
+}
