@@ -75,6 +75,7 @@ pub(crate) enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReplicaAction {
     StartChain,
+    EndChain,
     StartAttestation,
     FinishAttestation,
     ApplyEntry,
@@ -85,8 +86,9 @@ pub(crate) enum ReplicaAction {
 }
 
 impl ReplicaAction {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::StartChain,
+        Self::EndChain,
         Self::StartAttestation,
         Self::FinishAttestation,
         Self::ApplyEntry,
@@ -157,6 +159,7 @@ impl AuthorityModel {
                 )?;
                 memory.has_old_chain = true;
             }
+            ReplicaAction::EndChain => memory.has_old_chain = false,
             ReplicaAction::StartAttestation => {
                 check_guard(self.read_for_attestation(state, memory)[0])?;
                 memory.is_attester_between_reads = true;
@@ -179,6 +182,8 @@ impl AuthorityModel {
                         && self.can_finish_delay(state.now_ms),
                 )?;
                 check_guard(replica.membership != Membership::OldEpochOnly)?;
+                // R2: the overlap has ended.
+                check_guard(!(memory.has_old_chain && self.rules.ends_chain_before_delay))?;
                 // R11: the delay starts only after a quorum has closed the old epoch.
                 check_guard(
                     state.count_signers(|other| other.has_signed_closing)
@@ -205,8 +210,8 @@ impl AuthorityModel {
         let is_clock_late = self.is_expiry_beyond_bound(state.now_ms);
         let mut is_header_old = memory.position < LogPosition::Revocation;
         if self.configuration == Configuration::Chains {
-            is_header_old =
-                memory.has_old_chain && (is_header_old || !self.rules.checks_header_before_release);
+            // In the overlap, which may last for any time, the chain outlives its header.
+            is_header_old = memory.has_old_chain;
         }
         if self.rules.reads_clock_before_header {
             [is_clock_late, is_header_old]

@@ -46,6 +46,8 @@ pub struct Feed {
     pub lagging_hash: Option<Digest>,
     epoch: Epoch,
     attested: Option<AttestedHeader>,
+    /// The attestation that an overlap extends.
+    previous_attested: Option<AttestedHeader>,
     /// The header that was attested before, or else the site's first.
     previous_hash: Digest,
     /// The chain that replaces the core's, and its last released index.
@@ -69,6 +71,7 @@ impl Feed {
             lagging_hash: None,
             epoch,
             attested: None,
+            previous_attested: None,
             forged_chain: None,
             previous_hash: SiteHeader::create_initial(site).compute_hash(),
         }
@@ -107,14 +110,19 @@ impl Feed {
                     .filter(|previous| previous.hash != *header_hash)
                 {
                     self.previous_hash = previous.hash;
+                    self.previous_attested = Some(previous);
                 }
-                self.create_attestation_report(now)
+                Some(self.create_attestation_report(now, attested))
             }
-            FeedMessage::Extension(extension) => {
-                let attested = self.attested.as_mut()?;
+            FeedMessage::Extension(extension) | FeedMessage::OverlapExtension(_, extension) => {
+                let attested = match message {
+                    FeedMessage::Extension(_) => self.attested.as_mut()?,
+                    _ => self.previous_attested.as_mut()?,
+                };
                 attested.expiry = attested.signed_expiry
                     + attested.chain?.compute_extension_duration(extension.index);
-                self.create_attestation_report(now)
+                let attested = *attested;
+                Some(self.create_attestation_report(now, attested))
             }
             FeedMessage::EpochChange(change) => {
                 self.epoch = change.next_bundle.epoch;
@@ -134,6 +142,7 @@ impl Feed {
         match &mut message {
             FeedMessage::Attestation { .. }
             | FeedMessage::Extension(_)
+            | FeedMessage::OverlapExtension(..)
             | FeedMessage::Time { .. }
                 if behaviours.should_withhold_signature() =>
             {
@@ -185,13 +194,13 @@ impl Feed {
         Some(message)
     }
 
-    fn create_attestation_report(&self, now: WallTime) -> Option<FeedReport> {
-        self.attested.map(|attested| FeedReport::Attestation {
+    fn create_attestation_report(&self, now: WallTime, attested: AttestedHeader) -> FeedReport {
+        FeedReport::Attestation {
             header_hash: attested.hash,
             epoch: self.epoch,
             expiry: attested.expiry,
             emitted_at: now,
-        })
+        }
     }
 
     /// For half of the headers, `sign_future_expiry` signs one chain and releases it too fast.
@@ -255,7 +264,9 @@ fn corrupt_message(message: &mut FeedMessage, behaviours: &Behaviours<'_>) {
         FeedMessage::Time { time, .. } if should_corrupt() => {
             corrupt_signature(&mut time.signature, behaviours.sample_value())
         }
-        FeedMessage::Extension(extension) if should_corrupt() => {
+        FeedMessage::Extension(extension) | FeedMessage::OverlapExtension(_, extension)
+            if should_corrupt() =>
+        {
             extension.preimage = Digest(behaviours.sample_value())
         }
         _ => {}

@@ -81,6 +81,7 @@ impl EventLoop {
             clocks: self.machines[&node].read_clocks(self.now),
             true_time: self.now,
             messages: Vec::new(),
+            feed_datagrams: Vec::new(),
         }
     }
 

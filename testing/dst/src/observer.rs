@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qlease_checker::{GrantSpan, PooledAttestation, SignaturePool};
+use qlease_core::feed::datagram::ChainTag;
 use qlease_core::feed::{FeedMessage, SiteUpdate};
 use qlease_core::{
     Attestation, Digest, Epoch, Grant, ReplicaId, SiteHeader, SiteVersion, WallTime,
@@ -15,8 +16,8 @@ use crate::node::{to_robot_index, to_site_index};
 pub(crate) struct Observer {
     headers: BTreeMap<Digest, SiteHeader>,
     changed_grants: BTreeMap<(u8, SiteVersion), Vec<Grant>>,
-    /// The attestation that an extension on the feed of a replica and site refers to.
-    current_attestations: BTreeMap<(Node, u8), (Digest, Epoch, Attestation)>,
+    /// The last two attestations on the feed of a replica and site, newest first.
+    recent_attestations: BTreeMap<(Node, u8), Vec<(Digest, Epoch, Attestation)>>,
     /// The latest expiry, and when it was emitted.
     expiries: BTreeMap<(Digest, Epoch, ReplicaId), (WallTime, WallTime)>,
 }
@@ -44,11 +45,17 @@ impl Observer {
                 header_hash,
                 attestation,
             } => {
-                self.current_attestations
-                    .insert(feed, (header_hash, epoch, attestation));
-                self.record_expiry(now, feed, 0);
+                let recent = self.recent_attestations.entry(feed).or_default();
+                recent.insert(0, (header_hash, epoch, attestation));
+                recent.truncate(2);
+                self.record_expiry(now, feed, None, 0);
             }
-            FeedMessage::Extension(extension) => self.record_expiry(now, feed, extension.index),
+            FeedMessage::Extension(extension) => {
+                self.record_expiry(now, feed, None, extension.index)
+            }
+            FeedMessage::OverlapExtension(chain, extension) => {
+                self.record_expiry(now, feed, Some(chain), extension.index)
+            }
             _ => {}
         }
     }
@@ -94,8 +101,19 @@ impl Observer {
         }
     }
 
-    fn record_expiry(&mut self, now: WallTime, feed: (Node, u8), chain_index: u16) {
-        let (header_hash, epoch, attestation) = &self.current_attestations[&feed];
+    fn record_expiry(
+        &mut self,
+        now: WallTime,
+        feed: (Node, u8),
+        chain: Option<ChainTag>,
+        chain_index: u16,
+    ) {
+        let (header_hash, epoch, attestation) = self.recent_attestations[&feed]
+            .iter()
+            .find(|(.., attestation)| {
+                chain.is_none() || chain == ChainTag::from_attestation(attestation)
+            })
+            .expect("an attestation precedes its extension");
         let extension = attestation
             .chain
             .map(|chain| chain.compute_extension_duration(chain_index));

@@ -83,6 +83,7 @@ impl Recording {
                     clocks,
                     true_time,
                     messages: Vec::new(),
+                    feed_datagrams: Vec::new(),
                 },
                 input,
             )?;

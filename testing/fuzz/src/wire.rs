@@ -5,6 +5,7 @@ use std::any::type_name;
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qlease_core::feed::datagram::FeedDatagram;
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::radio::{GatewayMessage, LeaseUpdate, RobotMessage};
 use qlease_core::status::{SiteStatusRequest, SiteStatusResponse, StatusReply, StatusRequest};
@@ -28,6 +29,7 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
     check_round_trip::<Lease>(input)
         | check_round_trip::<RobotMessage>(input)
         | check_round_trip::<GatewayMessage>(input)
+        | check_round_trip::<FeedDatagram>(input)
         | check_round_trip::<LeaseUpdate>(input)
         | check_round_trip::<TimeCertificate>(input)
         | check_round_trip::<EpochChange>(input)

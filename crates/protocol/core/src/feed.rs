@@ -11,7 +11,7 @@ use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
-use self::datagram::DatagramRoute;
+use self::datagram::{ChainTag, DatagramRoute};
 use crate::codec::{create_data_error, read_bounded_vec, read_element_count};
 use crate::merkle::LEAF_COUNT_MAX;
 use crate::{
@@ -85,6 +85,9 @@ pub enum FeedMessage {
     UnknownSite,
     /// The connection's key may not read the site. The subscription stays and starts when it may.
     Refused(FeedRefusal),
+    /// An extension of the previous header's attestation, during the overlap (R1). Only for a gateway
+    /// that has sent [`FeedRequest::SetDatagramRoute`].
+    OverlapExtension(ChainTag, ChainExtension),
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.

@@ -13,7 +13,7 @@ use qlease_core::feed::datagram::{
 };
 use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::{Digest, MonotonicTime, codec};
+use qlease_core::{ChainExtension, Digest, MonotonicTime, codec};
 
 use crate::LinkId;
 
@@ -98,11 +98,11 @@ impl DatagramFeeds {
         let feed = self.feeds.entry(link).or_default();
         let bodies = match codec::decode(frame, FRAGMENTED_FRAME_SIZE_MAX).ok()? {
             FeedMessage::Extension(extension) if feed.route.is_some() => {
-                vec![DatagramBody::Extension {
-                    chain: feed.chain?,
-                    sequence: feed.allocate_sequence(),
-                    extension,
-                }]
+                let chain = feed.chain?;
+                vec![feed.wrap_extension(chain, extension, false)]
+            }
+            FeedMessage::OverlapExtension(chain, extension) if feed.route.is_some() => {
+                vec![feed.wrap_extension(chain, extension, true)]
             }
             FeedMessage::Attestation { attestation, .. } => {
                 feed.chain = ChainTag::from_attestation(&attestation);
@@ -133,6 +133,20 @@ impl DatagramFeeds {
 }
 
 impl Feed {
+    fn wrap_extension(
+        &mut self,
+        chain: ChainTag,
+        extension: ChainExtension,
+        is_overlap: bool,
+    ) -> DatagramBody {
+        DatagramBody::Extension {
+            sequence: self.allocate_sequence(),
+            chain,
+            extension,
+            is_overlap,
+        }
+    }
+
     fn allocate_sequence(&mut self) -> u16 {
         self.sequence = self.sequence.wrapping_add(1);
         self.sequence

@@ -63,6 +63,8 @@ pub(crate) enum AttesterInput {
         link: LinkId,
         nonce_root: Digest,
     },
+    /// The gateway decodes overlap extensions.
+    EnableOverlap(LinkId),
     Unsubscribe(LinkId),
 }
 
@@ -103,8 +105,8 @@ impl Inputs {
                 FeedRequest::GetTime { nonce_root } => {
                     AttesterInput::GetTime { link, nonce_root }.into()
                 }
-                // It concerns only the transport.
-                FeedRequest::SetDatagramRoute(_) => Self::default(),
+                // The transport applies the route.
+                FeedRequest::SetDatagramRoute(_) => AttesterInput::EnableOverlap(link).into(),
             },
             LinkId::Client(client) => {
                 LedgerInput::Client(client, codec::decode(frame, size_max)?).into()

@@ -135,7 +135,6 @@ fn boot_causes_no_persistent_collapse() {
 const NO_NEIGHBOURS: &str = "neighbours.mean_count = 0";
 
 #[test]
-#[ignore = "misses its target"]
 fn thin_uplink_meets_its_targets() {
     let report = run_scenario("thin-uplink", NO_NEIGHBOURS);
     assert_limits(&report, "degraded_percent", [0.01; 2]);
@@ -143,11 +142,22 @@ fn thin_uplink_meets_its_targets() {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn intercontinental_links_meet_their_targets() {
     let report = run_scenario("intercontinental", NO_NEIGHBOURS);
     assert_limits(&report, P99, [200.0, 250.0]);
     report.assert_at_most("windows/burst/degraded_percent", 0.01);
+}
+
+#[test]
+fn one_percent_loss_between_continents_keeps_the_renewal_budget() {
+    let overrides = format!("{NO_NEIGHBOURS}\nnetwork.wan.loss_percent = 1");
+    assert_full_speed(&run_scenario("intercontinental", &overrides));
+}
+
+#[test]
+fn firewall_that_blocks_udp_slows_no_robot() {
+    let overrides = format!("{NO_NEIGHBOURS}\nnetwork.uplink.blocks_udp = true");
+    assert_full_speed(&run_scenario("thin-uplink", &overrides));
 }
 
 /// Useful airtime is what the delivered renewals and trust cost on an uncongested channel without

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use qlease_core::{MonotonicTime, SiteId, TrustBundle};
 use qlease_gateway::{Gateway, Outbox};
 
-use super::{Input, Peer, Process, StepContext, decode_frame, encode_frame};
+use super::{Input, Peer, Process, StepContext, encode_frame};
 use crate::Node;
 
 pub(crate) struct GatewayProcess {
@@ -13,6 +13,8 @@ pub(crate) struct GatewayProcess {
     bundle: TrustBundle,
     core: Gateway,
     replicas: Vec<Peer>,
+    /// Their connections stay open, and the core sees a new one when the suspension ends.
+    suspended_replicas: Vec<Peer>,
 }
 
 impl GatewayProcess {
@@ -22,6 +24,7 @@ impl GatewayProcess {
             core: Gateway::new(site, bundle.clone(), [0; 32]),
             bundle,
             replicas: Vec::new(),
+            suspended_replicas: Vec::new(),
         }
     }
 }
@@ -30,6 +33,7 @@ impl Process for GatewayProcess {
     fn restart(&mut self, _: &mut StepContext, seed: [u8; 32]) -> Result<()> {
         self.core = Gateway::new(self.site, self.bundle.clone(), seed);
         self.replicas.clear();
+        self.suspended_replicas.clear();
         Ok(())
     }
 
@@ -45,10 +49,17 @@ impl Process for GatewayProcess {
                 self.core.handle_disconnected(peer.replica_id);
             }
             Input::Frame(peer, frame) => {
-                if let Some(Err(error)) = decode_frame(&frame)
-                    .map(|message| self.core.handle_feed_message(now, peer.replica_id, message))
-                {
+                if let Err(error) = self.core.handle_feed_frame(now, peer.replica_id, &frame) {
                     tracing::trace!(%error, "feed message refused");
+                }
+            }
+            Input::Datagram(sender @ Node::Replica(_), datagram) => {
+                if let Some(peer) = self.replicas.iter().find(|peer| peer.node == sender)
+                    && let Err(error) =
+                        self.core
+                            .handle_feed_datagram(now, peer.replica_id, &datagram)
+                {
+                    tracing::trace!(%error, "feed datagram refused");
                 }
             }
             Input::Datagram(sender, datagram) => {
@@ -57,14 +68,31 @@ impl Process for GatewayProcess {
             }
             Input::Start { .. } | Input::Timeout => self.core.handle_timeout(now, &mut outbox),
         }
+        let previously_suspended = std::mem::take(&mut self.suspended_replicas);
+        for peer in &self.replicas {
+            if self.core.is_feed_suspended(peer.replica_id) {
+                self.suspended_replicas.push(*peer);
+            } else if previously_suspended.contains(peer) {
+                self.core.handle_connected(peer.replica_id);
+            }
+        }
+        let find_node = |id| {
+            Some(
+                self.replicas
+                    .iter()
+                    .find(|peer| peer.replica_id == id)?
+                    .node,
+            )
+        };
+        while let Some((replica_id, datagram)) = self.core.poll_feed_datagram() {
+            context
+                .feed_datagrams
+                .extend(find_node(replica_id).map(|node| (node, datagram.into())));
+        }
         while let Some((replica_id, request)) = self.core.poll_feed_request() {
-            let receiver = self
-                .replicas
-                .iter()
-                .find(|peer| peer.replica_id == replica_id);
             context
                 .messages
-                .extend(receiver.map(|peer| (peer.node, encode_frame(&request))));
+                .extend(find_node(replica_id).map(|node| (node, encode_frame(&request))));
         }
         for (address, datagram) in outbox.iter_datagrams() {
             context.messages.extend(

@@ -37,6 +37,8 @@ pub(crate) struct StepContext {
     /// Only for the history: no core may see it.
     pub(crate) true_time: WallTime,
     pub(crate) messages: Vec<(Node, Bytes)>,
+    /// Datagrams between a gateway and a replica, whose `messages` use their connection.
+    pub(crate) feed_datagrams: Vec<(Node, Bytes)>,
 }
 
 pub(crate) trait Process {

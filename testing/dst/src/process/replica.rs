@@ -8,7 +8,9 @@ use qlease_core::{ClockReading, Digest, Epoch, MonotonicTime, ReplicaId, Signing
 use qlease_registry::{Genesis, ReplicaStatus};
 use qlease_replica::keys::{KeyStore, MemoryKeyStore};
 use qlease_replica::storage::MemoryStorage;
-use qlease_replica::{ClientId, ConnectionId, LinkId, Replica, ReplicaOptions, initialize_storage};
+use qlease_replica::{
+    ClientId, ConnectionId, DatagramFeeds, LinkId, Replica, ReplicaOptions, initialize_storage,
+};
 
 use super::disk::{Disk, PowerState};
 use super::{Input, Peer, Process, StepContext, encode_frame};
@@ -26,6 +28,7 @@ pub struct ReplicaProcess {
     /// The attestation keys, which survive the loss of `disk`.
     pub key_store: MemoryKeyStore,
     core: Option<Replica>,
+    datagram_feeds: DatagramFeeds,
     links: BTreeMap<Node, LinkId>,
     connection_count: u64,
 }
@@ -44,6 +47,7 @@ impl ReplicaProcess {
             backup: MemoryStorage::default(),
             key_store: MemoryKeyStore::new(attestation_key),
             core: None,
+            datagram_feeds: DatagramFeeds::new([0; 32]),
             links: BTreeMap::new(),
             connection_count: 0,
         }
@@ -147,10 +151,25 @@ impl ReplicaProcess {
         self.links.insert(node, link);
     }
 
+    /// Returns the datagrams that replace `frame`, if `receiver` has requested it over UDP.
+    pub(crate) fn convert_frame(
+        &mut self,
+        now: MonotonicTime,
+        receiver: Node,
+        frame: &[u8],
+    ) -> Option<Vec<Vec<u8>>> {
+        let (address, datagrams) =
+            self.datagram_feeds
+                .convert_frame(now, *self.links.get(&receiver)?, frame)?;
+        assert_eq!(address, receiver.to_address());
+        Some(datagrams)
+    }
+
     /// Starts a new core, without links, from the disk and the key store.
     pub(crate) fn start_core(&mut self, clocks: ClockReading, seed: [u8; 32]) -> Result<()> {
         self.disk.set_power_state(PowerState::On);
         self.links.clear();
+        self.datagram_feeds = DatagramFeeds::new(seed);
         let options = ReplicaOptions {
             seed,
             ..self.options.clone()
@@ -180,6 +199,7 @@ impl Process for ReplicaProcess {
                     epoch: Epoch(0),
                 },
                 FeedRequest::GetSnapshot,
+                FeedRequest::SetDatagramRoute(None),
             ] {
                 self.handle_input(context, Input::Frame(observer, encode_frame(&request)))?;
             }
@@ -199,14 +219,25 @@ impl Process for ReplicaProcess {
             }) => core.handle_peer_connected(context.clocks, replica_id)?,
             Input::Disconnected(peer) => {
                 if let Some(link) = self.links.remove(&peer.node) {
+                    self.datagram_feeds.remove_link(link);
                     core.handle_disconnected(context.clocks, link)?;
                 }
             }
+            Input::Datagram(sender, datagram) => {
+                let answer = self
+                    .datagram_feeds
+                    .answer_probe(sender.to_address(), &datagram);
+                context
+                    .feed_datagrams
+                    .extend(answer.map(|answer| (sender, answer.into())));
+            }
             Input::Frame(peer, frame) => {
+                self.datagram_feeds
+                    .handle_frame(self.links[&peer.node], &frame);
                 core.handle_frame(context.clocks, self.links[&peer.node], &frame)?
             }
             Input::Timeout => core.handle_timeout(context.clocks)?,
-            Input::Start { .. } | Input::Connected(_) | Input::Datagram(..) => {}
+            Input::Start { .. } | Input::Connected(_) => {}
         }
         while let Some(transmit) = core.poll_transmit() {
             let receiver = self.links.iter().find(|(_, link)| **link == transmit.link);

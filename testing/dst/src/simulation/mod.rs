@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use qlease_core::feed::FeedMessage;
-use qlease_core::{SigningKey, WallTime};
+use qlease_core::{MonotonicTime, SigningKey, WallTime};
 use qlease_fixtures::take_verification_count;
 use qlease_registry::{Command, Outcome};
 use rand_chacha::ChaCha8Rng;
@@ -157,6 +157,11 @@ impl Simulation {
         if matches!(node, Node::Replica(_)) {
             self.event_loop.get_machine(node).resume_time = end_time;
         }
+        for (receiver, datagram) in context.feed_datagrams {
+            self.event_loop
+                .network
+                .send_datagram(self.event_loop.now, node, receiver, datagram);
+        }
         for (receiver, message) in context.messages {
             // Lengths, not contents: ML-DSA signatures differ between runs.
             (self.event_loop.now.0, node, receiver, message.len()).hash(&mut self.trace_hasher);
@@ -204,19 +209,23 @@ impl Simulation {
             _ => {}
         }
         let send_time = self.event_loop.machines[&sender].resume_time;
-        if !self.setup.byzantine_replicas.contains(&index) {
-            return self
-                .event_loop
-                .network
-                .send_frame(send_time, sender, receiver, frame);
-        }
-        for frame in self
-            .adversary
-            .rewrite_frame(self.event_loop.now, replica, receiver, frame)
-        {
-            self.event_loop
-                .network
-                .send_frame(send_time, sender, receiver, frame);
+        let frames = if self.setup.byzantine_replicas.contains(&index) {
+            self.adversary
+                .rewrite_frame(self.event_loop.now, replica, receiver, frame)
+        } else {
+            vec![frame]
+        };
+        let (replica, network) = (
+            &mut self.replicas[usize::from(index)],
+            &mut self.event_loop.network,
+        );
+        for frame in frames {
+            match replica.convert_frame(MonotonicTime(send_time.0), receiver, &frame) {
+                Some(datagrams) => datagrams.into_iter().for_each(|datagram| {
+                    network.send_datagram(send_time, sender, receiver, datagram.into())
+                }),
+                None => network.send_frame(send_time, sender, receiver, frame),
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qlease_checker::Action;
-use qlease_dst::{Behaviour, Fault, Node, Operation, Setup, Simulation};
+use qlease_dst::{Behaviour, Conditions, Fault, Node, Operation, Setup, Simulation};
 
 const REVOCATION: Operation = Operation::ChangeRobot(1, Action::Revoke);
 const SIGNATURES_ONLY: u32 = 0;
@@ -72,6 +72,33 @@ fn r2_receipt_delay_bounds_the_trust_of_cut_off_robots() -> Result<()> {
             "{report:?}"
         );
     }
+    Ok(())
+}
+
+#[test]
+fn r2_receipt_delay_starts_after_the_overlap_between_distant_replicas() -> Result<()> {
+    let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
+    simulation.inject_fault(Fault::SetConditions(Conditions {
+        delay_max_ms: 130,
+        ..Conditions::default()
+    }))?;
+    simulation.run_for(Duration::from_secs(2))?;
+    cut_off_robots(&mut simulation)?;
+    simulation.inject_fault(Fault::Kill(Node::Replica(6)))?;
+    // The measured round trips remain, and receipts that travel fast leave the least margin.
+    simulation.inject_fault(Fault::SetConditions(Conditions {
+        delay_max_ms: 2,
+        ..Conditions::default()
+    }))?;
+    simulation.submit_operation(REVOCATION)?;
+    simulation.run_for(Duration::from_millis(1150))?;
+    assert_eq!(simulation.count_pending_decisions(), 1);
+    simulation.run_for(Duration::from_secs(4))?;
+    let report = simulation.finish()?;
+    assert!(
+        (2200.0..=2350.0).contains(&report.assembled_expiry_after_ack_max_ms),
+        "{report:?}"
+    );
     Ok(())
 }
 

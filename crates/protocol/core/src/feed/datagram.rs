@@ -47,11 +47,12 @@ pub enum DatagramBody {
     Probe([u8; PROBE_PADDING_SIZE]),
     /// The answer to a probe.
     Ticket(AddressTicket),
-    /// An extension of the attestation that `chain` names.
+    /// An extension of the attestation that `chain` names: the latest one, unless `is_overlap`.
     Extension {
         sequence: u16,
         chain: ChainTag,
         extension: ChainExtension,
+        is_overlap: bool,
     },
     /// A part of an encoded attestation message. The parts have consecutive sequence numbers.
     Fragment {

@@ -102,7 +102,9 @@ struct Feed {
     /// Fragments since the last restored frame.
     fragment_count: usize,
     requested_snapshot_count: u32,
-    /// The newest epoch that the replica has sent a change to.
+    /// Subscriptions whose answer may repeat epoch changes.
+    subscription_count: u32,
+    /// The next epoch of the last change that the replica sent.
     received_epoch: Epoch,
 }
 
@@ -194,6 +196,14 @@ impl Subscriber {
                 let result = feed.attestations.apply_extension(now, None, extension);
                 result.inspect_err(|_| self.repair_feed(now, replica))?
             }
+            FeedMessage::OverlapExtension(chain, extension) => match feed
+                .attestations
+                .apply_extension(now, Some(chain), extension)
+            {
+                // The next header is already certified.
+                Err(FeedError::UnexpectedExtension) => return Ok(()),
+                result => result?,
+            },
             FeedMessage::Update(update) => {
                 self.site_sync.insert_update(replica, update);
                 return self.advance_site();
@@ -367,12 +377,15 @@ impl Subscriber {
         if now >= feed.next_resubscribe_time {
             feed.next_resubscribe_time = now + RESUBSCRIBE_INTERVAL;
             self.send_subscription(replica);
+            // A replica can cause a repair, so it earns no exemption from its budget.
+            self.feeds[usize::from(replica.0)].subscription_count -= 1;
         }
     }
 
     fn send_subscription(&mut self, replica: ReplicaId) {
         let feed = &mut self.feeds[usize::from(replica.0)];
         feed.is_attestation_expected = true;
+        feed.subscription_count += 1;
         let epoch = if feed.history_epoch < self.configured_epoch {
             feed.history_epoch
         } else {

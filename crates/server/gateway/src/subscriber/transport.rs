@@ -66,9 +66,18 @@ impl Subscriber {
                 sequence,
                 chain,
                 extension,
+                is_overlap,
             }) => {
                 feed.path.record_sequence(now, sequence);
-                self.extend_chain(now, replica, chain, extension)
+                if is_overlap {
+                    self.handle_message(
+                        now,
+                        replica,
+                        FeedMessage::OverlapExtension(chain, extension),
+                    )
+                } else {
+                    self.extend_chain(now, replica, chain, extension)
+                }
             }
             Ok(DatagramBody::Fragment { sequence, fragment }) => {
                 feed.path.record_sequence(now, sequence);
@@ -142,11 +151,14 @@ impl Subscriber {
                 return Charge::Exempt;
             }
             FeedMessage::EpochChange(change)
-                if change.next_bundle.epoch > feed.received_epoch
-                    && change.next_bundle.epoch <= self.bundle.epoch.next() =>
+                if change.next_bundle.epoch <= self.bundle.epoch.next() =>
             {
-                feed.received_epoch = change.next_bundle.epoch;
-                return Charge::Exempt;
+                let is_repeated = change.next_bundle.epoch <= feed.received_epoch;
+                if let Some(count) = feed.subscription_count.checked_sub(is_repeated.into()) {
+                    feed.subscription_count = count;
+                    feed.received_epoch = change.next_bundle.epoch;
+                    return Charge::Exempt;
+                }
             }
             FeedMessage::Update(_) => feed.is_attestation_expected = true,
             FeedMessage::Attestation { header_hash, .. } => {

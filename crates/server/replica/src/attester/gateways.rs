@@ -22,6 +22,7 @@ pub(super) struct Subscription {
     access: Option<Result<(), FeedRefusal>>,
     /// The latest unanswered time request.
     nonce_root: Option<Digest>,
+    decodes_overlap: bool,
 }
 
 impl Attester {
@@ -43,6 +44,7 @@ impl Attester {
             site: id,
             access: None,
             nonce_root: None,
+            decodes_overlap: false,
         });
         // Epoch changes hold only the replicas' public keys, and need no access.
         for (_, frame) in self.epoch_changes.range(epoch..) {
@@ -102,7 +104,7 @@ impl Attester {
             self.outbox.send_message(link, &FeedMessage::UnknownSite);
         }
         site.repeat_attestation(link, &mut self.outbox);
-        site.subscribers.insert(link);
+        site.subscribers.insert(link, subscription.decodes_overlap);
         self.attest_sites(now, id..=id);
     }
 
@@ -110,9 +112,22 @@ impl Attester {
         self.time_requests.retain(|requester| *requester != link);
         if let Some(site) = self.sites.get_mut(&id) {
             site.subscribers.remove(&link);
+
             if site.subscribers.is_empty() && !site.has_header() {
                 self.sites.remove(&id);
             }
+        }
+    }
+
+    pub(super) fn enable_overlap(&mut self, link: LinkId) {
+        let Some(subscription) = self.subscriptions.get_mut(&link) else {
+            return;
+        };
+        subscription.decodes_overlap = true;
+        if let Some(site) = self.sites.get_mut(&subscription.site)
+            && let Some(decodes_overlap) = site.subscribers.get_mut(&link)
+        {
+            *decodes_overlap = true;
         }
     }
 

@@ -18,7 +18,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::{ClockReading, Epoch, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle};
+use qlease_core::{
+    ClockReading, Epoch, Height, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle,
+};
 use qlease_registry::{GatewayKeys, Receipt, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
 
@@ -109,7 +111,6 @@ impl Attester {
     }
 
     fn apply_event(&mut self, now: ClockReading, event: LedgerEvent) {
-        let release_at = now.monotonic + self.bundle.timing.get_receipt_delay();
         match event {
             LedgerEvent::Activated {
                 height,
@@ -124,7 +125,7 @@ impl Attester {
                 self.bundle = bundle;
                 self.is_active = true;
                 // R2, R11: the delay of every decision starts again after a restart or a new epoch.
-                self.receipts.start_delay(height, release_at);
+                self.start_receipt_delay(now, height);
                 self.next_tick_at = now.monotonic;
             }
             LedgerEvent::Suspended => {
@@ -136,11 +137,7 @@ impl Attester {
             LedgerEvent::Stored { .. } => {}
             LedgerEvent::GatewayKeys(keys) => self.set_gateway_keys(now, keys),
             LedgerEvent::SiteChanged(version) => self.publish_version(now, version),
-            LedgerEvent::Committed { height } => {
-                if self.is_active {
-                    self.receipts.start_delay(height, release_at);
-                }
-            }
+            LedgerEvent::Committed { height } => self.start_receipt_delay(now, height),
             LedgerEvent::Deadlines(deadlines) => {
                 let previous = std::mem::replace(&mut self.deadlines, deadlines);
                 if previous
@@ -176,6 +173,15 @@ impl Attester {
         }
     }
 
+    /// R2: no chain of an older header remains when the delay starts.
+    fn start_receipt_delay(&mut self, now: ClockReading, height: Height) {
+        self.sites.values_mut().for_each(SiteAttester::end_overlap);
+        if self.is_active {
+            let release_at = now.monotonic + self.bundle.timing.get_receipt_delay();
+            self.receipts.start_delay(height, release_at);
+        }
+    }
+
     pub(crate) fn handle_input(&mut self, now: ClockReading, input: AttesterInput) {
         self.clock.check_reading(now);
         match input {
@@ -195,6 +201,13 @@ impl Attester {
             } => {
                 let was_trusted = self.clock.is_trusted();
                 self.clock.handle_reply(now, peer, sent_at, time);
+                let round_trips = self
+                    .clock
+                    .get_samples()
+                    .values()
+                    .map(|sample| sample.round_trip);
+                self.events
+                    .set_round_trips(round_trips.collect(), self.bundle.get_fault_count_max());
                 if self.clock.is_trusted() != was_trusted {
                     self.attest_all_sites(now);
                 }
@@ -208,6 +221,7 @@ impl Attester {
             AttesterInput::GetTime { link, nonce_root } => {
                 self.queue_time_request(link, nonce_root)
             }
+            AttesterInput::EnableOverlap(link) => self.enable_overlap(link),
             AttesterInput::Unsubscribe(link) => self.remove_subscription(link),
         }
     }

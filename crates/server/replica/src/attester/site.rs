@@ -1,13 +1,14 @@
 //! The attestations of one site (R1).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
 use qlease_core::chain::CHAIN_LENGTH_MAX;
 use qlease_core::feed::FeedMessage;
-use qlease_core::{AttestationStatement, Digest, HashChain, SiteId, WallTime};
+use qlease_core::feed::datagram::ChainTag;
+use qlease_core::{AttestationStatement, ChainExtension, Digest, HashChain, SiteId, WallTime};
 use rand::Rng;
 
 use super::EpochSigner;
@@ -91,14 +92,24 @@ impl AttestationSchedule {
     }
 }
 
-/// The last signed attestation of a site's current header.
+/// The last signed attestation of one header.
 #[derive(Debug)]
 struct SignedAttestation {
     first_tick: u64,
     last_tick: u64,
-    chain: Option<HashChain>,
+    chain: Option<(ChainTag, HashChain)>,
     frame: Bytes,
     extension_frame: Option<Bytes>,
+}
+
+impl SignedAttestation {
+    /// Releases the chain value of `tick`, which must be after `last_tick`, if the chain has one.
+    fn release_value(&mut self, tick: u64) -> Option<(ChainTag, ChainExtension)> {
+        let (tag, chain) = self.chain.as_ref()?;
+        let extension = chain.get_extension(u16::try_from(tick - self.first_tick).ok()?)?;
+        self.last_tick = tick;
+        Some((*tag, extension))
+    }
 }
 
 #[derive(Debug)]
@@ -108,7 +119,10 @@ pub(super) struct SiteAttester {
     /// `None` while gateways wait for the site to be created.
     header_hash: Option<Digest>,
     attestation: Option<SignedAttestation>,
-    pub(super) subscribers: BTreeSet<LinkId>,
+    /// The attestation of the previous header, until the overlap ends.
+    previous_attestation: Option<SignedAttestation>,
+    /// Each with whether it decodes the values of `previous_attestation`.
+    pub(super) subscribers: BTreeMap<LinkId, bool>,
 }
 
 impl SiteAttester {
@@ -118,7 +132,8 @@ impl SiteAttester {
             schedule,
             header_hash: None,
             attestation: None,
-            subscribers: BTreeSet::new(),
+            previous_attestation: None,
+            subscribers: BTreeMap::new(),
         }
     }
 
@@ -128,19 +143,25 @@ impl SiteAttester {
 
     pub(super) fn set_header(&mut self, header_hash: Digest) {
         self.header_hash = Some(header_hash);
-        self.discard_chain();
+        self.previous_attestation = self.attestation.take();
+    }
+
+    /// Forgets the unreleased chain values of the previous header.
+    pub(super) fn end_overlap(&mut self) {
+        self.previous_attestation = None;
     }
 
     /// A chain's step is signed, so another schedule needs a new chain.
     pub(super) fn set_schedule(&mut self, schedule: AttestationSchedule) {
         if std::mem::replace(&mut self.schedule, schedule) != schedule {
-            self.attestation = None;
+            self.discard_chain();
         }
     }
 
     /// Forgets the unreleased chain values, so that the last attestation can never be extended.
     pub(super) fn discard_chain(&mut self) {
         self.attestation = None;
+        self.end_overlap();
     }
 
     /// Attests the header at the last tick, unless that is done or nobody listens. Returns whether
@@ -156,6 +177,7 @@ impl SiteAttester {
             return false;
         };
         let tick = self.schedule.compute_tick(self.site, now);
+        self.extend_previous_attestation(tick, outbox);
         if self.subscribers.is_empty() || self.extend_attestation(tick, outbox) {
             return false;
         }
@@ -170,6 +192,7 @@ impl SiteAttester {
             statement.attach_chain(seed, self.schedule.interval_ms, length)
         });
         let attestation = statement.sign(&signer.attestation_key);
+        let chain = ChainTag::from_attestation(&attestation).zip(chain);
         let frame = encode_frame(&FeedMessage::Attestation {
             header_hash,
             attestation,
@@ -199,7 +222,21 @@ impl SiteAttester {
     }
 
     pub(super) fn broadcast_frame(&self, frame: &Bytes, outbox: &mut Outbox) {
-        outbox.send_frame(self.subscribers.iter().copied(), frame);
+        outbox.send_frame(self.subscribers.keys().copied(), frame);
+    }
+
+    fn extend_previous_attestation(&mut self, tick: u64, outbox: &mut Outbox) {
+        if let Some(previous) = &mut self.previous_attestation
+            && tick > previous.last_tick
+            && let Some((tag, extension)) = previous.release_value(tick)
+        {
+            let frame = encode_frame(&FeedMessage::OverlapExtension(tag, extension));
+            let receivers = self
+                .subscribers
+                .iter()
+                .filter_map(|(link, decodes_overlap)| decodes_overlap.then_some(*link));
+            outbox.send_frame(receivers, &frame);
+        }
     }
 
     /// Returns whether the last signature covers `tick`, releasing a chain value if necessary.
@@ -210,14 +247,10 @@ impl SiteAttester {
         if tick <= attestation.last_tick {
             return true;
         }
-        let index = u16::try_from(tick - attestation.first_tick).ok();
-        let Some(extension) =
-            index.and_then(|index| attestation.chain.as_ref()?.get_extension(index))
-        else {
+        let Some((_, extension)) = attestation.release_value(tick) else {
             return false;
         };
         let frame = encode_frame(&FeedMessage::Extension(extension));
-        attestation.last_tick = tick;
         attestation.extension_frame = Some(frame.clone());
         self.broadcast_frame(&frame, outbox);
         true
