@@ -5,6 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::chain::{CHAIN_LENGTH_MAX, HashChain};
 use qlease_core::feed::FeedMessage;
+use qlease_core::feed::datagram::ChainTag;
 use qlease_core::{
     ChainCommitment, Digest, Epoch, Grant, RemovalSet, SiteHeader, SiteId, WallTime,
 };
@@ -16,6 +17,9 @@ use crate::{Behaviour, Behaviours};
 /// What `sign_future_expiry` adds. The smallest value is within the replicas' clock tolerance, so
 /// the attestation looks like the freshest correct one.
 const EXPIRY_LEADS_MS: [u64; 3] = [40, 1_000, 3_600_000];
+
+/// Exceeds the longest overlap.
+const REPLACED_RETENTION: Duration = Duration::from_secs(60);
 
 /// A forged chain gains 100 ms on true time at every tick.
 const FORGED_STEPS_PER_TICK: u16 = 3;
@@ -46,8 +50,8 @@ pub struct Feed {
     pub lagging_hash: Option<Digest>,
     epoch: Epoch,
     attested: Option<AttestedHeader>,
-    /// The attestation that an overlap extends.
-    previous_attested: Option<AttestedHeader>,
+    /// The attestations of replaced headers, which an overlap can extend.
+    replaced: Vec<AttestedHeader>,
     /// The header that was attested before, or else the site's first.
     previous_hash: Digest,
     /// The chain that replaces the core's, and its last released index.
@@ -59,6 +63,7 @@ struct AttestedHeader {
     hash: Digest,
     signed_expiry: WallTime,
     chain: Option<ChainCommitment>,
+    tag: Option<ChainTag>,
     /// `signed_expiry` with the released preimages applied.
     expiry: WallTime,
 }
@@ -71,7 +76,7 @@ impl Feed {
             lagging_hash: None,
             epoch,
             attested: None,
-            previous_attested: None,
+            replaced: Vec::new(),
             forged_chain: None,
             previous_hash: SiteHeader::create_initial(site).compute_hash(),
         }
@@ -102,6 +107,7 @@ impl Feed {
                     hash: *header_hash,
                     signed_expiry: expiry,
                     chain: attestation.chain,
+                    tag: ChainTag::from_attestation(attestation),
                     expiry,
                 };
                 if let Some(previous) = self
@@ -110,14 +116,19 @@ impl Feed {
                     .filter(|previous| previous.hash != *header_hash)
                 {
                     self.previous_hash = previous.hash;
-                    self.previous_attested = Some(previous);
+                    self.replaced
+                        .retain(|replaced| replaced.expiry + REPLACED_RETENTION > expiry);
+                    self.replaced.push(previous);
                 }
                 Some(self.create_attestation_report(now, attested))
             }
             FeedMessage::Extension(extension) | FeedMessage::OverlapExtension(_, extension) => {
                 let attested = match message {
-                    FeedMessage::Extension(_) => self.attested.as_mut()?,
-                    _ => self.previous_attested.as_mut()?,
+                    FeedMessage::OverlapExtension(tag, _) => self
+                        .replaced
+                        .iter_mut()
+                        .find(|replaced| replaced.tag == Some(*tag))?,
+                    _ => self.attested.as_mut()?,
                 };
                 attested.expiry = attested.signed_expiry
                     + attested.chain?.compute_extension_duration(extension.index);

@@ -12,12 +12,18 @@ use qlease_core::{
 use crate::Node;
 use crate::node::{to_robot_index, to_site_index};
 
+/// Exceeds the versions that a replica signs within one overlap.
+const RECENT_ATTESTATION_COUNT: usize = 256;
+
+/// With its header hash and epoch.
+type SentAttestation = (Digest, Epoch, Attestation);
+
 #[derive(Default)]
 pub(crate) struct Observer {
     headers: BTreeMap<Digest, SiteHeader>,
     changed_grants: BTreeMap<(u8, SiteVersion), Vec<Grant>>,
-    /// The last two attestations on the feed of a replica and site, newest first.
-    recent_attestations: BTreeMap<(Node, u8), Vec<(Digest, Epoch, Attestation)>>,
+    /// The last attestations on the feed of a replica and site, newest first.
+    recent_attestations: BTreeMap<(Node, u8), Vec<SentAttestation>>,
     /// The latest expiry, and when it was emitted.
     expiries: BTreeMap<(Digest, Epoch, ReplicaId), (WallTime, WallTime)>,
 }
@@ -47,7 +53,7 @@ impl Observer {
             } => {
                 let recent = self.recent_attestations.entry(feed).or_default();
                 recent.insert(0, (header_hash, epoch, attestation));
-                recent.truncate(2);
+                recent.truncate(RECENT_ATTESTATION_COUNT);
                 self.record_expiry(now, feed, None, 0);
             }
             FeedMessage::Extension(extension) => {

@@ -85,7 +85,7 @@ pub enum FeedMessage {
     UnknownSite,
     /// The connection's key may not read the site. The subscription stays and starts when it may.
     Refused(FeedRefusal),
-    /// An extension of the previous header's attestation, during the overlap (R1). Only for a gateway
+    /// An extension of a replaced header's attestation, during its overlap (R1). Only for a gateway
     /// that has sent [`FeedRequest::SetDatagramRoute`].
     OverlapExtension(ChainTag, ChainExtension),
 }

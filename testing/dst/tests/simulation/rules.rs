@@ -77,28 +77,33 @@ fn r2_receipt_delay_bounds_the_trust_of_cut_off_robots() -> Result<()> {
 
 #[test]
 fn r2_receipt_delay_starts_after_the_overlap_between_distant_replicas() -> Result<()> {
-    let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
-    simulation.inject_fault(Fault::SetConditions(Conditions {
-        delay_max_ms: 130,
-        ..Conditions::default()
-    }))?;
-    simulation.run_for(Duration::from_secs(2))?;
-    cut_off_robots(&mut simulation)?;
-    simulation.inject_fault(Fault::Kill(Node::Replica(6)))?;
-    // The measured round trips remain, and receipts that travel fast leave the least margin.
-    simulation.inject_fault(Fault::SetConditions(Conditions {
-        delay_max_ms: 2,
-        ..Conditions::default()
-    }))?;
-    simulation.submit_operation(REVOCATION)?;
-    simulation.run_for(Duration::from_millis(1150))?;
-    assert_eq!(simulation.count_pending_decisions(), 1);
-    simulation.run_for(Duration::from_secs(4))?;
-    let report = simulation.finish()?;
-    assert!(
-        (2200.0..=2350.0).contains(&report.assembled_expiry_after_ack_max_ms),
-        "{report:?}"
-    );
+    let mut delayed_count = 0;
+    // In one of the runs, no clock probe falls between the submission and the commit.
+    for start_ms in [2000, 2125] {
+        let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
+        simulation.inject_fault(Fault::SetConditions(Conditions {
+            delay_max_ms: 130,
+            ..Conditions::default()
+        }))?;
+        simulation.run_for(Duration::from_millis(start_ms))?;
+        cut_off_robots(&mut simulation)?;
+        simulation.inject_fault(Fault::Kill(Node::Replica(6)))?;
+        // The measured round trips remain, and receipts that travel fast leave the least margin.
+        simulation.inject_fault(Fault::SetConditions(Conditions {
+            delay_max_ms: 2,
+            ..Conditions::default()
+        }))?;
+        simulation.submit_operation(REVOCATION)?;
+        simulation.run_for(Duration::from_millis(1150))?;
+        delayed_count += simulation.count_pending_decisions();
+        simulation.run_for(Duration::from_secs(4))?;
+        let report = simulation.finish()?;
+        assert!(
+            (2200.0..=2350.0).contains(&report.assembled_expiry_after_ack_max_ms),
+            "{report:?}"
+        );
+    }
+    assert!(delayed_count > 0);
     Ok(())
 }
 

@@ -78,15 +78,23 @@ impl DatagramPath {
         self.ticket.map(|_| self.last_message_time + IDLE_TIMEOUT)
     }
 
+    pub(super) fn has_recent_loss(&self, now: MonotonicTime) -> bool {
+        now < self.parity_end_time
+    }
+
     /// Returns a request if the replica must change the route.
-    pub(super) fn poll_request(&mut self, now: MonotonicTime) -> Option<FeedRequest> {
+    pub(super) fn poll_request(
+        &mut self,
+        now: MonotonicTime,
+        is_uplink_lossy: bool,
+    ) -> Option<FeedRequest> {
         if self.poll_timeout().is_some_and(|timeout| timeout <= now) {
             self.ticket = None;
         }
         let route = self.ticket.map(|ticket| DatagramRoute {
             token: self.token,
             ticket,
-            includes_attestations: now < self.parity_end_time,
+            includes_attestations: is_uplink_lossy || self.has_recent_loss(now),
         });
         (std::mem::replace(&mut self.requested_route, route) != route)
             .then_some(FeedRequest::SetDatagramRoute(route))

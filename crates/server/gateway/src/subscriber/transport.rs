@@ -121,10 +121,20 @@ impl Subscriber {
             self.budgets
                 .end_suspensions(if has_quorum { now } else { MonotonicTime::MAX });
         }
+        self.update_routes(now);
+    }
+
+    fn update_routes(&mut self, now: MonotonicTime) {
+        // At a low rate of loss, some feeds have not yet seen one.
+        let lossy_feeds = self
+            .feeds
+            .iter()
+            .filter(|feed| feed.path.has_recent_loss(now));
+        let is_uplink_lossy = lossy_feeds.count() > self.bundle.get_fault_count_max();
         for (replica, feed) in self.bundle.iter_replica_ids().zip(&mut self.feeds) {
             self.requests.extend(
                 feed.path
-                    .poll_request(now)
+                    .poll_request(now, is_uplink_lossy)
                     .map(|request| (replica, request)),
             );
         }
@@ -229,8 +239,7 @@ impl Subscriber {
             path.record_message(now)
                 .map(|probe| (replica, codec::encode(&probe))),
         );
-        self.requests
-            .extend(path.poll_request(now).map(|request| (replica, request)));
+        self.update_routes(now);
         result
     }
 

@@ -1,6 +1,7 @@
 //! Tests of the sans-IO core against scripted replicas and robots.
 
 mod admission;
+mod budgets;
 mod epochs_and_time;
 mod harness;
 mod renewal;

@@ -44,13 +44,17 @@ fn held_signers_are_kept_while_fresh_and_replaced_once() {
 }
 
 #[test]
-fn replicas_that_sign_at_every_step_cause_no_downloads() {
+fn replicas_that_sign_as_often_as_their_budget_allows_cause_no_downloads() {
     let (mut harness, mut robot) = (Harness::with_grants(), TestRobot::new(3));
     let mut downloads = Vec::new();
     for step in 0..40 {
         harness.advance_time(STEP_MS);
         // Together with the three fastest correct replicas, the churning ones are the freshest quorum.
-        harness.send_attestations(0..2);
+        if [0, 1, 21].contains(&step) {
+            harness.send_attestations(0..2);
+        } else {
+            harness.send_extensions(0..2);
+        }
         harness.send_extensions(2..5);
         if step > 0 {
             downloads.extend(renew_and_list_downloads(&mut harness, &mut robot));

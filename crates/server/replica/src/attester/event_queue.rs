@@ -1,10 +1,8 @@
-//! Hides the spread of the times at which the replicas store a block.
+//! In a burst of decisions, holds a block's headers until the other replicas have stored it too.
 //!
 //! With two faulty replicas, a lease needs all five correct ones on one header. Once the fastest
-//! leaves a header, that site's leases age until the slowest arrives (`journal/scale.md`). In a
-//! burst, a block's headers therefore wait for the other replicas. Between distant replicas, its
-//! `Committed` event does too, and the old chains continue meanwhile (`journal/site-versions.md`).
-//! Events keep their order, so the receipt delay starts after both waits (R2).
+//! leaves a header, that site's leases age until the slowest arrives (`journal/scale.md`). Events
+//! keep their order, so the receipt delay still starts after the headers change (R2).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -23,13 +21,6 @@ const WAIT_MIN: Duration = Duration::from_millis(100);
 /// The longest wait. A faulty peer can add as much to the acknowledgements of a burst.
 const WAIT_MAX: Duration = Duration::from_millis(600);
 
-/// With shorter round trips, the spread fits the renewal budget without an overlap.
-const OVERLAP_ROUND_TRIP_MIN: Duration = Duration::from_millis(75);
-
-/// The longest overlap of two headers' chains. It covers one retransmission between continents.
-/// A faulty peer can add as much to each acknowledgement.
-const OVERLAP_MAX: Duration = Duration::from_millis(500);
-
 /// A peer is awaited while it is at most this many blocks behind, or while its height advances.
 const PEER_LAG_MAX: u64 = 4;
 
@@ -47,9 +38,6 @@ pub(super) struct EventQueue {
     frame_bytes: usize,
     /// The end of the wait that the recent decisions allow.
     wait_until: MonotonicTime,
-    overlap_max: Duration,
-    /// The latest end of the overlap of the last site version.
-    overlap_until: MonotonicTime,
     /// The height in each peer's last heartbeat, and when it changed.
     peer_heights: BTreeMap<ReplicaId, (Height, MonotonicTime)>,
 }
@@ -65,11 +53,6 @@ impl EventQueue {
         let is_suspension = matches!(event, LedgerEvent::Suspended);
         let deadline = match event {
             LedgerEvent::Stored { decision_count, .. } => self.extend_wait(now, decision_count),
-            LedgerEvent::SiteChanged(_) => {
-                self.overlap_until = now + self.overlap_max;
-                now
-            }
-            LedgerEvent::Committed { .. } => self.overlap_until,
             _ => now,
         };
         self.frame_bytes += get_frame_size(&event);
@@ -79,17 +62,6 @@ impl EventQueue {
             return self.events.drain(..).map(|(_, event)| event).collect();
         }
         self.pop_due_events(now)
-    }
-
-    /// Enables the overlap by the round trip of rank `fault_count + 1`, which faulty peers cannot
-    /// raise above a correct one's.
-    pub(super) fn set_round_trips(&mut self, mut round_trips: Vec<Duration>, fault_count: usize) {
-        round_trips.sort_unstable();
-        self.overlap_max = round_trips
-            .into_iter()
-            .nth_back(fault_count)
-            .filter(|round_trip| *round_trip >= OVERLAP_ROUND_TRIP_MIN)
-            .map_or(Duration::ZERO, |_| OVERLAP_MAX);
     }
 
     pub(super) fn set_peer_height(&mut self, now: MonotonicTime, peer: ReplicaId, height: Height) {
@@ -125,12 +97,17 @@ impl EventQueue {
     /// Returns when the first event is due.
     pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
         let (deadline, event) = self.events.front()?;
-        let (LedgerEvent::Stored { height, .. } | LedgerEvent::Committed { height }) = event else {
+        let LedgerEvent::Stored { height, .. } = event else {
             return Some(*deadline);
         };
         if self.frame_bytes > FRAME_BYTES_MAX {
             return Some(MonotonicTime::ZERO);
         }
+        Some(self.compute_peer_timeout(*height).min(*deadline))
+    }
+
+    /// Returns until when some peer is expected to report `height`.
+    pub(super) fn compute_peer_timeout(&self, height: Height) -> MonotonicTime {
         let peer_timeouts =
             self.peer_heights.values().map(|(peer_height, changed_at)| {
                 match height.0.saturating_sub(peer_height.0) {
@@ -139,7 +116,7 @@ impl EventQueue {
                     _ => *changed_at + WAIT_MAX,
                 }
             });
-        Some(peer_timeouts.max().unwrap_or_default().min(*deadline))
+        peer_timeouts.max().unwrap_or_default()
     }
 
     fn extend_wait(&mut self, now: MonotonicTime, decision_count: usize) -> MonotonicTime {

@@ -10,6 +10,7 @@
 mod clock_monitor;
 mod event_queue;
 mod gateways;
+mod overlap;
 mod receipts;
 mod site;
 
@@ -27,6 +28,7 @@ use rand_chacha::ChaCha20Rng;
 use self::clock_monitor::ClockMonitor;
 use self::event_queue::EventQueue;
 use self::gateways::Subscription;
+use self::overlap::Overlaps;
 use self::receipts::ReceiptQueue;
 pub use self::site::AttestationSchedule;
 use self::site::SiteAttester;
@@ -60,6 +62,10 @@ pub(crate) struct Attester {
     signer: Option<EpochSigner>,
     clock: ClockMonitor,
     events: EventQueue,
+    /// The height of the last [`LedgerEvent::Stored`]. No header that follows it has a lower one.
+    stored_height: Height,
+    overlaps: Overlaps,
+    overlap_budget: TokenBucket,
     deadlines: Deadlines,
     sites: BTreeMap<SiteId, SiteAttester>,
     subscriptions: BTreeMap<LinkId, Subscription>,
@@ -88,6 +94,9 @@ impl Attester {
             signer: None,
             clock: ClockMonitor::new(now, options.trust_bundle.get_fault_count_max()),
             events: EventQueue::default(),
+            stored_height: Height(0),
+            overlaps: Overlaps::default(),
+            overlap_budget: TokenBucket::default(),
             deadlines: Deadlines::default(),
             sites: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
@@ -125,6 +134,7 @@ impl Attester {
                 self.bundle = bundle;
                 self.is_active = true;
                 // R2, R11: the delay of every decision starts again after a restart or a new epoch.
+                self.overlaps.cancel_overlaps();
                 self.start_receipt_delay(now, height);
                 self.next_tick_at = now.monotonic;
             }
@@ -134,10 +144,13 @@ impl Attester {
                 self.receipts.cancel_delays();
                 self.attest_all_sites(now);
             }
-            LedgerEvent::Stored { .. } => {}
+            LedgerEvent::Stored { height, .. } => self.stored_height = height,
             LedgerEvent::GatewayKeys(keys) => self.set_gateway_keys(now, keys),
             LedgerEvent::SiteChanged(version) => self.publish_version(now, version),
-            LedgerEvent::Committed { height } => self.start_receipt_delay(now, height),
+            LedgerEvent::Committed { height } => {
+                self.overlaps.start_overlap(now.monotonic, height);
+                self.end_due_overlaps(now);
+            }
             LedgerEvent::Deadlines(deadlines) => {
                 let previous = std::mem::replace(&mut self.deadlines, deadlines);
                 if previous
@@ -173,9 +186,17 @@ impl Attester {
         }
     }
 
-    /// R2: no chain of an older header remains when the delay starts.
+    fn end_due_overlaps(&mut self, now: ClockReading) {
+        while let Some(height) = self.overlaps.pop_due_height(now.monotonic, &self.events) {
+            self.start_receipt_delay(now, height);
+        }
+    }
+
+    /// R2: no chain of a header from before `height` remains when the delay starts.
     fn start_receipt_delay(&mut self, now: ClockReading, height: Height) {
-        self.sites.values_mut().for_each(SiteAttester::end_overlap);
+        for site in self.sites.values_mut() {
+            site.end_overlap(height);
+        }
         if self.is_active {
             let release_at = now.monotonic + self.bundle.timing.get_receipt_delay();
             self.receipts.start_delay(height, release_at);
@@ -206,8 +227,8 @@ impl Attester {
                     .get_samples()
                     .values()
                     .map(|sample| sample.round_trip);
-                self.events
-                    .set_round_trips(round_trips.collect(), self.bundle.get_fault_count_max());
+                self.overlaps
+                    .set_round_trips(round_trips, self.bundle.get_fault_count_max());
                 if self.clock.is_trusted() != was_trusted {
                     self.attest_all_sites(now);
                 }
@@ -229,6 +250,7 @@ impl Attester {
     /// Does the work that is due. Calling it early is harmless.
     pub(crate) fn handle_timeout(&mut self, now: ClockReading) {
         self.clock.check_reading(now);
+        self.end_due_overlaps(now);
         for event in self.events.pop_due_events(now.monotonic) {
             self.apply_event(now, event);
         }
@@ -254,6 +276,7 @@ impl Attester {
             !self.time_requests.is_empty() && self.signer.is_some() && self.clock.is_trusted();
         let timeouts = [
             self.events.poll_timeout(),
+            self.overlaps.poll_timeout(&self.events),
             self.receipts.poll_timeout(),
             can_sign_time.then_some(self.get_next_signature_time()),
             Some(self.clock.poll_timeout()),
@@ -319,6 +342,7 @@ impl Attester {
                 site.discard_chain();
                 continue;
             };
+            site.extend_replaced_chains(now, &mut self.overlap_budget, &mut self.outbox);
             if site.attest_header(now.wall, signer, &mut self.rng, &mut self.outbox) {
                 self.metrics.attestation_signatures.inc();
             }
@@ -331,7 +355,7 @@ impl Attester {
             .sites
             .entry(id)
             .or_insert_with(|| SiteAttester::new(id, self.schedule));
-        site.set_header(version.header_hash);
+        site.set_header(version.header_hash, self.stored_height);
         if let Some(frame) = &version.update_frame {
             site.broadcast_frame(frame, &mut self.outbox);
         }

@@ -8,7 +8,10 @@ use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
 use qlease_core::chain::CHAIN_LENGTH_MAX;
 use qlease_core::feed::FeedMessage;
 use qlease_core::feed::datagram::ChainTag;
-use qlease_core::{AttestationStatement, ChainExtension, Digest, HashChain, SiteId, WallTime};
+use qlease_core::rate_limit::TokenBucket;
+use qlease_core::{
+    AttestationStatement, ChainExtension, ClockReading, Digest, HashChain, Height, SiteId, WallTime,
+};
 use rand::Rng;
 
 use super::EpochSigner;
@@ -23,6 +26,13 @@ const VALUES_PER_SECOND_MAX: usize = 13_000;
 
 /// An interval that the load determines is a multiple of this. Each change restarts every chain.
 const INTERVAL_STEP_MS: usize = 5;
+
+/// The versions that one site can have within the longest overlap.
+const REPLACED_CHAIN_COUNT_MAX: usize = 3;
+
+/// Overlaps add at most 2,500 packets a second, even if every site changes.
+const OVERLAP_VALUE_COST: Duration = Duration::from_micros(400);
+const OVERLAP_BUDGET_CAPACITY: Duration = Duration::from_millis(250);
 
 /// When a replica attests, and for how long one signature can be extended.
 ///
@@ -119,9 +129,9 @@ pub(super) struct SiteAttester {
     /// `None` while gateways wait for the site to be created.
     header_hash: Option<Digest>,
     attestation: Option<SignedAttestation>,
-    /// The attestation of the previous header, until the overlap ends.
-    previous_attestation: Option<SignedAttestation>,
-    /// Each with whether it decodes the values of `previous_attestation`.
+    /// The attestations in an overlap, each with the height that replaced its header.
+    replaced: Vec<(Height, SignedAttestation)>,
+    /// Each with whether it decodes the values of `replaced`.
     pub(super) subscribers: BTreeMap<LinkId, bool>,
 }
 
@@ -132,7 +142,7 @@ impl SiteAttester {
             schedule,
             header_hash: None,
             attestation: None,
-            previous_attestation: None,
+            replaced: Vec::new(),
             subscribers: BTreeMap::new(),
         }
     }
@@ -141,14 +151,20 @@ impl SiteAttester {
         self.header_hash.is_some()
     }
 
-    pub(super) fn set_header(&mut self, header_hash: Digest) {
+    pub(super) fn set_header(&mut self, header_hash: Digest, height: Height) {
         self.header_hash = Some(header_hash);
-        self.previous_attestation = self.attestation.take();
+        self.replaced.extend(
+            self.attestation
+                .take()
+                .map(|attestation| (height, attestation)),
+        );
+        self.replaced.truncate(REPLACED_CHAIN_COUNT_MAX);
     }
 
-    /// Forgets the unreleased chain values of the previous header.
-    pub(super) fn end_overlap(&mut self) {
-        self.previous_attestation = None;
+    /// Forgets the unreleased chain values of the headers that were replaced up to `height`.
+    pub(super) fn end_overlap(&mut self, height: Height) {
+        self.replaced
+            .retain(|(replaced_at, _)| *replaced_at > height);
     }
 
     /// A chain's step is signed, so another schedule needs a new chain.
@@ -161,7 +177,7 @@ impl SiteAttester {
     /// Forgets the unreleased chain values, so that the last attestation can never be extended.
     pub(super) fn discard_chain(&mut self) {
         self.attestation = None;
-        self.end_overlap();
+        self.replaced.clear();
     }
 
     /// Attests the header at the last tick, unless that is done or nobody listens. Returns whether
@@ -177,7 +193,7 @@ impl SiteAttester {
             return false;
         };
         let tick = self.schedule.compute_tick(self.site, now);
-        self.extend_previous_attestation(tick, outbox);
+
         if self.subscribers.is_empty() || self.extend_attestation(tick, outbox) {
             return false;
         }
@@ -225,17 +241,27 @@ impl SiteAttester {
         outbox.send_frame(self.subscribers.keys().copied(), frame);
     }
 
-    fn extend_previous_attestation(&mut self, tick: u64, outbox: &mut Outbox) {
-        if let Some(previous) = &mut self.previous_attestation
-            && tick > previous.last_tick
-            && let Some((tag, extension)) = previous.release_value(tick)
-        {
-            let frame = encode_frame(&FeedMessage::OverlapExtension(tag, extension));
-            let receivers = self
-                .subscribers
-                .iter()
-                .filter_map(|(link, decodes_overlap)| decodes_overlap.then_some(*link));
-            outbox.send_frame(receivers, &frame);
+    /// Releases the due values of the chains in an overlap, as far as `budget` allows.
+    pub(super) fn extend_replaced_chains(
+        &mut self,
+        now: ClockReading,
+        budget: &mut TokenBucket,
+        outbox: &mut Outbox,
+    ) {
+        let tick = self.schedule.compute_tick(self.site, now.wall);
+        let cost = OVERLAP_VALUE_COST * self.subscribers.len() as u32;
+        let receivers = self
+            .subscribers
+            .iter()
+            .filter_map(|(link, decodes_overlap)| decodes_overlap.then_some(*link));
+        for (_, attestation) in &mut self.replaced {
+            if tick > attestation.last_tick
+                && let Some((tag, extension)) = attestation.release_value(tick)
+                && budget.try_charge_cost(now.monotonic, cost, OVERLAP_BUDGET_CAPACITY)
+            {
+                let frame = encode_frame(&FeedMessage::OverlapExtension(tag, extension));
+                outbox.send_frame(receivers.clone(), &frame);
+            }
         }
     }
 

@@ -1,0 +1,96 @@
+//! Which feeds a gateway suspends, and when it resumes them.
+
+use qlease_core::ReplicaId;
+use qlease_core::feed::FeedMessage;
+use qlease_fixtures::create_grant;
+
+use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
+
+fn list_suspended(harness: &Harness) -> Vec<u8> {
+    ALL.filter(|&replica| harness.gateway.is_feed_suspended(ReplicaId(replica)))
+        .collect()
+}
+
+fn run_steps(harness: &mut Harness, step_count: u32, mut send_messages: impl FnMut(&mut Harness)) {
+    for _ in 0..step_count {
+        harness.advance_time(STEP_MS);
+        send_messages(harness);
+    }
+}
+
+/// Returns a gateway after replicas 0 and 1 have signed in each of three steps.
+fn suspend_two_replicas() -> Harness {
+    let mut harness = Harness::with_grants();
+    run_steps(&mut harness, 3, |harness| {
+        (0..2).for_each(|replica| drop(harness.send_attestation(replica)));
+        harness.send_extensions(2..7);
+    });
+    assert_eq!(list_suspended(&harness), [0, 1]);
+    harness
+}
+
+#[test]
+fn replicas_that_sign_at_every_step_are_suspended_for_30_s() {
+    let mut harness = suspend_two_replicas();
+    for index in 0..6 {
+        assert_eq!(list_suspended(&harness), [0, 1]);
+        let update = harness.commit_version(index..index + 1, []);
+        harness.publish_update(2..7, &update);
+        run_steps(&mut harness, 100, |harness| harness.send_extensions(2..7));
+        harness.renew_lease(&mut TestRobot::new(30)).unwrap();
+    }
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn suspensions_end_when_the_other_replicas_are_no_quorum() {
+    let mut harness = suspend_two_replicas();
+    harness.gateway.handle_disconnected(ReplicaId(6));
+    harness.advance_time(0);
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+
+    let mut harness = suspend_two_replicas();
+    run_steps(&mut harness, 8, |harness| harness.send_extensions(2..6));
+    (0..2).for_each(|replica| harness.gateway.handle_connected(ReplicaId(replica)));
+    run_steps(&mut harness, 40, |harness| {
+        harness.send_attestations(0..1);
+        harness.send_extensions(2..6);
+    });
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+    let mut robot = TestRobot::new(3);
+    harness.renew_lease(&mut robot).unwrap();
+    assert_eq!(robot.query.expiry, harness.compute_expiry());
+}
+
+#[test]
+fn flood_of_valid_messages_is_suspended() {
+    let mut harness = Harness::with_grants();
+    let update = harness.commit_version(0..0, (40..80).map(create_grant));
+    run_steps(&mut harness, 60, |harness| {
+        harness
+            .send_feed_message(3, FeedMessage::Update(update.clone()))
+            .ok();
+        harness.send_extensions(ALL);
+    });
+    assert_eq!(list_suspended(&harness), [3]);
+}
+
+#[test]
+fn large_update_suspends_neither_its_first_nor_its_last_sender() {
+    let mut harness = Harness::with_grants();
+    let update = FeedMessage::Update(harness.commit_version(0..0, (40..10_000).map(create_grant)));
+    for (replicas, step_count) in [(0..1, 9), (1..6, 15), (6..7, 60)] {
+        replicas.for_each(|replica| harness.send_feed_message(replica, update.clone()).unwrap());
+        run_steps(&mut harness, step_count, |harness| {
+            harness.send_extensions(ALL)
+        });
+    }
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn cluster_without_chains_keeps_all_feeds() {
+    let mut harness = Harness::with_grants();
+    run_steps(&mut harness, 40, |harness| harness.send_attestations(ALL));
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
