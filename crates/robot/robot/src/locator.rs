@@ -27,7 +27,11 @@ pub(crate) fn handle_location(
     robot_id: &RobotId,
     addresses: &[SocketAddr],
 ) {
-    let Some(gateway_index) = channel.find_link(request_id) else {
+    let Some(gateway_index) = channel
+        .links
+        .iter()
+        .position(|link| link.status_request_id == request_id)
+    else {
         return;
     };
     for &address in addresses.iter().take(LOCATED_ADDRESS_COUNT_MAX) {

@@ -101,11 +101,10 @@ impl RenewalClient {
     }
 
     pub(crate) fn has_gateway(&self, address: SocketAddr) -> bool {
-        let canonicalize = |address: SocketAddr| (address.ip().to_canonical(), address.port());
         self.channel
             .links
             .iter()
-            .any(|link| canonicalize(link.address) == canonicalize(address))
+            .any(|link| link.has_address(address))
     }
 
     /// Replaces the gateways without interrupting a transfer. Returns `None` if they are the same.

@@ -165,16 +165,16 @@ impl Robot {
             return Ok(());
         }
         if is_session_datagram(datagram) {
-            return self.handle_session_datagram(now.monotonic, datagram);
+            return self.handle_session_datagram(now.monotonic, source, datagram);
         }
         if is_status_datagram(datagram) {
-            self.handle_status_reply(now.monotonic, &StatusReply::decode(datagram)?);
+            self.handle_status_reply(now.monotonic, source, &StatusReply::decode(datagram)?);
             return Ok(());
         }
         let message = GatewayMessage::decode(datagram)?;
         if let GatewayMessage::Cookie(reply) = &message {
             self.sessions
-                .handle_cookie(&mut self.renewal.channel, reply);
+                .handle_cookie(&mut self.renewal.channel, source, reply);
             self.update_relay_gateways();
         }
         let result = match message {

@@ -4,6 +4,7 @@
 //! session with every gateway, so that each can forward datagrams to it.
 
 use alloc::boxed::Box;
+use core::net::SocketAddr;
 use core::time::Duration;
 
 use qlease_core::radio::{Cookie, CookieReply};
@@ -113,9 +114,10 @@ impl SessionClient {
         &mut self,
         now: MonotonicTime,
         channel: &mut Channel,
+        source: SocketAddr,
         reply: &StatusReply,
     ) {
-        let Some(index) = channel.find_link(reply.get_request_id()) else {
+        let Some(index) = channel.find_link(source, reply.get_request_id()) else {
             return;
         };
         let session = &mut channel.links[index].session;
@@ -146,8 +148,13 @@ impl SessionClient {
     }
 
     /// Stores a cookie. A gateway that rejects the previous one has probably restarted.
-    pub(crate) fn handle_cookie(&mut self, channel: &mut Channel, reply: &CookieReply) {
-        let Some(index) = channel.find_link(reply.request_id) else {
+    pub(crate) fn handle_cookie(
+        &mut self,
+        channel: &mut Channel,
+        source: SocketAddr,
+        reply: &CookieReply,
+    ) {
+        let Some(index) = channel.find_link(source, reply.request_id) else {
             return;
         };
         let link = &mut channel.links[index];

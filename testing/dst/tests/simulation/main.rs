@@ -3,6 +3,7 @@
 mod limits;
 mod liveness;
 mod overload;
+mod relay;
 mod replaced_keys;
 mod replica;
 mod rules;

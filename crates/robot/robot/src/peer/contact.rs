@@ -15,7 +15,7 @@ use super::key::PairKey;
 use super::message::ProofRequest;
 use super::nonce::{IssuedNonces, PeerNonces};
 use super::reply_limit::ReplyLimit;
-use super::route::{RequestRoute, Route, Urgency};
+use super::route::{ContactRouting, Route, Urgency};
 use super::state::ContactState;
 use super::{ContactError, DistrustReason};
 use crate::TrafficClass;
@@ -78,7 +78,7 @@ pub(super) struct PeerSession {
     /// A request of the peer that no own proof satisfied yet.
     pub(super) deferred_peer_request: Option<ProofRequest>,
     pub(super) reply_limit: ReplyLimit,
-    pub(super) route: RequestRoute,
+    pub(super) route: ContactRouting,
     /// The site version under which a gateway was last asked for the peer's grant.
     pub(super) gateway_query_version: Option<SiteVersion>,
 }
@@ -251,7 +251,7 @@ impl ContactTable {
                 grant_query: GrantQuery::None,
                 deferred_peer_request: None,
                 reply_limit: ReplyLimit::default(),
-                route: RequestRoute::default(),
+                route: ContactRouting::default(),
                 gateway_query_version: None,
             }),
         }))

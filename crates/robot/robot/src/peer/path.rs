@@ -41,11 +41,13 @@ impl PeerPath {
 pub(super) struct PathAttempts {
     mask: u16,
     count: u8,
+    pub(super) latest_path: Option<PeerPath>,
 }
 
 impl PathAttempts {
     pub(super) fn record_attempt(&mut self, path: PeerPath) {
         self.mask |= 1 << path.to_index();
+        self.latest_path = Some(path);
         self.count = self.count.saturating_add(1);
     }
 

@@ -69,7 +69,7 @@ impl PeerSet {
     /// Charges one large reply to the contact at `source`, or to the limit of unknown sources.
     fn try_acquire_reply(&mut self, now: MonotonicTime, source: &Route, kind: ReplyKind) -> bool {
         match self.contacts.iter_at_mut(source).next() {
-            Some(contact) => contact.session.reply_limit.try_acquire(now, kind),
+            Some(contact) => contact.get_reply_limit_mut(source).try_acquire(now, kind),
             None => self
                 .endpoint
                 .unknown_source_limits

@@ -11,6 +11,7 @@ use qlease_core::{MonotonicTime, RobotId};
 use super::contact::Contact;
 use super::path::{PathAttempts, PathTable, PeerPath};
 use super::relay::{RelayBatch, RelayQueue};
+use super::reply_limit::ReplyLimit;
 use super::set::{Endpoint, PeerContext, PeerSet};
 use super::state::ContactState;
 use crate::{PeerRouting, TrafficClass};
@@ -19,6 +20,9 @@ use crate::{PeerRouting, TrafficClass};
 const BATCHING_STAGE_COUNT: u32 = 4;
 /// The part of a key proof's lifetime that batching leaves for retransmissions.
 const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(450);
+
+/// How long after its last reply a restarted key exchange avoids the gateway of that reply.
+const EXCHANGE_FAILOVER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// How long before its end a key proof is renewed in a batch that leaves anyway.
 const PIGGYBACK_MARGIN: Duration = Duration::from_millis(1700);
@@ -35,7 +39,8 @@ const NEW_CONTACT_DELAY_MAX: Duration = Duration::from_millis(30);
 pub(crate) enum Route {
     /// The peer's own socket.
     Direct(SocketAddr),
-    /// A gateway's session with this robot.
+    /// A gateway's session with the peer. Each gateway is a source of its own, so that a faulty one
+    /// cannot disturb an exchange through another.
     Relay(RobotId, RelayOptions),
 }
 
@@ -48,7 +53,7 @@ impl Route {
     }
 }
 
-/// How a datagram is relayed. All values compare equal, because they do not change its peer.
+/// How a datagram is relayed. Comparisons ignore the delay, which is no part of its origin.
 #[derive(Clone, Copy, Debug, Eq)]
 pub(crate) struct RelayOptions {
     pub(crate) gateway_index: u8,
@@ -56,13 +61,15 @@ pub(crate) struct RelayOptions {
 }
 
 impl PartialEq for RelayOptions {
-    fn eq(&self, _: &Self) -> bool {
-        true
+    fn eq(&self, other: &Self) -> bool {
+        self.gateway_index == other.gateway_index
     }
 }
 
 impl Hash for RelayOptions {
-    fn hash<H: Hasher>(&self, _: &mut H) {}
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.gateway_index.hash(state);
+    }
 }
 
 /// How soon a datagram is needed.
@@ -89,12 +96,14 @@ pub(super) struct Router {
     queue: RelayQueue,
 }
 
-/// How the current request of one contact travels.
-#[derive(Clone, Copy, Default)]
-pub(super) struct RequestRoute {
+/// The routing state of one contact.
+#[derive(Default)]
+pub(super) struct ContactRouting {
+    /// By gateway index.
+    relay_reply_limits: Vec<ReplyLimit>,
     attempts: PathAttempts,
     /// The path of the previous step of a key exchange. The responder keeps its state by source, so
-    /// a direct exchange stays direct and a relayed one stays relayed.
+    /// the other steps take the same one.
     exchange_path: Option<(u64, PeerPath)>,
 }
 
@@ -153,6 +162,30 @@ impl Contact {
         }
     }
 
+    /// Returns the limit of the large replies that `source` can request in this contact's name.
+    pub(super) fn get_reply_limit_mut(&mut self, source: &Route) -> &mut ReplyLimit {
+        let PeerPath::Gateway(index) = source.get_path() else {
+            return &mut self.session.reply_limit;
+        };
+        let (limits, index) = (
+            &mut self.session.route.relay_reply_limits,
+            usize::from(index),
+        );
+        limits.resize(limits.len().max(index + 1), ReplyLimit::default());
+        &mut limits[index]
+    }
+
+    /// Returns whether to believe `source` that the peer lacks the pair key. A gateway can forge that
+    /// to cause key exchanges, so the challenge first takes another path.
+    pub(super) fn confirm_unknown_key(&mut self, now: MonotonicTime, source: &Route) -> bool {
+        let (attempts, path) = (self.session.route.attempts, source.get_path());
+        if path != PeerPath::Direct && self.state.get_attempts().count == 1 {
+            self.send_at = now;
+            return false;
+        }
+        path == PeerPath::Direct || attempts.latest_path == Some(path)
+    }
+
     /// Notes that a request has left over `route`, and adds the time that it and its reply may wait
     /// in batches to the retransmission timer, which the caller has just started.
     pub(super) fn record_route(&mut self, now: MonotonicTime, route: &Route) {
@@ -194,13 +227,15 @@ impl Endpoint {
         let prefers_relay = self.prefers_relay(context) && !contact.state.needs_key();
         let mut paths = self.router.paths.rank_paths(context.now, prefers_relay);
         if let Some((exchange_id, previous)) = contact.session.route.exchange_path
-            && contact
-                .state
-                .get_initiator()
-                .is_some_and(|initiator| initiator.exchange_id == exchange_id)
+            && let Some(initiator) = contact.state.get_initiator()
         {
-            paths.retain(|path| (*path == PeerPath::Direct) == (previous == PeerPath::Direct));
-            paths.sort_by_key(|path| *path != previous);
+            let silence = contact.state.get_attempts().compute_silence(context.now);
+            if initiator.exchange_id == exchange_id {
+                paths.retain(|path| *path == previous);
+            } else if previous != PeerPath::Direct && silence < EXCHANGE_FAILOVER_TIMEOUT {
+                // A gateway that forwards only first steps would otherwise get every restart.
+                paths.retain(|path| *path != previous);
+            }
         }
         let attempt_count = usize::from(contact.state.get_attempts().count);
         let Some(&PeerPath::Gateway(gateway_index)) = paths.iter().cycle().nth(attempt_count)

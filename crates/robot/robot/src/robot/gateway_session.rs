@@ -1,6 +1,7 @@
 //! Passes what gateways send in and about their sessions to the other parts of the robot.
 
 use alloc::vec::Vec;
+use core::net::SocketAddr;
 
 use qlease_core::MonotonicTime;
 use qlease_core::session::{
@@ -39,7 +40,12 @@ impl Robot {
         }
     }
 
-    pub(super) fn handle_status_reply(&mut self, now: MonotonicTime, reply: &StatusReply) {
+    pub(super) fn handle_status_reply(
+        &mut self,
+        now: MonotonicTime,
+        source: SocketAddr,
+        reply: &StatusReply,
+    ) {
         let channel = &mut self.renewal.channel;
         if let StatusReply::Location {
             request_id,
@@ -55,7 +61,7 @@ impl Robot {
                 addresses,
             );
         }
-        self.sessions.handle_reply(now, channel, reply);
+        self.sessions.handle_reply(now, channel, source, reply);
         self.update_relay_gateways();
     }
 
@@ -121,11 +127,15 @@ impl Robot {
     pub(super) fn handle_session_datagram(
         &mut self,
         now: MonotonicTime,
+        source: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DatagramError> {
+        // Two links have one key if a faulty gateway passed the hello on to another.
         let mut links = self.renewal.channel.links.iter_mut();
         let gateway_index = links
-            .position(|link| link.session.authenticate_datagram(datagram))
+            .position(|link| {
+                link.has_address(source) && link.session.authenticate_datagram(datagram)
+            })
             .ok_or(DatagramError::UnknownSession)?;
         match decode_unverified_reply(datagram)? {
             SessionReply::Confirmation => {}

@@ -87,10 +87,10 @@ impl Channel {
     }
 
     /// Finds the index of the gateway whose session, status queries or latest request have `request_id`.
-    pub(crate) fn find_link(&self, request_id: u32) -> Option<usize> {
+    pub(crate) fn find_link(&self, source: SocketAddr, request_id: u32) -> Option<usize> {
         self.links.iter().position(|link| {
             [link.last_request_id, Some(link.status_request_id)].contains(&Some(request_id))
-                || link.session.has_request_id(request_id)
+                || link.has_address(source) && link.session.has_request_id(request_id)
         })
     }
 
@@ -175,6 +175,11 @@ impl GatewayLink {
             last_request_id: None,
             round_trip: None,
         }
+    }
+
+    pub(crate) fn has_address(&self, address: SocketAddr) -> bool {
+        let canonicalize = |address: SocketAddr| (address.ip().to_canonical(), address.port());
+        canonicalize(self.address) == canonicalize(address)
     }
 
     /// Updates the estimate with the gains of RFC 6298.

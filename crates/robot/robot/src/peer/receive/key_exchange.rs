@@ -28,7 +28,10 @@ impl PeerSet {
                 .nonces
                 .iter()
                 .any(|issued| issued.nonce == *nonce);
-            if is_issued && contact.state.handle_unknown_key() {
+            if is_issued
+                && contact.confirm_unknown_key(context.now, source)
+                && contact.state.handle_unknown_key()
+            {
                 contact.schedule_opening(context);
                 return Ok(());
             }

@@ -1,0 +1,197 @@
+//! A Byzantine gateway or robot that uses its session keys.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use qlease_core::radio::{DATAGRAM_SIZE_MAX, Membership};
+use qlease_core::session::{
+    RelayItem, SessionKey, SessionReply, SessionRequest, decode_unverified_reply,
+    decode_unverified_request,
+};
+use qlease_core::status::StatusReply;
+use qlease_core::{ZoneId, codec};
+use qlease_robot::peer::is_peer_datagram;
+use qlease_robot::peer::message::{ExchangeMessage, ExchangePayload, PeerMessage, Timestamp};
+
+use crate::fleet::{Datagram, Fleet, get_robot_address};
+use crate::site::{create_robot_key, get_gateway_address};
+
+struct FaultyGateway {
+    index: usize,
+    /// By robot index.
+    keys: BTreeMap<usize, SessionKey>,
+}
+
+impl FaultyGateway {
+    /// Boots two robots, and derives the session keys of gateway `index` from its welcomes.
+    fn boot_fleet(index: usize) -> (Fleet, Self) {
+        let (mut fleet, keys) = (Fleet::boot(2), Rc::new(RefCell::new(BTreeMap::new())));
+        let recorded_keys = Rc::clone(&keys);
+        fleet.filter = Box::new(move |datagram| {
+            if let Ok(StatusReply::Welcome { ciphertext, .. }) =
+                StatusReply::decode(&datagram.payload)
+                && datagram.source == get_gateway_address(index)
+            {
+                let robot = datagram.destination.port() - 1;
+                let secret = create_robot_key(robot.into()).decapsulate_secret(&ciphertext);
+                recorded_keys
+                    .borrow_mut()
+                    .insert(robot.into(), SessionKey::new(&secret));
+            }
+            true
+        });
+        fleet.run_for(1000);
+        let keys = keys.take();
+        (fleet, Self { index, keys })
+    }
+
+    fn send_reply(&self, fleet: &mut Fleet, robot: usize, reply: &SessionReply) {
+        let mut payload = Vec::new();
+        self.keys[&robot].encode_reply(reply, &mut payload);
+        fleet.in_flight.push_back(Datagram {
+            source: get_gateway_address(self.index),
+            destination: get_robot_address(robot),
+            payload,
+        });
+    }
+}
+
+fn export_membership(fleet: &Fleet, robot: usize) -> Membership {
+    let lease = fleet.robots[robot].export_lease().unwrap();
+    Membership {
+        site_version: lease.certificate.header.version,
+        grant: lease.grant,
+        proof: lease.proof,
+    }
+}
+
+#[test]
+fn r10_gateway_cannot_restore_a_removed_grant() {
+    let (mut fleet, gateway) = FaultyGateway::boot_fleet(0);
+    let (handle, removed) = (fleet.begin_contact(0, 1), export_membership(&fleet, 1));
+    fleet.run_for(500);
+    assert!(fleet.is_trusted(0, handle));
+    fleet.site.change_grants(fleet.now, [], [1]);
+    fleet.run_for(2100);
+    let site_version = fleet.site.get_header().version;
+    let relabelled = Membership {
+        site_version,
+        ..removed.clone()
+    };
+    let mut renamed = export_membership(&fleet, 0);
+    renamed.grant.robot = removed.grant.robot.clone();
+    let reply = SessionReply::Grants(vec![removed, relabelled, renamed]);
+    fleet.run_steps(3000, |fleet| {
+        gateway.send_reply(fleet, 0, &reply);
+        assert!(!fleet.is_trusted(0, handle));
+    });
+}
+
+#[test]
+fn r9_gateway_cannot_add_a_zone() {
+    const ZONE: ZoneId = ZoneId(999);
+    let (mut fleet, gateway) = FaultyGateway::boot_fleet(0);
+    let (handle, mut forged) = (fleet.begin_contact(0, 1), export_membership(&fleet, 1));
+    forged.grant.zones.insert(ZONE);
+    let reply = SessionReply::Grants(vec![forged]);
+    fleet.run_steps(500, |fleet| gateway.send_reply(fleet, 0, &reply));
+    let lease = fleet.robots[0].get_peer_lease(fleet.now, handle).unwrap();
+    assert!(!lease.zones.contains(ZONE));
+}
+
+#[test]
+fn forged_exchange_requests_do_not_block_the_exchange_through_the_other_gateway() {
+    for index in [0, 1] {
+        let (mut fleet, gateway) = FaultyGateway::boot_fleet(index);
+        fleet.filter = Box::new(|datagram| !is_peer_datagram(&datagram.payload));
+        let (handle, public_key) = (
+            fleet.begin_contact(0, 1),
+            create_robot_key(9).derive_public_key(),
+        );
+        fleet.run_steps(4000, |fleet| {
+            let item = RelayItem {
+                peer: fleet.site.create_robot_config(0).robot_id,
+                batching_delay_ms: 0,
+                payload: codec::encode(&PeerMessage::ExchangeRequest(ExchangeMessage {
+                    exchange_id: fleet.now.0,
+                    timestamp: Timestamp::new(fleet.now),
+                    payload: ExchangePayload::PublicKey(Box::new(public_key)),
+                })),
+            };
+            gateway.send_reply(fleet, 1, &SessionReply::Relay(vec![item]));
+        });
+        assert!(fleet.is_trusted(0, handle), "gateway {index} is faulty");
+    }
+}
+
+#[test]
+fn exchange_leaves_a_gateway_that_forwards_only_its_first_step() {
+    let (mut fleet, _) = FaultyGateway::boot_fleet(0);
+    let is_first_step = |item: &RelayItem| match codec::decode(&item.payload, DATAGRAM_SIZE_MAX) {
+        Ok(PeerMessage::ExchangeRequest(step) | PeerMessage::ExchangeReply(step)) => {
+            matches!(step.payload, ExchangePayload::PublicKey(_))
+        }
+        _ => false,
+    };
+    fleet.filter = Box::new(
+        move |datagram| match decode_unverified_reply(&datagram.payload) {
+            Ok(SessionReply::Relay(items)) if datagram.source == get_gateway_address(0) => {
+                items.iter().all(is_first_step)
+            }
+            _ => !is_peer_datagram(&datagram.payload),
+        },
+    );
+    let handle = fleet.begin_contact(0, 1);
+    fleet.run_for(6000);
+    assert!(fleet.is_trusted(0, handle));
+}
+
+#[test]
+fn flooding_robot_is_limited_and_its_target_stays_trusted() {
+    let (mut fleet, gateway) = FaultyGateway::boot_fleet(0);
+    fleet.robots.push(fleet.create_robot(2));
+    fleet.filter = Box::new(|datagram| {
+        !is_peer_datagram(&datagram.payload) && datagram.source != get_gateway_address(1)
+    });
+    let (handle, mut header) = (fleet.begin_contact(2, 1), None);
+    fleet.run_steps(9000, |fleet| {
+        let requests = fleet
+            .in_flight
+            .iter()
+            .filter_map(|datagram| decode_unverified_request(&datagram.payload).ok());
+        header = requests
+            .map(|(header, _)| header)
+            .find(|header| header.session_id == gateway.keys[&0].get_id())
+            .or(header);
+    });
+    let (mut header, mut forwarded_count) = (header.unwrap(), 0);
+    let item = RelayItem {
+        peer: fleet.site.create_robot_config(1).robot_id,
+        batching_delay_ms: u8::MAX,
+        payload: vec![0; 900],
+    };
+    let request = SessionRequest::Relay(vec![item]);
+    fleet.run_steps(6000, |fleet| {
+        header.sequence += 1;
+        fleet.in_flight.push_back(Datagram {
+            source: get_robot_address(0),
+            destination: get_gateway_address(0),
+            payload: gateway.keys[&0].encode_request(
+                header.instance_id,
+                header.sequence,
+                header.cookie,
+                &request,
+            ),
+        });
+        let is_forwarded = |datagram: &&Datagram| {
+            datagram.destination == get_robot_address(1) && datagram.payload.len() > 900
+        };
+        forwarded_count += fleet.in_flight.iter().filter(is_forwarded).count();
+        assert!(fleet.is_trusted(2, handle));
+    });
+    assert!(
+        (300..=420).contains(&forwarded_count),
+        "{forwarded_count} of 3000 items"
+    );
+}
