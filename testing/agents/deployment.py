@@ -1,6 +1,7 @@
 """The files and processes of one site with seven replicas, two gateways and many agents."""
 
 import json
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -85,13 +86,16 @@ class Deployment:
         self._start_process(name, [binary, name.split("-")[0], f"--config={name}/config.toml"])
 
     def start_agent(self, robot_id: str, binary: Path) -> None:
-        """Start or restart the agent, and return once it has created its socket."""
-        self._stop_process(robot_id)
+        """Start or restart the agent, and return once it accepts connections."""
         socket_path = self.get_socket_path(robot_id)
-        socket_path.unlink(missing_ok=True)
+
+        def is_listening() -> bool:
+            with socket.socket(socket.AF_UNIX) as client:
+                return client.connect_ex(str(socket_path)) == 0
+
         self._start_process(robot_id, [binary, "agent", "run", f"--config={robot_id}/agent.toml"])
-        if not wait_until(socket_path.exists, START_TIMEOUT_S):
-            raise TimeoutError(f"{socket_path} did not appear within {START_TIMEOUT_S} s")
+        if not wait_until(is_listening, START_TIMEOUT_S):
+            raise TimeoutError(f"{socket_path} accepted no connection within {START_TIMEOUT_S} s")
 
     def start_flood(self, host: str) -> None:
         self._start_process("flood", [sys.executable, "-m", "agents.flood", host])

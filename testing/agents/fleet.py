@@ -14,6 +14,7 @@ from agents.deployment import Address
 
 NEIGHBOUR_COUNT, POOL_SIZE, MEAN_CONTACT_S = 10, 22, 4.0
 CHECK_INTERVAL_S, CONTACT_GRACE_S, QUALIFYING_TIME_S = 0.1, 0.5, 2.5
+CHECK_LAG_MAX_S = 0.02
 
 
 def read_clock_s() -> float:
@@ -116,8 +117,11 @@ async def run_contacts(robots: list[Robot], seed: int, knows_addresses: bool) ->
 async def count_checks(robots: list[Robot], counts: Counter[str]) -> None:
     """Check every eligible robot at 10 Hz and add the results to `counts`, until cancelled."""
     while True:
+        due_s = read_clock_s() + CHECK_INTERVAL_S
         await asyncio.sleep(CHECK_INTERVAL_S)
         now_s = read_clock_s()
+        counts["rounds"] += 1
+        counts["late_rounds"] += now_s > due_s + CHECK_LAG_MAX_S
         eligible = {robot for robot in robots if robot.is_eligible(now_s)}
         for robot in eligible:
             verdicts = [

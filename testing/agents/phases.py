@@ -36,6 +36,7 @@ async def measure_phase(robots: list[Robot], phase: Awaitable[Figures | None]) -
         figures["channel_mbit_s"] = bit_count / 1e6 / (read_clock_s() - start_s)
     for key in ("degraded", "conservative"):
         figures[f"{key}_percent"] = 100 * counts[key] / counts["eligible"]
+    figures["generator_late_percent"] = 100 * counts["late_rounds"] / counts["rounds"]
     return figures | {"neighbour_count": counts["peer_checks"] / counts["eligible"]}
 
 
