@@ -19,6 +19,9 @@
 // The size of a message authenticator in bytes.
 #define QLEASE_AUTHENTICATOR_SIZE 24
 
+// The size of a challenge's nonce in bytes.
+#define QLEASE_NONCE_SIZE 32
+
 // The size of the longest robot ID with its terminating NUL.
 #define QLEASE_ROBOT_ID_CAPACITY 65
 
@@ -41,6 +44,9 @@ typedef enum QleaseStatus {
   // The library has a defect.
   QLEASE_STATUS_INTERNAL_ERROR = 7,
 } QleaseStatus;
+
+// A request for entry in progress, for one thread at a time. It holds a connection to the agent.
+typedef struct QleaseChallenge QleaseChallenge;
 
 // A client of one agent. It owns a thread, which reconnects after a restart of the agent.
 typedef struct QleaseClient QleaseClient;
@@ -69,6 +75,18 @@ typedef struct QleaseVerdict {
   // A static string: why the peer is untrusted, or empty if it is trusted.
   const char *reason;
 } QleaseVerdict;
+
+// What the equipment sends to the requester.
+typedef struct QleaseNonce {
+  // Random bytes.
+  uint8_t bytes[QLEASE_NONCE_SIZE];
+} QleaseNonce;
+
+// What the robot sends back.
+typedef struct QleaseResponse {
+  // An authenticator of the nonce.
+  uint8_t bytes[QLEASE_AUTHENTICATOR_SIZE];
+} QleaseResponse;
 
 // A neighbour beside which the robot keeps to the conservative speed.
 typedef struct QleaseUntrustedNeighbour {
@@ -157,6 +175,29 @@ enum QleaseStatus qlease_export_lease(const struct QleaseClient *client,
                                       uint8_t *lease,
                                       size_t lease_capacity,
                                       size_t *lease_size);
+
+// On the equipment: challenges whoever claims to be `robot_id`. Fails, and stores null in
+// `*challenge`, unless that robot becomes trusted in the zone called `zone` within 3 s.
+enum QleaseStatus qlease_challenge_robot(const struct QleaseClient *client,
+                                         const char *robot_id,
+                                         const char *zone,
+                                         struct QleaseChallenge **challenge,
+                                         struct QleaseNonce *nonce);
+
+// On the robot: computes the response to `nonce`, which only `equipment_id` accepts.
+enum QleaseStatus qlease_answer_challenge(const struct QleaseClient *client,
+                                          const char *equipment_id,
+                                          const struct QleaseNonce *nonce,
+                                          struct QleaseResponse *response);
+
+// Succeeds only if `response` comes from the holder of the admitted robot's key. Stores the end of
+// the admission in `*valid_until_us`, unless that pointer is null. A challenge accepts one attempt.
+enum QleaseStatus qlease_verify_response(struct QleaseChallenge *challenge,
+                                         const struct QleaseResponse *response,
+                                         uint64_t *valid_until_us);
+
+// Frees `challenge`. Null is ignored.
+void qlease_free_challenge(struct QleaseChallenge *challenge);
 
 // Returns the message of this thread's last failed call. It is valid until the next one fails.
 const char *qlease_get_last_error(void);

@@ -14,12 +14,14 @@
 
 mod arguments;
 mod client;
+mod entry;
 mod reason;
 mod status;
 mod surroundings;
 mod verifier;
 
 pub use client::*;
+pub use entry::*;
 pub use status::*;
 pub use surroundings::*;
 pub use verifier::*;

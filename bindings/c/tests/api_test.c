@@ -98,6 +98,26 @@ static void test_messages(QleaseClient *sender, const char *sender_id, QleaseCli
   ASSERT_STATUS(REJECTED, qlease_verify_message(receiver, sender_id, 0, payload, 4, tag, sizeof tag, NULL));
 }
 
+static void test_entry(QleaseClient *robot, const char *robot_id, QleaseClient *lift, const char *lift_id) {
+  QleaseChallenge *first, *second;
+  QleaseNonce first_nonce, second_nonce;
+  QleaseResponse response;
+  uint64_t valid_until_us = 0;
+  ASSERT_STATUS(INVALID_ARGUMENT, qlease_challenge_robot(lift, robot_id, NULL, &first, &first_nonce));
+  ASSERT(first == NULL);
+  ASSERT_STATUS(OK, qlease_challenge_robot(lift, robot_id, "zone-0", &first, &first_nonce));
+  ASSERT_STATUS(OK, qlease_challenge_robot(lift, robot_id, "zone-0", &second, &second_nonce));
+  ASSERT_STATUS(INVALID_ARGUMENT, qlease_answer_challenge(robot, lift_id, NULL, &response));
+  ASSERT_STATUS(OK, qlease_answer_challenge(robot, lift_id, &first_nonce, &response));
+  ASSERT_STATUS(INVALID_ARGUMENT, qlease_verify_response(NULL, &response, NULL));
+  ASSERT_STATUS(REJECTED, qlease_verify_response(second, &response, NULL));
+  ASSERT_STATUS(OK, qlease_verify_response(first, &response, &valid_until_us));
+  ASSERT(valid_until_us > 0);
+  ASSERT_STATUS(REJECTED, qlease_verify_response(first, &response, NULL));
+  qlease_free_challenge(first);
+  qlease_free_challenge(second);
+}
+
 static void test_leases(QleaseClient *client, const char *robot_id, const char *trust_bundle_path, const char *site) {
   QleaseVerifier *verifier;
   QleaseAdmission admission;
@@ -132,6 +152,7 @@ int main(int argc, char **argv) {
   test_invalid_arguments(sender);
   test_surroundings(sender, argv[2], argv[4]);
   test_messages(sender, argv[2], receiver, argv[4]);
+  test_entry(sender, argv[2], receiver, argv[4]);
   test_leases(sender, argv[2], argv[5], argv[6]);
   ASSERT_STATUS(OK, qlease_end_contact(sender, argv[4]));
   qlease_free_client(sender);

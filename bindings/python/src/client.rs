@@ -8,6 +8,7 @@ use qlease_agent::AgentClient;
 use qlease_core::{RobotId, ZoneId};
 use qlease_robot::peer::MessageAuthenticator;
 
+use crate::entry::{Challenge, convert_to_array};
 use crate::errors::{convert_client_error, reject_argument};
 use crate::results::{Motion, Verdict};
 use crate::surroundings::Surroundings;
@@ -115,19 +116,7 @@ impl Client {
         authenticator: &[u8],
     ) -> PyResult<Verdict> {
         let robot_id = parse_robot_id(robot_id)?;
-        let authenticator = authenticator
-            .try_into()
-            .map(MessageAuthenticator)
-            .map_err(|_| {
-                reject_argument(
-                    "authenticator",
-                    format_args!(
-                        "size is {} bytes, expected {}",
-                        authenticator.len(),
-                        MessageAuthenticator::SIZE
-                    ),
-                )
-            })?;
+        let authenticator = MessageAuthenticator(convert_to_array(authenticator, "authenticator")?);
         let valid_until = python
             .detach(|| {
                 self.0
@@ -135,6 +124,35 @@ impl Client {
             })
             .map_err(convert_client_error)?;
         Ok(Verdict(qlease_robot::Verdict::Trusted { valid_until }))
+    }
+
+    /// On a lift or charger: challenge whoever claims to be `robot_id`. Raise RejectedError unless
+    /// that robot becomes trusted in the zone called `zone` within 3 s.
+    fn challenge_robot(
+        &self,
+        python: Python<'_>,
+        robot_id: &str,
+        zone: &str,
+    ) -> PyResult<Challenge> {
+        let robot_id = parse_robot_id(robot_id)?;
+        python
+            .detach(|| self.0.challenge_robot(&robot_id, zone))
+            .map(Challenge)
+            .map_err(convert_client_error)
+    }
+
+    /// On the robot: return the response to `nonce`, which only `equipment_id` accepts.
+    fn answer_challenge(
+        &self,
+        python: Python<'_>,
+        equipment_id: &str,
+        nonce: &[u8],
+    ) -> PyResult<[u8; MessageAuthenticator::SIZE]> {
+        let equipment_id =
+            RobotId::new(equipment_id).map_err(|error| reject_argument("equipment_id", error))?;
+        let nonce = convert_to_array(nonce, "nonce")?;
+        let response = python.detach(|| self.0.answer_challenge(&equipment_id, &nonce));
+        Ok(response.map_err(convert_client_error)?.0)
     }
 
     /// Return the robot's self-contained lease, to present to a lift or charger.

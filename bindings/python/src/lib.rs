@@ -1,6 +1,7 @@
 //! The extension module `qlease._native`. Its types are declared in `python/qlease/_native.pyi`.
 
 mod client;
+mod entry;
 mod errors;
 mod results;
 mod surroundings;
@@ -10,6 +11,8 @@ mod verifier;
 mod _native {
     #[pymodule_export]
     use crate::client::Client;
+    #[pymodule_export]
+    use crate::entry::Challenge;
     #[pymodule_export]
     use crate::errors::{
         AgentUnavailableError, LimitReachedError, NotReadyError, QleaseError, RejectedError,

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use qlease_client::archive::ArchiveError;
+use qlease_client::join::JoinError;
 use qlease_client::{ClientError, InputError};
 
 /// A failure that a script handles differently from a general error (exit code 1).
@@ -30,8 +31,9 @@ const OUTCOME_UNKNOWN: u8 = 4;
 const NO_QUORUM: u8 = 5;
 
 pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
-    let client_error = match error.downcast_ref() {
-        Some(ArchiveError::Client(client_error)) => Some(client_error),
+    let client_error = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(ArchiveError::Client(client_error)), _)
+        | (_, Some(JoinError::Client(client_error))) => Some(client_error),
         _ => error.downcast_ref(),
     };
     ExitCode::from(match (error.downcast_ref(), client_error) {

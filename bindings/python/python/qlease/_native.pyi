@@ -5,6 +5,7 @@ from typing import final
 __all__ = [
     "Admission",
     "AgentUnavailableError",
+    "Challenge",
     "Client",
     "LeaseVerifier",
     "LimitReachedError",
@@ -70,6 +71,12 @@ class Admission:
     def valid_until(self) -> float: ...
 
 @final
+class Challenge:
+    @property
+    def nonce(self) -> bytes: ...
+    def verify_response(self, response: bytes) -> Verdict: ...
+
+@final
 class Client:
     def __new__(cls, socket_path: str | PathLike[str]) -> Client: ...
     @property
@@ -85,6 +92,8 @@ class Client:
     def verify_message(
         self, robot_id: str, zone: int, payload: bytes, authenticator: bytes
     ) -> Verdict: ...
+    def challenge_robot(self, robot_id: str, zone: str) -> Challenge: ...
+    def answer_challenge(self, equipment_id: str, nonce: bytes) -> bytes: ...
     def export_lease(self) -> bytes: ...
 
 @final

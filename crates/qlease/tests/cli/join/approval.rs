@@ -190,8 +190,9 @@ fn approve_delivery(cluster: &TestCluster, robot_count: usize) {
         &name,
         &format!("--zone dock --count {robot_count}"),
     );
-    join_robot(cluster, &name, &name, &name);
-    let mut agent = TestAgent::start(cluster, &name);
+    let first_id = format!("{name}-0");
+    join_robot(cluster, &first_id, &first_id, &name);
+    let mut agent = TestAgent::start(cluster, &first_id);
     for index in 1..robot_count {
         let robot_id = format!("{name}-{index}");
         let request = token

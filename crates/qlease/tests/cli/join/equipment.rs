@@ -20,6 +20,10 @@ fn lift_admits_only_the_key_holder_across_epochs_and_a_clone_is_reported() {
     let [mut robot, impostor] =
         ["amr", "other"].map(|id| TestAgent::enrol(&cluster, id, " --zone lift"));
     wait_for_ok(|| request_entry(&lift, &robot));
+    // With a contact of its own, the impostor can compute a response under its own key.
+    lift.client
+        .begin_contact(&impostor.config.robot_id, None)
+        .unwrap();
     wait_for_error("authenticator", || request_entry(&lift, &impostor));
     wait_for_error("not admitted", || {
         lift.client.challenge_robot(&robot.config.robot_id, "dock")

@@ -93,7 +93,7 @@ fn stolen_operator_key_is_removed_and_its_decisions_are_undone() {
 #[ignore = "run by .ci/steps/52-runbook"]
 fn restored_cluster_serves_only_confirmed_robots() {
     let mut incident = Incident::start("Restore a backup");
-    let [mut robot, revoked] =
+    let [robot, revoked] =
         ["robot-17", "stolen"].map(|robot_id| TestAgent::start(&incident.cluster, robot_id));
     // The agents then have a stored epoch of the old cluster.
     incident
@@ -164,7 +164,7 @@ fn restored_cluster_serves_only_confirmed_robots() {
         "gateways",
         Vec::from_iter(gateways.iter().map(ToString::to_string)),
     );
-    robot.restart_process();
+    incident.run_command("qlease site set-gateways", 0);
 
     incident.section.cover_passage("6. A restore registers", 1);
     let old_path = old_directory.path().display();

@@ -191,3 +191,28 @@ fn slow_robots_return_to_normal_speed() {
     incident.section.cover_passage("| All sites |", 1);
     incident.assert_covered();
 }
+
+#[test]
+#[ignore = "run by .ci/steps/52-runbook"]
+fn cloned_key_is_reported_and_both_copies_are_revoked() {
+    let mut incident = Incident::start("A robot key is cloned");
+    let [robot, mut clone] =
+        ["robot-17", "clone"].map(|robot_id| TestAgent::start(&incident.cluster, robot_id));
+    for name in ["state/robot.key", "agent.toml"] {
+        fs::copy(robot.directory.join(name), clone.directory.join(name)).unwrap();
+    }
+    clone.restart_process();
+    clone.wait_for_lease(true);
+
+    incident.section.cover_passage("The console's banner", 3);
+    incident.set_placeholder("ID", "robot-17");
+    wait_until("the clone is reported", || {
+        incident
+            .run_command("qlease robot explain", 0)
+            .contains("key is cloned")
+    });
+    incident.run_command("qlease robot revoke", 0);
+    robot.wait_for_lease(false);
+    clone.wait_for_lease(false);
+    incident.assert_covered();
+}
