@@ -11,18 +11,20 @@ use qlease_core::directory::{
     DirectoryStatement, GatewayDirectory, SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory,
 };
 use qlease_core::{ReplicaId, Signature, TrustBundle, codec};
-use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
-use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
+use qlease_net::Identity;
+use qlease_registry::{Request, Response};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Shared;
+use super::replica_connection::{ReplicaConnection, create_client_endpoint};
 
 /// The interval between requests to one replica. An unchanged directory costs about 250 bytes.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval between connection attempts. A replica of an earlier release closes each connection.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(15);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// The additional delay for each byte of a response. It limits a Byzantine replica to 4 kB/s.
+const DELAY_PER_BYTE: Duration = Duration::from_micros(250);
 /// The delay between the first connections, so that their handshakes do not fill a thin uplink.
 const CONNECTION_SPACING: Duration = Duration::from_millis(300);
 
@@ -67,36 +69,21 @@ impl DirectoryCollector {
     async fn poll_replica(&self, replica: ReplicaId, address: &HostAddress) -> Option<()> {
         let get_bundle = || self.shared.catalog.read().epochs.get_current_bundle();
         let bundle = get_bundle();
-        let key = &bundle.get_replica_keys(replica).ok()?.identity_key;
-        let endpoint = Endpoint {
-            address: address.to_string(),
-            protocol: Protocol::Client,
-            server_key: ServerKey::Pinned(key.clone()),
-            identity: Some(self.identity.clone()),
-        };
-        let connection = timeout(REQUEST_TIMEOUT, connect(&endpoint))
+        let keys = bundle.get_replica_keys(replica).ok()?;
+        let endpoint = create_client_endpoint(address, keys, &self.identity);
+        let mut connection = ReplicaConnection::open(&endpoint, SIGNED_DIRECTORY_SIZE_MAX)
             .await
-            .ok()?
             .ok()?;
-        let (mut reader, mut writer) = connection.split(SIGNED_DIRECTORY_SIZE_MAX);
         let mut known_version = 0;
-        while get_bundle().find_replica(key) == Some(replica) {
+        while get_bundle().find_replica(&keys.identity_key) == Some(replica) {
             let request = Request::SignDirectory { known_version };
-            writer
-                .write_frame(&codec::encode(&ClientRequest { id: 0, request }))
-                .await
-                .ok()?;
-            let frame = timeout(REQUEST_TIMEOUT, reader.read_frame())
-                .await
-                .ok()?
-                .ok()?;
-            let ClientResponse { response, .. } =
-                codec::decode(&frame, SIGNED_DIRECTORY_SIZE_MAX).ok()?;
+            let response = connection.send_request(request).await.ok()?;
+            let response_size = codec::encode(&response).len() as u32;
             if let Response::SignedDirectory(Some((directory, signature))) = response {
                 known_version = directory.version;
                 self.add_answer(&get_bundle(), replica, directory, signature);
             }
-            sleep(POLL_INTERVAL).await;
+            sleep(POLL_INTERVAL + DELAY_PER_BYTE * response_size).await;
         }
         Some(())
     }

@@ -7,6 +7,7 @@ mod metrics;
 mod operator_keys;
 mod packet_info;
 mod probe;
+mod replica_connection;
 mod socket;
 mod status_server;
 mod worker;

@@ -9,12 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qlease_config::HostAddress;
-use qlease_core::{Digest, MonotonicTime, ReplicaKeys, TrustBundle, codec};
-use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
+use qlease_core::{Digest, MonotonicTime, TrustBundle};
+use qlease_net::{Endpoint, Identity};
 use qlease_registry::limits::OPERATOR_COUNT_MAX;
-use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
+use qlease_registry::{Request, Response};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
+
+use super::replica_connection::{ReplicaConnection, create_client_endpoint};
 
 /// How long a listed key is accepted without asking again, and so how long a removed one can read.
 const CACHE_LIFETIME: Duration = Duration::from_secs(30);
@@ -86,30 +88,15 @@ impl OperatorKeys {
     }
 }
 
-/// Describes a connection to the client protocol of the replica that has `keys`.
-pub(super) fn create_client_endpoint(
-    address: &HostAddress,
-    keys: &ReplicaKeys,
-    identity: &Identity,
-) -> Endpoint {
-    Endpoint {
-        address: address.to_string(),
-        protocol: Protocol::Client,
-        server_key: ServerKey::Pinned(keys.identity_key.clone()),
-        identity: Some(identity.clone()),
-    }
-}
-
 async fn fetch_answer(endpoint: Endpoint) -> Option<BTreeSet<Digest>> {
-    let (mut reader, mut writer) = connect(&endpoint).await.ok()?.split(RESPONSE_SIZE_MAX);
-    let request = ClientRequest {
-        id: 0,
-        request: Request::GetOperatorKeys,
-    };
-    writer.write_frame(&codec::encode(&request)).await.ok()?;
-    let frame = reader.read_frame().await.ok()?;
-    let ClientResponse { response, .. } = codec::decode(&frame, RESPONSE_SIZE_MAX).ok()?;
-    match response {
+    let mut connection = ReplicaConnection::open(&endpoint, RESPONSE_SIZE_MAX)
+        .await
+        .ok()?;
+    match connection
+        .send_request(Request::GetOperatorKeys)
+        .await
+        .ok()?
+    {
         Response::OperatorKeys(keys) => Some(keys),
         _ => None,
     }

@@ -11,13 +11,13 @@ use parking_lot::{Mutex, RwLock};
 use qlease_config::HostAddress;
 use qlease_core::zone_names::{ZONE_TABLE_SIZE_MAX, ZoneDatagram, ZoneTable};
 use qlease_core::{ReplicaId, TrustBundle, codec};
-use qlease_net::{Identity, connect};
-use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
+use qlease_net::Identity;
+use qlease_registry::{Request, Response};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
-use super::operator_keys::create_client_endpoint;
+use super::replica_connection::{FetchResult, ReplicaConnection, create_client_endpoint};
 use crate::{AddressPair, Outbox, Outcome};
 
 /// The shortest interval between two requests to a replica, which any datagram can cause.
@@ -29,11 +29,6 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(16);
 
 /// How long a connection stays open without a request, which saves handshakes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// The time for a handshake or a response on a congested intercontinental link.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-
-type FetchResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 #[derive(Debug, Default)]
 pub(super) struct ZoneNames {
@@ -145,21 +140,13 @@ impl Fetcher {
 
         let keys = bundle.get_replica_keys(self.replica)?;
         let endpoint = create_client_endpoint(address, keys, identity);
-        let connection = timeout(REQUEST_TIMEOUT, connect(&endpoint)).await??;
-        let (mut reader, mut writer) = connection.split(ZONE_TABLE_SIZE_MAX);
+        let mut connection = ReplicaConnection::open(&endpoint, ZONE_TABLE_SIZE_MAX).await?;
         while catalog.read().epochs.get_current_epoch() == bundle.epoch {
             let request = Request::GetZoneTable {
                 site,
                 zone_count_min: zone_count.map_or(0, |count| count as u16 + 1),
             };
-            let exchange = async {
-                let frame = codec::encode(&ClientRequest { id: 0, request });
-                writer.write_frame(&frame).await?;
-                reader.read_frame().await
-            };
-            let frame = timeout(REQUEST_TIMEOUT, exchange).await??;
-            let ClientResponse { response, .. } = codec::decode(&frame, ZONE_TABLE_SIZE_MAX)?;
-            match response {
+            match connection.send_request(request).await? {
                 Response::ZoneTable(None) => {}
                 Response::ZoneTable(Some(table))
                     if Some(table.name_hashes.len()) > zone_count && is_valid(&table) =>
