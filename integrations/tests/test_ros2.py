@@ -14,12 +14,12 @@ from cyclonedds.pub import DataWriter
 from cyclonedds.qos import Policy, Qos
 from cyclonedds.sub import DataReader
 from harness import REPOSITORY, Agent, Program, Workspace, wait_until
+from qlease_ros2.diagnostic_messages import DiagnosticArray
 from qlease_ros2.discovery import LOCALHOST_CONFIG, create_domain_config
 from qlease_ros2.limits import CommandClamp, clamp_twist, decode_limit, encode_limit
 from qlease_ros2.messages import (
     BEST_EFFORT_QOS,
     QOS,
-    DiagnosticArray,
     Header,
     SpeedLimit,
     String,

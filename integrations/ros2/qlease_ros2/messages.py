@@ -1,13 +1,11 @@
 """ROS 2 messages as DDS types, and the mapping of ROS 2 topic names."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass, field
-from enum import IntEnum
-from typing import Annotated, TypeVar
+from typing import TypeVar
 
 from cyclonedds.domain import DomainParticipant
 from cyclonedds.idl import IdlStruct
-from cyclonedds.idl.types import byte, float64, int32, sequence, uint32
+from cyclonedds.idl.types import float64, int32, uint32
 from cyclonedds.qos import Policy, Qos
 from cyclonedds.topic import Topic
 from cyclonedds.util import duration
@@ -74,33 +72,6 @@ class TwistStamped(IdlStruct, typename="geometry_msgs::msg::dds_::TwistStamped_"
 @dataclass
 class String(IdlStruct, typename="std_msgs::msg::dds_::String_"):
     data: str
-
-
-@dataclass
-class KeyValue(IdlStruct, typename="diagnostic_msgs::msg::dds_::KeyValue_"):
-    key: str
-    value: str
-
-
-class DiagnosticLevel(IntEnum):
-    OK = 0
-    WARN = 1
-    ERROR = 2
-
-
-@dataclass
-class DiagnosticStatus(IdlStruct, typename="diagnostic_msgs::msg::dds_::DiagnosticStatus_"):
-    level: byte
-    name: str
-    message: str
-    hardware_id: str
-    values: Annotated[Sequence[KeyValue], sequence(KeyValue)]
-
-
-@dataclass
-class DiagnosticArray(IdlStruct, typename="diagnostic_msgs::msg::dds_::DiagnosticArray_"):
-    header: Header
-    status: Annotated[Sequence[DiagnosticStatus], sequence(DiagnosticStatus)]
 
 
 def format_topic_name(ros_name: str) -> str:

@@ -8,15 +8,17 @@ from dataclasses import asdict
 
 from cyclonedds.domain import DomainParticipant
 
+from qlease_ros2.diagnostic_messages import (
+    DiagnosticArray,
+    DiagnosticLevel,
+    DiagnosticStatus,
+    KeyValue,
+)
 from qlease_ros2.endpoints import StatePublisher, Subscription
 from qlease_ros2.limits import decode_limit, encode_limit
 from qlease_ros2.messages import (
     LATCHED_INPUT_QOS_PROFILES,
-    DiagnosticArray,
-    DiagnosticLevel,
-    DiagnosticStatus,
     Header,
-    KeyValue,
     SpeedLimit,
     String,
     Time,
