@@ -19,8 +19,16 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
 /// The wait for a chunk before its request is repeated: a full queue of an access point.
 const CHUNK_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// The consecutive unanswered requests after which the next gateway is tried.
+/// The consecutive unanswered requests after which a started download moves to the next gateway.
 const TRANSMISSION_COUNT_MAX: u32 = 4;
+
+/// The same for the first request. With 1, a single loss would skip the only correct gateway.
+const FIRST_TRANSMISSION_COUNT_MAX: u32 = 2;
+
+/// Bounds an attempt at a gateway that answers each request just in time. It doubles with each of
+/// the first [`TIMEOUT_DOUBLING_COUNT_MAX`] expiries, so that a large table passes a slow radio.
+const ATTEMPT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
+const TIMEOUT_DOUBLING_COUNT_MAX: u32 = 4;
 
 /// How long the agent looks for a longer table after a client named an unknown zone. It covers the
 /// gateway's own request to the replicas.
@@ -60,6 +68,7 @@ pub(super) struct ZoneNames {
     request_id: u32,
     /// Selects the gateway. It starts at a random value, and increases with each failed attempt.
     attempt_count: usize,
+    timeout_doubling_count: u32,
     has_sent_probe: bool,
     due_at: MonotonicTime,
     retry_delay: Duration,
@@ -72,6 +81,7 @@ struct Download {
     table_size: usize,
     bytes: Vec<u8>,
     transmission_count: u32,
+    deadline: MonotonicTime,
 }
 
 impl ZoneNames {
@@ -124,8 +134,15 @@ impl ZoneNames {
         } else if now < self.due_at {
             return None;
         } else {
-            let download = self.download.get_or_insert_default();
-            if download.transmission_count == TRANSMISSION_COUNT_MAX {
+            let download = self.download.get_or_insert_with(|| Download {
+                deadline: now + ATTEMPT_TIMEOUT_MIN * (1 << self.timeout_doubling_count),
+                ..Download::default()
+            });
+            let is_overdue = now >= download.deadline;
+            if is_overdue && self.timeout_doubling_count < TIMEOUT_DOUBLING_COUNT_MAX {
+                self.timeout_doubling_count += 1;
+            }
+            if is_overdue || download.is_gateway_silent() {
                 self.end_attempt(now);
                 return None;
             }
@@ -196,6 +213,7 @@ impl ZoneNames {
             return Err(format!("table has {zone_count} zones, expected more").into());
         }
         table.verify(robot.bundle, robot.site)?;
+        self.timeout_doubling_count = 0;
         tracing::info!(zone_count, "verified the zone names");
         self.table = Some((robot.bundle.cluster, robot.site, table.name_hashes.into()));
         Ok(())
@@ -215,6 +233,15 @@ impl ZoneNames {
 }
 
 impl Download {
+    fn is_gateway_silent(&self) -> bool {
+        let count_max = if self.table_size == 0 {
+            FIRST_TRANSMISSION_COUNT_MAX
+        } else {
+            TRANSMISSION_COUNT_MAX
+        };
+        self.transmission_count == count_max
+    }
+
     fn get_chunk_size(&self) -> usize {
         (self.table_size - self.bytes.len()).min(CHUNK_SIZE_MAX)
     }

@@ -85,6 +85,26 @@ fn gateway_with_two_byzantine_replicas_cannot_swap_names_or_block_the_download()
 }
 
 #[test]
+fn gateway_that_answers_slowly_is_left_after_two_seconds() {
+    let cluster = TestCluster::new(1);
+    let Harness {
+        mut names,
+        robot,
+        mut now,
+    } = Harness::new(&cluster);
+    while let Some((gateway, request)) = names.poll_request(now, &robot) {
+        assert_eq!(gateway, robot.gateways[0]);
+        let request = ZoneDatagram::decode(&request).unwrap();
+        let reply = request.create_reply(&[0; ZONE_TABLE_SIZE_MAX], 1).unwrap();
+        now += Duration::from_millis(250);
+        names.handle_datagram(now, &robot, &codec::encode(&reply));
+    }
+    assert_eq!(now, MonotonicTime::from_millis(2000));
+    let (gateway, _) = names.poll_request(names.poll_timeout(), &robot).unwrap();
+    assert_eq!(gateway, robot.gateways[1]);
+}
+
+#[test]
 fn table_is_downloaded_again_only_for_a_new_zone_or_site() {
     let cluster = TestCluster::new(1);
     let names = Vec::from_iter((0..1024).map(|index| format!("zone-{index}")));
@@ -99,8 +119,11 @@ fn table_is_downloaded_again_only_for_a_new_zone_or_site() {
     harness.run_minute([Some(&first), Some(&second)]);
     assert_eq!(harness.get_name_hashes(), Some(second.name_hashes));
 
-    harness.names.request_refresh(harness.now);
-    harness.run_minute([Some(&largest); 2]);
+    // A client keeps naming the zone, while the attempt timeout grows to fit the lossy link.
+    for _ in 0..3 {
+        harness.names.request_refresh(harness.now);
+        harness.run_minute([Some(&largest); 2]);
+    }
     assert_eq!(harness.run_minute([Some(&largest); 2]), 0);
     assert_eq!(harness.get_name_hashes(), Some(largest.name_hashes));
 
