@@ -1,6 +1,7 @@
 //! Framing: a 32-bit little-endian length, then that many bytes.
 
 use std::io;
+use std::os::fd::AsRawFd;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
@@ -9,16 +10,21 @@ use tokio_rustls::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::NetError;
+use crate::pacer::Pacer;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
 /// Buffer size in bytes: the payload of one TLS record.
 const BUFFER_BYTES: usize = 16 * 1024;
 
+/// A frame of this many bytes is bulk data, such as an import or a site snapshot, and is paced.
+pub(crate) const BULK_FRAME_SIZE_MIN: usize = 128 << 10;
+
 pub(crate) fn split_stream(
     stream: TlsStream<TcpStream>,
     max_frame_bytes: usize,
 ) -> (FrameReader, FrameWriter) {
+    let pacer = Pacer::new(stream.get_ref().0.as_raw_fd());
     let (read_half, write_half) = tokio::io::split(stream);
     let aborted = CancellationToken::new();
     let reader = FrameReader {
@@ -29,6 +35,7 @@ pub(crate) fn split_stream(
     };
     let writer = FrameWriter {
         stream: BufWriter::with_capacity(BUFFER_BYTES, write_half),
+        pacer,
         aborted,
     };
     (reader, writer)
@@ -48,10 +55,19 @@ impl FrameReader {
     ///
     /// Cancel safe. Memory grows with the bytes received, not with the announced length.
     pub async fn read_frame(&mut self) -> Result<Bytes, NetError> {
+        self.read_frame_with_progress(|_| ()).await
+    }
+
+    /// Like [`Self::read_frame`], and calls `on_progress` with the received size of a partial frame.
+    pub async fn read_frame_with_progress(
+        &mut self,
+        mut on_progress: impl FnMut(usize),
+    ) -> Result<Bytes, NetError> {
         loop {
             if let Some(frame) = self.take_frame()? {
                 return Ok(frame);
             }
+            on_progress(self.buffer.len());
             if self.buffer.capacity() == self.buffer.len() {
                 self.buffer.reserve(BUFFER_BYTES);
             }
@@ -97,6 +113,7 @@ impl FrameReader {
 #[derive(Debug)]
 pub struct FrameWriter {
     stream: BufWriter<WriteHalf<TlsStream<TcpStream>>>,
+    pacer: Pacer,
     pub(crate) aborted: CancellationToken,
 }
 
@@ -113,7 +130,14 @@ impl FrameWriter {
             limit: u32::MAX as usize,
         })?;
         self.stream.write_u32_le(length).await?;
-        Ok(self.stream.write_all(frame).await?)
+        if frame.len() < BULK_FRAME_SIZE_MIN {
+            return Ok(self.stream.write_all(frame).await?);
+        }
+        for part in frame.chunks(BUFFER_BYTES) {
+            self.pacer.wait_for_window().await;
+            self.stream.write_all(part).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn flush(&mut self) -> Result<(), NetError> {

@@ -15,6 +15,7 @@ mod error;
 mod frame;
 mod link;
 mod listener;
+mod pacer;
 mod queue;
 mod tls;
 

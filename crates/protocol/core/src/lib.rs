@@ -17,6 +17,7 @@ pub mod bundle;
 pub mod certificate;
 pub mod chain;
 pub mod codec;
+pub mod delay_window;
 pub mod digest;
 pub mod directory;
 pub mod discovery;
