@@ -21,6 +21,13 @@ use crate::retry::{RESEND_INTERVAL, RetrySchedule};
 /// Delay from sending a decision to probing its delivery. A healthy cluster has committed by then.
 const PROBE_DELAY: Duration = Duration::from_millis(250);
 
+/// Added to the resend interval for each byte of the decision, so that it is not sent again while in
+/// transit. It allows for eight concurrent decisions at 4 Mbit/s.
+const RESEND_DELAY_PER_BYTE: Duration = Duration::from_micros(16);
+
+/// The size in bytes that [`RESEND_INTERVAL`] covers by itself.
+const SMALL_DECISION_SIZE: u32 = 16 << 10;
+
 /// How far a decision has come. Each step is reported once, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -68,7 +75,9 @@ pub struct Submission {
     request: Arc<Request>,
     digest: DecisionDigest,
     bundle: Arc<TrustBundle>,
+    timeout: Duration,
     deadline: MonotonicTime,
+    resend_interval: Duration,
     is_key_confirmed: bool,
     is_sent: bool,
     is_finished: bool,
@@ -112,7 +121,10 @@ impl Submission {
         is_key_confirmed: bool,
     ) -> Self {
         let digest = signed.compute_digest();
+        let size = borsh::object_length(&signed.decision).unwrap_or_default() as u32;
         Self {
+            resend_interval: RESEND_INTERVAL
+                + RESEND_DELAY_PER_BYTE * size.saturating_sub(SMALL_DECISION_SIZE),
             request: Arc::new(Request::Submit(signed)),
             is_key_confirmed,
             is_sent: false,
@@ -132,7 +144,9 @@ impl Submission {
             digest,
             stage: Stage::new(now, digest, &bundle),
             bundle,
+            timeout,
             deadline: now + timeout,
+            resend_interval: RESEND_INTERVAL,
             is_key_confirmed: true,
             is_sent: true,
             is_finished: false,
@@ -173,6 +187,11 @@ impl Submission {
         self.stage.schedule.poll_timeout(self.deadline)
     }
 
+    /// Counts the timeout from `start_time`, if that is later than its current start.
+    pub fn restart_timeout(&mut self, start_time: MonotonicTime) {
+        self.deadline = self.deadline.max(start_time + self.timeout);
+    }
+
     /// Ends the submission if its deadline has passed.
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
         if now >= self.deadline && !self.is_finished {
@@ -187,7 +206,7 @@ impl Submission {
     /// Records whether the last transmit to `replica_id` was written to an authenticated connection.
     pub fn handle_send_result(&mut self, now: MonotonicTime, replica_id: ReplicaId, is_sent: bool) {
         let stage = &mut self.stage;
-        let mut delay = RESEND_INTERVAL;
+        let mut delay = self.resend_interval;
         if is_sent
             && stage.deliveries.get(&replica_id) == Some(&Delivery::Sending)
             && matches!(*self.request, Request::Submit(_))
@@ -273,7 +292,7 @@ impl Submission {
             if delivery == Some(Delivery::Sent) {
                 self.stage
                     .schedule
-                    .set_send_time(replica_id, now + RESEND_INTERVAL);
+                    .set_send_time(replica_id, now + self.resend_interval);
             }
         }
         match response {

@@ -2,7 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::stream::{self, StreamExt};
 use qlease_core::signing_key::generate_random_bytes;
@@ -111,11 +111,13 @@ impl Client {
         &self,
         signed: &SignedDecision,
     ) -> Result<Acknowledgement, ClientError> {
-        self.submit_with_progress(signed, |_| ()).await
+        self.submit_with_progress(signed, &AtomicU64::new(0), |_| ())
+            .await
     }
 
     /// Submits `decisions` concurrently, and calls `on_progress` with the index of a decision.
     ///
+    /// The decisions wait for each other on a slow link, so each acknowledgement restarts the timeout.
     /// After a timeout, only decisions that remove trust are still submitted. The others would add
     /// to the backlog of a cluster that is already behind.
     pub async fn submit_decisions(
@@ -124,13 +126,16 @@ impl Client {
         on_progress: impl Fn(usize, Progress) + Sync,
     ) -> Vec<Result<Acknowledgement, ClientError>> {
         let (on_progress, has_timed_out) = (&on_progress, &AtomicBool::new(false));
+        let acknowledged_at_us = &AtomicU64::new(0);
         let submissions = stream::iter(0..decisions.len()).map(|index| async move {
             let signed = &decisions[index];
             if has_timed_out.load(Ordering::Relaxed) && !signed.decision.command.removes_trust() {
                 return Err(ClientError::NotSubmitted);
             }
             let result = self
-                .submit_with_progress(signed, |progress| on_progress(index, progress))
+                .submit_with_progress(signed, acknowledged_at_us, |progress| {
+                    on_progress(index, progress)
+                })
                 .await;
             if matches!(
                 result,
@@ -153,12 +158,14 @@ impl Client {
     ) -> Result<Acknowledgement, ClientError> {
         let create_submission =
             |now, bundle| Submission::from_digest(now, digest, bundle, self.timeout);
-        self.run_submission(digest, create_submission, |_| ()).await
+        self.run_submission(digest, create_submission, &AtomicU64::new(0), |_| ())
+            .await
     }
 
     async fn submit_with_progress(
         &self,
         signed: &SignedDecision,
+        acknowledged_at_us: &AtomicU64,
         on_progress: impl Fn(Progress),
     ) -> Result<Acknowledgement, ClientError> {
         signed.validate()?;
@@ -185,7 +192,7 @@ impl Client {
             Submission::new(now, signed.clone(), bundle, self.timeout, is_key_confirmed)
         };
         let result = self
-            .run_submission(digest, create_submission, on_progress)
+            .run_submission(digest, create_submission, acknowledged_at_us, on_progress)
             .await;
         if let Err(error @ ClientError::Rejected(_)) = &result {
             set_failure(Some(DecisionFailure::Refused(error.to_string())));
@@ -197,6 +204,7 @@ impl Client {
         &self,
         digest: DecisionDigest,
         create_submission: impl FnOnce(MonotonicTime, Arc<TrustBundle>) -> Submission,
+        acknowledged_at_us: &AtomicU64,
         on_progress: impl Fn(Progress),
     ) -> Result<Acknowledgement, ClientError> {
         let mut channel = self
@@ -221,7 +229,11 @@ impl Client {
             let event = channel.receive_event(submission.poll_timeout()).await;
             now = self.transport.read_time();
             match event {
-                ChannelEvent::Timeout => submission.handle_timeout(now),
+                ChannelEvent::Timeout => {
+                    submission
+                        .restart_timeout(MonotonicTime(acknowledged_at_us.load(Ordering::Relaxed)));
+                    submission.handle_timeout(now)
+                }
                 ChannelEvent::EpochChanged => {
                     submission.handle_trust_bundle(now, Arc::clone(&channel.trust_bundle))
                 }
@@ -238,7 +250,10 @@ impl Client {
         };
         let describe_timeout = || channel.describe_timeout(self.timeout);
         match result {
-            SubmissionResult::Acknowledged(acknowledgement) => Ok(acknowledgement),
+            SubmissionResult::Acknowledged(acknowledgement) => {
+                acknowledged_at_us.fetch_max(now.as_micros(), Ordering::Relaxed);
+                Ok(acknowledgement)
+            }
             SubmissionResult::Refused(rejection) => Err(ClientError::Rejected(rejection)),
             SubmissionResult::NotSent => Err(ClientError::NotSent {
                 digest,
