@@ -68,6 +68,25 @@ pub fn rewrite_peer_message(
         PeerMessage::Chunk(chunk) if should_falsify_history() => {
             chunk.records.pop();
         }
+        // The receiver reassembles a false response, or one that stops after its first byte.
+        PeerMessage::Segment(segment) if should_falsify_history() => {
+            if segment.id.0 % 2 == 0 {
+                segment.bytes.truncate(1);
+            } else if let Some(byte) = segment.bytes.last_mut() {
+                *byte ^= 1;
+            }
+        }
+        PeerMessage::BulkDecisions(digests) if should_falsify_history() => {
+            digests.iter_mut().for_each(|digest| digest.0[0] ^= 1);
+        }
+        PeerMessage::OpenTransfer { credit, .. } | PeerMessage::Credit { credit, .. }
+            if should_falsify_history() =>
+        {
+            *credit = u32::MAX
+        }
+        PeerMessage::CloseTransfer(_) if should_falsify_history() => {
+            message = PeerMessage::GetEpochChanges(Default::default());
+        }
         PeerMessage::ClockReply { time, .. } if behaviours.begin_action(Behaviour::FalsifyTime) => {
             *time = falsify_time(*time)
         }

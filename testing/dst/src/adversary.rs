@@ -190,6 +190,7 @@ pub(crate) fn reveals_commit(frame: &[u8]) -> bool {
             .any(|signed| matches!(signed.statement.claim, Claim::Precommit(Some(_)))),
         Some(
             PeerMessage::Blocks(_)
+            | PeerMessage::Segment(_)
             | PeerMessage::Manifest(_)
             | PeerMessage::Closing(..)
             | PeerMessage::EpochChange(_),

@@ -23,7 +23,7 @@ mod simulation;
 
 pub use adversary::Behaviour;
 pub use fault::Fault;
-pub use network::Conditions;
+pub use network::{AccessLink, Conditions};
 pub use node::Node;
 pub use process::disk::Disk;
 pub use process::operator::Operation;

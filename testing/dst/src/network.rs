@@ -47,7 +47,36 @@ struct Connection {
     last_delivery_time: WallTime,
 }
 
+/// The link of one node to all others, with a rate limit and an unbounded queue in each direction.
+#[derive(Clone, Debug, Default)]
+pub struct AccessLink {
+    /// The rate in each direction.
+    pub megabits_per_second: u64,
+    /// Added to each frame.
+    pub one_way_delay: Duration,
+    /// The size of all frames that were sent to the node.
+    pub received_byte_count: usize,
+    /// The longest time that a frame has waited behind others.
+    pub queue_delay_max: Duration,
+    /// When the outgoing and the incoming direction have sent their last frame.
+    pub idle_times: [WallTime; 2],
+}
+
+impl AccessLink {
+    /// Queues a frame of `size` bytes, and returns how long the link delays it.
+    fn queue_frame(&mut self, now: WallTime, size: usize, is_incoming: bool) -> Duration {
+        let idle_time = &mut self.idle_times[usize::from(is_incoming)];
+        let queue_delay = idle_time.saturating_duration_since(now);
+        let delay = queue_delay + Duration::from_micros(size as u64 * 8 / self.megabits_per_second);
+        *idle_time = now + delay;
+        self.queue_delay_max = self.queue_delay_max.max(queue_delay);
+        self.received_byte_count += size * usize::from(is_incoming);
+        delay + self.one_way_delay
+    }
+}
+
 pub(crate) struct Network {
+    pub(crate) access_links: BTreeMap<Node, AccessLink>,
     pub(crate) conditions: Conditions,
     pub(crate) delay_min_ms: u64,
     pub(crate) partition: BTreeSet<Node>,
@@ -63,6 +92,7 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn new(rng: ChaCha8Rng) -> Self {
         Self {
+            access_links: BTreeMap::new(),
             conditions: Conditions::default(),
             delay_min_ms: 1,
             partition: BTreeSet::new(),
@@ -103,10 +133,15 @@ impl Network {
     }
 
     pub(crate) fn send_frame(&mut self, now: WallTime, sender: Node, receiver: Node, frame: Bytes) {
-        let delay = self.sample_delay();
+        let mut delay = self.sample_delay();
         let Some(connection) = self.connections.get_mut(&(sender, receiver)) else {
             return;
         };
+        for (node, is_incoming) in [(sender, false), (receiver, true)] {
+            if let Some(link) = self.access_links.get_mut(&node) {
+                delay += link.queue_frame(now, frame.len(), is_incoming);
+            }
+        }
         let time = connection.last_delivery_time.max(now + delay);
         connection.last_delivery_time = time;
         let input = Input::Frame(connection.sender, frame);

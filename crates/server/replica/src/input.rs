@@ -14,6 +14,8 @@ pub(crate) enum LedgerInput {
     Peer(ReplicaId, PeerMessage),
     MalformedFrame(ReplicaId, DecodeError),
     Client(ClientId, ClientRequest),
+    /// Part of an operator's large request has arrived.
+    UploadProgress,
     Subscribe(LinkId, SiteId),
     GetSiteSnapshot(LinkId),
     Unsubscribe(LinkId),
@@ -29,6 +31,7 @@ impl LedgerInput {
                 PeerMessage::GetBlocks { .. }
                     | PeerMessage::GetChunk { .. }
                     | PeerMessage::GetDecisions(_)
+                    | PeerMessage::GetEpochChanges(_)
                     | PeerMessage::GetProposal { .. }
                     | PeerMessage::CompactProposal(_)
             ) | Self::Client(
@@ -83,12 +86,14 @@ impl Inputs {
                 Ok(PeerMessage::ClockProbe { sent_at }) => {
                     AttesterInput::ClockProbe { peer, sent_at }.into()
                 }
-                Ok(PeerMessage::ClockReply { sent_at, time }) => AttesterInput::ClockReply {
-                    peer,
-                    sent_at,
-                    time,
-                }
-                .into(),
+                Ok(reply @ PeerMessage::ClockReply { sent_at, time }) => Self {
+                    attester: Some(AttesterInput::ClockReply {
+                        peer,
+                        sent_at,
+                        time,
+                    }),
+                    ledger: Some(LedgerInput::Peer(peer, reply)),
+                },
                 Ok(PeerMessage::Heartbeat(heartbeat)) => Self {
                     attester: Some(AttesterInput::PeerHeight(peer, heartbeat.height)),
                     ledger: Some(LedgerInput::Peer(peer, PeerMessage::Heartbeat(heartbeat))),

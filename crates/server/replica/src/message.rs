@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use qlease_consensus::CommittedBlock;
 use qlease_core::bundle::REPLICA_COUNT_MAX;
+use qlease_core::codec::read_bounded_vec;
 use qlease_core::{Closing, Digest, Epoch, EpochChange, Height, MonotonicTime, WallTime, codec};
 use qlease_registry::{Approval, DecisionDigest, KeyRegistration, RulesVersion, SignedDecision};
 use rand::Rng;
@@ -20,6 +21,9 @@ pub const PAYLOAD_SIZE_MAX: usize = 2 << 20;
 
 /// The most decisions in a [`Payload`]. Applying that many takes about 50 ms.
 pub const PAYLOAD_DECISION_COUNT_MAX: usize = 512;
+
+/// The most digests in one announcement, 4 kB. Later decisions follow as earlier ones commit.
+pub const ANNOUNCEMENT_COUNT_MAX: usize = 128;
 
 /// A message from one replica to another. Any message may be lost; the protocol repeats it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,6 +81,49 @@ pub enum PeerMessage {
     },
     /// The sender's approval of the next rules version. Only for a peer that supports version 2.
     ActivationApproval(Approval),
+    /// Asks for the response to the sender's next request in segments, unless it is small. Like all
+    /// later variants, only for a peer that supports rules version 2.
+    OpenTransfer {
+        /// The transfer.
+        id: TransferId,
+        /// How many bytes of the response the receiver may send.
+        credit: u32,
+    },
+    /// Raises the credit of a transfer.
+    Credit {
+        /// The transfer.
+        id: TransferId,
+        /// How many bytes of the response the receiver may send in total.
+        credit: u32,
+    },
+    /// Releases a response that the sender no longer needs.
+    CloseTransfer(TransferId),
+    /// Part of a response.
+    Segment(Segment),
+    /// The pending bulk decisions that the sender holds. Its heartbeats leave them out.
+    BulkDecisions(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, ANNOUNCEMENT_COUNT_MAX>")]
+        Vec<DecisionDigest>,
+    ),
+    /// Requests a batch of [`Self::EpochChange`], from the one that closes this epoch.
+    GetEpochChanges(Epoch),
+}
+
+/// Identifies a transfer among those of its requester.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct TransferId(pub u32);
+
+/// Consecutive bytes of an encoded [`PeerMessage`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Segment {
+    /// The transfer.
+    pub id: TransferId,
+    /// The size of the whole message in bytes.
+    pub size: u32,
+    /// The position of `bytes` in the message.
+    pub offset: u32,
+    /// The data.
+    pub bytes: Vec<u8>,
 }
 
 /// Reads at most one payload of decisions, which can be 37 times larger in memory.

@@ -19,7 +19,7 @@ pub use self::clients::ReplicaOutput;
 use self::clients::compute_gateway_key_hash;
 use crate::event_loop::EventLoop;
 use crate::machine::Machine;
-use crate::network::Network;
+use crate::network::{AccessLink, Network};
 use crate::node::{SITE_NAMES, to_site_id};
 use crate::process::{Input, Peer, Process, decode_frame, encode_frame};
 use crate::{Node, ReplicaProcess};
@@ -145,6 +145,24 @@ impl ReplicaCluster {
     /// Steps the wall clock of the replica `index` to `offset` ahead of true time.
     pub fn set_clock_offset(&mut self, index: usize, offset: Duration) {
         self.event_loop.get_machine(to_node(index)).clock_offset_ms = offset.as_millis() as i64;
+    }
+
+    /// Limits the link between the replica `index` and its peers, and resets the link's statistics.
+    pub fn limit_link(&mut self, index: usize, megabits_per_second: u64, round_trip_ms: u64) {
+        let link = AccessLink {
+            megabits_per_second,
+            one_way_delay: Duration::from_millis(round_trip_ms) / 2,
+            ..AccessLink::default()
+        };
+        self.event_loop
+            .network
+            .access_links
+            .insert(to_node(index), link);
+    }
+
+    /// Returns the link of the replica `index`, which must have been limited.
+    pub fn get_link(&self, index: usize) -> &AccessLink {
+        &self.event_loop.network.access_links[&to_node(index)]
     }
 
     /// Delivers all further messages unchanged.

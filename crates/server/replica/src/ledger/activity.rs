@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use qlease_registry::Registry;
+
 use super::context::Context;
 use super::phase::Phase;
 use super::reconfiguration::Reconfiguration;
@@ -88,7 +90,12 @@ pub(super) fn find_inactivity(
     reconfiguration: &Reconfiguration,
 ) -> Option<Inactivity> {
     let certified = reconfiguration.get_epochs().get_certified_bundle();
-    if certified.find_replica(context.options.identity_key.get_public_key())
+    // Peers that have a quorum of closings refuse a replaced key, so its holder may never get one.
+    let logged = phase.get_registry().map(Registry::get_trust_bundle);
+    let newest = logged
+        .filter(|bundle| bundle.epoch > certified.epoch)
+        .unwrap_or(certified);
+    if newest.find_replica(context.options.identity_key.get_public_key())
         != Some(context.options.id)
     {
         return Some(Inactivity::Replaced);

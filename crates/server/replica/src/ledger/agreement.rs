@@ -42,6 +42,7 @@ impl Agreement {
             now,
             height: log.state.tip.next_height(),
             is_paced: now < self.pacer.get_proposal_time(),
+            is_delayed: now >= self.pacer.get_proposal_time() + context.options.timeouts.propose,
             mempool,
             nonces: peers.list_pending_nonces(),
             objection_times: &mut self.objection_times,

@@ -19,17 +19,19 @@ impl<K> Default for Backoff<K> {
 }
 
 impl<K: Copy + Ord> Backoff<K> {
-    /// Returns those of `keys` whose message is to be sent at `now`, and forgets all other keys.
+    /// Returns those of `keys` that are due at `now` and that `is_ready` accepts. Forgets the keys
+    /// that are not in `keys`.
     pub(super) fn poll_keys(
         &mut self,
         now: MonotonicTime,
         timeouts: &Timeouts,
         mut keys: Vec<K>,
+        mut is_ready: impl FnMut(&K) -> bool,
     ) -> Vec<K> {
         let previous = std::mem::take(&mut self.0);
         keys.retain(|key| {
             let (mut due_at, mut send_count) = previous.get(key).copied().unwrap_or((now, 0));
-            let is_due = due_at <= now;
+            let is_due = due_at <= now && is_ready(key);
             if is_due {
                 due_at = now + timeouts.compute_rebroadcast_interval(send_count);
                 send_count = send_count.saturating_add(1);
@@ -42,6 +44,8 @@ impl<K: Copy + Ord> Backoff<K> {
 
     /// Returns whether the message of `key` is to be sent at `now`, and forgets all other keys.
     pub(super) fn poll_key(&mut self, now: MonotonicTime, timeouts: &Timeouts, key: K) -> bool {
-        !self.poll_keys(now, timeouts, vec![key]).is_empty()
+        !self
+            .poll_keys(now, timeouts, vec![key], |_| true)
+            .is_empty()
     }
 }

@@ -19,6 +19,9 @@ pub(super) const BLOCK_WEIGHT_MAX: usize = PAYLOAD_SIZE_MAX - (128 << 10);
 /// thus holds at most 20,480 changes.
 const ROBOT_CHANGE_WEIGHT: usize = 96;
 
+/// The size in bytes of the smallest bulk decision: about 500 enrolments.
+const BULK_SIZE_MIN: usize = 32 << 10;
+
 /// At every multiple of this height, [`Priority::Other`] can claim room for the largest decision.
 const RESERVATION_INTERVAL: u64 = 4;
 
@@ -47,6 +50,11 @@ pub(super) struct Demand {
 }
 
 impl Demand {
+    /// Returns whether the decision waits until a quorum holds it. One that removes trust never does.
+    pub(super) fn is_bulk(&self) -> bool {
+        self.queue.priority == Priority::Other && self.size >= BULK_SIZE_MIN
+    }
+
     pub(super) fn from_decision(signed: &SignedDecision) -> Self {
         let command = &signed.decision.command;
         let removes_operator = matches!(

@@ -1,7 +1,7 @@
 //! Asks peers for missing blocks, and answers their requests.
 //!
 //! A peer's height is only a claim. While the log does not advance, one more peer is asked after
-//! each short delay, so a Byzantine or slow peer costs that delay and not a request timeout.
+//! each short delay, up to f + 1, so a Byzantine or slow peer costs no request timeout.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,16 +10,13 @@ use qlease_core::{Height, MonotonicTime, ReplicaId};
 
 use super::context::Context;
 use super::peers::Peers;
-use super::state::read_blocks;
+use super::state::{SYNC_RESPONSE_BYTES, read_blocks};
+use super::transfer::{HEDGE_DELAY, IncomingTransfers, Subject};
 use crate::ReplicaError;
-use crate::link::LinkId;
 use crate::message::PeerMessage;
 
 /// How long a replica that is one block behind waits for its own consensus instance to commit.
 const COMMIT_WAIT: Duration = Duration::from_millis(15);
-
-/// The delay before one more peer is asked.
-const HEDGE_DELAY: Duration = Duration::from_millis(40);
 
 /// How long a peer that has not answered is left out.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,6 +31,8 @@ pub(super) struct BlockSync {
     behind_since: Option<MonotonicTime>,
     next_request_at: MonotonicTime,
     last_asked: ReplicaId,
+    /// The peer that sent the last response, if that had the full size. Its window is open.
+    preferred_peer: Option<ReplicaId>,
     /// The time of each peer's unanswered request.
     requests: BTreeMap<ReplicaId, MonotonicTime>,
 }
@@ -47,13 +46,12 @@ impl BlockSync {
         now: MonotonicTime,
         height: Height,
     ) {
-        if let Some(peer) = self.poll_request(now, height, peers) {
-            context.outbox.send_message(
-                LinkId::Replica(peer),
-                &PeerMessage::GetBlocks {
-                    first_height: height.next(),
-                },
-            );
+        let subject = Subject::Blocks(height.next());
+        context.close_transfers(|_, requested| {
+            matches!(requested, Subject::Blocks(_)) && *requested != subject
+        });
+        if let Some(peer) = self.poll_request(now, height, peers, &context.incoming_transfers) {
+            context.request_subject(now, peer, subject);
         }
     }
 
@@ -63,6 +61,7 @@ impl BlockSync {
         now: MonotonicTime,
         height: Height,
         peers: &Peers,
+        transfers: &IncomingTransfers,
     ) -> Option<ReplicaId> {
         let peers_ahead = peers
             .iter_connected(now)
@@ -86,6 +85,9 @@ impl BlockSync {
             return None;
         }
         self.next_request_at = now + HEDGE_DELAY;
+        let subject = Subject::Blocks(height.next());
+        transfers.count_sources(&subject)?;
+        let preferred_peer = self.preferred_peer.take();
         // Peers take turns, or one that answers promptly with a single block would set the pace.
         let peer = peers_ahead
             .filter(|(_, heartbeat)| heartbeat.first_block_height <= height.next())
@@ -96,15 +98,27 @@ impl BlockSync {
                     .copied()
                     .is_none_or(|asked_at| now >= asked_at + REQUEST_TIMEOUT)
             })
-            .min_by_key(|peer| (*peer <= self.last_asked, *peer))?;
+            .filter(|peer| {
+                transfers
+                    .iter_subjects(*peer)
+                    .all(|requested| *requested != subject)
+            })
+            .min_by_key(|peer| {
+                (
+                    Some(*peer) != preferred_peer,
+                    *peer <= self.last_asked,
+                    *peer,
+                )
+            })?;
         self.last_asked = peer;
         self.requests.insert(peer, now);
         Some(peer)
     }
 
-    /// Records that `peer` delivered new blocks, so that it keeps its turn.
-    pub(super) fn handle_new_blocks(&mut self, peer: ReplicaId) {
+    /// Records that `peer` delivered `byte_count` bytes of new blocks, so that it keeps its turn.
+    pub(super) fn handle_new_blocks(&mut self, peer: ReplicaId, byte_count: usize) {
         self.requests.remove(&peer);
+        self.preferred_peer = (byte_count >= SYNC_RESPONSE_BYTES).then_some(peer);
     }
 
     /// Returns whether the log is stuck because more than `fault_count` peers pruned the next block.
@@ -132,20 +146,14 @@ impl BlockSync {
     }
 }
 
-/// Sends `peer` the blocks from `first_height`, unless that block is missing.
-pub(super) fn send_blocks(
-    context: &mut Context,
-    peer: ReplicaId,
+/// Creates the response with the blocks from `first_height`, unless that block is missing.
+pub(super) fn create_response(
+    context: &Context,
     first_height: Height,
-) -> Result<(), ReplicaError> {
+) -> Result<Option<PeerMessage>, ReplicaError> {
     let blocks = read_blocks(&*context.storage.open_view()?, first_height)?;
-    if blocks
+    let has_first_block = blocks
         .first()
-        .is_some_and(|first| first.block.height == first_height)
-    {
-        context
-            .outbox
-            .send_message(LinkId::Replica(peer), &PeerMessage::Blocks(blocks));
-    }
-    Ok(())
+        .is_some_and(|first| first.block.height == first_height);
+    Ok(has_first_block.then_some(PeerMessage::Blocks(blocks)))
 }

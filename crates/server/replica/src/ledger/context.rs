@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use qlease_core::{Height, ReplicaId};
+use qlease_core::{Height, MonotonicTime, ReplicaId};
+use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
 use super::evidence::EvidenceLog;
 use super::records::{DISK_STATUS, DiskStatus};
+use super::transfer::{IncomingTransfers, Subject};
 use crate::event::{CommittedHeader, LedgerEvent};
 use crate::link::{LinkId, Outbox, encode_frame};
-use crate::message::PeerMessage;
+use crate::message::{PeerMessage, TransferId};
 use crate::metrics::Metrics;
 use crate::storage::Storage;
 use crate::{ReplicaError, ReplicaOptions};
@@ -21,6 +23,7 @@ pub(super) struct Context {
     pub(super) disk: DiskStatus,
     pub(super) rng: ChaCha20Rng,
     pub(super) outbox: Outbox,
+    pub(super) incoming_transfers: IncomingTransfers,
     pub(super) events: VecDeque<LedgerEvent>,
     pub(super) evidence: EvidenceLog,
     pub(super) metrics: Arc<Metrics>,
@@ -35,8 +38,13 @@ impl Context {
         let disk = DISK_STATUS
             .read_value(&*storage.open_view()?)?
             .unwrap_or_default();
+        let first_id = TransferId(options.create_rng("transfers").random());
         Ok(Self {
             rng: options.create_rng("ledger"),
+            incoming_transfers: IncomingTransfers::new(
+                options.trust_bundle.get_fault_count_max(),
+                first_id,
+            ),
             options,
             storage,
             disk,
@@ -66,6 +74,22 @@ impl Context {
             self.list_peer_ids().map(LinkId::Replica),
             &encode_frame(message),
         );
+    }
+
+    pub(super) fn request_subject(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        subject: Subject,
+    ) {
+        self.incoming_transfers
+            .request_subject(now, peer, subject, &mut self.outbox);
+    }
+
+    /// Ends the transfers whose peer and subject `is_obsolete` accepts.
+    pub(super) fn close_transfers(&mut self, is_obsolete: impl Fn(ReplicaId, &Subject) -> bool) {
+        self.incoming_transfers
+            .close_transfers(&mut self.outbox, is_obsolete);
     }
 
     /// Passes the site `versions` up to the durable `height` to the attester.

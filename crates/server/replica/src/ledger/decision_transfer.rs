@@ -1,5 +1,6 @@
 //! Announces pending decisions to the peers, and fetches those that they announce (R8).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qlease_core::{Height, MonotonicTime, ReplicaId};
@@ -13,9 +14,9 @@ use super::mempool::Mempool;
 use super::peers::Peers;
 use super::phase::Phase;
 use super::records::RegistryRecords;
+use super::transfer::{HEDGE_DELAY, Subject, has_common_digest};
 use crate::ReplicaError;
-use crate::link::LinkId;
-use crate::message::PeerMessage;
+use crate::message::{ANNOUNCEMENT_COUNT_MAX, PeerMessage};
 
 /// R8: a decision is announced to the peers once it has been pending for this long. Clients send
 /// to all replicas, so most decisions commit earlier and are never forwarded.
@@ -25,12 +26,14 @@ const ANNOUNCEMENT_AGE: Duration = Duration::from_millis(100);
 /// a peer that lacks it is probably still receiving it from the client.
 const BACKLOG_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(1);
 
-/// The most digests in one heartbeat, 4 kB. Later decisions follow as earlier ones commit.
-const ANNOUNCEMENT_COUNT_MAX: usize = 128;
-
 #[derive(Default)]
 pub(super) struct DecisionFetcher {
+    /// The decisions of each peer's last heartbeat that this replica lacks.
+    missing: BTreeMap<ReplicaId, Vec<DecisionDigest>>,
     backoffs: PeerBackoffs<DecisionDigest>,
+    /// When each peer is asked for decisions that other peers have been asked for.
+    hedge_times: BTreeMap<ReplicaId, MonotonicTime>,
+    has_new_decisions: bool,
 }
 
 impl DecisionFetcher {
@@ -38,26 +41,88 @@ impl DecisionFetcher {
         self.backoffs.remove(&peer);
     }
 
-    pub(super) fn request_unknown_decisions(
+    pub(super) fn handle_announcement(
         &mut self,
         context: &mut Context,
         mempool: &Mempool,
         now: MonotonicTime,
         peer: ReplicaId,
-        announced: Vec<DecisionDigest>,
+        mut announced: Vec<DecisionDigest>,
     ) -> Result<(), ReplicaError> {
-        let mut unknown = Vec::new();
-        for digest in announced.into_iter().take(ANNOUNCEMENT_COUNT_MAX) {
-            if !is_decision_known(context, mempool, &digest)? {
-                unknown.push(digest);
+        announced.truncate(ANNOUNCEMENT_COUNT_MAX);
+        self.missing.insert(peer, announced);
+        self.update_request(context, mempool, now, peer)
+    }
+
+    /// Ends the request that a response of `sender` with `digests` answers, and checks all others.
+    pub(super) fn handle_response(
+        &mut self,
+        context: &mut Context,
+        sender: ReplicaId,
+        digests: &[DecisionDigest],
+    ) {
+        context.close_transfers(|peer, subject| {
+            matches!(subject, Subject::Decisions(requested) if peer == sender && has_common_digest(requested, digests))
+        });
+        self.has_new_decisions |= !digests.is_empty();
+    }
+
+    pub(super) fn handle_timeout(
+        &mut self,
+        context: &mut Context,
+        mempool: &Mempool,
+        now: MonotonicTime,
+    ) -> Result<(), ReplicaError> {
+        let has_new_decisions = std::mem::take(&mut self.has_new_decisions);
+        for peer in context.list_peer_ids() {
+            if has_new_decisions || self.hedge_times.get(&peer).is_some_and(|time| *time <= now) {
+                self.update_request(context, mempool, now, peer)?;
             }
         }
+        Ok(())
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.hedge_times.values().copied().min()
+    }
+
+    /// Ends the request to `peer` if it is obsolete, and makes the next one if that is due.
+    fn update_request(
+        &mut self,
+        context: &mut Context,
+        mempool: &Mempool,
+        now: MonotonicTime,
+        peer: ReplicaId,
+    ) -> Result<(), ReplicaError> {
+        let hedge_time = self.hedge_times.remove(&peer).unwrap_or(now + HEDGE_DELAY);
+        let missing = self.missing.entry(peer).or_default();
+        for digest in std::mem::take(missing) {
+            if !is_decision_known(context, mempool, &digest)? {
+                missing.push(digest);
+            }
+        }
+        context.close_transfers(|source, subject| {
+            matches!(subject, Subject::Decisions(requested) if source == peer && !has_common_digest(requested, missing))
+        });
+        let transfers = &context.incoming_transfers;
+        if transfers
+            .iter_subjects(peer)
+            .any(|subject| matches!(subject, Subject::Decisions(_)))
+        {
+            return Ok(());
+        }
         let backoff = self.backoffs.entry(peer).or_default();
-        let unknown = backoff.poll_keys(now, &context.options.timeouts, unknown);
-        if !unknown.is_empty() {
-            context
-                .outbox
-                .send_message(LinkId::Replica(peer), &PeerMessage::GetDecisions(unknown));
+        let digests =
+            backoff.poll_keys(now, &context.options.timeouts, missing.clone(), |digest| {
+                let source_count = transfers.count_sources(&Subject::Decisions(vec![*digest]));
+                if source_count > Some(0) && now < hedge_time {
+                    self.hedge_times.insert(peer, hedge_time);
+                    return false;
+                }
+                source_count.is_some()
+            });
+        if !digests.is_empty() {
+            context.request_subject(now, peer, Subject::Decisions(digests));
         }
         Ok(())
     }
@@ -80,24 +145,20 @@ pub(super) fn list_announcements(mempool: &Mempool, now: MonotonicTime) -> Vec<D
         .collect()
 }
 
-/// Sends `peer` those pending decisions of `digests` that fit the block at `height`.
-pub(super) fn send_decisions(
-    context: &mut Context,
+/// Creates the response with those pending decisions of `digests` that fit the block at `height`.
+pub(super) fn create_response(
     mempool: &Mempool,
     height: Height,
-    peer: ReplicaId,
     digests: &[DecisionDigest],
-) {
+) -> PeerMessage {
     let pending = digests
         .iter()
         .take(ANNOUNCEMENT_COUNT_MAX)
         .filter_map(|digest| mempool.get_decision(digest));
-    let decisions = mempool.select_decisions(height, pending);
-    context
-        .outbox
-        .send_message(LinkId::Replica(peer), &PeerMessage::Decisions(decisions));
+    PeerMessage::Decisions(mempool.select_decisions(height, pending))
 }
 
+/// Adds the valid ones of `decisions` to the mempool, and returns the digests of all.
 pub(super) fn add_forwarded_decisions(
     context: &Context,
     phase: &Phase,
@@ -105,20 +166,23 @@ pub(super) fn add_forwarded_decisions(
     peers: &Peers,
     now: MonotonicTime,
     decisions: Vec<SignedDecision>,
-) -> Result<(), ReplicaError> {
+) -> Result<Vec<DecisionDigest>, ReplicaError> {
+    let mut digests = Vec::new();
     for signed in decisions.into_iter().take(ANNOUNCEMENT_COUNT_MAX) {
+        let digest = signed.compute_digest();
+        digests.push(digest);
         // A rejection is no evidence: the sender may have verified at another height.
-        if !is_decision_known(context, mempool, &signed.compute_digest())?
+        if !is_decision_known(context, mempool, &digest)?
             && check_activation(context, peers, now, &signed).is_ok()
             && let Some(log) = phase.get_log()
         {
             mempool.add_decision(now, &log.state.registry, signed).ok();
         }
     }
-    Ok(())
+    Ok(digests)
 }
 
-fn is_decision_known(
+pub(super) fn is_decision_known(
     context: &Context,
     mempool: &Mempool,
     digest: &DecisionDigest,

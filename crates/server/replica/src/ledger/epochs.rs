@@ -9,7 +9,7 @@ use super::records::{BUNDLES, EPOCH_CHANGES};
 use crate::storage::{StorageError, View};
 
 /// Epoch changes in one response. Each is about 31 kB with seven replicas.
-const CHANGE_BATCH_SIZE: usize = 8;
+pub(super) const CHANGE_BATCH_SIZE: usize = 8;
 
 pub(super) struct Epochs {
     /// Bundles from the configuration, the log and verified changes.

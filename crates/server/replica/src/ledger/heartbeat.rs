@@ -16,7 +16,7 @@ use crate::link::LinkId;
 use crate::message::{Heartbeat, PeerMessage, Progress};
 
 /// The time between heartbeats of an idle replica, and thus between repetitions of a lost message.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct HeartbeatTimer {
@@ -72,15 +72,21 @@ pub(super) fn send_heartbeat(
     context: &mut Context,
     peers: &Peers,
     installer: &SnapshotInstaller,
-    mut heartbeat: Heartbeat,
+    mempool: &Mempool,
+    template: &Heartbeat,
     recipients: impl IntoIterator<Item = ReplicaId>,
 ) {
     for peer in recipients {
+        let mut heartbeat = template.clone();
+        if peers.supports_transfers(peer) {
+            heartbeat
+                .pending
+                .retain(|digest| !mempool.has_bulk_decision(digest));
+        }
         heartbeat.echo = peers.get_echo(peer);
         heartbeat.snapshot_request = installer.create_request(peer);
-        context.outbox.send_message(
-            LinkId::Replica(peer),
-            &PeerMessage::Heartbeat(heartbeat.clone()),
-        );
+        context
+            .outbox
+            .send_message(LinkId::Replica(peer), &PeerMessage::Heartbeat(heartbeat));
     }
 }

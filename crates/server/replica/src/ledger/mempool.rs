@@ -25,6 +25,8 @@ pub(super) struct PendingDecision {
     pub(super) decision: VerifiedDecision,
     pub(super) demand: Demand,
     pub(super) received_at: MonotonicTime,
+    /// Since when a proposal can contain the decision. `None` while a bulk decision awaits a quorum.
+    pub(super) available_at: Option<MonotonicTime>,
     arrival_index: u64,
     requesters: VecDeque<Requester>,
 }
@@ -49,6 +51,7 @@ pub(super) struct Mempool {
     /// No queue is empty.
     queues: BTreeMap<QueueId, Queue>,
     arrival_count: u64,
+    bulk_arrival_count: u64,
     /// The configuration version for which all decisions were last authorized.
     configuration_version: u64,
     /// Indexed by [`Priority`].
@@ -80,6 +83,7 @@ impl Mempool {
         }
         *class_size += demand.size;
         self.arrival_count += 1;
+        self.bulk_arrival_count += u64::from(demand.is_bulk());
         let queue = self.queues.entry(demand.queue).or_default();
         queue.size += demand.size;
         queue.digests.insert(self.arrival_count, digest);
@@ -91,6 +95,7 @@ impl Mempool {
             decision,
             demand,
             received_at: now,
+            available_at: (!demand.is_bulk()).then_some(now),
             arrival_index: self.arrival_count,
             requesters: VecDeque::new(),
         };
@@ -228,6 +233,28 @@ impl Mempool {
 
     pub(super) fn get_decision(&self, digest: &DecisionDigest) -> Option<&PendingDecision> {
         self.decisions.get(digest)
+    }
+
+    pub(super) fn has_bulk_decision(&self, digest: &DecisionDigest) -> bool {
+        self.get_decision(digest)
+            .is_some_and(|pending| pending.demand.is_bulk())
+    }
+
+    pub(super) fn get_bulk_arrival_count(&self) -> u64 {
+        self.bulk_arrival_count
+    }
+
+    pub(super) fn set_available(&mut self, now: MonotonicTime, digest: &DecisionDigest) {
+        if let Some(pending) = self.decisions.get_mut(digest) {
+            pending.available_at = Some(now);
+        }
+    }
+
+    /// Iterates in the order of [`Self::interleave_queues`].
+    pub(super) fn iter_bulk_decisions(&self) -> impl Iterator<Item = &PendingDecision> {
+        self.interleave_queues()
+            .map(|(pending, _)| pending)
+            .filter(|pending| pending.demand.is_bulk())
     }
 
     /// Iterates in no meaningful order.

@@ -7,8 +7,8 @@ use qlease_consensus::{Application, PayloadVerdict};
 use qlease_core::{Height, MonotonicTime, ReplicaId, codec};
 use qlease_registry::{DecisionDigest, Registry, SignedDecision, find_decision_record};
 
-use super::block_space::Demand;
-use super::mempool::Mempool;
+use super::block_space::{Demand, Priority};
+use super::mempool::{Mempool, PendingDecision};
 use super::peers::PendingNonce;
 use super::records::RegistryRecords;
 use crate::ReplicaError;
@@ -32,6 +32,8 @@ pub(super) struct PayloadSource<'a> {
     pub(super) height: Height,
     /// Whether the last block is too recent for this replica to start the next.
     pub(super) is_paced: bool,
+    /// Whether enough time has passed since the last block for a round to have failed.
+    pub(super) is_delayed: bool,
     pub(super) mempool: &'a Mempool,
     pub(super) nonces: Vec<PendingNonce>,
     /// When the last [`OBJECTION_DURATION`] of each replica began.
@@ -44,17 +46,15 @@ pub(super) struct PayloadSource<'a> {
 
 impl Application for PayloadSource<'_> {
     fn has_pending_work(&self) -> bool {
-        let entry_count = self.mempool.iter_decisions().len()
-            + self.mempool.key_registrations.len()
-            + self.nonces.len();
-        entry_count > 0 && !self.is_paced
+        let replica_entry_count = self.mempool.key_registrations.len() + self.nonces.len();
+        !self.is_paced && (replica_entry_count > 0 || self.iter_candidates().next().is_some())
     }
 
     fn build_payload(&mut self) -> Vec<u8> {
         codec::encode(&Payload {
             decisions: self
                 .mempool
-                .select_decisions(self.height, self.mempool.iter_decisions()),
+                .select_decisions(self.height, self.iter_candidates()),
             key_registrations: self
                 .mempool
                 .key_registrations
@@ -87,13 +87,30 @@ impl Application for PayloadSource<'_> {
 }
 
 impl PayloadSource<'_> {
+    /// Iterates over the decisions that a proposal can contain. Byzantine peers may have announced
+    /// bulk decisions that they do not hold, so after a failed round those yield to revocations.
+    fn iter_candidates(&self) -> impl Iterator<Item = &PendingDecision> {
+        let excludes_bulk = self.is_delayed
+            && self
+                .mempool
+                .iter_decisions()
+                .any(|pending| pending.demand.queue.priority == Priority::RemovesTrust);
+        self.mempool.iter_decisions().filter(move |pending| {
+            pending.available_at.is_some() && !(excludes_bulk && pending.demand.is_bulk())
+        })
+    }
+
     /// Returns whether `payload` leaves out an overdue decision whose author is entitled to the room.
     /// Only decisions that will apply count, so padding and corrupted copies excuse nothing.
     fn detect_omitted_decision(&self, payload: &Payload) -> Result<bool, ReplicaError> {
-        let decisions = self.mempool.iter_decisions();
+        let decisions = self.iter_candidates();
         let mut omitted = BTreeMap::from_iter(
             decisions
-                .filter(|pending| self.is_overdue(pending.received_at))
+                .filter(|pending| {
+                    pending
+                        .available_at
+                        .is_some_and(|time| self.is_overdue(time))
+                })
                 .map(|pending| (pending.decision.get_digest(), pending.demand)),
         );
         if omitted.is_empty() {

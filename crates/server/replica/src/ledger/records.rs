@@ -9,7 +9,7 @@ use qlease_registry::{RecordChange, RecordSource};
 
 use crate::storage::{StorageError, Table, View, Write};
 
-/// The location of a record, or of a series of records by epoch.
+/// The location of a record, or of a series of records by epoch or index.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RecordKey(Table, &'static [u8]);
 
@@ -21,6 +21,12 @@ pub(super) const BUNDLES: RecordKey = RecordKey(Table::Chain, b"bundle/");
 pub(super) const DISK_STATUS: RecordKey = RecordKey(Table::Local, b"status");
 /// Each closed epoch with its certified change.
 pub(super) const EPOCH_CHANGES: RecordKey = RecordKey(Table::Local, b"change/");
+/// The nonce of an unfinished state download. It is in a table that is cleared with the chunks.
+pub(super) const SNAPSHOT_NONCE: RecordKey = RecordKey(Table::Chain, b"download/nonce");
+/// Each installed chunk of that download.
+pub(super) const STATE_CHUNKS: RecordKey = RecordKey(Table::Chain, b"download/chunk/");
+/// Each installed chunk of an unfinished download of the audit log.
+pub(super) const AUDIT_CHUNKS: RecordKey = RecordKey(Table::Local, b"download/chunk/");
 
 /// Which parts of the stored data are complete. An empty disk has the default value, so only an
 /// explicit initialization can start a cluster (R6).
@@ -42,11 +48,20 @@ impl RecordKey {
     }
 
     pub(super) fn create_epoch_write(self, epoch: Epoch, value: &impl BorshSerialize) -> Write {
+        self.create_indexed_write(epoch.0, value)
+    }
+
+    pub(super) fn create_indexed_write(self, index: u32, value: &impl BorshSerialize) -> Write {
         Write::Put(
             self.0,
-            [self.1, &epoch.0.to_be_bytes()].concat(),
+            [self.1, &index.to_be_bytes()].concat(),
             codec::encode(value),
         )
+    }
+
+    /// Creates the writes that delete the record, or the whole series.
+    pub(super) fn create_deletions(self, view: &dyn View) -> Result<Vec<Write>, StorageError> {
+        self.map_series(view, |key, _| Write::Delete(self.0, key.to_vec()))
     }
 
     pub(super) fn read_value<T: BorshDeserialize>(
@@ -59,20 +74,30 @@ impl RecordKey {
             .transpose()
     }
 
-    /// Reads the series in epoch order.
+    /// Reads the series in ascending order.
     pub(super) fn read_series<T: BorshDeserialize>(
         self,
         view: &dyn View,
     ) -> Result<Vec<T>, StorageError> {
-        let mut values = Vec::new();
+        self.map_series(view, |_, value| decode_record(value))?
+            .into_iter()
+            .collect()
+    }
+
+    fn map_series<T>(
+        self,
+        view: &dyn View,
+        convert_record: impl Fn(&[u8], &[u8]) -> T,
+    ) -> Result<Vec<T>, StorageError> {
+        let mut results = Vec::new();
         view.scan(self.0, self.1, &mut |key, value| {
             if !key.starts_with(self.1) {
                 return ControlFlow::Break(());
             }
-            values.push(decode_record(value));
+            results.push(convert_record(key, value));
             ControlFlow::Continue(())
         })?;
-        values.into_iter().collect()
+        Ok(results)
     }
 }
 

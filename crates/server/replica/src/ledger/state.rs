@@ -19,8 +19,8 @@ use crate::storage::{Storage, StorageError, Table, View, Write};
 /// blocks a second.
 const RECENT_HEADER_COUNT: usize = 256;
 
-/// A sync response ends with the block that reaches this size: about 70 small blocks.
-const SYNC_RESPONSE_BYTES: usize = 1 << 20;
+/// A sync response ends with the block that reaches this size: about 140 small blocks.
+pub(super) const SYNC_RESPONSE_BYTES: usize = 2 << 20;
 
 /// Writes the first state of a new cluster to `storage`, and returns false if it is not empty.
 ///

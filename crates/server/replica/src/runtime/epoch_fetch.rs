@@ -24,15 +24,18 @@ const FETCH_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Network {
-    /// Asks each peer's address in turn while the replica is inactive. Runs until it is dropped.
+    /// Asks each peer's address in turn while the replica is inactive or lacks a quorum of peers.
+    /// Runs until it is dropped.
     pub(super) async fn fetch_missed_epochs(&self, bundle: watch::Receiver<Arc<TrustBundle>>) {
         let peers = (0..).map(ReplicaId).zip(&self.addresses);
         for (peer, address) in peers.cycle() {
             sleep(FETCH_INTERVAL).await;
-            if peer == self.id || self.dispatcher.context.metrics.active.get() == 1 {
+            let (known, metrics) = (bundle.borrow().clone(), &self.dispatcher.context.metrics);
+            // A replica that missed its own replacement stays active, and its peers refuse its key.
+            let has_quorum = metrics.connected_peers.get() as usize + 1 >= known.get_quorum_size();
+            if peer == self.id || (metrics.active.get() == 1 && has_quorum) {
                 continue;
             }
-            let known = bundle.borrow().clone();
             let result = timeout(FETCH_TIMEOUT, fetch_verified_changes(address, &known)).await;
             for change in result.ok().flatten().unwrap_or_default() {
                 let input = LedgerInput::Peer(peer, PeerMessage::EpochChange(change));

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use qlease_config::HostAddress;
@@ -37,6 +38,9 @@ const GATEWAY_QUEUE_BYTES: usize = 4 << 20;
 /// The largest request of a client that is not an operator. It fits the decision by which an
 /// operator removed their own key, with every approval.
 const UNKNOWN_CLIENT_FRAME_SIZE_MAX: usize = 48 << 10;
+
+/// The shortest time between two reports to the ledger that a large request is still arriving.
+const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Connections kept per peer; a further one closes the oldest. A restarted peer's old connection
 /// may linger, and a second process with the peer's key must be heard to be reported.
@@ -317,11 +321,19 @@ impl Dispatcher {
         link: LinkId,
         quota: &Arc<Quota>,
     ) -> Result<(), ConnectionError> {
-        if let Some(frame) = self
-            .context
-            .environment
-            .filter_inbound(link, reader.read_frame().await?)
-        {
+        let mut next_report_time = Instant::now();
+        let report_upload = |size| {
+            // Only an operator can send this much.
+            if size > UNKNOWN_CLIENT_FRAME_SIZE_MAX + size_of::<u32>()
+                && matches!(link, LinkId::Client(_))
+                && Instant::now() >= next_report_time
+            {
+                next_report_time = Instant::now() + UPLOAD_REPORT_INTERVAL;
+                self.queue_inputs(link, (LedgerInput::UploadProgress.into(), None));
+            }
+        };
+        let frame = reader.read_frame_with_progress(report_upload).await?;
+        if let Some(frame) = self.context.environment.filter_inbound(link, frame) {
             let inputs = Inputs::from_frame(link, &frame)?;
             self.context.router.handle_frame(link, &frame);
             let is_expensive = inputs

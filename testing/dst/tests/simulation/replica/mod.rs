@@ -10,6 +10,7 @@ mod overload;
 mod reconfiguration;
 mod recovery;
 mod replaced_keys;
+mod slow_links;
 
 use qlease_fixtures::{create_robot_command, create_robot_id, create_site_enrolment};
 use qlease_registry::{Command, RobotAction};

@@ -11,7 +11,7 @@ use qlease_replica::storage::MemoryStorage;
 
 use super::create_revocation;
 
-fn create_rotation(expected_version: u64) -> Command {
+pub(super) fn create_rotation(expected_version: u64) -> Command {
     Command::Configure {
         expected_version,
         change: ConfigurationChange::RotateAttestationKeys,
@@ -164,4 +164,31 @@ fn r11_replica_that_crosses_the_change_by_snapshot_supplies_the_fifth_closing() 
         cluster.start_nodes(&[6]);
         cluster.wait_until_attesting(&ALL);
     }
+}
+
+#[test]
+fn r11_replaced_replica_reports_its_replacement_without_a_quorum_of_closings() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.filter = Box::new(|_, receiver, message| {
+        receiver != 6
+            || !matches!(
+                message,
+                PeerMessage::Closing(..) | PeerMessage::EpochChange(_)
+            )
+    });
+    cluster.decide_command(Command::Configure {
+        expected_version: 0,
+        change: ConfigurationChange::ReplaceReplica {
+            replica_id: ReplicaId(6),
+            keys: qlease_fixtures::TestCluster::new(2)
+                .bundle
+                .replicas
+                .remove(0),
+        },
+    });
+    let reason = cluster.get_status(6).attestation_stop_reason.unwrap();
+    assert!(
+        reason.contains("identity key is not in the trust bundle"),
+        "{reason}"
+    );
 }

@@ -145,6 +145,8 @@ fn r6_false_heights_marks_and_blocks_do_not_stall_recovery() {
     commit_enrolments(&mut cluster, 100);
     cluster.filter = Box::new(|sender, receiver, message| {
         match message {
+            // The Byzantine replicas answer with whole messages, which this filter can alter.
+            PeerMessage::OpenTransfer { .. } if receiver < 2 => return false,
             _ if sender > 1 || receiver != 6 => {}
             PeerMessage::Heartbeat(heartbeat) => {
                 heartbeat.height = Height(u64::MAX);
@@ -179,8 +181,9 @@ fn pruned_blocks_are_replaced_by_a_snapshot_that_two_byzantine_replicas_cannot_f
         cluster.decide_command(create_site_enrolment("north", 100..10_100));
         commit_enrolments(&mut cluster, 10);
         assert_eq!(cluster.read_table(3, Table::Blocks).len(), 5);
-        cluster.filter = Box::new(move |sender, _, message| {
+        cluster.filter = Box::new(move |sender, receiver, message| {
             match message {
+                PeerMessage::OpenTransfer { .. } if receiver < 2 => return false,
                 PeerMessage::Manifest(manifest) if sender < 2 && corrupts_manifest => {
                     manifest.chunk_hashes.truncate(1)
                 }
@@ -230,11 +233,11 @@ fn peer_that_serves_one_block_at_a_time_does_not_slow_catch_up() {
     cluster.kill_nodes(&[6]);
     commit_enrolments(&mut cluster, 100);
     cluster.run_millis(100);
-    cluster.filter = Box::new(|sender, _, message| {
-        if let (0 | 1, PeerMessage::Blocks(blocks)) = (sender, message) {
+    cluster.filter = Box::new(|sender, receiver, message| {
+        if let (0 | 1, PeerMessage::Blocks(blocks)) = (sender, &mut *message) {
             blocks.truncate(1);
         }
-        true
+        receiver > 1 || !matches!(message, PeerMessage::OpenTransfer { .. })
     });
     cluster.start_nodes(&[6]);
     let duration = cluster.wait_until_attesting(&[6]);
@@ -253,7 +256,7 @@ fn two_byzantine_replicas_and_an_empty_replica_do_not_make_a_current_replica_req
             (2..=5, PeerMessage::Heartbeat(heartbeat)) => {
                 assert_eq!(heartbeat.snapshot_request, None)
             }
-            (_, PeerMessage::Chunk(_)) => return false,
+            (_, PeerMessage::Chunk(_) | PeerMessage::Segment(_)) => return false,
             _ => {}
         }
         true

@@ -83,12 +83,17 @@ fn r6_replica_that_missed_a_replacement_refuses_a_snapshot_of_three_peers() {
 #[test]
 fn r6_manifests_from_before_a_replacement_are_discarded() {
     let mut cluster = ReplicaCluster::start();
-    cluster.filter =
-        Box::new(|_, receiver, message| receiver != 5 || !matches!(message, PeerMessage::Chunk(_)));
+    cluster.filter = Box::new(|_, receiver, message| {
+        receiver != 5 || !matches!(message, PeerMessage::Chunk(_) | PeerMessage::Segment(_))
+    });
     restart_with_empty_disk(&mut cluster, 5);
     cluster.run_millis(1000);
     cluster.filter = Box::new(|_, receiver, message| {
-        receiver != 5 || !matches!(message, PeerMessage::Chunk(_) | PeerMessage::Manifest(_))
+        receiver != 5
+            || !matches!(
+                message,
+                PeerMessage::Chunk(_) | PeerMessage::Segment(_) | PeerMessage::Manifest(_)
+            )
     });
     replace_replica(&mut cluster, 6);
     cluster.filter = Box::new(|_, receiver, message| {

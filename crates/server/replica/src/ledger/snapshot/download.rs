@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_core::{Digest, MonotonicTime, ReplicaId};
 
-use crate::link::{LinkId, Outbox};
-use crate::message::{
-    Nonce, PeerMessage, SnapshotChunk, SnapshotManifest, SnapshotRequest, SnapshotScope,
-};
+use super::server::CHUNK_BYTES;
+use crate::ledger::context::Context;
+use crate::ledger::peers::Peers;
+use crate::ledger::transfer::Subject;
+use crate::message::{Nonce, SnapshotManifest, SnapshotRequest, SnapshotScope};
 
 /// The first attempt fails after this long without a manifest or chunk. Peers hash about 1.2 GB in
 /// this time. Each further attempt waits twice as long, so that a snapshot of any size completes.
@@ -17,8 +18,15 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Added to the timeout for each decision in the audit log: about three times what hashing takes.
 const TIMEOUT_PER_DECISION: Duration = Duration::from_micros(100);
 
-/// How long a chunk request stays assigned to one peer.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The timeout for the manifest of an earlier process's snapshot. Peers send it at once or never.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// A source is given up after this many chunks in a row that it was the first to be asked for, and
+/// did not deliver.
+const FAILURE_COUNT_MAX: u32 = 4;
+
+/// A transfer that this many later chunks have overtaken no longer counts as using the link.
+const OVERTAKING_COUNT: u32 = 4;
 
 pub(in crate::ledger) struct Download {
     nonce: Nonce,
@@ -28,8 +36,10 @@ pub(in crate::ledger) struct Download {
     /// The manifest that f + 1 peers offered.
     manifest: Option<SnapshotManifest>,
     missing_chunks: BTreeSet<u32>,
-    /// Each peer's unanswered request: the chunk index and the time of the request.
-    requests: BTreeMap<ReplicaId, (u32, MonotonicTime)>,
+    /// How many chunks each source has been assigned since it last delivered one.
+    assignment_counts: BTreeMap<ReplicaId, u32>,
+    /// The sources that sent a wrong chunk, or reached [`FAILURE_COUNT_MAX`].
+    failed_sources: BTreeSet<ReplicaId>,
     timeout: Duration,
     last_progress_at: MonotonicTime,
 }
@@ -42,9 +52,18 @@ impl Download {
             offers: BTreeMap::new(),
             manifest: None,
             missing_chunks: BTreeSet::new(),
-            requests: BTreeMap::new(),
+            assignment_counts: BTreeMap::new(),
+            failed_sources: BTreeSet::new(),
             timeout: FIRST_TIMEOUT,
             last_progress_at: now,
+        }
+    }
+
+    /// Continues the state download with `nonce` that an earlier process began.
+    pub(in crate::ledger) fn resume_state(nonce: Nonce) -> Self {
+        Self {
+            timeout: RESUMPTION_TIMEOUT,
+            ..Self::new(MonotonicTime::ZERO, nonce, SnapshotScope::State)
         }
     }
 
@@ -73,7 +92,7 @@ impl Download {
         &mut self,
         now: MonotonicTime,
         peer: ReplicaId,
-        manifest: SnapshotManifest,
+        manifest: &SnapshotManifest,
         fault_count: usize,
     ) -> bool {
         if manifest.nonce != self.nonce || self.offers.contains_key(&peer) {
@@ -83,79 +102,144 @@ impl Download {
             && self
                 .offers
                 .values()
-                .filter(|offer| **offer == manifest)
+                .filter(|offer| *offer == manifest)
                 .count()
                 >= fault_count;
         if is_accepted {
             self.missing_chunks = (0..manifest.chunk_hashes.len() as u32).collect();
             self.manifest = Some(manifest.clone());
+            self.timeout = self.timeout.max(FIRST_TIMEOUT);
             self.restart_timeout(now);
         }
-        self.offers.insert(peer, manifest);
+        self.offers.insert(peer, manifest.clone());
         is_accepted
     }
 
-    /// Returns whether `chunk` is a missing chunk of the accepted manifest. A peer that sends a
-    /// wrong chunk keeps its request until that times out, so it slows down one chunk at a time.
+    /// Records chunks that are already installed. One always stays missing, and ends the download.
+    pub(in crate::ledger) fn skip_chunks(&mut self, indexes: &[u32]) {
+        for index in indexes
+            .iter()
+            .take(self.missing_chunks.len().saturating_sub(1))
+        {
+            self.missing_chunks.remove(index);
+        }
+    }
+
+    /// Returns whether `index` and `hash` are those of a missing chunk of the accepted manifest.
     pub(in crate::ledger) fn handle_chunk(
         &mut self,
         now: MonotonicTime,
-        chunk: &SnapshotChunk,
+        peer: ReplicaId,
+        index: u32,
+        hash: Digest,
     ) -> bool {
-        let is_expected = self.missing_chunks.contains(&chunk.index)
-            && self.manifest.as_ref().is_some_and(|manifest| {
-                manifest.chunk_hashes[chunk.index as usize] == chunk.compute_hash()
-            });
-        if is_expected {
-            self.missing_chunks.remove(&chunk.index);
-            self.requests.retain(|_, (index, _)| *index != chunk.index);
+        let Some(manifest) = &self.manifest else {
+            return false;
+        };
+        if manifest.chunk_hashes.get(index as usize) != Some(&hash) {
+            self.failed_sources
+                .extend(self.is_source(peer).then_some(peer));
+            return false;
+        }
+        let is_new = self.missing_chunks.remove(&index);
+        self.assignment_counts.remove(&peer);
+        if is_new {
             self.restart_timeout(now);
         }
-        is_expected
+        is_new
+    }
+
+    pub(in crate::ledger) fn is_chunk_missing(&self, index: u32) -> bool {
+        self.missing_chunks.contains(&index)
     }
 
     pub(in crate::ledger) fn is_complete(&self) -> bool {
         self.manifest.is_some() && self.missing_chunks.is_empty()
     }
 
-    /// Asks every idle source for one chunk. The last chunks are requested from several sources,
-    /// so that no single peer can hold up the end of the transfer.
-    pub(in crate::ledger) fn request_chunks(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
-        self.requests
-            .retain(|_, (_, requested_at)| now < *requested_at + CHUNK_TIMEOUT);
-        let Some(first_missing) = self.missing_chunks.first() else {
-            return;
-        };
-        for (peer, offer) in &self.offers {
-            if self.requests.contains_key(peer) || Some(offer) != self.manifest.as_ref() {
-                continue;
-            }
-            let is_unassigned = |index: &&u32| {
-                self.requests
-                    .values()
-                    .all(|(requested, _)| requested != *index)
+    /// Asks idle sources for one chunk each.
+    ///
+    /// On a slow link only f + 1 chunks are in progress, so an interruption loses little. The last
+    /// chunks get backup sources, so that no single peer can hold up the end of the download.
+    pub(in crate::ledger) fn request_chunks(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        now: MonotonicTime,
+    ) {
+        for peer in self.list_idle_sources(context, peers, now) {
+            let transfers = &context.incoming_transfers;
+            // One of these chunks is unassigned, unless there are no further ones.
+            let candidates = self.missing_chunks.iter().take(self.offers.len());
+            let source_counts = candidates.filter_map(|index| {
+                Some((transfers.count_sources(&Subject::Chunk(*index))?, *index))
+            });
+            let Some((source_count, index)) = source_counts.min() else {
+                break;
             };
-            let index = *self
-                .missing_chunks
-                .iter()
-                .find(is_unassigned)
-                .unwrap_or(first_missing);
-            self.requests.insert(*peer, (index, now));
-            outbox.send_message(LinkId::Replica(*peer), &PeerMessage::GetChunk { index });
+            if source_count == 0 {
+                let in_progress = transfers.iter_limited_subjects(CHUNK_BYTES).filter(|subject| {
+                    matches!(subject, Subject::Chunk(other) if other + OVERTAKING_COUNT >= index)
+                });
+                if in_progress.count() > context.options.trust_bundle.get_fault_count_max() {
+                    break;
+                }
+                *self.assignment_counts.entry(peer).or_default() += 1;
+            }
+            context.request_subject(now, peer, Subject::Chunk(index));
         }
+    }
+
+    pub(in crate::ledger) fn poll_timeout(&self) -> MonotonicTime {
+        self.last_progress_at + self.timeout
+    }
+
+    /// Lists the usable sources without a request, those with the fewest failures first.
+    fn list_idle_sources(
+        &mut self,
+        context: &Context,
+        peers: &Peers,
+        now: MonotonicTime,
+    ) -> Vec<ReplicaId> {
+        let mut sources = Vec::from_iter(peers.iter_connected(now).map(|(peer, _)| peer).filter(
+            |peer| {
+                let mut subjects = context.incoming_transfers.iter_subjects(*peer);
+                self.is_source(*peer)
+                    && !subjects.any(|subject| matches!(subject, Subject::Chunk(_)))
+            },
+        ));
+        self.failed_sources.extend(
+            sources
+                .iter()
+                .filter(|peer| self.assignment_counts.get(peer) >= Some(&FAILURE_COUNT_MAX)),
+        );
+        sources.retain(|peer| !self.failed_sources.contains(peer));
+        sources.sort_by_key(|peer| self.assignment_counts.get(peer));
+        sources
+    }
+
+    fn is_source(&self, peer: ReplicaId) -> bool {
+        self.manifest.is_some() && self.offers.get(&peer) == self.manifest.as_ref()
     }
 
     pub(in crate::ledger) fn restart_timeout(&mut self, now: MonotonicTime) {
         self.last_progress_at = now;
     }
 
-    pub(in crate::ledger) fn has_timed_out(&self, now: MonotonicTime) -> bool {
-        now >= self.last_progress_at + self.timeout
+    /// Returns whether the attempt has timed out, or a correct source has lost the snapshot and
+    /// the remaining ones may all be Byzantine. Those could deliver one chunk before each timeout.
+    pub(in crate::ledger) fn has_failed(&self, now: MonotonicTime, fault_count: usize) -> bool {
+        let remaining_sources = self
+            .offers
+            .keys()
+            .filter(|peer| self.is_source(**peer) && !self.failed_sources.contains(peer));
+        now >= self.poll_timeout()
+            || (self.failed_sources.len() > fault_count && remaining_sources.count() <= fault_count)
     }
 
     pub(in crate::ledger) fn start_next_attempt(&mut self, now: MonotonicTime, nonce: Nonce) {
         *self = Self {
-            timeout: self.timeout.saturating_mul(2),
+            timeout: self.timeout.saturating_mul(2).max(FIRST_TIMEOUT),
             ..Self::new(now, nonce, self.scope)
         };
     }

@@ -1,24 +1,38 @@
 //! Decides when the replica needs a snapshot, and installs it.
 //!
 //! Chunks go straight into the tables while [`DiskStatus`](crate::ledger::records::DiskStatus) marks them
-//! incomplete. Memory use is thus one chunk, and a crash only restarts the transfer.
+//! incomplete. Memory use is thus one chunk for each source, and a crash loses only those.
 
 use qlease_core::{MonotonicTime, ReplicaId};
 
+use super::checkpoint;
 use super::download::Download;
 use crate::ReplicaError;
 use crate::ledger::context::Context;
+use crate::ledger::peers::Peers;
 use crate::ledger::phase::Phase;
-use crate::ledger::records::DISK_STATUS;
+use crate::ledger::records::{DISK_STATUS, SNAPSHOT_NONCE};
+use crate::ledger::transfer::Subject;
 use crate::message::{Nonce, SnapshotChunk, SnapshotManifest, SnapshotRequest, SnapshotScope};
 use crate::storage::{Table, Write};
 
-#[derive(Default)]
 pub(in crate::ledger) struct SnapshotInstaller {
     download: Option<Download>,
 }
 
 impl SnapshotInstaller {
+    /// Continues a state download that the disk records. The first heartbeat must repeat its request.
+    pub(in crate::ledger) fn load(context: &Context) -> Result<Self, ReplicaError> {
+        let nonce = SNAPSHOT_NONCE.read_value(&*context.storage.open_view()?)?;
+        Ok(Self {
+            download: nonce.map(Download::resume_state),
+        })
+    }
+
+    pub(in crate::ledger) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.download.as_ref().map(Download::poll_timeout)
+    }
+
     /// Returns the request for a heartbeat to `peer`.
     pub(in crate::ledger) fn create_request(&self, peer: ReplicaId) -> Option<SnapshotRequest> {
         self.download
@@ -56,13 +70,17 @@ impl SnapshotInstaller {
         has_changed
     }
 
-    /// Keeps the chunk requests going, and repeats a download that has timed out.
+    /// Keeps the chunk requests going, and repeats a download that has failed.
     pub(in crate::ledger) fn advance_download(
         &mut self,
         context: &mut Context,
+        peers: &Peers,
         now: MonotonicTime,
         is_epoch_confirmed: bool,
     ) {
+        context.close_transfers(
+            |_, subject| matches!(subject, Subject::Chunk(index) if !self.is_chunk_missing(*index)),
+        );
         let Some(download) = &mut self.download else {
             return;
         };
@@ -70,37 +88,35 @@ impl SnapshotInstaller {
             // Without enough peers no attempt can succeed, so the timeout must not grow.
             download.restart_timeout(now);
         }
-        if download.has_timed_out(now) {
-            tracing::warn!(scope = ?download.get_scope(), "snapshot transfer timed out and starts again");
+        if download.has_failed(now, context.options.trust_bundle.get_fault_count_max()) {
+            tracing::warn!(scope = ?download.get_scope(), "snapshot transfer makes no progress; requesting a new manifest");
             download.start_next_attempt(now, Nonce::generate(&mut context.rng));
         }
-        download.request_chunks(now, &mut context.outbox);
+        download.request_chunks(context, peers, now);
     }
 
-    /// Returns the scope of the snapshot if `manifest` starts the transfer of its chunks.
+    /// Returns whether `manifest` starts the download of a new state. Call [`clear_state`] then.
     pub(in crate::ledger) fn handle_manifest(
         &mut self,
         context: &Context,
         now: MonotonicTime,
         peer: ReplicaId,
-        manifest: SnapshotManifest,
-    ) -> Option<SnapshotScope> {
-        let download = self.download.as_mut()?;
-        let (scope, height, chunk_count) = (
-            download.get_scope(),
-            manifest.height,
-            manifest.chunk_hashes.len(),
-        );
-        if !download.handle_manifest(
-            now,
-            peer,
-            manifest,
-            context.options.trust_bundle.get_fault_count_max(),
-        ) {
-            return None;
+        manifest: &SnapshotManifest,
+    ) -> Result<bool, ReplicaError> {
+        let fault_count = context.options.trust_bundle.get_fault_count_max();
+        let Some(download) = &mut self.download else {
+            return Ok(false);
+        };
+        if !download.handle_manifest(now, peer, manifest, fault_count) {
+            return Ok(false);
         }
-        tracing::info!(?scope, %height, chunk_count, "downloading a snapshot");
-        Some(scope)
+        let scope = download.get_scope();
+        let reusable =
+            checkpoint::list_reusable_chunks(&*context.storage.open_view()?, scope, manifest)?;
+        download.skip_chunks(&reusable);
+        let (height, chunk_count) = (manifest.height, manifest.chunk_hashes.len());
+        tracing::info!(?scope, %height, chunk_count, installed_count = reusable.len(), "downloading a snapshot");
+        Ok(scope == SnapshotScope::State && reusable.is_empty())
     }
 
     /// Stores `chunk` if it is valid, and returns the scope of the snapshot if that completes it.
@@ -108,41 +124,56 @@ impl SnapshotInstaller {
         &mut self,
         context: &mut Context,
         now: MonotonicTime,
+        peer: ReplicaId,
         chunk: SnapshotChunk,
     ) -> Result<Option<SnapshotScope>, ReplicaError> {
         let Some(download) = &mut self.download else {
             return Ok(None);
         };
-        if !download.handle_chunk(now, &chunk) {
+        let (scope, hash) = (download.get_scope(), chunk.compute_hash());
+        if !download.handle_chunk(now, peer, chunk.index, hash) {
             return Ok(None);
         }
-        let completed_scope = self
-            .download
-            .take_if(|download| download.is_complete())
-            .map(|download| download.get_scope());
-        context.disk.has_state |= completed_scope == Some(SnapshotScope::State);
-        context.disk.has_audit_log |= completed_scope == Some(SnapshotScope::Audit);
-        let writes = chunk
+        let size: u64 = chunk
             .records
-            .into_iter()
-            .map(|(key, value)| Write::Put(chunk.table, key, value));
-        context.storage.commit(
-            writes
-                .chain([DISK_STATUS.create_write(&context.disk)])
-                .collect(),
-        )?;
-        let Some(scope) = completed_scope else {
+            .iter()
+            .map(|(key, value)| (key.len() + value.len()) as u64)
+            .sum();
+        let records = chunk.records.into_iter();
+        let mut writes =
+            Vec::from_iter(records.map(|(key, value)| Write::Put(chunk.table, key, value)));
+        if !download.is_complete() {
+            writes.push(checkpoint::create_chunk_write(
+                scope,
+                (chunk.index, hash, size),
+            ));
+            context.storage.commit(writes)?;
             return Ok(None);
-        };
-        tracing::info!(?scope, "installed a snapshot");
+        }
+        self.download = None;
+        context.disk.has_state |= scope == SnapshotScope::State;
+        context.disk.has_audit_log |= scope == SnapshotScope::Audit;
+        let view = context.storage.open_view()?;
+        let byte_count = size + checkpoint::sum_installed_bytes(&*view, scope)?;
+        writes.extend(checkpoint::create_removal(&*view, scope)?);
+        writes.push(DISK_STATUS.create_write(&context.disk));
+        context.storage.commit(writes)?;
+        tracing::info!(?scope, byte_count, "installed a snapshot");
         Ok(Some(scope))
+    }
+
+    fn is_chunk_missing(&self, index: u32) -> bool {
+        self.download
+            .as_ref()
+            .is_some_and(|download| download.is_chunk_missing(index))
     }
 }
 
-/// Clears the state, in memory and on disk, before a snapshot replaces it.
+/// Clears the state, in memory and on disk, before the snapshot with `nonce` replaces it.
 pub(in crate::ledger) fn clear_state(
     context: &mut Context,
     phase: &mut Phase,
+    nonce: Nonce,
 ) -> Result<(), ReplicaError> {
     context.disk.minimum_height = context.disk.minimum_height.max(phase.get_height());
     context.disk.has_state = false;
@@ -152,8 +183,9 @@ pub(in crate::ledger) fn clear_state(
         .get_tables()
         .iter()
         .chain(&[Table::Blocks]);
-    let writes = tables
-        .map(|table| Write::Clear(*table))
-        .chain([DISK_STATUS.create_write(&context.disk)]);
+    let writes = tables.map(|table| Write::Clear(*table)).chain([
+        DISK_STATUS.create_write(&context.disk),
+        SNAPSHOT_NONCE.create_write(&nonce),
+    ]);
     Ok(context.storage.commit(writes.collect())?)
 }

@@ -5,6 +5,7 @@
 //! into a manifest. The requester accepts the manifest that f + 1 replicas send, because one of them
 //! is correct, and then checks every chunk against it.
 
+mod checkpoint;
 mod download;
 mod installer;
 mod server;

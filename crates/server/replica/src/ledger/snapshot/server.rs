@@ -15,7 +15,7 @@ use crate::message::{
 use crate::storage::{Storage, StorageError, Table, View};
 
 /// A chunk ends with the record that reaches this size. Hashing one takes about 2 ms.
-const CHUNK_BYTES: usize = 1 << 20;
+pub(super) const CHUNK_BYTES: usize = 1 << 20;
 
 /// The length prefixes of an encoded record.
 const RECORD_OVERHEAD_BYTES: usize = 8;
@@ -27,12 +27,12 @@ const HASH_INTERVAL: Duration = Duration::from_millis(8);
 /// the requester. All replicas are then at one height, and take the snapshot there.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A view keeps the database from reusing pages, so it is closed after this time plus
-/// [`VIEW_LIFETIME_PER_CHUNK`], even if the requester has not finished.
-const VIEW_LIFETIME: Duration = Duration::from_secs(20);
+/// A view keeps the database from reusing pages, so it is closed after this long without its
+/// requester's heartbeats. That allows the requester a restart or a short outage.
+const VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Allows for a transfer rate of about 17 Mbit/s.
-const VIEW_LIFETIME_PER_CHUNK: Duration = Duration::from_millis(500);
+/// A requester cannot extend the life of a view beyond this much for each chunk: about 2 Mbit/s.
+const VIEW_LIFETIME_PER_CHUNK: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(in crate::ledger) struct SnapshotServer {
@@ -68,6 +68,8 @@ struct Snapshot {
     /// The start of every hashed chunk, followed by that of the next chunk if there is one.
     cursors: Vec<Cursor>,
     expires_at: MonotonicTime,
+    /// The time of the last heartbeat that asked for the snapshot.
+    requested_at: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -104,8 +106,15 @@ impl SnapshotServer {
                 },
             );
         }
-        if let Some(snapshot) = self.get_snapshot(peer).filter(|_| request.needs_manifest) {
-            snapshot.send_complete_manifest(peer, outbox);
+        if let Some(Upload {
+            stage: Stage::Open(snapshot),
+            ..
+        }) = self.uploads.get_mut(&peer)
+        {
+            snapshot.requested_at = now;
+            if request.needs_manifest {
+                snapshot.send_complete_manifest(peer, outbox);
+            }
         }
     }
 
@@ -150,10 +159,11 @@ impl SnapshotServer {
                             chunk_hashes: Vec::new(),
                         },
                         cursors: vec![Cursor::default()],
-                        expires_at: now + VIEW_LIFETIME,
+                        expires_at: now + VIEW_IDLE_TIMEOUT,
+                        requested_at: now,
                     });
                 }
-                Stage::Open(snapshot) if snapshot.expires_at <= now => *stage = Stage::Expired,
+                Stage::Open(snapshot) if snapshot.has_expired(now) => *stage = Stage::Expired,
                 _ => {}
             }
         }
@@ -183,23 +193,17 @@ impl SnapshotServer {
         Ok(())
     }
 
-    pub(in crate::ledger) fn send_chunk(
+    /// Creates the response with the chunk at `index` of the snapshot of `peer`, if that exists.
+    pub(in crate::ledger) fn create_response(
         &self,
         peer: ReplicaId,
         index: u32,
         storage: &dyn Storage,
-        outbox: &mut Outbox,
-    ) -> Result<(), StorageError> {
-        if let Some(snapshot) = self
-            .get_snapshot(peer)
+    ) -> Result<Option<PeerMessage>, StorageError> {
+        self.get_snapshot(peer)
             .filter(|snapshot| (index as usize) < snapshot.cursors.len())
-        {
-            outbox.send_message(
-                LinkId::Replica(peer),
-                &PeerMessage::Chunk(snapshot.read_chunk(index, storage)?.0),
-            );
-        }
-        Ok(())
+            .map(|snapshot| Ok(PeerMessage::Chunk(snapshot.read_chunk(index, storage)?.0)))
+            .transpose()
     }
 
     pub(in crate::ledger) fn poll_timeout(&self) -> Option<MonotonicTime> {
@@ -221,6 +225,11 @@ impl SnapshotServer {
 }
 
 impl Snapshot {
+    fn has_expired(&self, now: MonotonicTime) -> bool {
+        matches!(self.source, Source::View(_))
+            && now >= self.expires_at.min(self.requested_at + VIEW_IDLE_TIMEOUT)
+    }
+
     fn is_complete(&self) -> bool {
         self.cursors.len() == self.manifest.chunk_hashes.len()
     }

@@ -1,0 +1,332 @@
+//! Routes each input of the ledger to the parts that it concerns.
+
+use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_registry::{Request, SignedDecision};
+
+use super::block_space::Demand;
+use super::clients::{RequestOutcome, RequestScope};
+use super::evidence::Violation;
+use super::sessions::SessionChange;
+use super::{Ledger, block_sync, decision_transfer, proposal_transfer};
+use crate::ReplicaError;
+use crate::event::{LedgerEvent, Requester};
+use crate::input::LedgerInput;
+use crate::message::{Heartbeat, PeerMessage, Segment, SnapshotScope};
+
+impl Ledger {
+    pub(crate) fn handle_input(
+        &mut self,
+        now: MonotonicTime,
+        input: LedgerInput,
+    ) -> Result<(), ReplicaError> {
+        match input {
+            LedgerInput::PeerConnected(peer) => {
+                self.reset_backoff(peer);
+                self.send_heartbeat(now, [peer]);
+            }
+            LedgerInput::Peer(peer, message) => self.handle_peer_message(now, peer, message)?,
+            LedgerInput::MalformedFrame(peer, error) => {
+                self.context
+                    .evidence
+                    .record_violation(peer, Violation::InvalidMessage, error)
+            }
+            LedgerInput::Client(client, request) => {
+                self.handle_client_request(
+                    now,
+                    Requester {
+                        client,
+                        request_id: request.id,
+                    },
+                    request.request,
+                )?;
+            }
+            LedgerInput::UploadProgress => self.bulk.record_upload_progress(now),
+            LedgerInput::Subscribe(link, site) => self.gateways.add_subscription(link, site),
+            LedgerInput::Unsubscribe(link) => self.gateways.remove_subscription(link),
+            LedgerInput::GetSiteSnapshot(link) => {
+                self.gateways
+                    .send_site_snapshot(&mut self.context, &self.phase, link)
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_client_request(
+        &mut self,
+        now: MonotonicTime,
+        requester: Requester,
+        request: Request,
+    ) -> Result<(), ReplicaError> {
+        if matches!(&request, Request::Submit(signed) if Demand::from_decision(signed).is_bulk()) {
+            self.bulk.record_upload_progress(now);
+        }
+        let mut scope = RequestScope {
+            context: &mut self.context,
+            mempool: &mut self.mempool,
+            phase: &self.phase,
+            peers: &self.peers,
+            epochs: self.reconfiguration.get_epochs(),
+            gateways: &self.gateways,
+        };
+        match self
+            .clients
+            .handle_request(&mut scope, now, requester, request)?
+        {
+            RequestOutcome::Handled => {}
+            RequestOutcome::Respond(response) => self.send_response_if_active(requester, *response),
+            RequestOutcome::ReportStatus => {
+                let event =
+                    LedgerEvent::StatusRequested(requester, Box::new(self.create_status(now)));
+                self.context.events.push_back(event);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_peer_message(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        message: PeerMessage,
+    ) -> Result<(), ReplicaError> {
+        match message {
+            PeerMessage::Consensus(message) => {
+                if let Some(log) = self.phase.get_log_mut() {
+                    log.voter.consensus.handle_message(peer, message);
+                }
+            }
+            PeerMessage::CompactProposal(compact) => {
+                self.proposal_transfer.add_proposal(peer, compact);
+                self.expand_proposals(now);
+            }
+            PeerMessage::GetProposal {
+                block_digest,
+                known,
+            } => {
+                self.send_peer_response(
+                    now,
+                    peer,
+                    self.proposal_transfer.create_response(block_digest, known),
+                );
+            }
+            PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(now, peer, heartbeat)?,
+            PeerMessage::GetDecisions(digests) => {
+                let response = decision_transfer::create_response(
+                    &self.mempool,
+                    self.phase.get_height().next(),
+                    &digests,
+                );
+                self.send_peer_response(now, peer, Some(response));
+            }
+            PeerMessage::Decisions(decisions) => self.handle_decisions(now, peer, decisions)?,
+            PeerMessage::BulkDecisions(digests) => {
+                self.bulk
+                    .handle_announcement(&self.context, &self.mempool, now, peer, digests)?
+            }
+            PeerMessage::GetBlocks { first_height } => {
+                self.send_peer_response(
+                    now,
+                    peer,
+                    block_sync::create_response(&self.context, first_height)?,
+                );
+            }
+            PeerMessage::Blocks(blocks) => self.handle_blocks(now, peer, blocks)?,
+            PeerMessage::Manifest(manifest) => self.handle_manifest(now, peer, &manifest)?,
+            PeerMessage::GetChunk { index } => {
+                let response =
+                    self.snapshot_server
+                        .create_response(peer, index, &*self.context.storage)?;
+                self.send_peer_response(now, peer, response);
+            }
+            PeerMessage::Chunk(chunk) => self.handle_chunk(now, peer, chunk)?,
+            PeerMessage::OpenTransfer { id, credit } => {
+                self.outgoing_transfers.open_transfer(peer, id, credit)
+            }
+            PeerMessage::Credit { id, credit } => self.outgoing_transfers.send_segments(
+                now,
+                peer,
+                id,
+                credit,
+                &mut self.context.outbox,
+            ),
+            PeerMessage::CloseTransfer(id) => self.outgoing_transfers.close_transfer(peer, id),
+            PeerMessage::Segment(segment) => self.handle_segment(now, peer, segment)?,
+            PeerMessage::GetEpochChanges(epoch) => {
+                self.reconfiguration
+                    .send_epoch_proofs(&mut self.context, peer, epoch)
+            }
+            PeerMessage::KeyRegistration(registration) => {
+                if let Some(log) = self.phase.get_log() {
+                    self.mempool
+                        .add_key_registration(now, &log.state.registry, registration);
+                }
+            }
+            PeerMessage::Closing(epoch, closing) => {
+                let certified =
+                    self.reconfiguration
+                        .handle_closing(&mut self.context, peer, epoch, closing);
+                self.adopt_change(certified)?;
+            }
+            PeerMessage::EpochChange(change) => {
+                let certified =
+                    self.reconfiguration
+                        .handle_epoch_change(&mut self.context, peer, change);
+                self.adopt_change(certified)?;
+            }
+            PeerMessage::ActivationApproval(approval) => {
+                self.activation.add_approval(peer, approval)
+            }
+            PeerMessage::ClockReply { sent_at, .. } => self
+                .context
+                .incoming_transfers
+                .record_round_trip(now, peer, sent_at),
+            // Routed to the attester.
+            PeerMessage::ClockProbe { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn send_peer_response(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        response: Option<PeerMessage>,
+    ) {
+        self.outgoing_transfers
+            .send_response(now, peer, response, &mut self.context.outbox);
+    }
+
+    fn handle_segment(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        segment: Segment,
+    ) -> Result<(), ReplicaError> {
+        match self
+            .context
+            .incoming_transfers
+            .handle_segment(now, peer, segment)
+        {
+            Ok(Some(response)) => {
+                self.handle_decisions(
+                    now,
+                    peer,
+                    proposal_transfer::list_bulk_decisions(&response),
+                )?;
+                self.handle_peer_message(now, peer, response)?;
+            }
+            Ok(None) => {}
+            Err(error) => {
+                self.context
+                    .evidence
+                    .record_violation(peer, Violation::InvalidMessage, error)
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_decisions(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        decisions: Vec<SignedDecision>,
+    ) -> Result<(), ReplicaError> {
+        let digests = decision_transfer::add_forwarded_decisions(
+            &self.context,
+            &self.phase,
+            &mut self.mempool,
+            &self.peers,
+            now,
+            decisions,
+        )?;
+        self.decision_fetcher
+            .handle_response(&mut self.context, peer, &digests);
+        Ok(())
+    }
+
+    fn handle_heartbeat(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        mut heartbeat: Heartbeat,
+    ) -> Result<(), ReplicaError> {
+        if let (Some((_, mark)), Some(log)) = (&heartbeat.echo, self.phase.get_log())
+            && self
+                .recovery
+                .detect_rollback(mark, log.voter.get_progress())
+        {
+            self.start_rejoining(&format!(
+                "replica {peer} proves that this replica was at height {} before",
+                mark.progress.height
+            ))?;
+        }
+        self.recovery.handle_heartbeat(peer, &heartbeat);
+        let peer_position = (heartbeat.open_epoch, heartbeat.height);
+        let request = heartbeat
+            .snapshot_request
+            .filter(|request| match request.scope {
+                SnapshotScope::State => self.context.disk.has_state,
+                SnapshotScope::Audit => self.context.disk.has_audit_log,
+            });
+        self.snapshot_server
+            .handle_request(now, peer, request, &mut self.context.outbox);
+        let mut announced = std::mem::take(&mut heartbeat.pending);
+        self.update_peer(now, peer, heartbeat);
+        // A peer that lacks several changes requests them from one replica at a time.
+        if !self.peers.supports_transfers(peer)
+            || peer_position.0.next() >= self.reconfiguration.get_epochs().find_open_epoch()
+        {
+            self.reconfiguration.repeat_epoch_proofs(
+                &mut self.context,
+                now,
+                self.phase.get_height(),
+                peer,
+                peer_position,
+            );
+        }
+        if !self.activity.is_active() {
+            announced.clear();
+        }
+        self.decision_fetcher.handle_announcement(
+            &mut self.context,
+            &self.mempool,
+            now,
+            peer,
+            announced,
+        )
+    }
+
+    fn update_peer(&mut self, now: MonotonicTime, peer: ReplicaId, heartbeat: Heartbeat) {
+        let was_connected = self.peers.iter_connected(now).any(|(id, _)| id == peer);
+        let change = self.peers.handle_heartbeat(now, peer, heartbeat);
+        self.context
+            .incoming_transfers
+            .set_segment_support(peer, self.peers.supports_transfers(peer));
+        if change == SessionChange::Started {
+            self.outgoing_transfers.remove_peer(peer);
+        }
+        if !was_connected || change == SessionChange::Started {
+            self.reset_backoff(peer);
+        }
+        if change == SessionChange::Duplicated {
+            self.context.evidence.record_violation(
+                peer,
+                Violation::DuplicateProcess,
+                "heartbeats alternate between two sessions",
+            );
+        }
+        if change != SessionChange::Unchanged {
+            self.send_heartbeat(now, [peer]);
+        }
+    }
+
+    /// Repeats messages at the shortest interval again, because `peer` may have lost them.
+    fn reset_backoff(&mut self, peer: ReplicaId) {
+        self.context.incoming_transfers.handle_reconnection(peer);
+        self.decision_fetcher.reset_backoff(peer);
+        self.reconfiguration.reset_backoff(peer);
+        if let Some(log) = self.phase.get_log_mut() {
+            log.voter.consensus.handle_reconnection();
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What a transfer fetches.
+
+use qlease_core::{Digest, Height};
+use qlease_registry::DecisionDigest;
+
+use crate::message::PeerMessage;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(in crate::ledger) enum Subject {
+    /// Blocks from this height on.
+    Blocks(Height),
+    Chunk(u32),
+    Decisions(Vec<DecisionDigest>),
+    BulkDecision(DecisionDigest),
+    Proposal {
+        height: Height,
+        block_digest: Digest,
+        known: Vec<DecisionDigest>,
+    },
+}
+
+impl Subject {
+    pub(super) fn create_request(&self) -> PeerMessage {
+        match self.clone() {
+            Self::Blocks(first_height) => PeerMessage::GetBlocks { first_height },
+            Self::Chunk(index) => PeerMessage::GetChunk { index },
+            Self::Decisions(digests) => PeerMessage::GetDecisions(digests),
+            Self::BulkDecision(digest) => PeerMessage::GetDecisions(vec![digest]),
+            Self::Proposal {
+                block_digest,
+                known,
+                ..
+            } => PeerMessage::GetProposal {
+                block_digest,
+                known,
+            },
+        }
+    }
+
+    /// Returns whether both responses probably contain the same data.
+    pub(super) fn overlaps_with(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Decisions(digests), Self::Decisions(others)) => {
+                has_common_digest(digests, others)
+            }
+            // A peer must not be able to delay a proposal by announcing its digest first.
+            (Self::Proposal { .. }, _) => false,
+            _ => self == other,
+        }
+    }
+
+    /// Returns whether a revocation may be waiting for the response.
+    pub(super) fn is_urgent(&self) -> bool {
+        matches!(self, Self::Decisions(_) | Self::Proposal { .. })
+    }
+}
+
+pub(in crate::ledger) fn has_common_digest(
+    left: &[DecisionDigest],
+    right: &[DecisionDigest],
+) -> bool {
+    left.iter().any(|digest| right.contains(digest))
+}
