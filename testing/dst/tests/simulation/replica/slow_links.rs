@@ -235,7 +235,8 @@ fn two_sources_that_send_four_bytes_a_second_do_not_slow_catch_up() {
 
 #[test]
 fn invalid_segments_are_reported_and_change_no_state() {
-    let alterations: [(fn(&mut Segment), _); 4] = [
+    type Alteration = fn(&mut Segment);
+    let alterations: [(Alteration, bool); 4] = [
         (|segment| segment.size = u32::MAX, true),
         (|segment| segment.bytes.resize(2 << 20, 0), true),
         (|segment| segment.bytes.fill(0xff), true),
