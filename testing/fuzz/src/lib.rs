@@ -2,6 +2,7 @@
 //! runs each under libFuzzer.
 
 mod archive;
+mod console;
 mod cores;
 mod proposal;
 mod registry;
@@ -22,7 +23,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 11] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -42,6 +43,11 @@ pub const TARGETS: [Target; 10] = [
         name: "text",
         check_input: text::check_text,
         create_samples: text::create_samples,
+    },
+    Target {
+        name: "console",
+        check_input: console::check_request,
+        create_samples: console::create_samples,
     },
     Target {
         name: "vote-log",

@@ -73,3 +73,8 @@ fn no_message_stops_a_gateway() {
 fn no_message_stops_a_robot() {
     check_mutations("robot", 1000);
 }
+
+#[test]
+fn console_answers_every_request_and_serves_only_the_proxy() {
+    check_mutations("console", 1000);
+}

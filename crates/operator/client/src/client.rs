@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use qlease_config::{ConfigError, ConfigFile, HostAddress, OperatorConfig, read_signing_key};
 use qlease_core::{Digest, SigningKey, TrustBundle};
+use qlease_registry::Role;
 use tokio::task::JoinSet;
 
 use crate::ClientError;
@@ -81,6 +82,8 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// Set once a correct replica has shown that the key is or was an operator's.
     pub(crate) is_key_confirmed: Arc<AtomicBool>,
+    /// Set once it has been read. The role of a key never changes.
+    pub(crate) role: Arc<OnceLock<Role>>,
     pub(crate) pending_store: Option<Arc<PendingStore>>,
     _tasks: Arc<JoinSet<()>>,
 }
@@ -104,6 +107,7 @@ impl Client {
             gateways: Arc::new(options.gateways),
             timeout: options.timeout,
             is_key_confirmed: Arc::default(),
+            role: Arc::default(),
             pending_store: options
                 .pending_directory
                 .map(PendingStore::new)

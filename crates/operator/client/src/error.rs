@@ -89,6 +89,14 @@ pub enum InputError {
     NoIds,
     #[error("{0}")]
     InvalidId(String),
+    #[error("robot is {0:?}, expected one robot ID")]
+    NotOneId(String),
+    #[error(
+        "time {0:?} is ambiguous or invalid; expected a UTC date such as 2027-01-31, a time with its zone such as 2027-01-31T14:00Z or 2027-01-31T15:00+01:00, or an age such as 90m, 8h or 7d"
+    )]
+    InvalidTime(String),
+    #[error("since is later than until")]
+    EmptyPeriod,
     #[error("no robot matches the selection")]
     NoMatch,
     #[error(

@@ -8,6 +8,8 @@
 //! its versions (R5), [`Client::sign_change`] signs them, and [`Client::submit_change`] submits them.
 
 pub mod archive;
+mod audit_filter;
+mod audit_search;
 mod change;
 mod client;
 mod directory;
@@ -35,6 +37,8 @@ mod submit;
 mod summary;
 mod transport;
 
+pub use audit_filter::AuditFilter;
+pub use audit_search::DecisionSearch;
 pub use change::SignedChange;
 pub use client::{Client, ClientOptions, DEFAULT_TIMEOUT};
 pub use directory::{RobotView, SiteDirectory};

@@ -267,14 +267,12 @@ impl Client {
     }
 
     /// Returns the role against which entries are previewed. A revocation does not wait for this read
-    /// of up to 2 MB, and leaves the check to the cluster.
+    /// of up to 2 MB, and leaves the check to the cluster unless the role is already known.
     async fn get_preview_role(&self, operation: &RobotOperation) -> Result<Role, ClientError> {
-        if *operation == RobotOperation::Revoke {
+        if *operation == RobotOperation::Revoke && self.role.get().is_none() {
             return Ok(Role::Administrator);
         }
-        let mut operators = self.get_configuration().await?.operators;
-        let operator = operators.remove(&self.compute_key_fingerprint());
-        Ok(operator.ok_or(ClientError::UnexpectedResult)?.role)
+        self.get_role().await
     }
 }
 

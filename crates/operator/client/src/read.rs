@@ -9,7 +9,7 @@ use qlease_core::RobotId;
 use qlease_registry::limits::PAGE_ROBOT_COUNT_MAX;
 use qlease_registry::{
     Configuration, DecisionDigest, DecisionRecord, Genesis, LogHead, Query, QueryResult, Request,
-    Response, RobotEvent, RobotFilter, RobotPage, RobotRecord, SiteSummary,
+    Response, RobotEvent, RobotFilter, RobotPage, RobotRecord, Role, SiteSummary,
 };
 
 use crate::read_quorum::{AnswerCollector, RejectionCollector};
@@ -35,6 +35,22 @@ impl Client {
     /// Returns the operators and the replica set.
     pub async fn get_configuration(&self) -> Result<Configuration, ClientError> {
         read_result!(self, Query::Configuration, QueryResult::Configuration(value) => value)
+    }
+
+    /// Returns the role if [`Self::get_role`] has read it.
+    pub fn get_known_role(&self) -> Option<&Role> {
+        self.role.get()
+    }
+
+    /// Returns the role of the operator's key. Only the first call reads it.
+    pub async fn get_role(&self) -> Result<Role, ClientError> {
+        if let Some(role) = self.role.get() {
+            return Ok(role.clone());
+        }
+        let mut operators = self.get_configuration().await?.operators;
+        let operator = operators.remove(&self.compute_key_fingerprint());
+        let role = operator.ok_or(ClientError::UnexpectedResult)?.role;
+        Ok(self.role.get_or_init(|| role).clone())
     }
 
     /// Returns all sites in name order.

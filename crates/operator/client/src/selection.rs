@@ -219,7 +219,8 @@ impl Selector {
         Ok((robot_ids, invalid_ids))
     }
 
-    pub(crate) fn create_filter(&self, sites: &SiteDirectory) -> Result<RobotFilter, InputError> {
+    /// Resolves the names. The filter omits `ids` and `revoked_by`.
+    pub fn create_filter(&self, sites: &SiteDirectory) -> Result<RobotFilter, InputError> {
         let (site_id, zones) = match &self.site {
             Some(name) => {
                 let site_id = sites.find_site(name)?.id;

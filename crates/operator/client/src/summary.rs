@@ -1,9 +1,9 @@
 //! Describes decisions in words: who decided what, when and why.
 
-use qlease_core::{Epoch, Height, WallTime};
+use qlease_core::{Epoch, Height, SiteId, WallTime};
 use qlease_registry::{
     Command, ConfigurationChange, DecisionDigest, GatewayKeyChange, LimitScope, LogEntry,
-    RobotAction, Role,
+    RobotAction, Role, split_reason,
 };
 use serde::Serialize;
 
@@ -24,6 +24,8 @@ pub struct DecisionSummary {
     pub created_at: String,
     /// The author's name.
     pub author: String,
+    /// The signed-in person for whom the author, a shared console, says that it signed.
+    pub person: Option<String>,
     /// The names of all signers.
     pub approved_by: Vec<String>,
     /// The author's reason.
@@ -86,6 +88,7 @@ impl SiteDirectory {
             .filter(|outcome| outcome.is_applied())
             .count();
         let rejected_count = record.outcomes.len() - applied_count;
+        let (person, reason) = split_reason(&signed.decision.reason);
         DecisionSummary {
             result: match (applied_count, rejected_count) {
                 (_, 0) => DecisionResult::Applied,
@@ -101,7 +104,8 @@ impl SiteDirectory {
             created_at: format_time(signed.decision.created_at),
             author: entry.get_author_name().into(),
             approved_by: entry.signer_names.clone(),
-            reason: signed.decision.reason.clone(),
+            person: person.map(String::from),
+            reason: reason.into(),
             entries,
         }
     }
@@ -183,15 +187,13 @@ impl SiteDirectory {
 
     /// Describes `role` with site names.
     pub fn describe_role(&self, role: &Role) -> String {
+        let format_sites = |site_ids: &[SiteId]| {
+            Vec::from_iter(site_ids.iter().map(|site_id| self.get_site_name(*site_id))).join(", ")
+        };
         match role {
             Role::Administrator => "administrator".into(),
-            Role::SiteOperator(site_ids) => {
-                let names: Vec<_> = site_ids
-                    .iter()
-                    .map(|site_id| self.get_site_name(*site_id))
-                    .collect();
-                format!("operator of {}", names.join(", "))
-            }
+            Role::SiteOperator(site_ids) => format!("operator of {}", format_sites(site_ids)),
+            Role::Responder(site_ids) => format!("responder of {}", format_sites(site_ids)),
             Role::Viewer => "viewer".into(),
         }
     }

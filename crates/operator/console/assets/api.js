@@ -7,14 +7,19 @@ const READ_TIMEOUT_MS = 15_000;
 /** A poll takes up to 2 s, and so does the one that replaces it. */
 const POLL_AGE_MAX_MS = 5000;
 
-/** Moves the token from the URL to session storage, which keeps it out of bookmarks. */
+/**
+ * Moves the token from the URL to local storage, which keeps it out of bookmarks and gives it to other tabs.
+ */
 export function storeToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    sessionStorage.setItem("token", token);
+    localStorage.setItem("token", token);
     history.replaceState(null, "", "#/fleet");
   }
 }
+
+/** The console does not accept the stored token. */
+export class TokenError extends Error {}
 
 /**
  * Sends a GET request, or a POST request if `body` is given.
@@ -24,21 +29,47 @@ export function storeToken() {
  * @returns {Promise<T>}
  */
 export async function callApi(path, body) {
-  const response = await fetch(`/api/v1${path}`, {
-    method: body ? "POST" : "GET",
-    headers: {
-      Authorization: `Bearer ${sessionStorage.getItem("token")}`,
-      "Content-Type": "application/json",
-    },
-    body: JSON.stringify(body),
-    signal: body ? undefined : AbortSignal.timeout(READ_TIMEOUT_MS),
-  }).catch((cause) => {
-    throw new Error("The console does not answer.", { cause });
-  });
-  const result = await response.json();
-  // A rejected or timed-out operation has an error status, but its body is the operation.
-  if (!response.ok && "code" in result) throw new Error(result.message);
-  return result;
+  const options = body
+    ? { method: "POST", body: JSON.stringify(body) }
+    : { signal: AbortSignal.timeout(READ_TIMEOUT_MS) };
+  return (await sendRequest(path, options)).json().catch(throwConnectionError);
+}
+
+/**
+ * @param {string} path
+ * @param {string} fileName
+ */
+export async function downloadFile(path, fileName) {
+  const href = URL.createObjectURL(await (await sendRequest(path, {})).blob().catch(throwConnectionError));
+  Object.assign(document.createElement("a"), { href, download: fileName }).click();
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+async function sendRequest(path, options) {
+  const headers = {
+    Authorization: `Bearer ${localStorage.getItem("token")}`,
+    "Content-Type": "application/json",
+  };
+  const response = await fetch(`/api/v1${path}`, { headers, ...options }).catch(throwConnectionError);
+  if (response.ok) return response;
+  const result = await response
+    .clone()
+    .json()
+    .catch(() => ({}));
+  if (result.code === "invalid_token") throw new TokenError("This browser lacks the console's token.");
+  if (result.code) throw new Error(result.message);
+  // A rejected or timed-out change has an error status, but its body is the result.
+  if (result.state) return response;
+  if (response.status === 401) throw new Error("Your session has ended. Reload the page to sign in again.");
+  throw new Error(`The proxy answered with status ${response.status}.`);
+}
+
+/** @type {(cause: unknown) => never} */
+function throwConnectionError(cause) {
+  throw new Error("The console does not answer.", { cause });
 }
 
 /** @returns {Promise<Schemas["Overview"]>} */

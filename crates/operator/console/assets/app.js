@@ -1,23 +1,34 @@
 // Routing and periodic refresh. A route has the form #/SECTION/KEY?PARAMETERS.
 
 /** @import { Schemas } from "./api.js" */
-import { callApi, getOverview, storeToken } from "./api.js";
+import { callApi, getOverview, storeToken, TokenError } from "./api.js";
 import { createBanners } from "./banners.js";
-import { createAlert, createElement, createNote, createTime, updateChildren } from "./dom.js";
+import {
+  createAlert,
+  createElement,
+  createErrorAlert,
+  createNote,
+  createSection,
+  createTime,
+} from "./dom.js";
+import { createField, createForm, createNameInput } from "./form.js";
+import { createAuditPage } from "./pages/audit.js";
 import { createChangePage } from "./pages/change.js";
-import { createDecisionListPage, createDecisionPage } from "./pages/decisions.js";
+import { createDecisionPage } from "./pages/decision.js";
 import { createFleetPage, createSitePage } from "./pages/fleet.js";
 import { createTokenListPage, createTokenPage } from "./pages/join.js";
 import { createOperationPage } from "./pages/operation.js";
 import { createReplicaListPage } from "./pages/replicas.js";
 import { createRobotListPage, createRobotPage } from "./pages/robots.js";
 import { createStaleAlert, refreshPeriodically } from "./refresh.js";
+import { updateChildren } from "./update.js";
 
 /**
  * @typedef {object} Page
  * @property {string} title
  * @property {() => Promise<Node>} [loadControls] Loaded once, so that a refresh keeps the user's input.
  * @property {() => Promise<Node[]>} [loadContent] Reloaded periodically.
+ * @property {() => Promise<Node[]>} [loadFooter] Reloaded separately, so that its failure affects nothing else.
  * @property {number} [refreshIntervalMs]
  */
 /** @typedef {(route: { key: string, parameters: Record<string, string> }) => Page} PageFactory */
@@ -31,13 +42,13 @@ const SECTIONS = {
   change: [createChangePage, createOperationPage],
   join: [createTokenListPage, createTokenPage],
   replicas: [createReplicaListPage],
-  decisions: [createDecisionListPage, createDecisionPage],
+  decisions: [createAuditPage, createDecisionPage],
 };
 
 /** @param {string} selector */
 const getElement = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 
-async function showRoute() {
+function showRoute() {
   storeToken();
   const [path, query] = location.hash.split("?");
   const [, section = "fleet", key = ""] = path.split("/").map(decodeURIComponent);
@@ -46,30 +57,46 @@ async function showRoute() {
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#/${section}` ? "page" : null;
   }
-  const alert = createElement("div", { role: "alert" });
-  const [controls, content, age] = [createElement("div", {}), createElement("div", {}), createNote("")];
-  getElement("main").replaceChildren(createElement("h1", {}, page.title), alert, controls, content, age);
-  const loadPage = async () => {
+  const [heading, controls] = [createElement("h1", { tabIndex: -1 }, page.title), createElement("div", {})];
+  document.title = `${page.title} – qlease`;
+  getElement("main").replaceChildren(heading, controls);
+  heading.focus();
+  appendRegion(page.refreshIntervalMs ?? REFRESH_INTERVAL_MS, async () => {
     if (page.loadControls && !controls.hasChildNodes()) controls.append(await page.loadControls());
-    if (page.loadContent) updateChildren(content, await page.loadContent());
-  };
-  // The next navigation disconnects `content`, which ends the refresh.
-  await refreshPeriodically(
-    content,
-    page.refreshIntervalMs ?? REFRESH_INTERVAL_MS,
-    loadPage,
-    (loadTimeMs, problem) => {
-      content.classList.toggle("stale", problem !== null);
-      const hasData = loadTimeMs !== null && page.loadContent;
-      if (hasData)
-        updateChildren(age, [new Text("Updated "), createTime(new Date(loadTimeMs).toISOString())]);
-      if (problem === null) updateChildren(alert, []);
-      else
-        updateChildren(alert, [
-          hasData ? createStaleAlert(loadTimeMs, problem) : createAlert("error", problem),
-        ]);
-    },
+    return page.loadContent?.() ?? [];
+  });
+  if (page.loadFooter) appendRegion(REFRESH_INTERVAL_MS, page.loadFooter);
+}
+
+/**
+ * Appends content that is reloaded until the next navigation disconnects it.
+ * @param {number} intervalMs
+ * @param {() => Promise<Node[]>} loadContent
+ */
+function appendRegion(intervalMs, loadContent) {
+  const alert = createElement("div", { role: "alert" });
+  const [content, age] = [createElement("div", {}, createNote("Loading…")), createNote("")];
+  getElement("main").append(alert, content, age);
+  const updateContent = async () => updateChildren(content, await loadContent());
+  refreshPeriodically(content, intervalMs, updateContent, (loadTimeMs, error) => {
+    content.classList.toggle("stale", error !== null);
+    const hasData = loadTimeMs !== null && content.hasChildNodes();
+    if (hasData) updateChildren(age, [new Text("Updated "), createTime(new Date(loadTimeMs).toISOString())]);
+    if (error === null) updateChildren(alert, []);
+    else
+      updateChildren(alert, [
+        hasData ? createStaleAlert(loadTimeMs, error.message) : createErrorAlert(error),
+      ]);
+  });
+}
+
+/** Asks for the token without leaving the page, so that a shared address keeps its view. */
+function createTokenPrompt() {
+  const field = createField("Token, or the address that the console printed", createNameInput("token", {}));
+  const form = createForm([field], createElement("button", {}, "Continue"), ({ token }) =>
+    localStorage.setItem("token", token.replace(/.*#token=/, "")),
   );
+  return createSection("Enter the console's token", form);
 }
 
 function refreshHeader() {
@@ -77,15 +104,17 @@ function refreshHeader() {
   const loadHeader = async () => {
     const overview = await getOverview();
     updateChildren(banners, createBanners(overview));
+    getElement('nav [href="#/join"]').hidden = !overview.can_add_trust;
     if (!operatorLabel.textContent && !overview.read_error) {
       /** @type {Schemas["Operator"]} */
       const operator = await callApi("/operator");
-      operatorLabel.textContent = `${operator.name} (${operator.role})`;
+      operatorLabel.textContent = `${operator.person ?? operator.name} (${operator.role})`;
     }
   };
-  return refreshPeriodically(banners, REFRESH_INTERVAL_MS, loadHeader, (_, problem) => {
-    if (problem !== null)
-      updateChildren(banners, [createAlert("error", `This page is not being updated. ${problem}`)]);
+  return refreshPeriodically(banners, REFRESH_INTERVAL_MS, loadHeader, (_, error) => {
+    if (error instanceof TokenError) updateChildren(banners, [createTokenPrompt()]);
+    else if (error)
+      updateChildren(banners, [createAlert("error", `This page is not being updated. ${error.message}`)]);
   });
 }
 

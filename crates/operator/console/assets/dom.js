@@ -3,6 +3,9 @@
 /** @typedef {Node | string | number} Content */
 /** @typedef {"success" | "warning" | "error" | "neutral"} Tone */
 
+/** A cell with more characters may break inside a word. */
+const UNBROKEN_CELL_LENGTH_MAX = 30;
+
 const TONE_STATES = {
   success: ["normal", "active", "ready", "applied", "acknowledged"],
   warning: ["conservative", "recovering", "committed", "unenrolled", "partly_applied"],
@@ -26,13 +29,16 @@ export function createElement(tag, properties, ...children) {
 export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 
 /** @param {string} state */
+export const formatState = (state) => (state === "conservative" ? "slowed" : state.replaceAll("_", " "));
+
+/** @param {string} state */
 export function getTone(state) {
   return Object.entries(TONE_STATES).find(([, states]) => states.includes(state))?.[0] ?? "neutral";
 }
 
 /** @param {string} state */
 export function createBadge(state, tone = getTone(state)) {
-  return createElement("span", { className: `badge ${tone}` }, state.replaceAll("_", " "));
+  return createElement("span", { className: `badge ${tone}` }, formatState(state));
 }
 
 /** @type {(tone: Tone, ...children: Content[]) => HTMLElement} */
@@ -60,6 +66,24 @@ export const createTime = (dateTime) =>
     new Date(dateTime).toLocaleString(undefined, { timeZoneName: "short" }),
   );
 
+/**
+ * Shows the UTC times in a message of the API in the browser's zone, like all other times.
+ * @param {string} message
+ */
+export const localizeTimes = (message) =>
+  message.split(/(\d{4}-\d\d-\d\dT[\d:.]+Z)/).map((part, index) => (index % 2 ? createTime(part) : part));
+
+/** @type {(text: string, handleClick: () => void, ariaLabel?: string) => HTMLButtonElement} */
+export function createButton(text, handleClick, ariaLabel = text) {
+  const button = createElement("button", { type: "button", className: "secondary", ariaLabel }, text);
+  button.addEventListener("click", handleClick);
+  return button;
+}
+
+/** @type {(route: string, text: string) => HTMLElement} */
+export const createButtonLink = (route, text) =>
+  Object.assign(createLink(route, text), { className: "button" });
+
 /** @type {(title: string, ...children: Content[]) => HTMLElement} */
 export const createSection = (title, ...children) =>
   createElement("section", {}, createElement("h2", {}, title), ...children);
@@ -82,11 +106,7 @@ export function createTable(rows, columns, emptyText) {
   if (rows.length === 0) return createNote(emptyText);
   const headings = Object.keys(columns).map((heading) => createElement("th", {}, heading));
   const bodyRows = rows.map((row) =>
-    createElement(
-      "tr",
-      {},
-      ...Object.values(columns).map((getCell) => createElement("td", {}, getCell(row) ?? "–")),
-    ),
+    createElement("tr", {}, ...Object.values(columns).map((getCell) => createCell(getCell(row) ?? "–"))),
   );
   return createElement(
     "table",
@@ -96,22 +116,9 @@ export function createTable(rows, columns, emptyText) {
   );
 }
 
-/** @type {WeakMap<Element, Node[]>} Each parent's children as rendered, before user interaction. */
-const renderedChildren = new WeakMap();
-
-/**
- * Replaces only the children that changed, so that a refresh keeps focus and input elsewhere.
- * @param {Element} parent
- * @param {Node[]} children
- */
-export function updateChildren(parent, children) {
-  const previousChildren = renderedChildren.get(parent);
-  renderedChildren.set(
-    parent,
-    children.map((child) => child.cloneNode(true)),
-  );
-  if (previousChildren?.length !== children.length) return parent.replaceChildren(...children);
-  children.forEach((child, index) => {
-    if (!previousChildren[index].isEqualNode(child)) parent.childNodes[index].replaceWith(child);
-  });
+/** @param {Content} content */
+function createCell(content) {
+  const cell = createElement("td", {}, content);
+  cell.classList.toggle("long", cell.textContent.length > UNBROKEN_CELL_LENGTH_MAX);
+  return cell;
 }

@@ -3,6 +3,13 @@
 /** @import { Schemas } from "./api.js" */
 import { createElement, createErrorAlert } from "./dom.js";
 
+/** Keeps an on-screen keyboard from altering IDs and names. */
+export const VERBATIM_INPUT = { autocapitalize: "none", autocorrect: false, spellcheck: false };
+
+/** @type {(name: string, values: Record<string, string>, placeholder?: string) => HTMLInputElement} */
+export const createNameInput = (name, values, placeholder = "") =>
+  createElement("input", { name, value: values[name] ?? "", placeholder, ...VERBATIM_INPUT });
+
 /** @type {(label: string, control: HTMLElement) => HTMLElement} */
 export const createField = (label, control) => createElement("label", {}, label, control);
 
@@ -68,13 +75,10 @@ export function createSelectorFields(sites, values) {
     zoneSelect.replaceChildren(...createOptionElements(getZoneOptions(), "")),
   );
   return [
-    createField("ID contains", createElement("input", { name: "search", value: values.search ?? "" })),
+    createField("ID contains", createNameInput("search", values)),
     createField("Site", siteSelect),
     createField("Zone", zoneSelect),
-    createField(
-      "Labels",
-      createElement("input", { name: "labels", value: values.labels ?? "", placeholder: "key=value;…" }),
-    ),
+    createField("Labels", createNameInput("labels", values, "key=value;…")),
     createField(
       "Status",
       createSelect("status", createOptions(["active", "revoked", "retired"]), values.status),

@@ -3,7 +3,8 @@ info:
   title: qlease console API
   version: "1"
   description: >
-    Runs on the operator's machine and signs with that operator's key. Registry reads are confirmed
+    Signs with one key. A shared console gets the token from its proxy, and a POST needs its Origin.
+    Registry reads are confirmed
     by a quorum of replicas. Motion modes are reported by robots through gateways and are advisory.
 servers: [{ url: /api/v1 }]
 security: [{ token: [] }]
@@ -107,6 +108,22 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Operation" }
         default: { $ref: "#/components/responses/Error" }
+  /operations/{id}/robots:
+    get:
+      operationId: listOperationRobots
+      summary: All robots of the preview
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { description: In ID order, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Robot" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /operations/{id}/revocations:
+    get:
+      operationId: listOperationRevocations
+      summary: The revocations that cover the robots that the preview found revoked
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { description: Newest first, content: { application/json: { schema: { $ref: "#/components/schemas/Revocations" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /operations/{id}/submit:
     post:
       operationId: submitOperation
@@ -184,12 +201,33 @@ paths:
       operationId: listDecisions
       summary: The audit log, newest first, with the first five entries of each decision
       parameters:
-        - { name: before, in: query, description: Only lower sequences, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/Robot"
+        - $ref: "#/components/parameters/Operator"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Before"
         - $ref: "#/components/parameters/Limit"
       responses:
         "200":
           description: Decisions
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Decision" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /decisions.csv:
+    get:
+      operationId: downloadDecisions
+      summary: All matching decisions, newest first, with one row for each entry
+      parameters:
+        - $ref: "#/components/parameters/Robot"
+        - $ref: "#/components/parameters/Operator"
+        - $ref: "#/components/parameters/Reason"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Before"
+      responses:
+        "200": { description: UTF-8 with a byte order mark. No cell is a formula., content: { text/csv: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }
   /decisions/{digest}:
     get:
@@ -219,6 +257,13 @@ components:
     token: { type: http, scheme: bearer }
   parameters:
     Id: { name: id, in: path, required: true, schema: { type: string } }
+    Robot: { name: robot, in: query, description: The robot of an entry in any letter case, schema: { type: string } }
+    Operator: { name: operator, in: query, description: A signer or the signed-in person, schema: { type: string } }
+    Reason: { name: reason, in: query, description: Part of the reason in any letter case, schema: { type: string } }
+    Since: { name: since, in: query, description: "An RFC 3339 time, a UTC date, or an age such as 8h", schema: { type: string } }
+    Until: { name: until, in: query, description: Inclusive and in the forms of since, schema: { type: string } }
+    After: { name: after, in: query, description: Only higher sequences, schema: { type: integer, minimum: 0 } }
+    Before: { name: before, in: query, description: Only lower sequences, schema: { type: integer, minimum: 0 } }
     Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 50 } }
   responses:
     Error:
@@ -240,7 +285,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: { enum: [invalid_request, invalid_token, forbidden_origin, rejected, not_found, too_many_operations, unavailable] }
+        code: { enum: [invalid_request, invalid_token, missing_person, forbidden_origin, rejected, not_found, too_many_operations, unavailable] }
         message: { type: string }
     ModeCounts:
       type: object
@@ -261,13 +306,15 @@ components:
       properties: { name: { type: string }, modes: { $ref: "#/components/schemas/ModeCounts" } }
     Operator:
       type: object
-      required: [name, role, fingerprint]
-      properties: { name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
+      required: [name, role, fingerprint, person]
+      properties: { person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots]
+      required: [time_ms, age_ms, can_add_trust, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
+        decision_count: { type: integer, description: The audit log has at least this many decisions }
+        can_add_trust: { type: boolean, description: False once the key is known to be that of a responder or viewer }
         health: { $ref: "#/components/schemas/Health" }
         read_error: { type: [string, "null"], description: If set then sites come from an earlier poll }
         age_ms: { type: integer, description: The time since the poll began }
@@ -347,8 +394,13 @@ components:
         key_hash: { type: [string, "null"] }
     RobotPage:
       type: object
-      required: [robots, next_cursor]
+      required: [robots, next_cursor, position]
       properties:
+        position:
+          type: [object, "null"]
+          description: From the latest poll. previous_cursor is null if the previous page is the first.
+          required: [offset, total_count, previous_cursor]
+          properties: { offset: { type: integer }, total_count: { type: integer }, previous_cursor: { type: [string, "null"] } }
         robots:
           type: array
           items:
@@ -454,6 +506,17 @@ components:
           cause: { enum: [invalid, unknown, excluded, other_revocation, ineligible] }
           message: { type: string }
           suggestions: { $ref: "#/components/schemas/Names" }
+    Revocations:
+      type: array
+      items:
+        type: object
+        required: [digest, created_at, author, reason, robot_count]
+        properties:
+          digest: { $ref: "#/components/schemas/Digest" }
+          created_at: { type: string, format: date-time }
+          author: { type: string }
+          reason: { type: string }
+          robot_count: { type: integer }
     EntryResult:
       type: object
       required: [result]
@@ -461,7 +524,7 @@ components:
     Operation:
       type: object
       required:
-        [id, state, is_resending, selector, change, robot_count, unenrolled_count, is_verified, unverified_ids, not_applied, corrected_ids, revocations, robots, digests, report]
+        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, not_applied, corrected_ids, revocations, robots, digests, report]
       properties:
         id: { type: string }
         state: { enum: [previewed, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown] }
@@ -469,25 +532,15 @@ components:
         selector: { description: Without ids. Null for a change that was kept on disk., oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Selector" }] }
         change: { description: Null for a change that was kept on disk, oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Change" }] }
         robot_count: { type: integer }
+        entry_count: { type: integer, description: Includes lifts from robots that another revocation keeps revoked }
         unenrolled_count: { type: integer, description: Given IDs that were never enrolled and may be mistyped }
         is_verified: { type: boolean, description: Whether a quorum confirmed the selection }
-        unverified_ids: { $ref: "#/components/schemas/Names", description: The first 100 IDs unless is_verified }
+        unverified_ids: { $ref: "#/components/schemas/Names", description: The IDs unless is_verified }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
         corrected_ids:
           type: array
           items: { type: object, required: [given, id], properties: { given: { type: string }, id: { type: string } } }
-        revocations:
-          type: array
-          description: The revocations that a reinstatement lifts
-          items:
-            type: object
-            required: [digest, created_at, author, reason, robot_count]
-            properties:
-              digest: { $ref: "#/components/schemas/Digest" }
-              created_at: { type: string, format: date-time }
-              author: { type: string }
-              reason: { type: string }
-              robot_count: { type: integer }
+        revocations: { $ref: "#/components/schemas/Revocations", description: The revocations that a reinstatement lifts }
         digests: { type: array, description: The signed decisions, items: { $ref: "#/components/schemas/Digest" } }
         robots: { type: array, description: The first 100, items: { $ref: "#/components/schemas/Robot" } }
         report: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Report" }] }
@@ -519,7 +572,7 @@ components:
               - { type: object, required: [id], properties: { id: { $ref: "#/components/schemas/RobotId" } } }
     Decision:
       type: object
-      required: [sequence, digest, epoch, height, created_at, author, approved_by, reason, result, entries]
+      required: [sequence, digest, epoch, height, created_at, author, person, approved_by, reason, result, entries]
       properties:
         result: { enum: [applied, partly_applied, rejected], description: Of all entries }
         sequence: { type: integer }
@@ -528,6 +581,7 @@ components:
         height: { type: integer }
         created_at: { type: string, format: date-time, description: On the author's clock }
         author: { type: string }
+        person: { type: [string, "null"], description: The signed-in person whom the author names }
         approved_by: { $ref: "#/components/schemas/Names" }
         reason: { type: string }
         entry_count: { type: integer, description: Present where entries may be truncated }

@@ -5,7 +5,7 @@ import { createBadge, createNote, createRow, createSection, getTone } from "./do
 
 export const MODE_NAMES = {
   normal: "Normal",
-  conservative: "Conservative",
+  conservative: "Slowed",
   not_enforcing: "Not enforcing",
   silent: "Silent",
   unknown: "Unknown",
@@ -13,15 +13,19 @@ export const MODE_NAMES = {
 export const MODES = /** @type {const} */ (["normal", "conservative", "not_enforcing", "silent", "unknown"]);
 /** Samples are 2 s apart while the console runs. */
 const SAMPLE_INTERVAL_MAX_MS = 3500;
-const PLOT = { left: 64, right: 1100, top: 10, bottom: 180, height: 202 };
+/** The padding of the page and of a section, on both sides. */
+const PADDING_PX = 84;
+const PLOT = { left: 64, top: 10, bottom: 180, height: 202 };
 
 /** @param {Schemas["Sample"][]} samples At least one, oldest first. */
 export function createModePlot(samples) {
+  // One unit is about one pixel, so that labels keep their size on a narrow screen.
+  const width = (document.querySelector("main")?.clientWidth ?? innerWidth) - PADDING_PX;
   const [startMs, endMs] = [samples[0].time_ms, samples[samples.length - 1].time_ms];
   const countMax = Math.max(1, ...samples.map((sample) => sumModes(sample.modes)));
   /** @param {number} timeMs */
   const scaleTime = (timeMs) =>
-    PLOT.left + ((timeMs - startMs) / (endMs - startMs || 1)) * (PLOT.right - PLOT.left);
+    PLOT.left + ((timeMs - startMs) / (endMs - startMs || 1)) * (width - PLOT.left);
   /** @param {number} count */
   const scaleCount = (count) => PLOT.bottom - (count / countMax) * (PLOT.bottom - PLOT.top);
   /** @type {(run: Schemas["Sample"][], modeCount: number) => number[][]} */
@@ -38,7 +42,7 @@ export function createModePlot(samples) {
     ),
   );
   const countAxis = [0, Math.round(countMax / 2), countMax].flatMap((count) => [
-    createSvgElement("line", { x1: PLOT.left, x2: PLOT.right, y1: scaleCount(count), y2: scaleCount(count) }),
+    createSvgElement("line", { x1: PLOT.left, x2: width, y1: scaleCount(count), y2: scaleCount(count) }),
     createSvgElement(
       "text",
       { x: PLOT.left - 8, y: scaleCount(count) + 4, "text-anchor": "end" },
@@ -51,13 +55,13 @@ export function createModePlot(samples) {
       createSvgElement(
         "text",
         { x: scaleTime(timeMs), y: PLOT.height - 4, "text-anchor": anchor },
-        new Date(timeMs).toLocaleTimeString(),
+        new Date(timeMs).toLocaleTimeString(undefined, { timeZoneName: "short" }),
       ),
     );
   const title = "Robots by motion mode";
   const attributes = {
     class: "plot",
-    viewBox: `0 0 ${PLOT.right} ${PLOT.height}`,
+    viewBox: `0 0 ${width} ${PLOT.height}`,
     role: "img",
     "aria-label": title,
   };

@@ -11,13 +11,13 @@ const DATA_AGE_MAX_MS = 4000;
  * @param {Element} element
  * @param {number} intervalMs
  * @param {() => Promise<void>} loadData
- * @param {(loadTimeMs: number | null, problem: string | null) => void} showState
+ * @param {(loadTimeMs: number | null, error: Error | null) => void} showState
  */
 export async function refreshPeriodically(element, intervalMs, loadData, showState) {
   /** @type {number | null} */
   let loadTimeMs = null;
   const startTimer = () =>
-    setTimeout(() => showState(loadTimeMs, "No answer has arrived yet."), DATA_AGE_MAX_MS);
+    setTimeout(() => showState(loadTimeMs, new Error("No answer has arrived yet.")), DATA_AGE_MAX_MS);
   let timer = startTimer();
   while (element.isConnected) {
     const interval = new Promise((resolve) => setTimeout(resolve, intervalMs));
@@ -26,7 +26,7 @@ export async function refreshPeriodically(element, intervalMs, loadData, showSta
       [loadTimeMs, timer] = [Date.now(), startTimer()];
       showState(loadTimeMs, null);
     } catch (error) {
-      showState(loadTimeMs, error instanceof Error ? error.message : String(error));
+      showState(loadTimeMs, error instanceof Error ? error : new Error(String(error)));
     }
     await interval;
   }

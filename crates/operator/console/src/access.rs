@@ -64,8 +64,8 @@ impl fmt::Debug for AccessToken {
     }
 }
 
-/// Refuses DNS rebinding and cross-origin requests, and adds the security headers. Any port is
-/// accepted, so that an SSH tunnel works.
+/// Refuses DNS rebinding and cross-origin requests. Any port is accepted,
+/// so that an SSH tunnel works.
 pub(crate) async fn require_local_origin(
     request: Request,
     next: Next,
@@ -83,12 +83,16 @@ pub(crate) async fn require_local_origin(
     {
         return Err(ApiError::ForeignOrigin);
     }
+    Ok(next.run(request).await)
+}
+
+pub(crate) async fn add_security_headers(response: Response) -> Response {
     let security_headers = [
         (CONTENT_SECURITY_POLICY, CONTENT_POLICY),
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (CACHE_CONTROL, "no-store"),
     ];
-    Ok((security_headers, next.run(request).await).into_response())
+    (security_headers, response).into_response()
 }
 
 pub(crate) async fn require_token(

@@ -13,6 +13,10 @@ use qlease_config::ConfigError;
 pub enum ConsoleError {
     #[error("cannot listen on loopback port {port}: {cause}")]
     Bind { port: u16, cause: std::io::Error },
+    #[error("public URL is {0:?}, expected https://HOST or https://HOST:PORT without a path")]
+    InvalidPublicUrl(String),
+    #[error("a shared console needs the key of a responder or viewer, but this key can add trust")]
+    PrivilegedKey,
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error(transparent)]
@@ -27,6 +31,10 @@ pub(crate) enum ApiError {
     ForeignOrigin,
     #[error("bearer token is missing or wrong; open the URL that `qlease console` printed")]
     InvalidToken,
+    #[error(
+        "expected one X-Forwarded-Email header from the proxy, with a name without white space"
+    )]
+    MissingPerson,
     #[error("{0} does not exist")]
     NotFound(String),
     #[error("{0}")]
@@ -52,6 +60,7 @@ impl IntoResponse for ApiError {
         let (status, code) = match &self {
             Self::ForeignHost | Self::ForeignOrigin => (StatusCode::FORBIDDEN, "forbidden_origin"),
             Self::InvalidToken => (StatusCode::UNAUTHORIZED, "invalid_token"),
+            Self::MissingPerson => (StatusCode::UNAUTHORIZED, "missing_person"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::TooManyOperations(_) => (StatusCode::TOO_MANY_REQUESTS, "too_many_operations"),
             Self::Body(rejection) => (rejection.status(), "invalid_request"),

@@ -1,7 +1,8 @@
 //! The web console and its HTTP API.
 //!
-//! The console runs on the operator's machine and signs with that operator's key. It never runs on
-//! a replica, because a replica may be Byzantine. `assets/openapi.yaml` specifies the API.
+//! The console runs on the operator's machine and signs with that operator's key, or is shared
+//! behind an authenticating proxy with a key that cannot add trust. It never runs on a replica,
+//! because a replica may be Byzantine. `assets/openapi.yaml` specifies the API.
 
 mod access;
 mod api;
@@ -9,10 +10,12 @@ mod assets;
 mod error;
 mod monitor;
 mod operation;
+mod proxy;
 mod registry_cache;
 mod report_tracker;
 mod server;
 
 pub use access::AccessToken;
 pub use error::ConsoleError;
+pub use proxy::PublicOrigin;
 pub use server::Console;

@@ -21,7 +21,7 @@ use serde::Serialize;
 pub(crate) use self::submission::{resend_kept_changes, start_submission};
 pub(crate) use self::table::OperationTable;
 
-/// The most robots that a preview lists.
+/// The most robots that the polled state of an operation lists.
 const PREVIEW_ROBOT_COUNT_MAX: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -71,10 +71,13 @@ pub(crate) struct Preview {
     selector: Option<Selector>,
     change: Option<RobotOperation>,
     pub(crate) robot_count: usize,
+    /// Includes the lifts from robots that another revocation keeps revoked.
+    entry_count: usize,
     unenrolled_count: usize,
     is_verified: bool,
     unverified_ids: Vec<RobotId>,
-    robots: Vec<RobotView>,
+    #[serde(serialize_with = "serialize_first_robots")]
+    pub(crate) robots: Vec<RobotView>,
     not_applied: Vec<UnappliedId>,
     corrected_ids: Vec<CorrectedId>,
     revocations: Vec<RevocationSummary>,
@@ -84,10 +87,8 @@ impl Preview {
     fn from_changes<'a>(changes: impl Iterator<Item = &'a RobotChange> + Clone) -> Self {
         Self {
             robot_count: changes.clone().count(),
-            unverified_ids: changes
-                .take(PREVIEW_ROBOT_COUNT_MAX)
-                .map(|change| change.robot_id.clone())
-                .collect(),
+            entry_count: changes.clone().count(),
+            unverified_ids: changes.map(|change| change.robot_id.clone()).collect(),
             ..Self::default()
         }
     }
@@ -111,12 +112,7 @@ impl Operation {
             change: Some(change),
             unenrolled_count: blocked.count() + unknown.count(),
             is_verified: plan.is_verified,
-            robots: plan
-                .robots
-                .iter()
-                .take(PREVIEW_ROBOT_COUNT_MAX)
-                .cloned()
-                .collect(),
+            robots: plan.robots.clone(),
             not_applied: plan.not_applied.clone(),
             corrected_ids: plan.corrected_ids.clone(),
             revocations: plan.revocations.clone(),
@@ -152,4 +148,11 @@ impl Operation {
             update_time: Instant::now(),
         }
     }
+}
+
+fn serialize_first_robots<S: serde::Serializer>(
+    robots: &[RobotView],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(robots.iter().take(PREVIEW_ROBOT_COUNT_MAX))
 }

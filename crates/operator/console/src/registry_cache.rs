@@ -1,4 +1,4 @@
-//! A copy of the sites and of each robot's site, status and zones, which follows the audit log.
+//! A copy of the sites and of each robot's record, which follows the audit log.
 //!
 //! Gateways know only the robots that report. The copy names the others, also without a quorum.
 
@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_client::{Client, ClientError};
-use qlease_core::{RobotId, SiteId, ZoneSet};
-use qlease_registry::{RobotFilter, RobotRecord, RobotStatus, SiteSummary};
+use qlease_core::{RobotId, SiteId};
+use qlease_registry::{RobotFilter, RobotRecord, SiteSummary};
 use tokio::sync::watch;
 
 use crate::monitor::{POLL_INTERVAL, read_time_ms};
@@ -17,14 +17,9 @@ const REFRESH_DELAY: Duration = Duration::from_millis(500);
 /// A copy that is more decisions behind is read anew.
 const DECISION_COUNT_MAX: u64 = 200;
 
-/// An active or revoked robot.
-#[derive(Clone, Debug)]
-pub(crate) struct SiteMember {
-    pub(crate) status: RobotStatus,
-    pub(crate) zones: ZoneSet,
-}
-
-type MemberTable = BTreeMap<SiteId, BTreeMap<RobotId, SiteMember>>;
+type Members = BTreeMap<RobotId, Arc<RobotRecord>>;
+/// Retired and blocked IDs have no site.
+type MemberTable = BTreeMap<Option<SiteId>, Members>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RegistryCache {
@@ -35,13 +30,18 @@ pub(crate) struct RegistryCache {
     pub(crate) sites: Arc<[SiteSummary]>,
     members: Arc<MemberTable>,
     /// The content reflects at least the decisions up to this audit log sequence.
-    sequence: Option<u64>,
+    pub(crate) sequence: Option<u64>,
 }
 
 impl RegistryCache {
-    pub(crate) fn get_members(&self, site_id: SiteId) -> &BTreeMap<RobotId, SiteMember> {
-        static NO_MEMBERS: BTreeMap<RobotId, SiteMember> = BTreeMap::new();
-        self.members.get(&site_id).unwrap_or(&NO_MEMBERS)
+    /// Returns the active and revoked robots of a site.
+    pub(crate) fn get_members(&self, site_id: SiteId) -> &Members {
+        static NO_MEMBERS: Members = BTreeMap::new();
+        self.members.get(&Some(site_id)).unwrap_or(&NO_MEMBERS)
+    }
+
+    pub(crate) fn iter_robots(&self) -> impl Iterator<Item = (&RobotId, &Arc<RobotRecord>)> {
+        self.members.values().flatten()
     }
 
     /// Changes nothing if it fails.
@@ -103,15 +103,12 @@ pub(crate) async fn follow_registry(client: Client, sender: watch::Sender<Regist
 
 fn add_members(members: &mut MemberTable, records: Vec<(RobotId, RobotRecord)>) {
     for (id, record) in records {
-        if let Some(enrolment) = record.enrolment {
-            let member = SiteMember {
-                status: record.status,
-                zones: enrolment.zones,
-            };
+        // The target of a decision may be a site or an unknown ID, which has no record.
+        if record.version > 0 {
             members
-                .entry(enrolment.site_id)
+                .entry(record.get_site_id())
                 .or_default()
-                .insert(id, member);
+                .insert(id, record.into());
         }
     }
 }

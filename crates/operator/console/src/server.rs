@@ -1,26 +1,27 @@
 //! Starts the console's tasks and serves HTTP.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use axum::Router;
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::get;
 use qlease_client::{Client, ClientOptions};
-use qlease_config::OperatorConfig;
+use qlease_config::{HostAddress, OperatorConfig};
 use qlease_monitoring::serve_http;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::access::{require_local_origin, require_token};
+use crate::access::{add_security_headers, require_local_origin, require_token};
 use crate::api::{ApiState, create_api_router};
 use crate::assets::get_asset;
 use crate::monitor::{Monitor, POLL_INTERVAL, poll_feed_warnings};
 use crate::operation::{OperationTable, resend_kept_changes};
+use crate::proxy::require_person;
 use crate::registry_cache::{RegistryCache, follow_registry};
-use crate::{AccessToken, ConsoleError};
+use crate::{AccessToken, ConsoleError, PublicOrigin};
 
 /// Allows for a script that sends an incident's revocations at once, each on its own connection.
 const CONNECTION_COUNT_MAX: usize = 2048;
@@ -40,18 +41,45 @@ impl Console {
         port: u16,
         token: AccessToken,
     ) -> Result<Self, ConsoleError> {
+        let client = Client::connect(ClientOptions::from_config(config)?)?;
+        Self::start_with_client(client, config.gateways.clone(), port, token, None).await
+    }
+
+    /// Serves only the proxy at `origin`, which presents `token`. Fails unless a quorum confirms that
+    /// the key cannot add trust.
+    pub async fn start_shared(
+        config: &OperatorConfig,
+        port: u16,
+        token: AccessToken,
+        origin: PublicOrigin,
+    ) -> Result<Self, ConsoleError> {
+        let client = Client::connect(ClientOptions::from_config(config)?)?;
+        if client.get_role().await?.can_add_trust() {
+            return Err(ConsoleError::PrivilegedKey);
+        }
+        Self::start_with_client(client, config.gateways.clone(), port, token, Some(origin)).await
+    }
+
+    /// Serves with `client`, whatever its role, and only the proxy if there is a `public_origin`.
+    pub async fn start_with_client(
+        client: Client,
+        gateways: BTreeMap<String, Vec<HostAddress>>,
+        port: u16,
+        token: AccessToken,
+        public_origin: Option<PublicOrigin>,
+    ) -> Result<Self, ConsoleError> {
         let describe_error = |cause| ConsoleError::Bind { port, cause };
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
             .await
             .map_err(describe_error)?;
         let address = listener.local_addr().map_err(describe_error)?;
-        let client = Client::connect(ClientOptions::from_config(config)?)?;
         let mut tasks = JoinSet::new();
+        tasks.spawn(prefetch_role(client.clone()));
         let (registry_sender, mut registry) = watch::channel(RegistryCache::default());
         tasks.spawn(follow_registry(client.clone(), registry_sender));
         // After a timeout, the sites are unknown until the first read ends.
         let _ = tokio::time::timeout(POLL_INTERVAL, registry.changed()).await;
-        let mut monitor = Monitor::new(&client, config.gateways.clone(), registry.clone());
+        let mut monitor = Monitor::new(&client, gateways, registry.clone());
         let (snapshot_sender, snapshots) =
             watch::channel(monitor.take_snapshot(VecDeque::new()).await);
         let operations = Arc::new(OperationTable::default());
@@ -71,12 +99,7 @@ impl Console {
             pending_errors,
             feed_warnings,
         });
-        let api = create_api_router(state).layer(from_fn_with_state(token.clone(), require_token));
-        let router = Router::new()
-            .nest("/api/v1", api)
-            .fallback(get(get_asset))
-            .layer(from_fn(require_local_origin));
-
+        let router = create_router(state, token.clone(), public_origin);
         tasks.spawn(monitor.poll_cluster(snapshot_sender));
         tasks.spawn(serve_http(listener, router, CONNECTION_COUNT_MAX));
         Ok(Self {
@@ -94,5 +117,35 @@ impl Console {
     /// Returns the URL to open. The token is in the fragment, which a browser does not send.
     pub fn get_url(&self) -> String {
         format!("http://{}/#token={}", self.address, self.token.as_str())
+    }
+}
+
+/// The layer that is added last runs first.
+fn create_router(
+    state: Arc<ApiState>,
+    token: AccessToken,
+    public_origin: Option<PublicOrigin>,
+) -> Router {
+    let (api, token_check) = (
+        create_api_router(state),
+        from_fn_with_state(token, require_token),
+    );
+    let pages = Router::new().fallback(get(get_asset));
+    let router = match public_origin {
+        Some(origin) => pages
+            .nest("/api/v1", api)
+            .layer(from_fn_with_state(origin, require_person))
+            .layer(token_check),
+        None => pages
+            .nest("/api/v1", api.layer(token_check))
+            .layer(from_fn(require_local_origin)),
+    };
+    router.layer(map_response(add_security_headers))
+}
+
+/// Once the client knows its role, the preview of a revocation names the robots that it excludes.
+async fn prefetch_role(client: Client) {
+    while client.get_role().await.is_err() {
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -1,7 +1,6 @@
 // A change affects the robots that the operator named, and its page says what became of it.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -79,8 +78,7 @@ test("lifting one revocation keeps a robot that another one covers revoked", asy
   assert.equal(mixed.status, 400);
   assert.match(mixed.result.message, /stolen key/);
   await page.goto(`${cluster.origin}/#/decisions/${result.digests[0]}`);
-  await clickLink("Lift this revocation…");
-  await clickButton("Preview");
+  await clickButton("Lift this revocation…");
   await confirmChange("Reinstate 1 robot");
   await waitForText("1 not applied");
   await saveScreenshot("lifted");
@@ -109,18 +107,11 @@ test("the audit list marks a rejected decision", async () => {
   await page.getByRole("row", { name: /applied newer/ }).waitFor();
 });
 
-test("a change that the operator may not make is refused, also on its decision's page", async () => {
-  const directory = join(cluster.directory, "viewer");
-  cluster.runProgram("keygen", "operator", "--out-dir", directory);
-  const options = ["--role", "viewer", "--public-key", join(directory, "operator.pub")];
-  cluster.runCommand("operator", "add", "viewer", ...options, "--reason", "test", "--yes");
-  const configFile = join(directory, "operator.toml");
-  writeFileSync(
-    configFile,
-    readFileSync(cluster.configFile, "utf8").replace("operator.key", "viewer/operator.key"),
-  );
-  const server = await cluster.startConsole(configFile);
-  await previewRevocation("north-0006", "", server.url);
+test("a change that the operator may not make is named in the preview, or else refused", async () => {
+  const server = await cluster.startConsole(cluster.addOperator("lead", "site-operator", "north"));
+  await previewRevocation("north-0006 south-0055", "", server.url);
+  await page.getByRole("row", { name: /south-0055.*role does not include the site/ }).waitFor();
+  cluster.runCommand("operator", "remove", "lead", "--yes");
   await confirmChange("Revoke 1 robot");
   await waitForText("Refused: the replicas did not accept the change");
   await page.getByRole("link", { name: /^Decision/ }).click();

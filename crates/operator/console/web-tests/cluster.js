@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -18,7 +18,7 @@ async function startProcess(args, lastText) {
     if (line.includes(lastText)) break;
   }
   child.stdout.resume();
-  const [url, origin, token] = output.match(/(http:\S+)\/#token=(\w+)/);
+  const [url, origin, token] = output.match(/(http:\/\/[\d.:]+)(?:\/#token=(\w+))?/);
   return { child, url, origin, token };
 }
 
@@ -61,8 +61,28 @@ export async function startCluster(robotCount) {
         node.pid = children.at(-1).pid;
       }
     },
-    async startConsole(config = configFile) {
-      const server = await startProcess(["console", "--config", config, "--port", "0"], "Console");
+    /** Returns the new operator's configuration file. */
+    addOperator(name, role, site) {
+      runProgram("keygen", "operator", "--out-dir", join(directory, name));
+      const publicKeyFile = join(directory, name, "operator.pub");
+      runProgram(
+        "operator",
+        "add",
+        name,
+        "--role",
+        role,
+        "--site",
+        site,
+        "--public-key",
+        publicKeyFile,
+        "--yes",
+      );
+      const path = join(directory, `${name}.toml`);
+      writeFileSync(path, readFileSync(configFile, "utf8").replace("operator.key", `${name}/operator.key`));
+      return path;
+    },
+    async startConsole(config = configFile, ...args) {
+      const server = await startProcess(["console", "--config", config, "--port", "0", ...args], "Console");
       children.push(server.child);
       return server;
     },

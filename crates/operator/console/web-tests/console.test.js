@@ -90,10 +90,15 @@ test("robots can be paged and searched", async () => {
   await clickLink("Next page");
   await waitForText("north-0050");
   await saveScreenshot("robots");
+  await clickLink("Next page");
+  await waitForText("101 to 150 of 180");
+  await clickLink("Previous page");
+  await waitForText("51 to 100 of 180");
+  await waitForText("north-0050");
   await page.getByLabel("ID contains").fill("SOUTH-0059");
   await clickButton("Search");
   await clickLink("south-0059");
-  await waitForText("No cause is known.");
+  await waitForText("No known problem");
 });
 
 test("a bulk revocation goes from preview to effective, and its reason stays text", async () => {
@@ -121,7 +126,7 @@ test("a bulk revocation goes from preview to effective, and its reason stays tex
     await saveScreenshot(screenshot);
   }
   await clickLink("Fleet");
-  await waitForStatistic("Conservative", 10);
+  await waitForStatistic("Slowed", 10);
   const { result } = await callApi("/robots?conservative=true&limit=6&cursor=north-0011");
   assert.deepEqual([result.robots[0].id, result.next_cursor], ["north-0012", "north-0017"]);
 });

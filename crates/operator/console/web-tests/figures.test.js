@@ -36,7 +36,7 @@ test("a filter by mode combines with the other filters", async () => {
     "revoke",
     ...Array.from({ length: 60 }, (_, index) => `north-${String(index).padStart(4, "0")}`),
   );
-  await waitForStatistic("Conservative", 60);
+  await waitForStatistic("Slowed", 60);
   assert.deepEqual(await listIds("conservative=true&search=0059"), ["north-0059"]);
   assert.deepEqual(await listIds("mode=normal&search=0059"), ["south-0059"]);
   assert.equal((await callApi("/robots?mode=silent&site=west")).status, 400);
@@ -74,13 +74,13 @@ test("the robots of a gateway that does not answer are unknown, not slowed or si
     assert.ok(modes.unknown > 0 && modes.silent === 0 && modes.conservative <= 60, JSON.stringify(modes));
   });
   await waitForText(/No gateway answers.*site north/);
-  await waitForStatistic("Conservative", "unknown");
+  await waitForStatistic("Slowed", "unknown");
   await saveScreenshot("no-gateway");
 });
 
 test("revoked robots that cannot report to a restarted gateway are not counted as zero", async () => {
   await waitForStatistic("Normal", 60);
-  await waitForStatistic("Conservative", "0 to 60");
+  await waitForStatistic("Slowed", "0 to 60");
   await clickLink("Fleet");
   await waitForText("Gateways reachable");
   await saveScreenshot("unknown");
@@ -107,7 +107,7 @@ test("a console that starts without a quorum calls the sites unknown", async (co
   const server = await cluster.startConsole();
   await page.goto(server.url);
   await waitForText("Sites and robots are unknown");
-  assert.doesNotMatch(await page.locator("main").innerText(), /no sites|Conservative/);
+  assert.doesNotMatch(await page.locator("main").innerText(), /no sites|Slowed/);
   cluster.signalThreeReplicas("SIGCONT");
   await waitForStatistic("Revoked", 60);
   await stopProcess(server.child);

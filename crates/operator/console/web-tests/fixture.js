@@ -10,6 +10,8 @@ import { createApiClient } from "./api-client.js";
 import { startCluster } from "./cluster.js";
 
 export const TIMEOUT_MS = 60_000;
+export const TABLET_SIZE = { width: 768, height: 1024 };
+const DESKTOP_SIZE = { width: 1280, height: 760 };
 
 export let browser, callApi, cluster, page;
 export const pageErrors = [];
@@ -21,7 +23,13 @@ before(async () => {
     executablePath: execSync("command -v chromium").toString().trim(),
     args: ["--disable-quic"],
   });
-  page = await browser.newPage({ viewport: { width: 1280, height: 760 } });
+  // The proxy of a shared console has a certificate from its own authority.
+  const context = await browser.newContext({
+    viewport: DESKTOP_SIZE,
+    timezoneId: "Asia/Tokyo",
+    ignoreHTTPSErrors: true,
+  });
+  page = await context.newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => pageErrors.push(error));
 });

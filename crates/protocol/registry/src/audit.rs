@@ -143,6 +143,7 @@ impl LogVerifier {
             // closings of R11 authenticate each epoch instead.
             if let [Outcome::Applied { .. }] = record.outcomes[..] {
                 self.registry.configuration.version += 1;
+                self.registry.operator_addition_count = 0;
             }
         } else if replayed.record.outcomes != record.outcomes {
             return Err(AuditError::ResultMismatch(record.sequence));

@@ -45,8 +45,8 @@ impl Rejection {
     /// Returns whether this rejection shows that `signed` can never take effect without a further
     /// approval, even if a faulty replica keeps it or strips approvals from it (R3).
     ///
-    /// A key's role never changes and a removed key never returns. A lower threshold advances the
-    /// configuration version, which every configuration change names.
+    /// A key's role never changes and a removed key never returns. A lower threshold voids every
+    /// configuration change that names an earlier version.
     pub fn is_final(&self, signed: &SignedDecision) -> bool {
         match self {
             Self::WrongCluster { .. }
@@ -119,13 +119,15 @@ impl Registry {
             return Err(Rejection::MissingAuthorApproval(author.name.clone()));
         }
         let is_permitted = match &decision.command {
-            Command::ChangeRobots(_) => author.role != Role::Viewer,
+            Command::ChangeRobots(changes) => changes
+                .iter()
+                .all(|change| author.role.permits_action(&change.action)),
             Command::AddZones { site_id, .. }
             | Command::SetGateways { site_id, .. }
             | Command::CreateJoinToken(JoinToken { site_id, .. })
             | Command::RevokeJoinToken(JoinTokenKey { site_id, .. })
             | Command::ApproveRobots(JoinTokenKey { site_id, .. }, _) => {
-                author.role.can_change_site(*site_id)
+                author.role.can_add_trust() && author.role.can_change_site(*site_id)
             }
             Command::CreateSite(_)
             | Command::RetireRobotKeys(_)

@@ -15,8 +15,8 @@ use crate::rules::format_replica_name;
 use crate::{
     Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, GatewayKeyChange,
     JoinTokenKey, KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead, Outcome,
-    RecordChange, RecordSource, Registry, RobotChange, Role, SignedDecision, Site, SiteDefinition,
-    StorageError, Table, encode_log_key, find_decision_record,
+    RecordChange, RecordSource, Registry, RobotChange, Role, RulesVersion, SignedDecision, Site,
+    SiteDefinition, StorageError, Table, encode_log_key, find_decision_record,
 };
 
 /// What a block changed.
@@ -402,7 +402,14 @@ impl<'a> BlockExecutor<'a> {
         change: &ConfigurationChange,
     ) -> Result<u64, EntryError> {
         let configuration = &mut self.registry.configuration;
-        configuration.check_version(expected)?;
+        // Additions commute, so one may have been approved before other additions applied.
+        let is_addition = matches!(change, ConfigurationChange::AddOperator(_))
+            && self.registry.rules_version >= RulesVersion::V2;
+        let addition_count = self.registry.operator_addition_count;
+        let valid_versions = configuration.version - addition_count..=configuration.version;
+        if !(is_addition && valid_versions.contains(&expected)) {
+            configuration.check_version(expected)?;
+        }
         if change.changes_epoch() && self.effects.next_trust_bundle.is_some() {
             return Err(EntryError::EpochAlreadyChanged);
         }
@@ -415,6 +422,13 @@ impl<'a> BlockExecutor<'a> {
             self.pending.is_rules_version_changed = true;
         }
         self.pending.is_configuration_changed = true;
+        let next_count = if is_addition { addition_count + 1 } else { 0 };
+        if next_count != addition_count {
+            self.registry.operator_addition_count = next_count;
+            self.effects
+                .changes
+                .push(StateRecord::OperatorAdditionCount(next_count).into());
+        }
         Ok(configuration.version)
     }
 }

@@ -136,6 +136,7 @@ impl Registry {
             record_counts: Default::default(),
             rules_version: genesis.rules_version,
             revocations: BTreeMap::new(),
+            operator_addition_count: 0,
             limit_usage: BTreeMap::new(),
             join_tokens: BTreeMap::new(),
             gateway_directory: Default::default(),

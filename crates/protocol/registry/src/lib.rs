@@ -25,6 +25,7 @@ pub mod limits;
 mod loader;
 mod operator;
 mod outcome;
+mod person;
 mod protocol;
 mod query;
 mod receipt;
@@ -34,6 +35,7 @@ mod revocations;
 mod robot;
 mod robot_change;
 mod rules;
+mod search;
 mod site;
 mod validation;
 
@@ -55,6 +57,7 @@ pub use limits::{
 pub use loader::RegistryLoader;
 pub use operator::{Operator, Role};
 pub use outcome::{DecisionRecord, EntryError, Outcome};
+pub use person::{InvalidPersonError, Person, split_reason};
 pub use protocol::{
     ClientRequest, ClientResponse, Evidence, PeerStatus, ReplicaStatus, Request, Response,
 };
@@ -70,5 +73,6 @@ pub use registry::Registry;
 pub use revocations::{Revocation, Revocations};
 pub use robot::{Enrolment, RobotRecord, RobotStatus, UnknownStatusError};
 pub use rules::RulesVersion;
+pub use search::{LogFilter, LogMatches, LogSearch, SearchRow};
 pub use site::Site;
 pub use validation::{ValidationError, validate_name};

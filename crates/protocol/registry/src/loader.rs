@@ -18,6 +18,7 @@ pub struct RegistryLoader {
     genesis: Option<Genesis>,
     head: Option<(Height, LogHead)>,
     configuration: Option<Configuration>,
+    operator_addition_count: u64,
     definitions: Vec<SiteDefinition>,
     headers: BTreeMap<SiteId, SiteHeader>,
     robots: Vec<(RobotId, RobotRecord)>,
@@ -70,6 +71,7 @@ impl RegistryLoader {
             StateRecord::RetiredRobotKey(key_hash) => {
                 self.used_robot_keys.insert(key_hash);
             }
+            StateRecord::OperatorAdditionCount(count) => self.operator_addition_count = count,
             StateRecord::RulesVersion(version) => self.rules_version = Some(version),
             StateRecord::Revocations(robot_id, revocations) => {
                 if revocations != Revocations::default() {
@@ -131,6 +133,7 @@ impl RegistryLoader {
             used_robot_keys: self.used_robot_keys,
             record_counts,
             revocations: self.revocations,
+            operator_addition_count: self.operator_addition_count,
             limit_usage: self.limit_usage,
             join_tokens: self.join_tokens,
             gateway_directory: self.gateway_directory,

@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{PublicKey, SiteId};
 use serde::{Deserialize, Serialize};
 
+use crate::RobotAction;
+
 /// A person or service that holds a signing key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,14 +28,33 @@ pub enum Role {
     SiteOperator(Vec<SiteId>),
     /// Changes nothing.
     Viewer,
+    /// Revokes the robots of the listed sites and removes their zones, both of which a site operator
+    /// can undo. Needs rules version 2.
+    Responder(Vec<SiteId>),
 }
 
 impl Role {
-    /// Returns whether the role may change the robots and zones of `site_id`.
+    /// Returns whether the role may add trust or make a change that cannot be undone.
+    pub fn can_add_trust(&self) -> bool {
+        matches!(self, Self::Administrator | Self::SiteOperator(_))
+    }
+
+    /// Returns whether the role may apply `action` in its sites.
+    pub(crate) fn permits_action(&self, action: &RobotAction) -> bool {
+        match self {
+            Self::Responder(_) => matches!(
+                action,
+                RobotAction::Revoke | RobotAction::RemoveZones { .. }
+            ),
+            _ => self.can_add_trust(),
+        }
+    }
+
+    /// Returns whether the role may make any change in `site_id`.
     pub(crate) fn can_change_site(&self, site_id: SiteId) -> bool {
         match self {
             Self::Administrator => true,
-            Self::SiteOperator(site_ids) => site_ids.contains(&site_id),
+            Self::SiteOperator(site_ids) | Self::Responder(site_ids) => site_ids.contains(&site_id),
             Self::Viewer => false,
         }
     }

@@ -183,4 +183,6 @@ pub enum EntryError {
     JoinTokenTerms,
     #[error("published gateway addresses would take more than {DIRECTORY_SIZE_MAX} bytes")]
     GatewayDirectoryFull,
+    #[error("the author's role does not permit this action")]
+    ActionNotPermitted,
 }

@@ -14,7 +14,8 @@ use serde::Serialize;
 use crate::limits::PAGE_ROBOT_COUNT_MAX;
 use crate::{
     Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, JoinTokenRecord,
-    Labels, LimitUsage, LogEntry, Revocations, RobotAction, RobotRecord, RobotStatus, RulesVersion,
+    Labels, LimitUsage, LogEntry, LogMatches, LogSearch, Revocations, RobotAction, RobotRecord,
+    RobotStatus, RulesVersion,
 };
 
 /// A read. The result is the [`QueryResult`] variant of the same name.
@@ -64,6 +65,8 @@ pub enum Query {
     JoinTokens(SiteId),
     /// The published gateway addresses. Needs rules version 2.
     GatewayDirectory,
+    /// The audit log entries that match a filter. Needs rules version 2.
+    LogMatches(LogSearch),
 }
 
 /// A result with the state at which a replica computed it.
@@ -109,6 +112,7 @@ pub enum QueryResult {
     },
     JoinTokens(Vec<JoinTokenRecord>),
     GatewayDirectory(GatewayDirectory),
+    LogMatches(LogMatches),
 }
 
 /// The end of the audit log.

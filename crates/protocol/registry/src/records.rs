@@ -11,7 +11,7 @@ use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
 use crate::{
     Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, JoinTokenRecord,
-    LimitScope, LimitUsage, LogEntry, LogHead, Revocations, RobotRecord, RulesVersion,
+    LimitScope, LimitUsage, LogEntry, LogHead, Revocations, RobotRecord, RulesVersion, SearchRow,
     SiteDefinition,
 };
 
@@ -58,6 +58,14 @@ pub enum StorageError {
 pub trait RecordSource {
     /// Returns the value of `key` in `table`.
     fn get_record(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError>;
+
+    /// Returns the rows of consecutive log entries that end at `last_sequence`, or none if that entry
+    /// is missing. A source with an index returns many at once.
+    fn read_search_rows(&self, last_sequence: u64) -> Result<Vec<SearchRow>, StorageError> {
+        let value = self.get_record(Table::Audit, &encode_log_key(last_sequence))?;
+        let entry: Option<LogEntry> = value.as_deref().map(decode_record).transpose()?;
+        Ok(entry.iter().map(SearchRow::from).collect())
+    }
 }
 
 /// Finds the result of the decision with `digest`.
@@ -133,6 +141,7 @@ pub(crate) enum StateRecord {
     /// A join token with its index in its site.
     JoinToken(u16, JoinTokenRecord),
     GatewayDirectory(GatewayDirectory),
+    OperatorAdditionCount(u64),
 }
 
 impl StateRecord {
@@ -148,6 +157,7 @@ impl StateRecord {
             Self::SiteHeader(header) => join(b"h/", &header.site.0.to_be_bytes()),
             Self::Robot(robot_id, _) => join(b"r/", robot_id.as_str().as_bytes()),
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),
+            Self::OperatorAdditionCount(_) => b"operator-additions".to_vec(),
             Self::RulesVersion(_) => b"rules".to_vec(),
             Self::Revocations(robot_id, _) => join(b"v/", robot_id.as_str().as_bytes()),
             Self::GatewayKey(fingerprint, _) => join(b"g/", &fingerprint.0),

@@ -22,6 +22,8 @@ pub struct Registry {
     pub(crate) height: Height,
     pub(crate) log_head: LogHead,
     pub(crate) configuration: Configuration,
+    /// How many of the latest configuration changes added an operator under rules version 2.
+    pub(crate) operator_addition_count: u64,
     pub(crate) sites: BTreeMap<SiteId, Site>,
     pub(crate) robots: BTreeMap<RobotId, RobotRecord>,
     /// Every key that was ever bound to a robot (R5). No result depends on its order.

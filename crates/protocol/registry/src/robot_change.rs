@@ -258,7 +258,7 @@ impl RobotAction {
 }
 
 /// A robot belongs to the operators of its site. An ID without a site can be blocked by any
-/// operator, but a site operator must not lift another's revocation or retire the ID.
+/// site operator, who must not lift another's revocation or retire the ID.
 fn check_permission(
     role: &Role,
     record: &RobotRecord,
@@ -270,6 +270,8 @@ fn check_permission(
     ) && record.status != RobotStatus::Retired
         || matches!(action, RobotAction::Release { .. });
     match &record.enrolment {
+        _ if !role.permits_action(action) => Err(EntryError::ActionNotPermitted),
+        None if !role.can_add_trust() => Err(EntryError::NotEnrolled),
         Some(Enrolment { site_id, .. }) if !role.can_change_site(*site_id) => {
             Err(EntryError::SiteNotPermitted { site_id: *site_id })
         }

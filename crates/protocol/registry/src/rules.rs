@@ -131,6 +131,7 @@ impl ConfigurationChange {
         match self {
             Self::AddOperator(operator) => match operator.role {
                 Role::Administrator | Role::SiteOperator(_) | Role::Viewer => RulesVersion::V1,
+                Role::Responder(_) => RulesVersion::V2,
             },
             Self::RemoveOperator(_)
             | Self::SetApprovalThreshold(_)

@@ -124,7 +124,7 @@ impl ConfigurationChange {
 
 fn validate_operator(operator: &Operator) -> Result<(), ValidationError> {
     validate_name(&operator.name)?;
-    if let Role::SiteOperator(site_ids) = &operator.role {
+    if let Role::SiteOperator(site_ids) | Role::Responder(site_ids) = &operator.role {
         check_range(
             "site count of the role",
             site_ids.len(),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use qlease_config::{ConfigFile, OperatorConfig};
-use qlease_console::{AccessToken, Console};
+use qlease_console::{AccessToken, Console, PublicOrigin};
 use qlease_monitoring::listen_for_shutdown;
 
 use crate::terminal::print_message;
@@ -19,6 +19,10 @@ pub struct ConsoleArguments {
     /// Keep the access token in this file, which is created if absent, instead of printing a new one
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Serve as a shared console behind an authenticating proxy at this address. The proxy sends the
+    /// token, and the signed-in person in X-Forwarded-Email. Needs the key of a responder or viewer
+    #[arg(long, value_name = "https://HOST", requires = "token_file")]
+    public_url: Option<PublicOrigin>,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -29,8 +33,15 @@ pub async fn run_command(arguments: &ConsoleArguments) -> anyhow::Result<()> {
         Some(path) => AccessToken::load_or_create(path)?,
         None => AccessToken::generate(),
     };
-    let console = Console::start(&config, arguments.port, token).await?;
+    let console = match arguments.public_url.clone() {
+        Some(origin) => Console::start_shared(&config, arguments.port, token, origin).await?,
+        None => Console::start(&config, arguments.port, token).await?,
+    };
     match &arguments.token_file {
+        Some(_) if arguments.public_url.is_some() => print_message(format_args!(
+            "Console: http://{}, only for the proxy",
+            console.get_address()
+        )),
         Some(path) => print_message(format_args!(
             "Console: http://{}/#token=TOKEN, with the token in {}",
             console.get_address(),

@@ -38,7 +38,13 @@ pub(crate) fn write_history(
     for commands in create_commands(world, decision_count).chunks(DECISIONS_PER_COMMIT) {
         let decisions: Vec<SignedDecision> = commands
             .par_iter()
-            .map(|command| client.sign_decision(command.clone(), "history"))
+            .enumerate()
+            .map(|(index, command)| {
+                client.sign_decision(
+                    command.clone(),
+                    &format!("Lidar fault near the dock, ticket {index}"),
+                )
+            })
             .collect();
         let mut block = registry.begin_block(Height(0));
         for decision in &decisions {

@@ -52,6 +52,9 @@ struct Arguments {
     /// Past decisions about one robot each
     #[arg(long, default_value_t = 1_000_000)]
     decision_count: u64,
+    /// Instead of measuring recovery, run this program against the cluster, with QLEASE_CONFIG set
+    #[arg(long)]
+    client_program: Option<PathBuf>,
     #[command(flatten)]
     fleet: Fleet,
 }
@@ -81,6 +84,15 @@ async fn main() -> Result<()> {
         timeout(START_TIMEOUT, replicas.wait_for_metric(index, "attesting"))
             .await
             .with_context(|| format!("replica {index} did not start"))??;
+    }
+    if let Some(client_program) = &arguments.client_program {
+        let config_file = cluster.get_layout().get_operator_config_file();
+        let status = tokio::process::Command::new(client_program)
+            .env("QLEASE_CONFIG", config_file)
+            .status()
+            .await?;
+        anyhow::ensure!(status.success(), "--client-program ended with {status}");
+        return Ok(());
     }
     for site in sites.iter().take(arguments.subscribed_site_count).skip(1) {
         load::subscribe_to_site(&cluster, SiteId::from_name(&site.name));

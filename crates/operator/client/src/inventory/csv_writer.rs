@@ -37,6 +37,7 @@ pub fn write_audit_csv(output: impl Write, decisions: &[DecisionSummary]) -> io:
         "result",
         "reason",
         "digest",
+        "person",
     ];
     let rows = decisions.iter().flat_map(|decision| {
         decision.entries.iter().map(|entry| {
@@ -51,6 +52,7 @@ pub fn write_audit_csv(output: impl Write, decisions: &[DecisionSummary]) -> io:
                 entry.result.to_string(),
                 decision.reason.clone(),
                 decision.digest.to_string(),
+                decision.person.clone().unwrap_or_default(),
             ]
         })
     });

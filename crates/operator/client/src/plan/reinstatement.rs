@@ -6,7 +6,7 @@ use std::fmt;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_core::RobotId;
 use qlease_registry::{
-    DecisionDigest, Revocation, RobotAction, RobotChange, RobotRecord, RulesVersion,
+    DecisionDigest, Revocation, Revocations, RobotAction, RobotChange, RobotRecord, RulesVersion,
 };
 use serde::Serialize;
 
@@ -64,12 +64,8 @@ impl Client {
         let is_lifted = |revocation: &&Revocation| {
             selector.revoked_by.is_empty() || selector.revoked_by.contains(&revocation.digest)
         };
-        let mut robot_counts = BTreeMap::new();
-        for revocations in &robot_revocations {
-            for revocation in revocations.recorded.iter().filter(is_lifted) {
-                *robot_counts.entry(*revocation).or_default() += 1;
-            }
-        }
+        let mut robot_counts = count_covered_robots(&robot_revocations);
+        robot_counts.retain(|revocation, _| is_lifted(&revocation));
         let undescribed_count = robot_counts
             .len()
             .saturating_sub(DESCRIBED_REVOCATION_COUNT_MAX)
@@ -133,6 +129,17 @@ impl Client {
         Ok(reinstated_robots)
     }
 
+    /// Describes the revocations that now cover any of `robot_ids`, newest first.
+    pub async fn list_revocations(
+        &self,
+        robot_ids: Vec<RobotId>,
+    ) -> Result<Vec<RevocationSummary>, ClientError> {
+        let robots = self.get_robots_with_ids(robot_ids).await?;
+        let revocations = self.get_revocations(&robots).await?;
+        self.describe_revocations(count_covered_robots(&revocations))
+            .await
+    }
+
     /// Describes the newest revocations, newest first.
     async fn describe_revocations(
         &self,
@@ -164,4 +171,15 @@ impl Client {
             .try_collect()
             .await
     }
+}
+
+fn count_covered_robots(robot_revocations: &[Revocations]) -> BTreeMap<Revocation, usize> {
+    let mut robot_counts = BTreeMap::new();
+    for revocation in robot_revocations
+        .iter()
+        .flat_map(|revocations| &revocations.recorded)
+    {
+        *robot_counts.entry(*revocation).or_default() += 1;
+    }
+    robot_counts
 }

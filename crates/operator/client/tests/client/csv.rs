@@ -117,6 +117,7 @@ fn an_exported_reason_is_not_a_formula() {
         height: Default::default(),
         created_at: String::new(),
         author: "ana".into(),
+        person: None,
         approved_by: Vec::new(),
         reason: "\t=HYPERLINK(\"x\")".into(),
         result: DecisionResult::Applied,

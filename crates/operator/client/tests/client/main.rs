@@ -9,4 +9,5 @@ mod plan;
 mod quorum;
 mod report;
 mod rules;
+mod search;
 mod submission;

@@ -251,8 +251,8 @@ impl ClusterState {
     }
 
     fn answer_query(&self, behaviour: Behaviour, caller: &Digest, query: &Query) -> Response {
-        let is_altered_log =
-            behaviour == Behaviour::Byzantine && matches!(query, Query::LogEntries { .. });
+        let is_altered_log = behaviour == Behaviour::Byzantine
+            && matches!(query, Query::LogEntries { .. } | Query::LogMatches(_));
         let response = if behaviour == Behaviour::Correct || is_altered_log {
             self.registry.answer_query(caller, query, &self.records)
         } else {
@@ -262,6 +262,12 @@ impl ClusterState {
         let mut response = response.unwrap();
         if let (Behaviour::Byzantine, Response::Answer(answer)) = (behaviour, &mut response) {
             answer.height = Height(u64::MAX);
+            // Hides the oldest match, or invents one.
+            if let QueryResult::LogMatches(matches) = &mut answer.result
+                && matches.sequences.pop().is_none()
+            {
+                matches.sequences.push(1);
+            }
             if let QueryResult::LogEntries(entries) = &mut answer.result {
                 *entries = self.replay_without_first(entries);
             }

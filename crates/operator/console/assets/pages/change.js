@@ -1,10 +1,18 @@
 // The form that selects robots and an action, and creates a preview.
 
-/** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
-import { callApi, getOverview } from "../api.js";
+import { getOverview } from "../api.js";
 import { createElement, createNote } from "../dom.js";
-import { createField, createForm, createSelect, createSelectorFields } from "../form.js";
+import { getDraft, openWithDraft, previewDraft, saveDraft, takesZones } from "../draft.js";
+import {
+  createField,
+  createForm,
+  createNameInput,
+  createSelect,
+  createSelectorFields,
+  VERBATIM_INPUT,
+} from "../form.js";
+import { createRecentChangeLoader } from "./audit.js";
 
 /** @type {Record<string, string>} */
 export const ACTION_NAMES = {
@@ -15,38 +23,50 @@ export const ACTION_NAMES = {
 };
 
 /** @type {PageFactory} */
-export const createChangePage = ({ parameters }) => ({
+export const createChangePage = (route) => ({
   title: "Revoke or admit robots",
+  loadFooter: createRecentChangeLoader(),
   async loadControls() {
+    const parameters = getDraft() ?? route.parameters;
+    const { sites, can_add_trust: canAddTrust } = await getOverview();
+    const actions = canAddTrust ? Object.keys(ACTION_NAMES) : ["revoke", "remove_zones"];
     const actionSelect = createSelect(
       "action",
-      Object.entries(ACTION_NAMES).map(([action, name]) => [action, `${name} robots`]),
+      actions.map((action) => [action, `${ACTION_NAMES[action]} robots`]),
       parameters.action,
     );
     const zonesField = createField(
       "Zones to add or remove, separated by commas",
-      createElement("input", { name: "zones" }),
+      createNameInput("zones", parameters),
     );
     const revokedByField = createField(
       "Lift only the revocation with this decision digest",
-      createElement("input", { name: "revoked_by", value: parameters.revoked_by ?? "" }),
+      createNameInput("revoked_by", parameters),
     );
     const unknownIdsField = createField(
       "IDs that were never enrolled",
-      createSelect("block_unknown_ids", [
-        ["", "Report them as mistyped"],
-        ["true", "Block them from enrolment"],
-      ]),
+      createSelect(
+        "block_unknown_ids",
+        [
+          ["", "Report them as mistyped"],
+          ["true", "Block them from enrolment"],
+        ],
+        parameters.block_unknown_ids,
+      ),
     );
     const liftAllField = createField(
       "If several revocations cover the robots",
-      createSelect("lift_all_revocations", [
-        ["", "List them and change nothing"],
-        ["true", "Lift all of them"],
-      ]),
+      createSelect(
+        "lift_all_revocations",
+        [
+          ["", "List them and change nothing"],
+          ["true", "Lift all of them"],
+        ],
+        parameters.lift_all_revocations,
+      ),
     );
     const updateFields = () => {
-      zonesField.hidden = !["admit", "remove_zones"].includes(actionSelect.value);
+      zonesField.hidden = !takesZones(actionSelect.value);
       revokedByField.hidden = liftAllField.hidden = actionSelect.value !== "reinstate";
       unknownIdsField.hidden = actionSelect.value !== "revoke";
     };
@@ -59,34 +79,20 @@ export const createChangePage = ({ parameters }) => ({
       liftAllField,
       unknownIdsField,
       createField(
-        "Robot IDs",
+        "Robot IDs: paste cells, a table or a message",
         createElement("textarea", {
           name: "ids",
-          rows: 3,
-          autocapitalize: "none",
-          spellcheck: false,
+          rows: 8,
+          ...VERBATIM_INPUT,
           value: parameters.ids ?? "",
         }),
       ),
-      ...createSelectorFields((await getOverview()).sites, parameters),
+      ...createSelectorFields(sites, parameters),
     ];
     const form = createForm(fields, createElement("button", {}, "Preview"), async (values) => {
-      const change = {
-        action: values.action,
-        zones: zonesField.hidden ? undefined : splitList(values.zones, /,/),
-      };
-      if (change.zones?.length === 0) throw new Error("Enter at least one zone to add or remove.");
-      /** @type {Schemas["Operation"]} */
-      const operation = await callApi("/operations", {
-        selector: {
-          ...parseSelector(values),
-          revoked_by: revokedByField.hidden ? [] : splitList(values.revoked_by, /[\s,]/),
-        },
-        change,
-        lift_all_revocations: !liftAllField.hidden && values.lift_all_revocations === "true",
-        block_unknown_ids: !unknownIdsField.hidden && values.block_unknown_ids === "true",
-      });
-      location.hash = `/change/${operation.id}`;
+      const draft = { ...parameters, ...values };
+      saveDraft(draft);
+      openWithDraft(draft, `change/${await previewDraft(draft)}`);
     });
     return createElement(
       "section",
@@ -96,22 +102,3 @@ export const createChangePage = ({ parameters }) => ({
     );
   },
 });
-
-/** @param {Record<string, string>} values */
-function parseSelector(values) {
-  return {
-    ids: values.ids ? [values.ids] : [],
-    site: values.site || undefined,
-    zones: values.zone ? [values.zone] : [],
-    labels: values.labels,
-    status: values.status || undefined,
-    search: values.search,
-  };
-}
-
-/** @type {(text: string, separator: RegExp) => string[]} */
-const splitList = (text, separator) =>
-  text
-    .split(separator)
-    .map((item) => item.trim())
-    .filter(Boolean);

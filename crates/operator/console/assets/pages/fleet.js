@@ -16,13 +16,16 @@ import {
 } from "../dom.js";
 import { createModePlot, formatModeCount, MODE_COLUMNS, MODE_NAMES, MODES } from "../plot.js";
 import { createStaleAlert, dimIfStale } from "../refresh.js";
+import { createVerdict } from "../verdict.js";
+import { createRecentChangeLoader } from "./audit.js";
 
-/** These pages cause no request to a replica or a gateway. */
+/** The content of these pages causes no request to a replica or a gateway. */
 const REFRESH_INTERVAL_MS = 1000;
 
 /** @type {PageFactory} */
 export const createFleetPage = () => ({
   title: "Fleet",
+  loadFooter: createRecentChangeLoader(),
   refreshIntervalMs: REFRESH_INTERVAL_MS,
   async loadContent() {
     const overview = await getOverview();
@@ -48,15 +51,15 @@ export const createFleetPage = () => ({
         Revoked: dimIfStale(isStale, createLink("robots?status=revoked", revokedCount)),
         ...replicaStatistics,
       }),
-      createModePlot(samples),
       createSection(
         "Sites",
         createSiteTable(sites, isStale),
         createNote(
-          "Robots report their own mode. Conservative means slowed, and silent means no recent report. " +
+          "Robots report their own mode. Slowed means in conservative mode, and silent means no recent report. " +
             "A mode is unknown if a gateway does not answer, or if a revoked robot does not report.",
         ),
       ),
+      createModePlot(samples),
     ];
   },
 });
@@ -132,10 +135,10 @@ function createSiteTable(sites, isStale) {
     sites,
     {
       Site: (site) => createLink(`fleet/${encodeURIComponent(site.name)}`, site.name),
-      ...MODE_COLUMNS,
+      Verdict: createVerdict,
+      Modes: MODE_COLUMNS.Modes,
       Active: (site) => dimIfStale(isStale, site.active_count),
       Revoked: (site) => dimIfStale(isStale, site.revoked_count),
-      Zones: (site) => site.zone_names.length,
       "Gateways reachable": ({ gateways }) =>
         `${gateways.filter((gateway) => !gateway.error).length} of ${gateways.length}`,
     },

@@ -15,7 +15,7 @@ import {
   createTime,
   formatCount,
 } from "../dom.js";
-import { createField, createForm, createSelect } from "../form.js";
+import { createField, createForm, createNameInput, createSelect } from "../form.js";
 
 const LISTED_ROBOT_COUNT_MAX = 10_000;
 const SECONDS_PER_DAY = 86_400;
@@ -81,7 +81,7 @@ function createTokenForm(sites) {
   const fields = [
     createField("Site", siteSelect),
     createField("Zones", zoneSelect),
-    createField("Labels", createElement("input", { name: "labels", placeholder: "key=value;…" })),
+    createField("Labels", createNameInput("labels", {}, "key=value;…")),
     createField(
       "Most robots",
       createElement("input", { name: "count", type: "number", min: 1, required: true }),

@@ -2,186 +2,140 @@
 
 /** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
+/** @import { ReplaceId } from "../preview.js" */
 import { callApi } from "../api.js";
 import {
   createAlert,
-  createBadge,
+  createButton,
+  createButtonLink,
   createElement,
-  createLink,
-  createNote,
+  createErrorAlert,
   createRow,
   createSection,
-  createTable,
-  createTime,
   formatCount,
 } from "../dom.js";
+import { formatIds, getDraft, openWithDraft, previewDraft, saveDraft } from "../draft.js";
 import { createField, createForm } from "../form.js";
+import { createPagedTable } from "../paging.js";
+import { createFindings, createRemoveButton, describeRevocations, describeSelector } from "../preview.js";
+import { createProgress } from "../progress.js";
 import { ACTION_NAMES } from "./change.js";
-import { formatLabels, ROBOT_COLUMNS } from "./robots.js";
-
-const PROGRESS_STATES = ["submitted", "committed", "acknowledged", "effective"];
+import { ROBOT_COLUMNS } from "./robots.js";
 
 /** @type {PageFactory} */
-export function createOperationPage({ key: id }) {
-  const path = `/operations/${encodeURIComponent(id)}`;
-  return {
-    title: "Revoke or admit robots",
-    refreshIntervalMs: 250,
-    async loadContent() {
-      /** @type {Schemas["Operation"]} */
-      const operation = await callApi(path);
-      const { change, robot_count: robotCount, robots } = operation;
-      const actionName = change ? (ACTION_NAMES[change.action] ?? change.action) : "Remove trust from";
-      const summary = `${actionName} ${formatCount(robotCount, "robot")}`;
-      const body =
-        operation.state === "previewed"
-          ? createConfirmation(operation, summary, path)
-          : [...createProgress(operation), createDecisionLinks(operation)];
-      const truncationNote =
-        robots.length > 0 && robots.length < robotCount
-          ? createNote(`The first ${robots.length} are listed.`)
-          : "";
-      return [
-        createSection(
-          change?.zones ? `${summary}: ${change.zones.join(", ")}` : summary,
-          describeSelector(operation),
-          ...body,
-        ),
-        createSection(
-          "Robots at the time of the preview",
-          createTable(
-            robots,
-            ROBOT_COLUMNS,
-            robotCount > 0 ? `Their state was not read: ${operation.unverified_ids.join(", ")}` : "None.",
-          ),
-          truncationNote,
-        ),
-      ];
-    },
-  };
-}
+export const createOperationPage = ({ key }) => new OperationPage(key);
 
-/** @param {Schemas["Operation"]} operation */
-function describeSelector({ selector }) {
-  if (!selector) return createElement("p", {}, "This change was signed earlier and kept on disk.");
-  const conditions = Object.entries({
-    site: selector.site,
-    zone: selector.zones?.join(" or "),
-    labels: typeof selector.labels === "object" ? formatLabels(selector.labels) : selector.labels,
-    status: selector.status,
-    "ID contains": selector.search,
-    "revoked by": selector.revoked_by?.join(" or "),
-  }).filter(([, value]) => value);
-  return createElement(
-    "p",
-    {},
-    `Filter: ${conditions.map((pair) => pair.join(" ")).join(", ") || "none, only the given IDs"}`,
-  );
-}
+/** A correction creates a new preview, which the same page then shows. */
+class OperationPage {
+  title = "Revoke or admit robots";
+  refreshIntervalMs = 250;
+  draft = getDraft();
+  reason = this.draft?.reason ?? "";
+  /** Resolves when the corrections so far have ended. */
+  corrections = Promise.resolve();
+  /** @type {unknown} */
+  correctionError = null;
+  /** @type {{ id: string, robots: Schemas["Robot"][], revocations: Schemas["Revocations"] | null } | undefined} */
+  selection;
 
-/**
- * @param {Schemas["Operation"]} operation
- * @param {string} summary
- * @param {string} path
- */
-function createConfirmation(operation, summary, path) {
-  const { change, corrected_ids: correctedIds, not_applied: notApplied } = operation;
-  const reasonField = createField(
-    "Reason, for the audit log",
-    createElement("input", { name: "reason", required: true }),
-  );
-  const button = createElement("button", { className: change?.action === "revoke" ? "error" : "" }, summary);
-  const corrections = correctedIds.map(({ given, id }) => `${given} selects ${id}`).join(", ");
-  return [
-    operation.is_verified
-      ? ""
-      : createAlert(
-          "warning",
-          "No quorum answered, so the IDs are not checked. The result will name any that are unknown.",
-        ),
-    corrections ? createAlert("neutral", `Letter case corrected: ${corrections}.`) : "",
-    ...operation.revocations.map(({ robot_count: count, author, reason, created_at: createdAt }) =>
-      createAlert(
-        "neutral",
-        `Lifts the revocation of ${formatCount(count, "robot")} by ${author} at `,
-        createTime(createdAt),
-        `: ${reason}`,
-      ),
-    ),
-    ...(notApplied.length > 0
-      ? [
-          createAlert("error", `${formatCount(notApplied.length, "ID")} will not be applied.`),
-          createUnappliedTable(notApplied),
-        ]
-      : []),
-    operation.robot_count > 0
-      ? createForm([reasonField], button, ({ reason }) => callApi(`${path}/submit`, { reason }))
-      : "",
-  ];
-}
+  /** @param {string} id */
+  constructor(id) {
+    this.id = id;
+  }
 
-/** @param {{ id: string, message?: string, suggestions?: string[] }[]} rows */
-const createUnappliedTable = (rows) =>
-  createTable(
-    rows,
-    {
-      "Not applied": (row) => row.id,
-      Cause: (row) => row.message ?? null,
-      "Closest matches": (row) => row.suggestions?.join(", ") || null,
-    },
-    "",
-  );
-
-/** @param {Schemas["Operation"]} operation */
-const createDecisionLinks = ({ digests }) =>
-  createRow(...digests.map((digest) => createLink(`decisions/${digest}`, `Decision ${digest.slice(0, 12)}`)));
-
-/** @param {Schemas["Operation"]} operation */
-function createProgress(operation) {
-  const { state, change, report } = operation;
-  if (report && !PROGRESS_STATES.includes(state)) {
-    const rejections = report.entries
-      .filter((entry) => entry.result === "rejected")
-      .map(({ id, error }) => ({ id, message: error }));
-    const storageError = report.decisions.find((decision) => decision.storage_error)?.storage_error;
+  async loadContent() {
+    const { operation, robots, revocations } = await this.loadOperation();
+    const { id, change, digests } = operation;
+    const isPreview = operation.state === "previewed";
+    const replaceId = isPreview && this.draft ? this.replaceId : null;
+    const actionName = change ? (ACTION_NAMES[change.action] ?? change.action) : "Remove trust from";
+    const summary = `${actionName} ${formatCount(operation.robot_count, "robot")}`;
+    const links = digests.map((digest) =>
+      createButtonLink(`decisions/${digest}`, `Decision ${digest.slice(0, 12)}`),
+    );
+    const body = isPreview
+      ? [...createFindings(operation, replaceId), ...this.createControls(operation, summary)]
+      : [...createProgress(operation), createRow(...links)];
+    const table = operation.is_verified
+      ? createPagedTable(robots, {
+          ...ROBOT_COLUMNS,
+          Zones: (robot) => robot.zones.join(", ") || null,
+          ...(replaceId && { Selection: (robot) => createRemoveButton(robot.id, replaceId) }),
+        })
+      : createPagedTable(operation.unverified_ids, { "IDs whose state was not read": (robotId) => robotId });
+    const alerts = [
+      this.correctionError ? createErrorAlert(this.correctionError) : "",
+      ...(revocations
+        ? describeRevocations("Already revoked:", revocations)
+        : [createAlert("warning", "The earlier revocations of these robots could not be read.")]),
+    ];
+    const heading = change?.zones ? `${summary}: ${change.zones.join(", ")}` : summary;
     return [
-      createAlert(state === "outcome_unknown" ? "warning" : "error", describeFailure(operation, report)),
-      storageError && operation.is_resending
-        ? createAlert("error", `The change is not kept on disk, so do not stop the console: ${storageError}`)
-        : "",
-      createUnappliedTable([...report.not_applied, ...rejections]),
+      createElement("div", { role: "status" }, ...(isPreview ? alerts : [])),
+      // The ID makes a refresh replace the controls of an earlier preview that looks the same.
+      createElement("div", { id }, createSection(heading, describeSelector(operation), ...body)),
+      createSection("Robots at the time of the preview", table),
     ];
   }
-  const badges = PROGRESS_STATES.map((step, index) =>
-    index <= PROGRESS_STATES.indexOf(state)
-      ? createBadge(`✓ ${step}`, "success")
-      : createBadge(step, "neutral"),
-  );
-  const isRevoked = state === "effective" && change?.action === "revoke";
-  return [
-    createRow(...badges),
-    state === "sending" ? createNote("Sending. The replicas have not confirmed the change yet.") : "",
-    isRevoked ? createNote("No robot trusts these robots any more. Revocation does not stop them.") : "",
-  ];
-}
 
-/**
- * @param {Schemas["Operation"]} operation
- * @param {Schemas["Report"]} report
- */
-function describeFailure({ state, is_resending: isResending }, report) {
-  const nextStep = isResending
-    ? "This console sends it again until it is acknowledged."
-    : "Make the change again later.";
-  const applied = report.applied_count > 0 ? ` ${report.applied_count} entries are applied.` : "";
-  switch (state) {
-    case "not_sent":
-      return `Not sent: no replica has the change.${applied} ${nextStep}`;
-    case "outcome_unknown":
-      return `The outcome is unknown: too few receipts have arrived.${applied} ${nextStep}`;
-    case "refused":
-      return `Refused: the replicas did not accept the change.${applied}`;
-    default:
-      return `${report.rejected_count + report.not_applied.length} not applied, ${report.applied_count} applied.`;
+  async loadOperation() {
+    const path = `/operations/${encodeURIComponent(this.id)}`;
+    /** @type {Schemas["Operation"]} */
+    const operation = await callApi(path);
+    if (this.selection?.id !== operation.id) {
+      /** @type {NonNullable<typeof this.selection>} */
+      const selection = { id: operation.id, robots: await callApi(`${path}/robots`), revocations: [] };
+      if (
+        operation.change?.action !== "reinstate" &&
+        selection.robots.some(({ status }) => status === "revoked")
+      ) {
+        callApi(`${path}/revocations`)
+          .catch(() => null)
+          .then((revocations) => (selection.revocations = revocations));
+      }
+      this.selection = selection;
+    }
+    return { operation, ...this.selection };
+  }
+
+  /** @type {ReplaceId} */
+  replaceId = (oldId, replacements) => {
+    const correctPreview = async () => {
+      const { operation, robots } = await this.loadOperation();
+      const ids = [...robots, ...operation.not_applied].map(({ id }) => id).concat(operation.unverified_ids);
+      const draft = {
+        ...this.draft,
+        ids: formatIds(ids.flatMap((id) => (id === oldId ? replacements : id))),
+      };
+      [this.id, this.draft, this.correctionError] = [await previewDraft(draft), draft, null];
+      if (location.hash.endsWith(operation.id)) saveDraft(draft, `change/${this.id}`);
+    };
+    this.corrections = this.corrections.then(correctPreview).catch((error) => {
+      this.correctionError = error;
+    });
+  };
+
+  /**
+   * @param {Schemas["Operation"]} operation
+   * @param {string} summary
+   */
+  createControls({ id, change, robot_count: robotCount, entry_count: entryCount }, summary) {
+    const input = createElement("input", { name: "reason", required: true, value: this.reason });
+    input.addEventListener("input", () => (this.reason = input.value));
+    const button = createElement(
+      "button",
+      { className: change?.action === "revoke" ? "error" : "" },
+      robotCount > 0 ? summary : "Lift it; the robots stay revoked",
+    );
+    const form = createForm([createField("Reason, for the audit log", input)], button, async ({ reason }) => {
+      await this.corrections;
+      if (id !== this.id) throw new Error("The preview has changed. Check it and confirm again.");
+      await callApi(`/operations/${id}/submit`, { reason });
+    });
+    const editSelection = () => openWithDraft({ ...this.draft, reason: this.reason }, "change");
+    return [
+      entryCount > 0 ? form : "",
+      this.draft ? createRow(createButton("Edit the selection", editSelection)) : "",
+    ];
   }
 }

@@ -6,6 +6,7 @@ import { callApi, formatQuery, getOverview } from "../api.js";
 import {
   createAlert,
   createBadge,
+  createButtonLink,
   createElement,
   createLink,
   createNote,
@@ -14,8 +15,11 @@ import {
   createStatistics,
   createTable,
   createTime,
+  formatState,
+  localizeTimes,
 } from "../dom.js";
 import { createField, createForm, createSelect, createSelectorFields } from "../form.js";
+import { createPageLinks, formatRange } from "../paging.js";
 import { MODE_NAMES } from "../plot.js";
 
 const LISTED_ZONE_COUNT_MAX = 4;
@@ -26,7 +30,9 @@ export const ROBOT_COLUMNS = {
   Status: (robot) => createBadge(robot.status),
   Site: (robot) => robot.site,
   Zones: ({ zones }) =>
-    zones.length > LISTED_ZONE_COUNT_MAX ? `${zones.length} zones` : zones.join(", ") || null,
+    zones.length > LISTED_ZONE_COUNT_MAX
+      ? `${zones.slice(0, LISTED_ZONE_COUNT_MAX).join(", ")} and ${zones.length - LISTED_ZONE_COUNT_MAX} more`
+      : zones.join(", ") || null,
   Labels: (robot) => formatLabels(robot.labels) || null,
 };
 
@@ -50,16 +56,20 @@ export const createRobotListPage = ({ parameters }) => ({
   },
   async loadContent() {
     /** @type {Schemas["RobotPage"]} */
-    const { robots, next_cursor: cursor } = await callApi(`/robots?${formatQuery(parameters)}`);
+    const { robots, next_cursor: cursor, position } = await callApi(`/robots?${formatQuery(parameters)}`);
     const table = createTable(
       robots,
       { ...ROBOT_COLUMNS, Mode: (robot) => createBadge(robot.mode) },
       "No robot matches.",
     );
-    const nextLink = cursor
-      ? createRow(createLink(`robots?${formatQuery({ ...parameters, cursor })}`, "Next page"))
-      : "";
-    return [createElement("section", {}, table, nextLink)];
+    /** @param {string | null} pageCursor */
+    const formatRoute = (pageCursor) => `robots?${formatQuery({ ...parameters, cursor: pageCursor ?? "" })}`;
+    const links = createPageLinks(
+      position && robots.length > 0 ? formatRange(position.offset, robots.length, position.total_count) : "",
+      parameters.cursor && position ? formatRoute(position.previous_cursor) : null,
+      cursor && formatRoute(cursor),
+    );
+    return [createElement("section", {}, table, links)];
   },
 });
 
@@ -70,8 +80,9 @@ export const createRobotPage = ({ key: id }) => ({
     /** @type {Schemas["Explanation"]} */
     const { robot, mode, report, findings, history } = await callApi(`/robots/${encodeURIComponent(id)}`);
     const causes = findings.map((finding) =>
-      createAlert("warning", `${finding.message} ${finding.next_step}`),
+      createAlert("warning", ...localizeTimes(`${finding.message} ${finding.next_step}`)),
     );
+    const { can_add_trust: canAddTrust } = await getOverview();
     const actions =
       robot.status === "revoked"
         ? { reinstate: "Reinstate…" }
@@ -90,18 +101,18 @@ export const createRobotPage = ({ key: id }) => ({
     return [
       createStatistics({
         Status: robot.status,
-        "Reported mode": mode.replaceAll("_", " "),
+        "Reported mode": formatState(mode),
         "Last report": report ? `${Math.round(report.age_ms / 1000)} s ago` : "none",
         Site: robot.site ?? "–",
         Version: robot.version,
       }),
       createSection(
-        "Why it is slow or untrusted",
-        ...(causes.length > 0 ? causes : [createNote("No cause is known.")]),
+        causes.length > 0 ? "Problems" : "No known problem",
+        ...causes,
         createRow(
-          ...Object.entries(actions).map(([action, text]) =>
-            createLink(`change?${formatQuery({ action, ids: id })}`, text),
-          ),
+          ...Object.entries(actions)
+            .filter(([action]) => canAddTrust || action === "revoke")
+            .map(([action, text]) => createButtonLink(`change?${formatQuery({ action, ids: id })}`, text)),
         ),
       ),
       createSection(
@@ -109,7 +120,11 @@ export const createRobotPage = ({ key: id }) => ({
         robot.zones.join(", ") || "None",
         createNote(`Labels: ${formatLabels(robot.labels) || "none"}`),
       ),
-      createSection("History", historyTable),
+      createSection(
+        "History",
+        historyTable,
+        createRow(createButtonLink(`decisions?${formatQuery({ robot: id })}`, "Open in the audit log")),
+      ),
     ];
   },
 });

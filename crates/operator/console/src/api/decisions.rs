@@ -3,11 +3,16 @@
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::http::HeaderMap;
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{StreamExt, stream};
-use qlease_client::{Client, ClientError, DecisionState, DecisionSummary};
+use qlease_client::inventory::write_audit_csv;
+use qlease_client::{
+    AuditFilter, Client, ClientError, DecisionSearch, DecisionState, DecisionSummary,
+};
 use qlease_registry::DecisionDigest;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -19,12 +24,20 @@ use crate::operation::OperationState;
 const EVENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the memory of a stream that resumes far behind.
 const EVENT_BATCH_SIZE: u64 = 50;
+/// Bounds the memory of a download.
+const CSV_BATCH_SIZE: usize = 200;
 /// A page shows this many entries of each decision, which can have thousands.
 const LISTED_ENTRY_COUNT_MAX: usize = 5;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct DecisionQuery {
+    robot: Option<String>,
+    operator: Option<String>,
+    reason: Option<String>,
+    since: Option<String>,
+    until: Option<String>,
+    after: Option<u64>,
     before: Option<u64>,
     limit: Option<usize>,
 }
@@ -46,17 +59,16 @@ pub(super) async fn list_decisions(
     state: SharedState,
     Query(query): Query<DecisionQuery>,
 ) -> ApiResult<Vec<ListedDecision>> {
-    let limit = validate_page_size(query.limit)? as u64;
-    let head_sequence = state.client.get_log_head().await?.sequence;
-    let last_sequence = query.before.map_or(head_sequence, |before| {
-        before.saturating_sub(1).min(head_sequence)
-    });
-    let summaries = state
-        .client
-        .list_decisions(last_sequence.saturating_sub(limit) + 1, last_sequence)
-        .await?;
-    let decisions = summaries.into_iter().rev().map(|mut summary| {
+    let limit = validate_page_size(query.limit)?;
+    let mut search = start_search(&state.client, query).await?;
+    let summaries = search.read_matches(limit).await?;
+    let decisions = summaries.into_iter().map(|mut summary| {
         let entry_count = summary.entries.len();
+        if let Some(robot_id) = &search.get_filter().robot_id {
+            summary
+                .entries
+                .sort_by_key(|entry| !entry.target.eq_ignore_ascii_case(robot_id.as_str()));
+        }
         summary.entries.truncate(LISTED_ENTRY_COUNT_MAX);
         ListedDecision {
             summary,
@@ -64,6 +76,32 @@ pub(super) async fn list_decisions(
         }
     });
     Ok(Json(decisions.collect()))
+}
+
+/// A failed read aborts the response, so a browser never saves part of the log as the whole.
+pub(super) async fn download_decisions(
+    state: SharedState,
+    Query(query): Query<DecisionQuery>,
+) -> Result<impl IntoResponse, ApiError> {
+    if query.limit.is_some() {
+        return Err(ApiError::InvalidRequest("a download takes no limit".into()));
+    }
+    let search = start_search(&state.client, query).await?;
+    let rows = stream::try_unfold(search, |mut search| async move {
+        let decisions = search.read_matches(CSV_BATCH_SIZE).await?;
+        let rows = encode_csv(&decisions).split_off(encode_csv(&[]).len());
+        Ok::<_, ClientError>((!decisions.is_empty()).then_some((rows, search)))
+    });
+    // Without a byte order mark, Excel does not read the file as UTF-8.
+    let header_row = ["\u{feff}".as_bytes(), &encode_csv(&[])].concat();
+    let headers = [
+        (CONTENT_TYPE, "text/csv; charset=utf-8"),
+        (CONTENT_DISPOSITION, "attachment; filename=qlease-audit.csv"),
+    ];
+    Ok((
+        headers,
+        Body::from_stream(stream::iter([Ok(header_row)]).chain(rows)),
+    ))
 }
 
 pub(super) async fn get_decision(
@@ -126,6 +164,30 @@ pub(super) async fn stream_events(
     // The first ID lets a client resume without a gap even if it has received no decision.
     let start = stream::iter([Ok(Event::default().id(after.to_string()))]);
     Ok(Sse::new(start.chain(events)).keep_alive(KeepAlive::default()))
+}
+
+async fn start_search(
+    client: &Client,
+    query: DecisionQuery,
+) -> Result<DecisionSearch, ClientError> {
+    let filter = AuditFilter {
+        robot: query.robot,
+        operator: query.operator,
+        reason: query.reason,
+        since: query.since,
+        until: query.until,
+    };
+    let first_sequence = query.after.unwrap_or(0).saturating_add(1);
+    let last_sequence = query.before.unwrap_or(u64::MAX).saturating_sub(1);
+    client
+        .search_decisions(&filter, first_sequence..=last_sequence)
+        .await
+}
+
+fn encode_csv(decisions: &[DecisionSummary]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_audit_csv(&mut bytes, decisions).expect("writing to memory does not fail");
+    bytes
 }
 
 fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {

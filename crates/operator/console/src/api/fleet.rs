@@ -3,7 +3,7 @@
 use axum::Json;
 use qlease_client::{ClusterHealth, GatewayStatus, ModeCounts};
 use qlease_core::RobotId;
-use qlease_registry::{RobotStatus, SiteSummary};
+use qlease_registry::{RobotStatus, Role, SiteSummary};
 use serde::{Deserialize, Serialize};
 
 use super::{ApiResult, Path, Query, SharedState};
@@ -14,6 +14,8 @@ use crate::monitor::{Snapshot, read_time_ms};
 pub(super) struct Overview {
     time_ms: u64,
     age_ms: u64,
+    can_add_trust: bool,
+    decision_count: u64,
     health: ClusterHealth,
     read_error: Option<String>,
     sites_time_ms: Option<u64>,
@@ -82,6 +84,11 @@ pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
     Json(Overview {
         time_ms: snapshot.time_ms,
         age_ms: read_time_ms().saturating_sub(snapshot.time_ms),
+        can_add_trust: state
+            .client
+            .get_known_role()
+            .is_none_or(Role::can_add_trust),
+        decision_count: snapshot.registry.sequence.unwrap_or(0),
         health: snapshot.health.clone(),
         read_error: newest_error
             .or_else(|| snapshot.registry.read_error.clone())
@@ -138,7 +145,11 @@ pub(super) async fn list_zones(
     let members = snapshot.registry.get_members(site.id).iter();
     for (robot, member) in members.filter(|(_, member)| member.status == RobotStatus::Active) {
         let mode = snapshot.get_mode(&name, robot, member.status);
-        for zone_id in member.zones.iter() {
+        for zone_id in member
+            .enrolment
+            .iter()
+            .flat_map(|enrolment| enrolment.zones.iter())
+        {
             // The robot may have been read after the site, and be in a newer zone.
             if let Some(zone) = zones.get_mut(usize::from(zone_id.0)) {
                 zone.modes.add_robot(mode);

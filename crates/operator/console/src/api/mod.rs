@@ -55,6 +55,12 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
             "/operations/{id}/submit",
             post(operations::submit_operation),
         )
+        .route("/operations/{id}/robots", get(operations::list_robots))
+        .route(
+            "/operations/{id}/revocations",
+            get(operations::list_revocations),
+        )
+        .route("/decisions.csv", get(decisions::download_decisions))
         .route("/decisions", get(decisions::list_decisions))
         .route("/decisions/{digest}", get(decisions::get_decision))
         .route("/events", get(decisions::stream_events))

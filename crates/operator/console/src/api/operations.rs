@@ -1,10 +1,11 @@
 //! Previewing and submitting changes, and the identity that signs them.
 
-use axum::Json;
 use axum::http::StatusCode;
-use qlease_client::{PlanOptions, RobotOperation, Selector};
+use axum::{Extension, Json};
+use qlease_client::{PlanOptions, RevocationSummary, RobotOperation, RobotView, Selector};
 use qlease_core::Digest;
 use qlease_registry::limits::REASON_SIZE_MAX;
+use qlease_registry::{Person, RobotStatus};
 use serde::{Deserialize, Serialize};
 
 use super::{ApiResult, Body, Path, SharedState};
@@ -16,6 +17,7 @@ pub(super) struct OperatorIdentity {
     name: String,
     role: String,
     fingerprint: Digest,
+    person: Option<Person>,
 }
 
 #[derive(Deserialize)]
@@ -35,7 +37,10 @@ pub(super) struct SubmitRequest {
     reason: String,
 }
 
-pub(super) async fn get_operator(state: SharedState) -> ApiResult<OperatorIdentity> {
+pub(super) async fn get_operator(
+    state: SharedState,
+    person: Option<Extension<Person>>,
+) -> ApiResult<OperatorIdentity> {
     let (configuration, sites) = tokio::try_join!(
         state.client.get_configuration(),
         state.client.get_site_directory()
@@ -49,6 +54,7 @@ pub(super) async fn get_operator(state: SharedState) -> ApiResult<OperatorIdenti
         name: operator.name.clone(),
         role: sites.describe_role(&operator.role),
         fingerprint,
+        person: person.map(|person| person.0),
     }))
 }
 
@@ -85,23 +91,61 @@ pub(super) async fn get_operation(
     Ok(Json(state.operations.find_operation(&id)?.borrow().clone()))
 }
 
+pub(super) async fn list_robots(
+    state: SharedState,
+    Path(id): Path<String>,
+) -> ApiResult<Vec<RobotView>> {
+    let preview = state
+        .operations
+        .find_operation(&id)?
+        .borrow()
+        .preview
+        .clone();
+    Ok(Json(preview.robots.clone()))
+}
+
+/// This is not part of the preview, so that reading the log never delays a revocation.
+pub(super) async fn list_revocations(
+    state: SharedState,
+    Path(id): Path<String>,
+) -> ApiResult<Vec<RevocationSummary>> {
+    let preview = state
+        .operations
+        .find_operation(&id)?
+        .borrow()
+        .preview
+        .clone();
+    let revoked = preview
+        .robots
+        .iter()
+        .filter(|robot| robot.status == RobotStatus::Revoked);
+    let robot_ids = revoked.map(|robot| robot.id.clone()).collect();
+    Ok(Json(state.client.list_revocations(robot_ids).await?))
+}
+
 /// Answers 200 only if every ID is applied and acknowledged (R3).
 pub(super) async fn submit_operation(
     state: SharedState,
     Path(id): Path<String>,
+    person: Option<Extension<Person>>,
     Body(request): Body<SubmitRequest>,
 ) -> Result<(StatusCode, Json<Operation>), ApiError> {
     if request.reason.trim().is_empty() {
         return Err(ApiError::InvalidRequest("reason is empty".to_owned()));
     }
-    if request.reason.len() > REASON_SIZE_MAX {
+    let reason = person.map_or_else(
+        || request.reason.clone(),
+        |person| person.attribute_reason(&request.reason),
+    );
+    if reason.len() > REASON_SIZE_MAX {
+        let size_max = REASON_SIZE_MAX - (reason.len() - request.reason.len());
         return Err(ApiError::InvalidRequest(format!(
-            "reason has {} bytes, expected at most {REASON_SIZE_MAX}",
+            "reason has {} bytes, expected at most {size_max}",
             request.reason.len()
         )));
     }
     let sender = state.operations.find_operation(&id)?;
-    start_submission(&sender, &state.client, request.reason);
+    start_submission(&sender, &state.client, reason);
     let mut updates = sender.subscribe();
     let operation = updates
         .wait_for(|operation| !operation.state.is_in_progress())

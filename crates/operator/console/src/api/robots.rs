@@ -29,6 +29,16 @@ pub(super) struct RobotQuery {
 pub(super) struct RobotPage {
     robots: Vec<WithMode<RobotView>>,
     next_cursor: Option<RobotId>,
+    position: Option<PagePosition>,
+}
+
+/// Where a page is among all matches, according to the console's copy of the registry.
+#[derive(Serialize)]
+struct PagePosition {
+    offset: usize,
+    total_count: usize,
+    /// `None` if the previous page is the first.
+    previous_cursor: Option<RobotId>,
 }
 
 #[derive(Serialize)]
@@ -52,10 +62,11 @@ pub(super) async fn list_robots(
         search: query.search,
         ..Selector::default()
     };
-    let page = match query
+    let mode = query
         .mode
-        .or(query.conservative.then_some(ReportedMode::Conservative))
-    {
+        .or(query.conservative.then_some(ReportedMode::Conservative));
+    let position = locate_page(&snapshot, &selector, mode, query.cursor.as_ref(), limit);
+    let page = match mode {
         Some(mode) => {
             let ids = find_robots_in_mode(&snapshot, mode, &selector, query.cursor.as_ref())?;
             search_among_robots(&state, selector, &ids, limit).await?
@@ -74,6 +85,7 @@ pub(super) async fn list_robots(
     Ok(Json(RobotPage {
         robots: robots.collect(),
         next_cursor: page.next_cursor,
+        position,
     }))
 }
 
@@ -96,6 +108,38 @@ pub(super) async fn get_robot(
 fn get_mode(snapshot: &Snapshot, robot: &RobotView) -> ReportedMode {
     robot.site.as_ref().map_or(ReportedMode::Unknown, |site| {
         snapshot.get_mode(site, &robot.id, robot.status)
+    })
+}
+
+fn locate_page(
+    snapshot: &Snapshot,
+    selector: &Selector,
+    mode: Option<ReportedMode>,
+    cursor: Option<&RobotId>,
+    limit: usize,
+) -> Option<PagePosition> {
+    let sites = get_sites(snapshot).ok()?.iter().cloned().collect();
+    let filter = selector.create_filter(&sites).ok()?;
+    let is_match = filter.create_predicate();
+    let mode_ids = mode
+        .map(|mode| find_robots_in_mode(snapshot, mode, selector, None))
+        .transpose()
+        .ok()?;
+    let matches = snapshot.registry.iter_robots().filter(|(id, record)| {
+        is_match(id, record)
+            && mode_ids
+                .as_ref()
+                .is_none_or(|ids| ids.binary_search(id).is_ok())
+    });
+    let mut ids = Vec::from_iter(matches.map(|(id, _)| id));
+    let total_count = ids.len();
+    ids.retain(|id| Some(*id) <= cursor);
+    let previous_index = ids.len().checked_sub(limit + 1);
+    Some(PagePosition {
+        offset: ids.len(),
+        total_count,
+        previous_cursor: previous_index
+            .map(|index| RobotId::clone(ids.select_nth_unstable(index).1)),
     })
 }
 

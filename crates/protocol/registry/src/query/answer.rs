@@ -88,6 +88,12 @@ impl Registry {
             Query::Decision(digest) => {
                 Some(QueryResult::Decision(find_decision_record(source, digest)?))
             }
+            Query::LogMatches(search) => match search.filter.validate() {
+                Ok(()) => search
+                    .find_matches(self.log_head.sequence, source)?
+                    .map(QueryResult::LogMatches),
+                Err(error) => return Ok(Response::Rejected(Rejection::Invalid(error.to_string()))),
+            },
             Query::LogHead => Some(QueryResult::LogHead(self.log_head)),
             Query::LogEntries {
                 first_sequence,

@@ -214,3 +214,34 @@ fn rejected_decision_does_not_apply_after_its_author_gets_another_role() {
     assert_eq!(fixture.apply_block(&[&retirement]).records, []);
     assert!(result.is_err());
 }
+
+#[test]
+fn an_operator_addition_is_voided_only_by_another_kind_of_change() {
+    let mut fixture = Fixture::new();
+    let additions = [9, 10, 11].map(|seed| {
+        fixture.sign_configuration_change(AddOperator(create_operator(seed, Role::Viewer)))
+    });
+    let threshold = fixture.sign_configuration_change(SetApprovalThreshold(1));
+    let create_conflict = |actual| {
+        [Err(EntryError::VersionConflict {
+            expected: 0,
+            actual,
+        })]
+    };
+    assert_eq!(fixture.apply_decision(&additions[0]), [Ok(1)]);
+    fixture.registry = fixture.restore_registry();
+    assert_eq!(fixture.apply_decision(&additions[1]), [Ok(2)]);
+    assert_eq!(fixture.apply_decision(&threshold), create_conflict(2));
+    for change in [
+        RemoveOperator(get_fingerprint(9)),
+        AddOperator(create_operator(12, Role::Viewer)),
+    ] {
+        fixture.apply_configuration_change(change).unwrap();
+        fixture.registry = fixture.restore_registry();
+    }
+    assert_eq!(fixture.apply_decision(&additions[2]), create_conflict(4));
+    assert_eq!(
+        fixture.replay_log().get_configuration(),
+        fixture.registry.get_configuration()
+    );
+}

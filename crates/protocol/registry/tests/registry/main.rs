@@ -12,5 +12,6 @@ mod properties;
 mod queries;
 mod receipts;
 mod removals;
+mod responder;
 mod rules;
 mod sites;

@@ -1,14 +1,11 @@
 //! `qlease audit`.
 
 use qlease_client::inventory::write_audit_csv;
-use qlease_client::{DecisionResult, DecisionSummary};
+use qlease_client::{AuditFilter, DecisionResult, DecisionSummary};
 
 use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
 use super::session::{OperatorSession, SessionArguments};
 use crate::terminal::{format_count, format_table, write_output};
-
-/// Decisions that a listing holds in memory between reads.
-const DECISIONS_PER_READ: u64 = 200;
 
 #[derive(clap::Subcommand)]
 pub enum AuditCommand {
@@ -33,7 +30,19 @@ pub struct ListArguments {
     /// Show all matching decisions from this log sequence on; 1 is the whole log
     #[arg(long = "from", value_name = "SEQUENCE")]
     first_sequence: Option<u64>,
-    /// Only decisions that this operator signed
+    /// Only decisions with an entry for this robot
+    #[arg(long, value_name = "ID")]
+    robot: Option<String>,
+    /// Only decisions whose reason contains this text, in any letter case
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
+    /// Only decisions from this time on: 2027-01-31 (UTC), 2027-01-31T15:00+01:00, or an age such as 8h
+    #[arg(long, value_name = "TIME")]
+    since: Option<String>,
+    /// Only decisions up to and including this time or day
+    #[arg(long, value_name = "TIME")]
+    until: Option<String>,
+    /// Only decisions that this operator signed, or that this person made in a shared console
     #[arg(long, value_name = "NAME")]
     operator: Option<String>,
     /// Print CSV with one row for each entry
@@ -73,7 +82,10 @@ pub fn format_decisions(decisions: &[DecisionSummary]) -> String {
         [
             decision.sequence.to_string(),
             decision.created_at.clone(),
-            decision.approved_by.join(", "),
+            match &decision.person {
+                Some(person) => format!("{} for {person}", decision.approved_by.join(", ")),
+                None => decision.approved_by.join(", "),
+            },
             actions.join(", "),
             target,
             result,
@@ -100,30 +112,19 @@ async fn list_decisions(
 ) -> anyhow::Result<()> {
     let (first_sequence, limit) = arguments
         .first_sequence
-        .map_or((1, arguments.limit), |first| (first.max(1), usize::MAX));
-    let is_match = |decision: &DecisionSummary| {
-        arguments
-            .operator
-            .as_ref()
-            .is_none_or(|name| decision.approved_by.contains(name))
+        .map_or((1, arguments.limit), |first| (first, usize::MAX));
+    let filter = AuditFilter {
+        robot: arguments.robot.clone(),
+        operator: arguments.operator.clone(),
+        reason: arguments.reason.clone(),
+        since: arguments.since.clone(),
+        until: arguments.until.clone(),
     };
-    let mut last_sequence = session.client.get_log_head().await?.sequence;
-    let mut decisions = Vec::new();
-    while last_sequence >= first_sequence && decisions.len() < limit {
-        let read_count = if arguments.operator.is_some() {
-            DECISIONS_PER_READ
-        } else {
-            DECISIONS_PER_READ.min(limit as u64)
-        };
-        let page_start = (last_sequence.saturating_sub(read_count) + 1).max(first_sequence);
-        let page = session
-            .client
-            .list_decisions(page_start, last_sequence)
-            .await?;
-        decisions.extend(page.into_iter().rev().filter(is_match));
-        last_sequence = page_start - 1;
-    }
-    decisions.truncate(limit);
+    let mut search = session
+        .client
+        .search_decisions(&filter, first_sequence..=u64::MAX)
+        .await?;
+    let mut decisions = search.read_matches(limit).await?;
     decisions.reverse();
     if arguments.is_csv {
         return write_output(|output| write_audit_csv(output, &decisions));

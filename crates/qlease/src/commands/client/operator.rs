@@ -27,7 +27,7 @@ pub enum OperatorCommand {
         /// What the operator may change
         #[arg(long, value_enum)]
         role: RoleName,
-        /// The sites of a site operator, separated by commas
+        /// The sites of a site operator or responder, separated by commas
         #[arg(long = "site", value_name = "NAME", value_delimiter = ',')]
         site_names: Vec<String>,
         #[command(flatten)]
@@ -55,6 +55,8 @@ pub enum RoleName {
     Administrator,
     /// Changes the robots and zones of the sites in --site
     SiteOperator,
+    /// Only revokes robots and removes their zones, in the sites in --site
+    Responder,
     /// Only reads
     Viewer,
 }
@@ -110,15 +112,19 @@ async fn resolve_role(
     match (role, site_names) {
         (RoleName::Administrator, []) => Ok(Role::Administrator),
         (RoleName::Viewer, []) => Ok(Role::Viewer),
-        (RoleName::SiteOperator, [_, ..]) => {
+        (RoleName::SiteOperator | RoleName::Responder, [_, ..]) => {
             let sites = session.client.get_site_directory().await?;
             let site_ids = site_names
                 .iter()
                 .map(|name| sites.find_site(name).map(|site| site.id));
-            Ok(Role::SiteOperator(site_ids.collect::<Result<_, _>>()?))
+            let site_ids = site_ids.collect::<Result<_, _>>()?;
+            Ok(match role {
+                RoleName::Responder => Role::Responder(site_ids),
+                _ => Role::SiteOperator(site_ids),
+            })
         }
         _ => Err(CommandError::Usage(
-            "--role site-operator needs --site, and other roles take none".into(),
+            "--role responder or site-operator needs --site, and other roles take none".into(),
         )
         .into()),
     }

@@ -10,7 +10,7 @@ use std::{env, fs};
 use anyhow::Context;
 use qlease_client::{Client, ClientOptions};
 use qlease_cluster::{ChildProcess, ClusterSpec, LocalCluster, Node};
-use qlease_console::{AccessToken, Console};
+use qlease_console::{AccessToken, Console, ConsoleError};
 use qlease_monitoring::listen_for_shutdown;
 use qlease_registry::GatewayKeyChange;
 use qlease_sim::{World, enrol_fleet};
@@ -20,6 +20,9 @@ use crate::terminal::{print_message, print_note};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The console uses a free port if this one is taken. `qlease console` has another default.
+const CONSOLE_PORT: u16 = 7479;
 
 #[derive(clap::Args)]
 pub struct DevArguments {
@@ -67,8 +70,12 @@ async fn run_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()
         }
         message = wait_for_node_exit(cluster) => anyhow::bail!(message),
     }
-    let console = Console::start(&config, 0, AccessToken::generate()).await?;
     let config_file = cluster.write_operator_config()?;
+    let token = AccessToken::load_or_create(&config_file.with_file_name("console.token"))?;
+    let console = match Console::start(&config, CONSOLE_PORT, token.clone()).await {
+        Err(ConsoleError::Bind { .. }) => Console::start(&config, 0, token).await?,
+        result => result?,
+    };
     print_instructions(cluster, world, &console)?;
 
     let mut command = Command::new(env::current_exe()?);

@@ -18,6 +18,7 @@ use super::mempool::Mempool;
 use super::peers::Peers;
 use super::phase::Phase;
 use super::records::RegistryRecords;
+use super::search_index::{IndexedRecords, SearchIndex};
 use crate::ReplicaError;
 use crate::event::{LedgerEvent, Requester};
 
@@ -46,9 +47,27 @@ pub(super) struct RequestScope<'a> {
 #[derive(Default)]
 pub(super) struct Clients {
     next_removed_author_at: MonotonicTime,
+    search_index: SearchIndex,
 }
 
 impl Clients {
+    pub(super) fn advance_search_index(
+        &mut self,
+        context: &mut Context,
+        phase: &Phase,
+        now: MonotonicTime,
+    ) -> Result<(), ReplicaError> {
+        let registry = phase.get_registry().filter(|_| context.disk.has_audit_log);
+        let head_sequence = registry.map_or(0, |registry| registry.log_head().sequence);
+        Ok(self
+            .search_index
+            .advance_index(&mut *context.storage, head_sequence, now)?)
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.search_index.poll_timeout()
+    }
+
     pub(super) fn handle_request(
         &mut self,
         scope: &mut RequestScope,
@@ -116,11 +135,38 @@ impl Clients {
                 Some(Response::Subscriptions(scope.gateways.list_subscriptions()))
             }
             Request::GetStatus => return Ok(RequestOutcome::ReportStatus),
-            Request::Query(query) => Some(scope.answer_query(requester, &query)?),
+            Request::Query(query) => Some(self.answer_query(scope, now, requester, &query)?),
         };
         Ok(response.map_or(RequestOutcome::Handled, |response| {
             RequestOutcome::Respond(Box::new(response))
         }))
+    }
+
+    fn answer_query(
+        &mut self,
+        scope: &mut RequestScope,
+        now: MonotonicTime,
+        requester: Requester,
+        query: &Query,
+    ) -> Result<Response, ReplicaError> {
+        let Some(registry) = scope.phase.get_registry() else {
+            return Ok(create_stateless_response());
+        };
+        if let Query::LogMatches(search) = query {
+            self.advance_search_index(scope.context, scope.phase, now)?;
+            let indexed_count = self.search_index.get_last_sequence();
+            if indexed_count < search.last_sequence {
+                return Ok(Response::Unavailable(format!(
+                    "search index has {indexed_count} of {} decisions so far",
+                    search.last_sequence
+                )));
+            }
+        }
+        let records = IndexedRecords {
+            index: &self.search_index,
+            records: RegistryRecords::new(scope.context.storage.open_view()?),
+        };
+        Ok(registry.answer_query(&requester.client.key_hash, query, &records)?)
     }
 
     /// An operator who has been removed may still learn the outcome of their own decisions.
@@ -205,17 +251,6 @@ impl RequestScope<'_> {
                 self.context.options.identity_key.sign(&statement),
             )
         }))
-    }
-
-    fn answer_query(&self, requester: Requester, query: &Query) -> Result<Response, ReplicaError> {
-        let Some(log) = self.phase.get_log() else {
-            return Ok(create_stateless_response());
-        };
-        let records = RegistryRecords::new(self.context.storage.open_view()?);
-        Ok(log
-            .state
-            .registry
-            .answer_query(&requester.client.key_hash, query, &records)?)
     }
 }
 

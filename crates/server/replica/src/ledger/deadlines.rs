@@ -120,7 +120,7 @@ impl DeadlineTracker {
                 .require_operator(author)
                 .map(|operator| &operator.role);
             let sites = Vec::from_iter(changed_sites.iter().copied().filter(|site| match role {
-                Ok(Role::SiteOperator(sites)) => sites.contains(site),
+                Ok(Role::SiteOperator(sites) | Role::Responder(sites)) => sites.contains(site),
                 _ => true,
             }));
             for removal in removals.values_mut() {

@@ -37,6 +37,7 @@ mod proposal_transfer;
 mod reconfiguration;
 mod records;
 mod recovery;
+mod search_index;
 mod sessions;
 mod snapshot;
 mod startup;
@@ -154,6 +155,8 @@ impl Ledger {
     /// Does one step of the work that is due. A step has at most one consensus or block `fsync`.
     pub(crate) fn advance(&mut self, now: MonotonicTime) -> Result<(), ReplicaError> {
         self.has_immediate_work = false;
+        self.clients
+            .advance_search_index(&mut self.context, &self.phase, now)?;
         if self.phase.has_log() {
             self.recovery.handle_durable_height(self.phase.get_height());
         }
@@ -225,6 +228,7 @@ impl Ledger {
             log.and(self.block_sync.poll_timeout()),
             log.and(self.snapshot_server.poll_timeout()),
             self.snapshot_installer.poll_timeout(),
+            self.clients.poll_timeout(),
             self.epoch_sync.poll_timeout(),
             self.decision_fetcher.poll_timeout(),
             self.bulk.poll_timeout(),

@@ -120,6 +120,10 @@ impl RegistryRecords {
         }
     }
 
+    pub(super) fn get_view(&self) -> &dyn View {
+        &*self.view
+    }
+
     pub(super) fn add_changes(&mut self, changes: Vec<RecordChange>) {
         self.changes.extend(
             changes

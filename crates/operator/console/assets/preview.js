@@ -1,0 +1,82 @@
+// What an operator checks and corrects before signing.
+
+/** @import { Schemas } from "./api.js" */
+import {
+  createAlert,
+  createButton,
+  createElement,
+  createLink,
+  createRow,
+  createTime,
+  formatCount,
+} from "./dom.js";
+import { createPagedTable } from "./paging.js";
+import { formatLabels } from "./pages/robots.js";
+import { UNAPPLIED_COLUMNS } from "./progress.js";
+
+/** @typedef {(id: string, replacements: string[]) => void} ReplaceId */
+
+/** @param {Schemas["Operation"]} operation */
+export function describeSelector({ selector }) {
+  if (!selector) return createElement("p", {}, "This change was signed earlier and kept on disk.");
+  const conditions = Object.entries({
+    site: selector.site,
+    zone: selector.zones?.join(" or "),
+    labels: typeof selector.labels === "object" ? formatLabels(selector.labels) : selector.labels,
+    status: selector.status,
+    "ID contains": selector.search,
+    "revoked by": selector.revoked_by?.join(" or "),
+  }).filter(([, value]) => value);
+  return createElement(
+    "p",
+    {},
+    `Filter: ${conditions.map((pair) => pair.join(" ")).join(", ") || "none, only the given IDs"}`,
+  );
+}
+
+/**
+ * @param {Schemas["Operation"]} operation
+ * @param {ReplaceId | null} replaceId Null if the preview was made elsewhere and cannot be edited.
+ */
+export function createFindings(operation, replaceId) {
+  const { corrected_ids: correctedIds, not_applied: notApplied } = operation;
+  const corrections = correctedIds.map(({ given, id }) => `${given} selects ${id}`).join(", ");
+  const table = createPagedTable(notApplied, {
+    ...UNAPPLIED_COLUMNS,
+    ...(replaceId && {
+      "Closest matches": ({ id, suggestions }) =>
+        createRow(
+          ...suggestions.map((match) => createButton(`Use ${match}`, () => replaceId(id, [match]))),
+          createRemoveButton(id, replaceId),
+        ),
+    }),
+  });
+  return [
+    operation.is_verified
+      ? ""
+      : createAlert(
+          "warning",
+          "No quorum answered, so the IDs are not checked. The result will name any that are unknown.",
+        ),
+    corrections ? createAlert("neutral", `Letter case corrected: ${corrections}.`) : "",
+    ...describeRevocations("Lifts the revocation of", operation.revocations),
+    ...(notApplied.length > 0
+      ? [createAlert("error", `${formatCount(notApplied.length, "ID")} will not be applied.`), table]
+      : []),
+  ];
+}
+
+/** @type {(id: string, replaceId: ReplaceId) => HTMLElement} */
+export const createRemoveButton = (id, replaceId) =>
+  createButton("Remove", () => replaceId(id, []), `Remove ${id}`);
+
+/** @type {(prefix: string, revocations: Schemas["Revocations"]) => HTMLElement[]} */
+export const describeRevocations = (prefix, revocations) =>
+  revocations.map(({ digest, robot_count: count, author, reason, created_at: createdAt }) =>
+    createAlert(
+      "neutral",
+      `${prefix} ${formatCount(count, "robot")} by ${author} at `,
+      createLink(`decisions/${digest}`, createTime(createdAt)),
+      `: ${reason}`,
+    ),
+  );

@@ -1,0 +1,72 @@
+// The progress and result of a submitted operation.
+
+/** @import { Schemas } from "./api.js" */
+import { createAlert, createBadge, createElement, createLink, createNote, createRow } from "./dom.js";
+import { createPagedTable } from "./paging.js";
+
+const PROGRESS_STATES = ["submitted", "committed", "acknowledged", "effective"];
+
+/** @type {Record<string, (row: { id: string, message?: string, suggestions?: string[] }) => Node | string | null>} */
+export const UNAPPLIED_COLUMNS = {
+  "Not applied": (row) => row.id,
+  Cause: (row) => createElement("span", {}, ...linkDecisions(row.message ?? "")),
+  "Closest matches": (row) => row.suggestions?.join(", ") || null,
+};
+
+/** @param {Schemas["Operation"]} operation */
+export function createProgress(operation) {
+  const { state, change, report } = operation;
+  if (report && !PROGRESS_STATES.includes(state)) {
+    const rejections = report.entries
+      .filter((entry) => entry.result === "rejected")
+      .map(({ id, error }) => ({ id, message: error }));
+    const storageError = report.decisions.find((decision) => decision.storage_error)?.storage_error;
+    return [
+      createAlert(state === "outcome_unknown" ? "warning" : "error", describeFailure(operation, report)),
+      storageError && operation.is_resending
+        ? createAlert("error", `The change is not kept on disk, so do not stop the console: ${storageError}`)
+        : "",
+      createPagedTable([...report.not_applied, ...rejections], UNAPPLIED_COLUMNS),
+    ];
+  }
+  const badges = PROGRESS_STATES.map((step, index) =>
+    index <= PROGRESS_STATES.indexOf(state)
+      ? createBadge(`✓ ${step}`, "success")
+      : createBadge(step, "neutral"),
+  );
+  const isRevoked = state === "effective" && change?.action === "revoke";
+  return [
+    createRow(...badges),
+    state === "sending" ? createNote("Sending. The replicas have not confirmed the change yet.") : "",
+    isRevoked ? createNote("No robot trusts these robots any more. Revocation does not stop them.") : "",
+  ];
+}
+
+/**
+ * @param {Schemas["Operation"]} operation
+ * @param {Schemas["Report"]} report
+ */
+function describeFailure({ state, is_resending: isResending }, report) {
+  const nextStep = isResending
+    ? "This console sends it again until it is acknowledged."
+    : "Make the change again later.";
+  const applied = report.applied_count > 0 ? ` ${report.applied_count} entries are applied.` : "";
+  switch (state) {
+    case "not_sent":
+      return `Not sent: no replica has the change.${applied} ${nextStep}`;
+    case "outcome_unknown":
+      return `The outcome is unknown: too few receipts have arrived.${applied} ${nextStep}`;
+    case "refused":
+      return `Refused: the replicas did not accept the change.${applied}`;
+    default:
+      return `${report.rejected_count + report.not_applied.length} not applied, ${report.applied_count} applied.`;
+  }
+}
+
+/** @param {string} message */
+const linkDecisions = (message) =>
+  message
+    .split(/decision ([0-9a-f]{64})/)
+    .map((part, index) =>
+      index % 2 ? createLink(`decisions/${part}`, `decision ${part.slice(0, 12)}`) : part,
+    );

@@ -1,0 +1,61 @@
+// Runs Caddy and oauth2-proxy with the files in deploy/console, and a mock identity provider.
+
+import { spawn } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { createServer } from "node:net";
+import { join, resolve } from "node:path";
+
+import { OAuth2Server } from "oauth2-mock-server";
+
+import { stopProcess } from "./cluster.js";
+
+const CONFIG_DIRECTORY = resolve("../../../deploy/console");
+/** Keeps Caddy on loopback, and away from certificate authorities and the system's trust store. */
+const CADDY_OPTIONS = [
+  "admin off",
+  "auto_https disable_redirects",
+  "default_bind 127.0.0.1",
+  "local_certs",
+  "skip_install_trust",
+  "log {\nlevel ERROR\n}",
+];
+
+export async function findFreeAddress() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address();
+  await once(server.close(), "close");
+  return `127.0.0.1:${port}`;
+}
+
+/** The provider signs every browser in as `email`. Returns a function that stops all three. */
+export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, email }) {
+  const provider = new OAuth2Server();
+  await provider.issuer.keys.generate("RS256");
+  provider.service.on("beforeTokenSigning", ({ payload }) =>
+    Object.assign(payload, { email, email_verified: true, groups: ["shift-leads"] }),
+  );
+  await provider.start(0, "127.0.0.1");
+  const proxyAddress = await findFreeAddress();
+  const caddyFile = join(directory, "Caddyfile");
+  writeFileSync(caddyFile, ["{", ...CADDY_OPTIONS, "}", `import ${CONFIG_DIRECTORY}/Caddyfile`].join("\n"));
+  const env = {
+    PATH: process.env.PATH,
+    HOME: directory,
+    QLEASE_CONSOLE_URL: publicUrl,
+    QLEASE_TOKEN_FILE: tokenFile,
+    OAUTH2_PROXY_HTTP_ADDRESS: proxyAddress,
+    OAUTH2_PROXY_UPSTREAMS: consoleUrl,
+    OAUTH2_PROXY_REDIRECT_URL: `${publicUrl}/oauth2/callback`,
+    OAUTH2_PROXY_OIDC_ISSUER_URL: provider.issuer.url,
+    OAUTH2_PROXY_CLIENT_SECRET: "test",
+    OAUTH2_PROXY_COOKIE_SECRET: randomBytes(16).toString("hex"),
+  };
+  const children = [
+    ["oauth2-proxy", "--config", `${CONFIG_DIRECTORY}/oauth2-proxy.cfg`],
+    ["caddy", "run", "--config", caddyFile],
+  ].map(([program, ...args]) => spawn(program, args, { env, stdio: ["ignore", "ignore", "inherit"] }));
+  return () => Promise.all([...children.map((child) => stopProcess(child)), provider.stop()]);
+}

@@ -1,0 +1,151 @@
+// A shared console behind Caddy and oauth2-proxy.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import {
+  clickButton,
+  clickLink,
+  cluster,
+  page,
+  pageErrors,
+  saveScreenshot,
+  TABLET_SIZE,
+  TIMEOUT_MS,
+  waitForText,
+} from "./fixture.js";
+import { findFreeAddress, startProxy } from "./proxy.js";
+
+const EMAIL = "lead@example.com";
+const FORGED_HEADERS = { "X-Forwarded-Email": "other@example.com", "X-Forwarded-User": "other" };
+
+let configFile, consoleUrl, publicUrl, stopProxy, tokenFile;
+
+after(() => stopProxy?.());
+
+/** Sends a request with the browser's cookies. */
+const callProxy = (path, data, headers = { Origin: publicUrl }) =>
+  page.request.fetch(`${publicUrl}/api/v1${path}`, { method: data ? "POST" : "GET", data, headers });
+const previewChange = async (id, action) =>
+  (await callProxy("/operations", { selector: { ids: [id] }, change: { action } })).json();
+const getLastDecision = (id) => cluster.runCommand("audit", "list", "--robot", id).at(-1);
+
+test(
+  "a shared console starts only with a key that cannot add trust",
+  { timeout: TIMEOUT_MS },
+  async ({ signal }) => {
+    [publicUrl, tokenFile] = [`https://${await findFreeAddress()}`, join(cluster.directory, "proxy.token")];
+    const options = ["--public-url", publicUrl, "--token-file", tokenFile];
+    assert.throws(() => cluster.runProgram("console", "--port", "0", ...options), /this key can add trust/);
+    configFile = cluster.addOperator("floor-console", "responder", "north");
+    consoleUrl = (await cluster.startConsole(configFile, ...options)).origin;
+    stopProxy = await startProxy({
+      directory: cluster.directory,
+      publicUrl,
+      consoleUrl,
+      tokenFile,
+      email: EMAIL,
+    });
+    while (!(await page.request.get(`${publicUrl}/ping`).catch(() => null))?.ok())
+      await setTimeout(100, null, { signal });
+  },
+);
+
+test("a forged identity is refused without a session, and on direct access", async () => {
+  assert.equal((await callProxy("/overview", undefined, FORGED_HEADERS)).status(), 401);
+  for (const [headers, expectedCode] of [
+    [FORGED_HEADERS, "invalid_token"],
+    [{ Authorization: `Bearer ${readFileSync(tokenFile)}` }, "missing_person"],
+  ]) {
+    for (const path of ["/", "/api/v1/overview"]) {
+      const response = await fetch(`${consoleUrl}${path}`, { headers });
+      assert.deepEqual([response.status, (await response.json()).code], [401, expectedCode]);
+    }
+  }
+});
+
+test("a person signs in and revokes, and the decision names the person", async () => {
+  await page.setViewportSize(TABLET_SIZE);
+  await page.goto(`${publicUrl}/#/robots/north-0001`);
+  await waitForText(`${EMAIL} (responder of north)`);
+  await clickLink("Revoke…");
+  await clickButton("Preview");
+  await page.getByLabel("Reason").fill("spill");
+  await clickButton("Revoke 1 robot");
+  await waitForText("✓ acknowledged");
+  await page.getByRole("link", { name: /^Decision/ }).click();
+  await waitForText(`By ${EMAIL} through floor-console`);
+  await waitForText("This console cannot lift the revocation");
+  await saveScreenshot("tablet-shared");
+  const decisions = cluster.runCommand("audit", "list", "--operator", EMAIL);
+  assert.deepEqual(
+    decisions.map(({ author, person, reason }) => [author, person, reason]),
+    [["floor-console", EMAIL, "spill"]],
+  );
+});
+
+test("a signed-in person cannot name another in a header or in the reason", async () => {
+  const { id } = await previewChange("north-0002", "revoke");
+  const reason = "[signed in: other@example.com] spill";
+  await callProxy(`/operations/${id}/submit`, { reason }, { Origin: publicUrl, ...FORGED_HEADERS });
+  const decision = getLastDecision("north-0002");
+  assert.deepEqual([decision.person, decision.reason], [EMAIL, reason]);
+});
+
+test("another site cannot use the session", async (context) => {
+  const path = `/operations/${(await previewChange("north-0003", "revoke")).id}/submit`;
+  for (const headers of [{}, { Origin: "null" }, { Origin: "https://other.example" }]) {
+    assert.equal((await callProxy(path, { reason: "forged" }, headers)).status(), 403);
+  }
+  // A browser does not even send the session cookie with another site's form.
+  const server = createServer((_, response) =>
+    response
+      .setHeader("Content-Type", "text/html")
+      .end(`<form method="post" action="${publicUrl}/api/v1${path}"><button>Send</button></form>`),
+  ).listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(server, "listening");
+  await page.goto(`http://127.0.0.1:${server.address().port}`);
+  const [response] = await Promise.all([page.waitForResponse(/submit$/), clickButton("Send")]);
+  assert.equal(response.status(), 401);
+  assert.equal(
+    (await callProxy("/decisions.csv", undefined, { "Sec-Fetch-Site": "same-site" })).status(),
+    403,
+  );
+  assert.equal(getLastDecision("north-0003").person, null);
+});
+
+test("neither the console nor a thief of its key adds trust, retires or changes another site", async () => {
+  for (const [robotId, action] of [
+    ["north-0001", "reinstate"],
+    ["north-0001", "retire"],
+    ["south-0001", "revoke"],
+  ]) {
+    const { id, not_applied: notApplied } = await previewChange(robotId, action);
+    assert.match(notApplied[0].message, /role does not/);
+    assert.equal((await callProxy(`/operations/${id}/submit`, { reason: "test" })).status(), 409);
+  }
+  // The command line leaves the check of a revocation to the replicas.
+  const revokeRobot = (...args) =>
+    cluster.runProgram("robot", "revoke", ...args, "--reason", "test", "--yes", "--config", configFile);
+  assert.throws(
+    () => revokeRobot("spare-1", "--block-unknown"),
+    ({ stdout, stderr }) => /does not permit this decision/.test(stdout + stderr),
+  );
+  assert.throws(() => revokeRobot("south-0001"));
+  assert.equal(getLastDecision("south-0001").result, "rejected");
+});
+
+test("an open page says that its session has ended", async () => {
+  await page.goto(publicUrl);
+  await waitForText("Recent changes");
+  await page.context().clearCookies();
+  await waitForText("Your session has ended");
+});
+
+test("no page raised an exception", () => assert.deepEqual(pageErrors, []));

@@ -1,0 +1,225 @@
+//! A compact copy of the audit log's searchable fields, so that a search reads no signatures.
+//!
+//! The index is local and derived from the log, whose entries never change. So it stays valid across
+//! a snapshot or a downgrade, and a replica without one builds it in the background. Only the newest
+//! rows are in memory. See `journal/audit-search.md`.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use qlease_core::{MonotonicTime, codec};
+use qlease_registry::{LogEntry, RecordSource, SearchRow, encode_log_key};
+
+use super::records::{RegistryRecords, decode_record};
+use crate::storage::{Storage, StorageError, Table, View, Write};
+
+/// A segment's key ends with its last sequence. The number is the version of the format.
+const SEGMENT_PREFIX: &[u8] = b"search/1/segment/";
+/// The last sequence of the newest segment.
+const STORED_SEQUENCE_KEY: &[u8] = b"search/1/end";
+/// A segment ends with the row that reaches this size in bytes, so it usually fits a 64 KiB page.
+const SEGMENT_SIZE: usize = 60 << 10;
+/// The bytes of the log that one step reads, which takes a few milliseconds.
+const STEP_READ_SIZE: usize = 2 << 20;
+/// The pause between steps while the index is behind, which leaves the thread to consensus.
+const STEP_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct SearchIndex {
+    /// The last sequence that is in a segment, once it has been read from storage.
+    stored_sequence: Option<u64>,
+    /// The rows after `stored_sequence`.
+    open_rows: Vec<SearchRow>,
+    open_size: usize,
+    next_step_time: Option<MonotonicTime>,
+}
+
+/// The registry's records, with search rows from the index.
+pub(super) struct IndexedRecords<'a> {
+    pub(super) index: &'a SearchIndex,
+    pub(super) records: RegistryRecords,
+}
+
+impl SearchIndex {
+    /// Indexes the next entries up to `head_sequence`, which is 0 while the audit log is incomplete.
+    pub(super) fn advance_index(
+        &mut self,
+        storage: &mut dyn Storage,
+        head_sequence: u64,
+        now: MonotonicTime,
+    ) -> Result<(), StorageError> {
+        self.next_step_time.take_if(|time| *time <= now);
+        if self.next_step_time.is_some() || self.get_last_sequence() >= head_sequence {
+            return Ok(());
+        }
+        let view = storage.open_view()?;
+        if self.stored_sequence.is_none() {
+            let value = view.get(Table::Local, STORED_SEQUENCE_KEY)?;
+            self.stored_sequence = Some(value.as_deref().map_or(Ok(0), decode_record)?);
+        }
+        let mut read_size = 0;
+        while self.get_last_sequence() < head_sequence
+            && read_size < STEP_READ_SIZE
+            && self.open_size < SEGMENT_SIZE
+            && let Some(value) =
+                view.get(Table::Audit, &encode_log_key(self.get_last_sequence() + 1))?
+        {
+            let row = SearchRow::from(&decode_record::<LogEntry>(&value)?);
+            read_size += value.len();
+            self.open_size += row.compute_size();
+            self.open_rows.push(row);
+        }
+        drop(view);
+        if self.open_size >= SEGMENT_SIZE {
+            self.store_segment(storage)?;
+        }
+        self.next_step_time =
+            (self.get_last_sequence() < head_sequence).then(|| now + STEP_INTERVAL);
+        Ok(())
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.next_step_time
+    }
+
+    pub(super) fn get_last_sequence(&self) -> u64 {
+        self.stored_sequence.unwrap_or(0) + self.open_rows.len() as u64
+    }
+
+    fn store_segment(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        let sequence = self.get_last_sequence();
+        let segment = codec::encode(&(sequence, &self.open_rows));
+        storage.commit(vec![
+            Write::Put(Table::Local, encode_segment_key(sequence), segment),
+            Write::Put(
+                Table::Local,
+                STORED_SEQUENCE_KEY.to_vec(),
+                codec::encode(&sequence),
+            ),
+        ])?;
+        *self = Self {
+            stored_sequence: Some(sequence),
+            ..Self::default()
+        };
+        Ok(())
+    }
+
+    fn read_rows(
+        &self,
+        view: &dyn View,
+        last_sequence: u64,
+    ) -> Result<Vec<SearchRow>, StorageError> {
+        let stored_sequence = self.stored_sequence.unwrap_or(0);
+        if last_sequence > stored_sequence {
+            let rows = self
+                .open_rows
+                .get(..(last_sequence - stored_sequence) as usize);
+            return Ok(rows.unwrap_or_default().to_vec());
+        }
+        let mut segment = Err(StorageError::Corrupt(format!(
+            "search index lacks sequence {last_sequence}"
+        )));
+        view.scan(
+            Table::Local,
+            &encode_segment_key(last_sequence),
+            &mut |_, value| {
+                segment = decode_record::<(u64, Vec<SearchRow>)>(value);
+                ControlFlow::Break(())
+            },
+        )?;
+        let (end_sequence, mut rows) = segment?;
+        rows.truncate(rows.len() - (end_sequence - last_sequence) as usize);
+        Ok(rows)
+    }
+}
+
+impl RecordSource for IndexedRecords<'_> {
+    fn get_record(
+        &self,
+        table: qlease_registry::Table,
+        key: &[u8],
+    ) -> Result<Option<Vec<u8>>, qlease_registry::StorageError> {
+        self.records.get_record(table, key)
+    }
+
+    fn read_search_rows(
+        &self,
+        last_sequence: u64,
+    ) -> Result<Vec<SearchRow>, qlease_registry::StorageError> {
+        self.index
+            .read_rows(self.records.get_view(), last_sequence)
+            .map_err(|error| qlease_registry::StorageError::Read(error.to_string()))
+    }
+}
+
+fn encode_segment_key(last_sequence: u64) -> Vec<u8> {
+    [SEGMENT_PREFIX, &encode_log_key(last_sequence)].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::{Digest, Epoch, Height, WallTime};
+    use qlease_fixtures::{TestCluster, create_key, create_robot_command, sign_command};
+    use qlease_registry::{DecisionRecord, RobotAction};
+
+    use super::*;
+    use crate::storage::MemoryStorage;
+
+    const ENTRY_COUNT: u64 = 200;
+
+    /// Stores a log without an index, and returns its rows.
+    fn store_log(storage: &mut MemoryStorage) -> Vec<SearchRow> {
+        let command = create_robot_command("a", RobotAction::Revoke);
+        let mut entry = LogEntry {
+            previous_log_hash: Digest::ZERO,
+            signed: sign_command(
+                &TestCluster::new(1).bundle,
+                &create_key(1),
+                1,
+                WallTime(1),
+                command,
+            ),
+            signer_names: Vec::new(),
+            record: DecisionRecord {
+                digest: Digest::ZERO,
+                epoch: Epoch(0),
+                height: Height(1),
+                sequence: 0,
+                log_hash: Digest::ZERO,
+                outcomes: Vec::new(),
+            },
+        };
+        let rows = (1..=ENTRY_COUNT).map(|sequence| {
+            entry.signed.decision.reason = format!("{sequence:1000}");
+            let key = encode_log_key(sequence).to_vec();
+            storage
+                .commit(vec![Write::Put(Table::Audit, key, codec::encode(&entry))])
+                .unwrap();
+            SearchRow::from(&entry)
+        });
+        rows.collect()
+    }
+
+    #[test]
+    fn index_gives_the_rows_of_the_log_or_none_and_resumes_after_each_restart() {
+        let mut storage = MemoryStorage::default();
+        let expected_rows = store_log(&mut storage);
+        let mut indexed_counts = Vec::new();
+        for _ in 0..4 {
+            let mut index = SearchIndex::default();
+            index
+                .advance_index(&mut storage, ENTRY_COUNT, MonotonicTime::ZERO)
+                .unwrap();
+            let indexed_count = index.get_last_sequence();
+            assert_eq!(index.poll_timeout().is_some(), indexed_count < ENTRY_COUNT);
+            let view = storage.open_view().unwrap();
+            for sequence in 1..=ENTRY_COUNT {
+                let rows = index.read_rows(&*view, sequence).unwrap();
+                assert_eq!(rows.is_empty(), sequence > indexed_count);
+                assert!(expected_rows[..sequence as usize].ends_with(&rows));
+            }
+            indexed_counts.push(indexed_count);
+        }
+        assert_eq!(indexed_counts, [61, 122, 183, ENTRY_COUNT]);
+    }
+}
