@@ -24,13 +24,19 @@ const IDLE_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long after a lost datagram attestations come with parity. At 0.1%, a loss occurs every 25 s.
 const PARITY_DURATION: Duration = Duration::from_secs(300);
 
+/// From this round trip on, one retransmission exceeds the renewal budget, so parity does not wait
+/// for a first loss.
+const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(80);
+
 #[derive(Debug, Default)]
 pub(super) struct DatagramPath {
     pub(super) token: FeedToken,
     pub(super) assembler: FrameAssembler,
     next_probe_time: MonotonicTime,
     probe_interval: Duration,
-    is_ticket_expected: bool,
+    unanswered_probe_time: Option<MonotonicTime>,
+    /// Whether some probe was answered within [`PARITY_ROUND_TRIP_MIN`].
+    has_short_round_trip: bool,
     ticket: Option<AddressTicket>,
     requested_route: Option<DatagramRoute>,
     last_message_time: MonotonicTime,
@@ -55,15 +61,16 @@ impl DatagramPath {
         self.probe_interval =
             (2 * self.probe_interval).clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX);
         self.next_probe_time = now + self.probe_interval;
-        self.is_ticket_expected = true;
+        self.unanswered_probe_time = Some(now);
         Some(FeedDatagram {
             body: DatagramBody::Probe([0; PROBE_PADDING_SIZE]),
             token: self.token,
         })
     }
 
-    pub(super) fn set_ticket(&mut self, ticket: AddressTicket) {
-        if std::mem::take(&mut self.is_ticket_expected) {
+    pub(super) fn set_ticket(&mut self, now: MonotonicTime, ticket: AddressTicket) {
+        if let Some(probe_time) = self.unanswered_probe_time.take() {
+            self.has_short_round_trip |= now < probe_time + PARITY_ROUND_TRIP_MIN;
             self.ticket = Some(ticket);
         }
     }
@@ -94,7 +101,9 @@ impl DatagramPath {
         let route = self.ticket.map(|ticket| DatagramRoute {
             token: self.token,
             ticket,
-            includes_attestations: is_uplink_lossy || self.has_recent_loss(now),
+            includes_attestations: !self.has_short_round_trip
+                || is_uplink_lossy
+                || self.has_recent_loss(now),
         });
         (std::mem::replace(&mut self.requested_route, route) != route)
             .then_some(FeedRequest::SetDatagramRoute(route))

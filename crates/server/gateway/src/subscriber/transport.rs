@@ -59,7 +59,7 @@ impl Subscriber {
         let mut charge = Charge::Normal;
         let result = match FeedDatagram::decode(bytes).map(|datagram| datagram.body) {
             Ok(DatagramBody::Ticket(ticket)) => {
-                feed.path.set_ticket(ticket);
+                feed.path.set_ticket(now, ticket);
                 Ok(())
             }
             Ok(DatagramBody::Extension {
