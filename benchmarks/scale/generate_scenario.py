@@ -14,9 +14,9 @@ TEMPLATE = """\
 seed = {seed}
 duration_s = 50
 network = "{network}"
-neighbours = {{ mean_count = 10, mean_contact_s = 4.0, pair_keys = "cached", pool_size = 200 }}
+neighbours = {{ mean_count = 10, mean_contact_s = 4.0, pool_size = {pool_size} }}
 clocks = {{ robot_offset_ms = [-250, 250] }}
-fleet = {{ boot_spread_s = 8.0, warm_up_s = 4.0, iteration_ms = 4.0, gateways_per_robot = 1 }}
+fleet = {{ boot_spread_s = 8.0, warm_up_s = 4.0, iteration_ms = 4.0, gateways_per_robot = 2 }}
 faults = [{{ at_s = 38.0, duration_s = 3.0, kind = "external", label = "stall" }}]
 windows = [
   {{ name = "steady", from_s = 0.0, to_s = 20.0 }},
@@ -57,6 +57,7 @@ def main() -> None:
     parser.add_argument("--largest-site", type=int, default=10_000)
     parser.add_argument("--burst", type=int, default=500, help="revocations within 5 s")
     parser.add_argument("--network", choices=["lan", "warehouse"], default="warehouse")
+    parser.add_argument("--pool-size", type=int, default=1000, help="peers that a robot can meet")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     if (
@@ -76,6 +77,7 @@ def main() -> None:
         TEMPLATE.format(
             seed=arguments.seed,
             network=arguments.network,
+            pool_size=arguments.pool_size,
             sites="\n".join(sites),
             rate_per_minute=arguments.robots * DECISIONS_PER_ROBOT_MINUTE,
             burst_count=arguments.burst,

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Write the keys and configuration files of a test cluster for a distributed run.
 
-All private keys end up in one directory, so this is for tests only. docs/deployment.md describes
-a deployment in which each host keeps its own.
+Every server has default settings. All private keys end up in one directory, so this is for tests
+only. docs/deployment.md describes a deployment in which each host keeps its own.
 """
 
 import argparse
@@ -62,11 +62,7 @@ def place_gateways(
 
 
 def write_configs(
-    directory: Path,
-    replica_hosts: list[str],
-    gateway_hosts: dict[str, list[str]],
-    interval_ms: int,
-    gateway_thread_count: int,
+    directory: Path, replica_hosts: list[str], gateway_hosts: dict[str, list[str]]
 ) -> None:
     common: dict[str, object] = {
         "replica_addresses": [f"{host}:{REPLICA_PORT}" for host in replica_hosts],
@@ -80,7 +76,6 @@ def write_configs(
             "data_directory": "data",
             "identity_key_file": "identity.key",
             "attestation_key_file": "attestation.key",
-            "attestation.interval_ms": interval_ms,
         }
         write_toml(directory / host / f"replica-{index}.toml", common | replica)
     operator = common | {"trust_bundle_file": "trust-bundle.toml", "key_file": "operator.key"}
@@ -94,7 +89,6 @@ def write_configs(
                 "site": site,
                 "listen_address": f"0.0.0.0:{port}",
                 "key_file": f"gateway-{site}-{index}/gateway.key",
-                "udp.thread_count": gateway_thread_count,
             }
             write_toml(directory / host / f"gateway-{site}-{index}.toml", common | gateway)
             addresses.append(f"{host}:{port}")
@@ -123,8 +117,6 @@ def main() -> None:
         help="the host of each shard; gateways run there too",
     )
     parser.add_argument("--gateways-per-site", type=int, default=2, help="the least number")
-    parser.add_argument("--attestation-interval-ms", type=int, default=25)
-    parser.add_argument("--gateway-threads", type=int, default=1)
     parser.add_argument("--qlease", default="qlease", help="path of the qlease executable")
     arguments = parser.parse_args()
     sites = tomllib.loads(arguments.scenario.read_text())["sites"]
@@ -132,13 +124,7 @@ def main() -> None:
     arguments.out_dir.mkdir(parents=True)
     gateway_hosts = place_gateways(site_sizes, arguments.fleet_hosts, arguments.gateways_per_site)
     create_keys(arguments.qlease, arguments.out_dir, arguments.replica_hosts, gateway_hosts)
-    write_configs(
-        arguments.out_dir,
-        arguments.replica_hosts,
-        gateway_hosts,
-        arguments.attestation_interval_ms,
-        arguments.gateway_threads,
-    )
+    write_configs(arguments.out_dir, arguments.replica_hosts, gateway_hosts)
     write_shards(arguments.out_dir, arguments.fleet_hosts, sum(site_sizes.values()))
 
 
