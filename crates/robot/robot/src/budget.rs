@@ -14,6 +14,7 @@
 use core::time::Duration;
 
 use qlease_core::MonotonicTime;
+use qlease_core::rate_limit::TokenBucket;
 
 /// A queueing delay per hop that the jitter of an idle Wi-Fi link rarely reaches twice in a row.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(8);
@@ -23,6 +24,9 @@ const PACING_QUEUE_DELAY: Duration = Duration::from_millis(70);
 const PACING_GAIN: u32 = 24;
 /// The longest interval between paced requests. Each one also measures the queue again.
 const PACING_INTERVAL_MAX: Duration = Duration::from_millis(2500);
+/// Above this delay per hop, a robot retransmits to peers once in [`RETRANSMISSION_INTERVAL`].
+const RETRANSMISSION_QUEUE_DELAY: Duration = Duration::from_millis(25);
+const RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer delay per hop counts as queueing even if the robot has never measured a shorter one.
 const BASE_DELAY_MAX: Duration = Duration::from_millis(25);
 /// Lets the base delay follow a move to a slower access point within minutes.
@@ -124,6 +128,8 @@ pub(crate) struct AirtimeBudget {
     /// The first request to a peer since the latest reply.
     silent_since: Option<MonotonicTime>,
     has_link_returned: bool,
+    has_observed_gap: bool,
+    retransmissions: TokenBucket,
 }
 
 impl AirtimeBudget {
@@ -141,6 +147,8 @@ impl AirtimeBudget {
             idle_certificate_count: 0,
             silent_since: None,
             has_link_returned: false,
+            has_observed_gap: false,
+            retransmissions: TokenBucket::default(),
         }
     }
 
@@ -164,14 +172,15 @@ impl AirtimeBudget {
             self.expected_queue_delay = INITIAL_QUEUE_ALLOWANCE;
         }
         let queue_delay = self.get_queue_delay();
+        let credit = (EARLY_WORK_RAMP + SUSPENSION_CREDIT)
+            * u32::from(self.has_headroom() || self.has_observed_gap);
         if self.is_busy(queue_delay)
             && let Some(start) = &mut self.early_work_start
         {
             self.expected_queue_delay = self.expected_queue_delay.max(2 * queue_delay);
             self.idle_certificate_count = 0;
             let suspension = SUSPENSION_FACTOR * period.min(SAMPLE_PERIOD_MAX);
-            *start = ((*start).max(now - EARLY_WORK_RAMP - SUSPENSION_CREDIT) + suspension)
-                .min(now + SUSPENSION_MAX);
+            *start = ((*start).max(now - credit) + suspension).min(now + SUSPENSION_MAX);
         }
     }
 
@@ -179,6 +188,7 @@ impl AirtimeBudget {
     pub(crate) fn record_silence(&mut self, now: MonotonicTime, silence: Duration) {
         if silence >= GAP_DURATION_MIN {
             self.gaps_expected_until = Some(now + GAP_MEMORY);
+            self.has_observed_gap = true;
         }
     }
 
@@ -198,7 +208,7 @@ impl AirtimeBudget {
     /// Records the download of a new site version, which every robot of the access point repeats.
     pub(crate) fn record_certificate(&mut self) {
         self.idle_certificate_count = self.idle_certificate_count.saturating_add(1);
-        if self.idle_certificate_count >= HEADROOM_CERTIFICATE_COUNT {
+        if self.has_headroom() {
             self.expected_queue_delay = Duration::ZERO;
         }
     }
@@ -206,7 +216,9 @@ impl AirtimeBudget {
     /// Returns when the robot assumes a roaming gap, unless a reply arrives.
     pub(crate) fn get_link_silence_time(&self) -> MonotonicTime {
         match self.silent_since {
-            Some(since) if self.has_spare_airtime(since) => since + LINK_SILENCE_TIMEOUT,
+            Some(since) if self.has_spare_airtime(since) => {
+                since + LINK_SILENCE_TIMEOUT * (2 - u32::from(self.has_observed_gap))
+            }
             _ => MonotonicTime::MAX,
         }
     }
@@ -224,19 +236,14 @@ impl AirtimeBudget {
 
     /// Returns how much longer than on an idle channel a reply over `path` may take.
     pub(crate) fn compute_queue_allowance(&self, path: Path) -> Duration {
-        let expected = self.expected_queue_delay
-            * u32::from(
-                self.loss_rate < LOSS_RATE_MAX
-                    && (path == Path::Peer || self.is_congested(self.sampled_at)),
-            );
+        let expected = self.expected_queue_delay * u32::from(self.loss_rate < LOSS_RATE_MAX);
         let latest = 2 * self.queue_delays[0] * u32::from(self.is_latest_sample_delayed());
         let present = self.get_queue_delay();
         let allowance = expected
             .max(latest)
             .max(2 * present)
             .min(QUEUE_ALLOWANCE_MAX);
-        let is_paced = !self.compute_pacing_interval().is_zero();
-        path.get_hop_count() * allowance.max(present * (1 + u32::from(is_paced)))
+        path.get_hop_count() * allowance.max(present * 3 / 2)
     }
 
     /// Returns the estimated queueing delay of one hop.
@@ -247,7 +254,7 @@ impl AirtimeBudget {
 
     /// Returns the round trip to a peer if the queue does not grow.
     pub(crate) fn compute_peer_timeout_min(&self) -> Duration {
-        PEER_TIMEOUT_MIN + Path::Peer.get_hop_count() * self.get_queue_delay()
+        PEER_TIMEOUT_MIN + Path::Peer.get_hop_count() * self.get_queue_delay() * 3 / 2
     }
 
     /// Returns how long the first transmission of a request waits for a peer's reply.
@@ -273,9 +280,15 @@ impl AirtimeBudget {
         self.early_work_start.is_some_and(|start| now < start)
     }
 
-    /// Returns whether the newest sample alone shows a queue. A probe uses it to decide on an early
-    /// download.
-    pub(crate) fn is_latest_sample_delayed(&self) -> bool {
+    /// Returns whether a probe that has just found a new certificate may download it early. That
+    /// doubles the rate of downloads, so it needs headroom or a real gap.
+    pub(crate) fn permits_early_download(&self, now: MonotonicTime) -> bool {
+        self.permits_early_work(now)
+            && !self.is_latest_sample_delayed()
+            && (self.has_headroom() || self.has_observed_gap)
+    }
+
+    fn is_latest_sample_delayed(&self) -> bool {
         self.is_busy(self.queue_delays[0])
     }
 
@@ -303,6 +316,24 @@ impl AirtimeBudget {
         }
     }
 
+    /// Returns when the robot may repeat a request to a peer, and charges it if that is `now`. Behind a
+    /// queue most timeouts are spurious, so their rate is limited.
+    pub(crate) fn acquire_retransmission(&mut self, now: MonotonicTime) -> MonotonicTime {
+        let is_queued =
+            self.get_queue_delay().min(self.queue_delays[0]) > RETRANSMISSION_QUEUE_DELAY;
+        if !is_queued
+            || self.loss_rate >= LOSS_RATE_MAX
+            || self.retransmissions.try_charge_cost(
+                now,
+                RETRANSMISSION_INTERVAL,
+                2 * RETRANSMISSION_INTERVAL,
+            )
+        {
+            return now;
+        }
+        now + self.compute_peer_timeout() / 2
+    }
+
     /// Charges one request to a peer, with the replies that it causes.
     pub(crate) fn charge_peer_request(&mut self, now: MonotonicTime) {
         self.silent_since.get_or_insert(now);
@@ -316,6 +347,10 @@ impl AirtimeBudget {
             .min(self.queue_delays[0])
             .saturating_sub(PACING_QUEUE_DELAY);
         (PACING_GAIN * excess).min(PACING_INTERVAL_MAX)
+    }
+
+    fn has_headroom(&self) -> bool {
+        self.idle_certificate_count >= HEADROOM_CERTIFICATE_COUNT
     }
 
     fn get_base_delay(&self) -> Duration {

@@ -399,8 +399,7 @@ impl RenewalClient {
     fn finish_probe(&mut self, now: MonotonicTime, has_certificate: bool) {
         let budget = &self.channel.budget;
         self.is_probing = false;
-        if !has_certificate || budget.is_latest_sample_delayed() || !budget.permits_early_work(now)
-        {
+        if !has_certificate || !budget.permits_early_download(now) {
             self.transfers
                 .retain(|transfer| !matches!(transfer.get_query(), Query::Lease(_)));
         }

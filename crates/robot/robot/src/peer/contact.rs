@@ -115,14 +115,6 @@ impl Contact {
         }
     }
 
-    /// Returns whether the peer's grant was removed, and the peer has answered that it has no new one.
-    /// It announces a new one itself.
-    pub(super) fn is_known_revoked(&self, cache: &PeerCache) -> bool {
-        matches!(self.get_grant(cache), GrantState::Removed)
-            && matches!(self.session.grant_query, GrantQuery::Deferred(_))
-            && self.session.peer_nonces.is_mutual()
-    }
-
     /// Returns the key that the robot's own exchange has derived, and no tag has confirmed yet.
     pub(super) fn get_pending_key(&self) -> Option<&PairKey> {
         self.state.get_initiator()?.get_pending_key()

@@ -27,6 +27,9 @@ const EARLY_REMAINING_MIN: Duration = Duration::from_millis(700);
 const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a contact with an approaching robot checks for spare airtime.
 const SPARE_AIRTIME_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// On a congested radio, the interval of challenges to a peer whose grant was removed. A new grant
+/// usually arrives unasked, from a gateway or from the peer.
+const REMOVED_PEER_INTERVAL: Duration = Duration::from_secs(5);
 /// The silence after which timeouts grow. A new contact is overdue soon after.
 const BACKOFF_START: Duration = Duration::from_millis(300);
 /// The end of the backoff, unless the round trip itself needs a longer timeout.
@@ -126,13 +129,16 @@ impl Endpoint {
             query if !query.is_for(request) => context.now,
             GrantQuery::Sent { .. } => session.last_sent_at + timeout,
             GrantQuery::Deferred(_) if session.peer_nonces.is_mutual() => refresh_at,
-            _ if is_grant_unknown => session.last_sent_at + PROOF_POLL_INTERVAL.max(4 * timeout),
+            _ if is_grant_unknown && !context.budget.is_congested(context.now) => {
+                session.last_sent_at + PROOF_POLL_INTERVAL.max(4 * timeout)
+            }
             _ => refresh_at,
         })
     }
 
     fn compute_refresh_time(&self, context: &PeerContext<'_>, contact: &Contact) -> MonotonicTime {
-        let margin_max = EARLY_MARGIN_MAX * EARLY_CONTACT_COUNT_MAX
+        let has_grant = contact.get_grant(&self.cache).get_index().is_some();
+        let margin_max = EARLY_MARGIN_MAX * u32::from(has_grant) * EARLY_CONTACT_COUNT_MAX
             / self.contact_count.max(EARLY_CONTACT_COUNT_MAX);
         let margin = REFRESH_MARGIN + context.budget.compute_early_margin(context.now, margin_max);
         // The follower only sends if the leader's first transmissions were lost or the contact is one-sided.
@@ -145,30 +151,35 @@ impl Endpoint {
     /// the timer was set.
     fn compute_permitted_time(
         &self,
-        context: &PeerContext<'_>,
+        context: &mut PeerContext<'_>,
         contact: &Contact,
         can_start_exchange: bool,
     ) -> MonotonicTime {
         let now = context.now;
-        // Without a header the robot can verify no grant, and its first lease needs the airtime.
-        if context.view.get_version().is_none() {
+        if !context.can_verify_peers() {
             return MonotonicTime::MAX;
         }
-        // A revoked robot has no certificate under which it could trust anyone.
-        if now > context.view.get_valid_until() && context.is_grant_denied {
-            return MonotonicTime::MAX;
-        }
-        let is_optional = contact.is_approaching || contact.is_known_revoked(&self.cache);
-        if is_optional && !context.budget.permits_early_work(now) {
+        let is_removed = matches!(contact.get_grant(&self.cache), GrantState::Removed);
+        let is_deferred = contact.is_approaching && !context.budget.permits_early_work(now)
+            || is_removed
+                && context.budget.is_congested(now)
+                && now < contact.session.last_sent_at + REMOVED_PEER_INTERVAL;
+        if is_deferred {
             return now + SPARE_AIRTIME_POLL_INTERVAL;
         }
-        match contact.state {
+        let due_at = match contact.state {
             ContactState::KeyMissing | ContactState::Responding if !can_start_exchange => {
                 now + context.compute_reply_timeout() / 3
             }
             ContactState::Idle => self.compute_challenge_time(context, contact),
             _ => now,
+        };
+        // A follower sends first only because the leader's challenge is overdue.
+        let is_retransmission = contact.state.get_attempts().count > 0 || !contact.is_leader;
+        if due_at <= now && is_retransmission {
+            return context.budget.acquire_retransmission(now);
         }
+        due_at
     }
 }
 
@@ -213,7 +224,7 @@ impl Contact {
                 Duration::ZERO => timeout.max(backoff.min(BACKOFF_TIMEOUT_MAX)),
                 remaining => timeout
                     .min((remaining / 3).max(context.budget.compute_peer_timeout_min()))
-                    .max(remaining / 6),
+                    .max(remaining / 16),
             };
     }
 }

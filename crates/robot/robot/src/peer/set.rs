@@ -92,6 +92,13 @@ pub(crate) struct PeerContext<'a> {
 }
 
 impl PeerContext<'_> {
+    /// Returns whether challenges are useful. A robot needs a header to verify a grant, and a revoked
+    /// robot gets no certificate under which it could trust anyone.
+    pub(super) fn can_verify_peers(&self) -> bool {
+        self.view.get_version().is_some()
+            && !(self.is_grant_denied && self.view.get_valid_until() < self.now)
+    }
+
     pub(super) fn push_event(&mut self, contact: &Contact, kind: PeerEventKind) {
         self.outbox.push_event(Event::Peer(PeerEvent {
             handle: contact.handle,

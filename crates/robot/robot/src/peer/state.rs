@@ -52,6 +52,11 @@ pub(super) struct Attempts {
 }
 
 impl Attempts {
+    /// Returns whether ordinary loss is an unlikely cause of the silence.
+    pub(super) fn is_stalled(self) -> bool {
+        self.count >= STALLED_ATTEMPT_COUNT
+    }
+
     /// Returns how long the request has been unanswered at `now`.
     pub(super) fn compute_silence(self, now: MonotonicTime) -> Duration {
         match self.count {
@@ -67,7 +72,7 @@ impl ContactState {
     }
 
     pub(super) fn is_exchange_active(&self) -> bool {
-        matches!(self, Self::Initiating { attempts, .. } if attempts.count < STALLED_ATTEMPT_COUNT)
+        matches!(self, Self::Initiating { attempts, .. } if !attempts.is_stalled())
     }
 
     pub(super) fn get_initiator(&self) -> Option<&Initiator> {

@@ -28,6 +28,8 @@ const OUTAGE_POLL_DELAY_MAX: Duration = Duration::from_millis(300);
 const OUTAGE_FAILURE_COUNT: u32 = 4;
 /// Spreads their downloads at the end of the outage. It is the airtime of 150 certificates.
 pub(super) const RECOVERY_SPREAD: Duration = Duration::from_millis(500);
+/// Makes the first delay after a denial of the grant 800 ms.
+const DENIED_FAILURE_COUNT_MIN: u32 = 5;
 /// The longest delay between polls that only an operator's action can make succeed.
 pub(super) const IDLE_POLL_DELAY_MAX: Duration = Duration::from_millis(1500);
 /// Covers a gateway's batching of time nonces and its round trip to the replicas.
@@ -144,9 +146,14 @@ impl Exchange {
             is_probe,
             is_answered: false,
         });
+        // On a channel that has been idle, the first timeout more likely means loss than a queue.
+        let may_be_queued = self.timeout_count > 0 && !channel.budget.is_link_silent(now)
+            || channel.budget.is_congested(now);
+        let allowance =
+            channel.budget.compute_queue_allowance(Path::Gateway) * u32::from(may_be_queued);
         let timeout = channel.links[self.gateway_index]
             .compute_reply_timeout()
-            .max(REPLY_TIMEOUT_MIN / 2 + channel.budget.compute_queue_allowance(Path::Gateway));
+            .max(REPLY_TIMEOUT_MIN / 2 + allowance);
         let doubling_count = if channel.budget.is_link_silent(now) {
             0
         } else {
@@ -273,6 +280,8 @@ impl Exchange {
                 self.schedule_request(State::AwaitingReply, now + PENDING_TIMEOUT)
             }
             RefusalReason::NoGrant | RefusalReason::UnknownSite => {
+                // In an incident hundreds of revoked robots poll, so they skip the short delays.
+                self.failure_count = self.failure_count.max(DENIED_FAILURE_COUNT_MIN);
                 self.schedule_poll(now, channel, IDLE_POLL_DELAY_MAX);
             }
             RefusalReason::Unchanged | RefusalReason::NotReady | RefusalReason::NewerEpoch => {

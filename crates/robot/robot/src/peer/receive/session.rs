@@ -180,7 +180,7 @@ impl Endpoint {
             let silence = contact.state.get_attempts().compute_silence(sent_at);
             context.budget.record_reply(sent_at);
             context.budget.record_loss(silence > Timestamp::RESOLUTION);
-            if was_proven {
+            if was_proven && contact.state.get_attempts().is_stalled() {
                 context.budget.record_silence(now, silence);
             }
             let kind = if was_trusted {
@@ -202,7 +202,7 @@ impl Endpoint {
         source: &Route,
     ) -> Reply {
         let mut urgency = self.compute_urgency(context.now, contact);
-        if context.view.get_version().is_none() {
+        if !context.can_verify_peers() {
             return Reply {
                 own_challenge: None,
                 urgency,
