@@ -77,7 +77,7 @@ fn list_recorded_messages() -> impl Iterator<Item = Vec<u8>> {
         .map(|(_, message)| message.to_vec())
 }
 
-fn check_round_trip<T: BorshDeserialize + BorshSerialize>(input: &[u8]) -> bool {
+pub(crate) fn check_round_trip<T: BorshDeserialize + BorshSerialize>(input: &[u8]) -> bool {
     let Ok(value) = codec::decode::<T>(input, input.len()) else {
         return false;
     };
