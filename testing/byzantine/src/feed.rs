@@ -124,9 +124,11 @@ impl Feed {
             }
             FeedMessage::Extension(extension) | FeedMessage::OverlapExtension(_, extension) => {
                 let attested = match message {
+                    // The first one can precede the attestation of the next header.
                     FeedMessage::OverlapExtension(tag, _) => self
                         .replaced
                         .iter_mut()
+                        .chain(&mut self.attested)
                         .find(|replaced| replaced.tag == Some(*tag))?,
                     _ => self.attested.as_mut()?,
                 };
