@@ -31,3 +31,18 @@ all requests, and the operator's client refuses to choose.
 ## Measurement
 
 `measure_approval_of_large_deliveries` times `qlease robot approve` against seven replicas and two gateways on loopback.
+They shared four cores of a busy machine. One robot ran a real agent, and had its lease when the command returned. The others only
+sent their requests, so this omits the load of their first renewals. Three runs of a release build:
+
+| Waiting robots | Run 1 | Run 2 | Run 3 |
+|--:|--:|--:|--:|
+| 4,000 | 1.00 s | 1.02 s | 0.97 s |
+| 40,000 | 3.13 s | 2.60 s | 2.29 s |
+
+The receipt delay is 0.7 s of each.
+
+## Size of the agent
+
+The stripped `qlease-agent` reached 7.83 MB with this and the planner's interface, against a limit of 8 MB. Optimizing its
+command-line, TOML and regular expression crates for size gained less than expected: it is 7.78 MB, with some further features.
+By symbol size, C code, mostly AWS-LC, is 2.5 MB of it, including unused ciphers and curves, so that is where to look next.
