@@ -7,6 +7,7 @@ mod cores;
 mod proposal;
 mod registry;
 mod text;
+mod transfer;
 mod vote_log;
 mod wire;
 
@@ -23,7 +24,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -68,6 +69,11 @@ pub const TARGETS: [Target; 11] = [
         name: "replica",
         check_input: |input| cores::check_message(Node::Replica(0), input),
         create_samples: || cores::create_samples(Node::Replica(0)),
+    },
+    Target {
+        name: "transfer",
+        check_input: transfer::check_message,
+        create_samples: transfer::create_samples,
     },
     Target {
         name: "gateway",

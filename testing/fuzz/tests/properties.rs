@@ -78,3 +78,8 @@ fn no_message_stops_a_robot() {
 fn console_answers_every_request_and_serves_only_the_proxy() {
     check_mutations("console", 1000);
 }
+
+#[test]
+fn no_message_stops_a_transfer() {
+    check_mutations("transfer", 24);
+}
