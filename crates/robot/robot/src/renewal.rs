@@ -54,6 +54,8 @@ pub(crate) struct RenewalClient {
     schedule: Schedule,
     clock: QuorumClock,
     verifier: LeaseVerifier,
+    /// Whether the last object was an epoch change.
+    is_following_epochs: bool,
     /// The recent minimum of monotonic arrival time minus signed time. A lease's excess over it
     /// is its staleness, whatever the robot's wall clock says.
     arrival_offset_min_us: Option<i128>,
@@ -79,6 +81,7 @@ impl RenewalClient {
             schedule: Schedule::new(now, &mut channel, timing.get_renewal_interval()),
             channel,
             clock: QuorumClock::new(now, timing, refresh_interval),
+            is_following_epochs: false,
             verifier: LeaseVerifier::new(config, key_hash),
             arrival_offset_min_us: None,
         }
@@ -265,6 +268,11 @@ impl RenewalClient {
         gateway_index: usize,
         object: Object,
     ) -> Result<Option<LeaseChange>, ObjectError> {
+        if self.is_following_epochs && *transfer.get_query() != Query::EpochChange {
+            self.is_following_epochs = false;
+            self.transfers
+                .retain(|other| *other.get_query() != Query::EpochChange);
+        }
         match transfer.get_query() {
             Query::Lease(_) => {
                 return self
@@ -288,6 +296,11 @@ impl RenewalClient {
                 outbox.push_event(Event::EpochChanged(Arc::clone(bundle)));
                 // Their queries describe the closed epoch. Both are still due, so they start again.
                 self.transfers.clear();
+                // After two changes in a row more probably follow, so the robot awaits no refusal.
+                if core::mem::replace(&mut self.is_following_epochs, true) {
+                    self.channel.primary_index = gateway_index;
+                    self.start_transfer(now.monotonic, Query::EpochChange);
+                }
             }
         }
         self.channel.primary_index = gateway_index;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use qlease_core::radio::{ObjectId, Selection};
 use qlease_core::{Epoch, ReplicaId, TrustBundle};
@@ -14,6 +15,8 @@ use qlease_core::{Epoch, ReplicaId, TrustBundle};
 pub(crate) struct EpochHistory {
     current_bundle: Arc<TrustBundle>,
     copies: BTreeMap<Epoch, BTreeMap<ObjectId, Vec<u8>>>,
+    /// The oldest epoch whose change a robot has requested without result, or `u32::MAX`.
+    missing_epoch: AtomicU32,
 }
 
 impl EpochHistory {
@@ -21,6 +24,7 @@ impl EpochHistory {
         Self {
             current_bundle: Arc::new(configured_bundle),
             copies: BTreeMap::new(),
+            missing_epoch: AtomicU32::new(u32::MAX),
         }
     }
 
@@ -40,7 +44,11 @@ impl EpochHistory {
         selection: Selection,
         request_id: u32,
     ) -> Option<(ObjectId, &[u8])> {
-        let copies = self.copies.get(&closed_epoch)?;
+        let Some(copies) = self.copies.get(&closed_epoch) else {
+            self.missing_epoch
+                .fetch_min(closed_epoch.0, Ordering::Relaxed);
+            return None;
+        };
         let named = match selection {
             Selection::Missing { object_id, .. } => copies.get_key_value(&object_id),
             Selection::All | Selection::Probe => None,
@@ -50,15 +58,23 @@ impl EpochHistory {
         Some((*object_id, encoded))
     }
 
+    /// Returns the oldest closed epoch whose change has been requested since the last call, and is missing.
+    pub(crate) fn take_missing_epoch(&self) -> Option<Epoch> {
+        let epoch = Epoch(self.missing_epoch.swap(u32::MAX, Ordering::Relaxed));
+        (epoch < self.get_current_epoch() && !self.copies.contains_key(&epoch)).then_some(epoch)
+    }
+
+    pub(crate) fn insert_verified_change(&mut self, closed_epoch: Epoch, encoded: Vec<u8>) {
+        self.copies
+            .insert(closed_epoch, BTreeMap::from([(ObjectId::MAX, encoded)]));
+    }
+
     pub(super) fn close_current_epoch(&mut self, next_bundle: TrustBundle, encoded: Vec<u8>) {
-        self.copies.insert(
-            self.get_current_epoch(),
-            BTreeMap::from([(ObjectId::MAX, encoded)]),
-        );
+        self.insert_verified_change(self.get_current_epoch(), encoded);
         self.current_bundle = Arc::new(next_bundle);
     }
 
-    pub(super) fn insert_copy(
+    pub(crate) fn insert_copy(
         &mut self,
         closed_epoch: Epoch,
         replica: ReplicaId,

@@ -317,6 +317,9 @@ impl Responder {
             return Err(RefusalReason::UnknownSite);
         }
         let current_epoch = catalog.epochs.get_current_epoch();
+        if request.epoch < current_epoch {
+            self.sources.record_closed_epoch(now, reply.source);
+        }
         match &request.query {
             Query::EpochChange => {
                 let change = catalog.epochs.find_change(

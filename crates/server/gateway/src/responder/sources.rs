@@ -19,6 +19,9 @@ const DATAGRAM_COST: Duration = Duration::from_millis(20);
 /// The burst allowance of 200 datagrams: time, a lease and several epoch changes, with retries.
 const BURST_CAPACITY: Duration = DATAGRAM_COST.saturating_mul(200);
 
+/// A further allowance for requests in a closed epoch: about 600 epoch changes. It refills at the same rate.
+const CATCH_UP_CAPACITY: Duration = DATAGRAM_COST.saturating_mul(16_000);
+
 /// The most sources of one responder (about 100 MB). Beyond it, a new source evicts another.
 const SOURCE_COUNT_MAX: usize = 1 << 20;
 
@@ -35,6 +38,9 @@ pub(super) enum SourceKey {
 #[derive(Debug, Default)]
 pub(super) struct Source {
     budget: TokenBucket,
+    catch_up_budget: TokenBucket,
+    /// Whether the next reply is charged to `catch_up_budget`.
+    is_catching_up: bool,
     /// The source gets hints until this time.
     subscribed_until: MonotonicTime,
     /// The addresses of the last renewal.
@@ -46,6 +52,7 @@ impl Source {
     fn is_idle(&self, now: MonotonicTime) -> bool {
         self.subscribed_until
             .max(self.budget.get_ready_time(Duration::ZERO))
+            .max(self.catch_up_budget.get_ready_time(Duration::ZERO))
             <= now
     }
 }
@@ -76,9 +83,23 @@ impl SourceTable {
     pub(super) fn charge_reply(&mut self, now: MonotonicTime, key: SourceKey, byte_count: usize) {
         let datagram_count = byte_count.div_ceil(DATAGRAM_SIZE_MAX).max(1);
         let index = self.find_or_insert_source(now, self.select_budget(key));
-        self.sources[index]
-            .budget
-            .charge_cost(now, DATAGRAM_COST * datagram_count as u32);
+        let (source, cost) = (
+            &mut self.sources[index],
+            DATAGRAM_COST * datagram_count as u32,
+        );
+        if !(std::mem::take(&mut source.is_catching_up)
+            && source
+                .catch_up_budget
+                .try_charge_cost(now, cost, CATCH_UP_CAPACITY))
+        {
+            source.budget.charge_cost(now, cost);
+        }
+    }
+
+    /// Records that the current request of `key` names a closed epoch.
+    pub(super) fn record_closed_epoch(&mut self, now: MonotonicTime, key: SourceKey) {
+        let index = self.find_or_insert_source(now, self.select_budget(key));
+        self.sources[index].is_catching_up = true;
     }
 
     /// Subscribes `key` to hints at `address` for `duration`, and returns whether the subscription is new.
@@ -159,6 +180,21 @@ mod tests {
             let other_host = SourceKey::Address(([192, 0, 2, 2], 1).into());
             assert!(table.is_within_limit(now, other_host));
         }
+    }
+
+    #[test]
+    fn r11_catch_up_has_a_separate_bounded_allowance() {
+        let (mut table, now) = (
+            SourceTable::new(false),
+            MonotonicTime::from_millis(1_000_000),
+        );
+        let key = SourceKey::Address(([127, 0, 0, 1], 1).into());
+        let change_count = (0..1000).position(|_| {
+            table.record_closed_epoch(now, key);
+            table.charge_reply(now, key, 25 * DATAGRAM_SIZE_MAX);
+            !table.is_within_limit(now, key)
+        });
+        assert_eq!(change_count, Some((16_000 + 200) / 25));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The gateway process: UDP threads for robots, and Tokio tasks for replicas and operators.
 
 mod directory;
+mod epoch_history;
 mod feed_link;
 mod feeds;
 mod metrics;
@@ -176,6 +177,12 @@ impl Server {
             shared.clone(),
             config.replica_addresses.clone(),
             identity.clone(),
+        ));
+        tasks.spawn(epoch_history::fetch_requested_changes(
+            shared.clone(),
+            config.replica_addresses.clone(),
+            identity.clone(),
+            bundle.epoch,
         ));
         tasks.spawn(status_server::serve_status(
             listener,

@@ -35,8 +35,9 @@ const RESUBSCRIBE_INTERVAL: Duration = Duration::from_secs(1);
 /// that resumes from a long pause would first sign a backlog of useless batches.
 const UNANSWERED_COUNT_MAX: u8 = 4;
 
-/// The most epoch changes before the configured trust bundle that are kept for robots.
-const EARLIER_EPOCH_COUNT_MAX: u32 = 64;
+/// The epoch changes before the configured trust bundle that every feed delivers. The runtime
+/// fetches older ones when a robot asks for them.
+const EARLIER_EPOCH_COUNT_MAX: u32 = 2;
 
 /// Why a replica's message was rejected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,5 +1,6 @@
 //! Requests of gateways: subscriptions and signed time (R7).
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,14 @@ use crate::LinkId;
 /// that they can claim at about half of the attester's thread.
 const TIME_SIGNATURE_INTERVAL: Duration = Duration::from_micros(250);
 
+/// How many epoch changes a subscription gets beyond its epoch: half of the send queue. A gateway
+/// subscribes again after each change, but one of release 1 first expects 64 earlier ones.
+const EPOCH_WINDOW: u32 = 72;
+
 #[derive(Debug)]
 pub(super) struct Subscription {
+    /// The closed epochs whose changes have been sent.
+    sent_epochs: Range<Epoch>,
     site: SiteId,
     /// Whether the gateway's key may read the site, or `None` while the replica has no state.
     access: Option<Result<(), FeedRefusal>>,
@@ -40,14 +47,25 @@ impl Attester {
         {
             self.remove_subscription(link);
         }
-        self.subscriptions.entry(link).or_insert(Subscription {
+        let subscription = self.subscriptions.entry(link).or_insert(Subscription {
+            sent_epochs: epoch..epoch,
             site: id,
             access: None,
             nonce_root: None,
             decodes_overlap: false,
         });
         // Epoch changes hold only the replicas' public keys, and need no access.
-        for (_, frame) in self.epoch_changes.range(epoch..) {
+        let sent = &mut subscription.sent_epochs;
+        *sent = epoch..if sent.contains(&epoch) {
+            sent.end
+        } else {
+            epoch
+        };
+        for (closed_epoch, frame) in self
+            .epoch_changes
+            .range(sent.end..Epoch(epoch.0.saturating_add(EPOCH_WINDOW)))
+        {
+            sent.end = closed_epoch.next();
             self.outbox.send_frame([link], frame);
         }
         self.update_feed(now, link);

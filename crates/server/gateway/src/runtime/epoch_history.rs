@@ -1,0 +1,208 @@
+//! Fetches the epoch changes that precede the configured bundle, when a robot asks for one (R11).
+//!
+//! The gateway has no bundle that could verify the first of them, so it takes that from f + 1
+//! replicas that agree on its result. Each later one is verified, and crosses the uplink once.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qlease_config::HostAddress;
+use qlease_core::radio::OBJECT_SIZE_MAX;
+use qlease_core::{Epoch, EpochChange, ReplicaId, TrustBundle, codec};
+use qlease_net::{Endpoint, FrameReader, FrameWriter, Identity, Protocol, ServerKey, connect};
+use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Shared;
+
+/// How often the task looks for a request that the catalog could not answer.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The pause after a fetch. Any robot can start one, and each costs the uplink about 1 MB more
+/// than the changes that it adds.
+const FETCH_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The delay before one more replica is asked for the first batch.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// Allows for seven batches of 250 kB at 2 Mbit/s.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The largest response in bytes: eight changes of the largest cluster.
+const RESPONSE_SIZE_MAX: usize = 1 << 20;
+
+struct Source {
+    replica: ReplicaId,
+    reader: FrameReader,
+    writer: FrameWriter,
+    /// The last response, which is not empty.
+    changes: Vec<EpochChange>,
+    response_time: Duration,
+}
+
+/// Runs until it is dropped.
+pub(super) async fn fetch_requested_changes(
+    shared: Arc<Shared>,
+    addresses: Vec<HostAddress>,
+    identity: Identity,
+    configured_epoch: Epoch,
+) -> io::Result<()> {
+    // The catalog has verified changes from here on.
+    let mut verified_epoch = configured_epoch;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let Some(first_epoch) = shared.catalog.read().epochs.take_missing_epoch() else {
+            continue;
+        };
+        let bundle = shared.catalog.read().epochs.get_current_bundle();
+        let endpoints = addresses
+            .iter()
+            .zip(&bundle.replicas)
+            .map(|(address, keys)| Endpoint {
+                address: address.to_string(),
+                protocol: Protocol::Client,
+                server_key: ServerKey::Pinned(keys.identity_key.clone()),
+                identity: Some(identity.clone()),
+            });
+        let endpoints = Vec::from_iter(bundle.iter_replica_ids().zip(endpoints));
+        let sources =
+            find_agreeing_sources(endpoints, bundle.get_fault_count_max(), first_epoch).await;
+        if copy_changes(&shared, sources, first_epoch, verified_epoch)
+            .await
+            .is_some()
+        {
+            verified_epoch = verified_epoch.min(first_epoch.next());
+        } else {
+            tracing::warn!(%first_epoch, "cannot fetch the epoch changes that a robot requested");
+        }
+        sleep(FETCH_INTERVAL).await;
+    }
+}
+
+/// Returns more than `fault_count` sources that agree on the bundle after `epoch`, or none.
+async fn find_agreeing_sources(
+    mut endpoints: Vec<(ReplicaId, Endpoint)>,
+    fault_count: usize,
+    epoch: Epoch,
+) -> Vec<Source> {
+    let (mut tasks, mut sources) = (JoinSet::new(), Vec::<Source>::new());
+    let mut task_count = fault_count + 1;
+    loop {
+        while tasks.len() < task_count
+            && let Some((replica, endpoint)) = endpoints.pop()
+        {
+            tasks.spawn(Source::open(replica, endpoint, epoch));
+        }
+        match timeout(HEDGE_DELAY, tasks.join_next()).await {
+            Err(_) => task_count += 1,
+            Ok(None) => return Vec::new(),
+            Ok(Some(Ok(Some(source)))) => {
+                let bundle = source.changes[0].next_bundle.clone();
+                let is_agreeing = |other: &Source| other.changes[0].next_bundle == bundle;
+                sources.push(source);
+                if sources.iter().filter(|other| is_agreeing(other)).count() > fault_count {
+                    sources.retain(is_agreeing);
+                    return sources;
+                }
+                task_count = (task_count - 1).max(1);
+            }
+            Ok(Some(_)) => {}
+        }
+    }
+}
+
+/// Publishes the changes that lead from `first_epoch` to `last_epoch`, from the fastest source.
+async fn copy_changes(
+    shared: &Shared,
+    mut sources: Vec<Source>,
+    first_epoch: Epoch,
+    last_epoch: Epoch,
+) -> Option<()> {
+    let mut bundle = sources.first()?.changes[0].next_bundle.clone();
+    for source in &mut sources {
+        let encoded = codec::encode(&source.changes.remove(0));
+        shared
+            .catalog
+            .write()
+            .epochs
+            .insert_copy(first_epoch, source.replica, encoded);
+        publish_changes(shared, &mut bundle, &source.changes);
+    }
+    while bundle.epoch < last_epoch {
+        sources.sort_by_key(|source| {
+            std::cmp::Reverse(source.response_time / source.changes.len().max(1) as u32)
+        });
+        let mut source = sources.pop()?;
+        // Another source's last response shows how long a correct replica needs.
+        let batch_timeout = sources
+            .last()
+            .map_or(BATCH_TIMEOUT, |other| HEDGE_DELAY + 2 * other.response_time);
+        if source
+            .fetch_batch(bundle.epoch, batch_timeout)
+            .await
+            .is_some()
+            && publish_changes(shared, &mut bundle, &source.changes).is_some()
+        {
+            sources.push(source);
+        }
+    }
+    Some(())
+}
+
+/// Publishes `changes` and advances `bundle`, up to the first change that is invalid.
+fn publish_changes(
+    shared: &Shared,
+    bundle: &mut TrustBundle,
+    changes: &[EpochChange],
+) -> Option<()> {
+    for change in changes {
+        let next_bundle = change.verify(bundle).ok()?.clone();
+        let (closed_epoch, encoded) = (
+            std::mem::replace(bundle, next_bundle).epoch,
+            codec::encode(change),
+        );
+        shared
+            .catalog
+            .write()
+            .epochs
+            .insert_verified_change(closed_epoch, encoded);
+    }
+    Some(())
+}
+
+impl Source {
+    async fn open(replica: ReplicaId, endpoint: Endpoint, after: Epoch) -> Option<Self> {
+        let (reader, writer) = connect(&endpoint).await.ok()?.split(RESPONSE_SIZE_MAX);
+        let mut source = Self {
+            replica,
+            reader,
+            writer,
+            changes: Vec::new(),
+            response_time: Duration::ZERO,
+        };
+        source.fetch_batch(after, BATCH_TIMEOUT).await?;
+        Some(source)
+    }
+
+    async fn fetch_batch(&mut self, after: Epoch, batch_timeout: Duration) -> Option<()> {
+        let (start_time, request) = (Instant::now(), Request::GetEpochChanges { after });
+        let exchange = async {
+            self.writer
+                .write_frame(&codec::encode(&ClientRequest { id: 0, request }))
+                .await?;
+            self.reader.read_frame().await
+        };
+        let frame = timeout(batch_timeout, exchange).await.ok()?.ok()?;
+        let Ok(ClientResponse {
+            response: Response::EpochChanges(changes),
+            ..
+        }) = codec::decode(&frame, RESPONSE_SIZE_MAX)
+        else {
+            return None;
+        };
+        (self.changes, self.response_time) = (changes, start_time.elapsed());
+        (codec::encode(self.changes.first()?).len() <= OBJECT_SIZE_MAX).then_some(())
+    }
+}
