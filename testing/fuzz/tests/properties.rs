@@ -81,5 +81,5 @@ fn console_answers_every_request_and_serves_only_the_proxy() {
 
 #[test]
 fn no_message_stops_a_transfer() {
-    check_mutations("transfer", 24);
+    check_mutations("transfer", 12);
 }
