@@ -34,3 +34,21 @@ Where the description leaves room, the model takes the side that is harder for t
 
 One simplification favours the product: the proxies have no retransmission backoff, so data flows the
 moment a partition heals. Recovery from a partition therefore has to be measured on separate machines.
+
+## Against a kernel rate limit
+
+`testing/agents/run rate-limit` ran 100 real agents without pair keys through one `tbf` queue, once for each row.
+Each cell has the steady phase and then the incident.
+
+| Build, Mbit/s | Channel use, kernel | Emulator | Degraded %, kernel | Emulator |
+|---|--:|--:|--:|--:|
+| 4a2836b, 12 | 12.0, 9.6 | 12.1, 9.9 | 88, 58 | 97, 70 |
+| 656e2ce, 6 | 6.0, 6.0 | 5.9, 6.0 | 100, 100 | 100, 98 |
+| 656e2ce, 12 | 9.9, 7.0 | 8.7, 7.9 | 53, **0** | 44, **37** |
+| 656e2ce, 24 | 5.6, 8.1 | 6.5, 8.6 | 0, 0 | 0, 0 |
+
+The incident at 12 Mbit/s disagreed in two runs of two, with the emulator harder on the product. The cause is not known.
+
+The first run at 24 Mbit/s used 11.4 Mbit/s against the emulator's 6.2. Its contacts began gradually after the boot,
+as in the first two rows, while simulated robots boot among their neighbours. Making the workloads equal removed the
+difference, so the boot still affects a fleet's traffic 10 s later.

@@ -75,11 +75,11 @@ async def run_phases(
         results[name] = await phases.measure_phase(robots, phase)
         print_figures(name, results[name])
 
-    await phases.start_agents(deployment, robots, deployment.binary, BOOT_SPREAD_S / len(robots))
     # The simulator's applications know their neighbours' addresses.
     contacts = asyncio.create_task(
         run_contacts(robots, arguments.seed, arguments.case == "rate-limit")
     )
+    await phases.start_agents(deployment, robots, deployment.binary, BOOT_SPREAD_S / len(robots))
     await asyncio.sleep(phases.WARM_UP_S)
     await run_phase("steady", asyncio.sleep(phases.STEADY_S))
     if binary := arguments.upgrade_to:

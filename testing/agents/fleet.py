@@ -96,13 +96,16 @@ async def run_contacts(robots: list[Robot], seed: int, knows_addresses: bool) ->
     async def run_pair(first: Robot, second: Robot) -> None:
         generator = random.Random(f"{seed} {first.robot_id} {second.robot_id}")
         mean_separation_s = MEAN_CONTACT_S * (POOL_SIZE / NEIGHBOUR_COUNT - 1)
-        while True:
+        # As in the simulator, a robot boots among its neighbours.
+        if generator.random() >= NEIGHBOUR_COUNT / POOL_SIZE:
             await asyncio.sleep(generator.expovariate(1 / mean_separation_s))
+        while True:
             first.begin_contact(second, knows_addresses)
             second.begin_contact(first, knows_addresses)
             await asyncio.sleep(generator.expovariate(1 / MEAN_CONTACT_S))
             first.end_contact(second)
             second.end_contact(first)
+            await asyncio.sleep(generator.expovariate(1 / mean_separation_s))
 
     distances = range(1, POOL_SIZE // 2 + 1)
     await asyncio.gather(
