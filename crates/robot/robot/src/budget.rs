@@ -24,6 +24,15 @@ const PACING_QUEUE_DELAY: Duration = Duration::from_millis(70);
 const PACING_GAIN: u32 = 24;
 /// The longest interval between paced requests. Each one also measures the queue again.
 const PACING_INTERVAL_MAX: Duration = Duration::from_millis(2500);
+/// What remains of the interval after a sample with a queue, and after one without.
+const BUSY_PACING_DECAY_PERCENT: u32 = 80;
+const IDLE_PACING_DECAY_PERCENT: u32 = 20;
+/// How long a spurious retransmission limits further ones. It shows a queue at the peer's access point.
+const SPURIOUS_RETRANSMISSION_MEMORY: Duration = Duration::from_secs(1);
+/// Fragments this far apart mean under 8 Mbit/s, where bytes cost more airtime than frames.
+const SLOW_FRAGMENT_INTERVAL: Duration = Duration::from_micros(1450);
+/// In a smaller object, jitter hides the interval of the fragments.
+const MEASURABLE_FRAGMENT_COUNT_MIN: u8 = 8;
 /// Above this delay per hop, a robot retransmits to peers once in [`RETRANSMISSION_INTERVAL`].
 const RETRANSMISSION_QUEUE_DELAY: Duration = Duration::from_millis(25);
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
@@ -104,15 +113,34 @@ impl Path {
     }
 }
 
+/// Three samples, newest first. Their median follows a change within two samples, and one outlier,
+/// such as a slow peer, does not move it.
+#[derive(Clone, Copy, Debug, Default)]
+struct Samples([Duration; 3]);
+
+impl Samples {
+    fn push_sample(&mut self, sample: Duration) {
+        self.0 = [sample, self.0[0], self.0[1]];
+    }
+
+    fn get_latest(self) -> Duration {
+        self.0[0]
+    }
+
+    fn get_median(mut self) -> Duration {
+        self.0.sort_unstable();
+        self.0[1]
+    }
+}
+
 /// What the robot may send, given the queue at its access point.
 #[derive(Debug)]
 pub(crate) struct AirtimeBudget {
     is_early_work_enabled: bool,
     /// The shortest recent delay per hop, by [`Path`].
     base_delays: [Duration; 2],
-    /// The latest queueing delays per hop, newest first. Their median follows a queue within two
-    /// samples, and one slow peer does not move it.
-    queue_delays: [Duration; 3],
+    /// The latest queueing delays per hop.
+    queue_delays: Samples,
     sampled_at: MonotonicTime,
     /// When early work starts to grow. `None` before the first reply of a gateway.
     early_work_start: Option<MonotonicTime>,
@@ -129,6 +157,12 @@ pub(crate) struct AirtimeBudget {
     silent_since: Option<MonotonicTime>,
     has_link_returned: bool,
     has_observed_gap: bool,
+    /// The least time between requests to peers.
+    pacing_interval: Duration,
+    /// A retransmission proved spurious shortly before this time.
+    retransmissions_limited_until: MonotonicTime,
+    /// The time between the fragments of the latest certificates.
+    fragment_intervals: Option<Samples>,
     retransmissions: TokenBucket,
 }
 
@@ -137,7 +171,7 @@ impl AirtimeBudget {
         Self {
             is_early_work_enabled,
             base_delays: [BASE_DELAY_MAX; 2],
-            queue_delays: [Duration::ZERO; 3],
+            queue_delays: Samples::default(),
             sampled_at: MonotonicTime::ZERO,
             early_work_start: None,
             gaps_expected_until: None,
@@ -148,6 +182,9 @@ impl AirtimeBudget {
             silent_since: None,
             has_link_returned: false,
             has_observed_gap: false,
+            pacing_interval: Duration::ZERO,
+            retransmissions_limited_until: MonotonicTime::ZERO,
+            fragment_intervals: None,
             retransmissions: TokenBucket::default(),
         }
     }
@@ -159,8 +196,8 @@ impl AirtimeBudget {
         *base_delay = (*base_delay + BASE_DELAY_DRIFT_PER_SAMPLE)
             .min(BASE_DELAY_MAX)
             .min(hop_delay);
-        let [first, second, _] = self.queue_delays;
-        self.queue_delays = [hop_delay - *base_delay, first, second];
+        self.queue_delays.push_sample(hop_delay - *base_delay);
+        self.update_pacing();
         let period = now.saturating_duration_since(self.sampled_at);
         self.sampled_at = now;
         self.record_reply(now - sample);
@@ -199,8 +236,33 @@ impl AirtimeBudget {
         self.silent_since = None;
     }
 
-    /// Records whether a peer's answer came only for a retransmission.
-    pub(crate) fn record_loss(&mut self, is_lost: bool) {
+    /// Records the time from the first to the last of `fragment_count` fragments of one reply.
+    pub(crate) fn record_download(&mut self, fragment_count: u8, duration: Duration) {
+        if fragment_count >= MEASURABLE_FRAGMENT_COUNT_MIN {
+            let interval = duration / fragment_count.into();
+            self.fragment_intervals
+                .get_or_insert(Samples([interval; 3]))
+                .push_sample(interval);
+        }
+    }
+
+    /// Returns whether the radio is so slow that saving frames saves little airtime.
+    pub(crate) fn is_limited_by_bytes(&self) -> bool {
+        self.fragment_intervals
+            .is_some_and(|intervals| intervals.get_median() > SLOW_FRAGMENT_INTERVAL)
+    }
+
+    /// Returns whether peer datagrams should share frames, at the cost of more bytes and delay.
+    pub(crate) fn prefers_batching(&self, now: MonotonicTime) -> bool {
+        self.is_congested(now) && !self.is_limited_by_bytes()
+    }
+
+    /// Records a peer's answer after `attempt_count` transmissions, of which the first `is_lost` or not.
+    pub(crate) fn record_answer(&mut self, now: MonotonicTime, attempt_count: u8, is_lost: bool) {
+        if attempt_count > 1 && !is_lost && self.queue_delays.get_latest() > QUEUE_ALLOWANCE_MAX {
+            self.retransmissions_limited_until = now + SPURIOUS_RETRANSMISSION_MEMORY;
+        }
+
         self.loss_rate += LOSS_RATE_GAIN
             * (f32::from(is_lost && !self.is_latest_sample_delayed()) - self.loss_rate);
     }
@@ -237,7 +299,8 @@ impl AirtimeBudget {
     /// Returns how much longer than on an idle channel a reply over `path` may take.
     pub(crate) fn compute_queue_allowance(&self, path: Path) -> Duration {
         let expected = self.expected_queue_delay * u32::from(self.loss_rate < LOSS_RATE_MAX);
-        let latest = 2 * self.queue_delays[0] * u32::from(self.is_latest_sample_delayed());
+        let latest =
+            2 * self.queue_delays.get_latest() * u32::from(self.is_latest_sample_delayed());
         let present = self.get_queue_delay();
         let allowance = expected
             .max(latest)
@@ -248,8 +311,7 @@ impl AirtimeBudget {
 
     /// Returns the estimated queueing delay of one hop.
     pub(crate) fn get_queue_delay(&self) -> Duration {
-        let [first, second, third] = self.queue_delays;
-        first.clamp(second.min(third), second.max(third))
+        self.queue_delays.get_median()
     }
 
     /// Returns the round trip to a peer if the queue does not grow.
@@ -289,7 +351,7 @@ impl AirtimeBudget {
     }
 
     fn is_latest_sample_delayed(&self) -> bool {
-        self.is_busy(self.queue_delays[0])
+        self.is_busy(self.queue_delays.get_latest())
     }
 
     /// Returns how much of `margin_max` a credential is renewed early, to outlast the next gap.
@@ -310,7 +372,7 @@ impl AirtimeBudget {
 
     /// Returns the earliest time of the next request to a peer.
     pub(crate) fn get_peer_request_time(&self) -> MonotonicTime {
-        match self.compute_pacing_interval() {
+        match self.pacing_interval {
             Duration::ZERO => MonotonicTime::ZERO,
             interval => self.peer_request_sent_at + interval,
         }
@@ -319,8 +381,9 @@ impl AirtimeBudget {
     /// Returns when the robot may repeat a request to a peer, and charges it if that is `now`. Behind a
     /// queue most timeouts are spurious, so their rate is limited.
     pub(crate) fn acquire_retransmission(&mut self, now: MonotonicTime) -> MonotonicTime {
-        let is_queued =
-            self.get_queue_delay().min(self.queue_delays[0]) > RETRANSMISSION_QUEUE_DELAY;
+        let is_queued = self.get_queue_delay().min(self.queue_delays.get_latest())
+            > RETRANSMISSION_QUEUE_DELAY
+            || now < self.retransmissions_limited_until;
         if !is_queued
             || self.loss_rate >= LOSS_RATE_MAX
             || self.retransmissions.try_charge_cost(
@@ -340,13 +403,17 @@ impl AirtimeBudget {
         self.peer_request_sent_at = now;
     }
 
-    fn compute_pacing_interval(&self) -> Duration {
-        // One sample without a queue ends the pacing.
-        let excess = self
-            .get_queue_delay()
-            .min(self.queue_delays[0])
-            .saturating_sub(PACING_QUEUE_DELAY);
-        (PACING_GAIN * excess).min(PACING_INTERVAL_MAX)
+    /// The interval shrinks in steps. Otherwise every robot would send its whole backlog at once.
+    fn update_pacing(&mut self) {
+        let queue_delay = self.get_queue_delay().min(self.queue_delays.get_latest());
+        let target = PACING_GAIN * queue_delay.saturating_sub(PACING_QUEUE_DELAY);
+        let percent = if self.is_latest_sample_delayed() {
+            BUSY_PACING_DECAY_PERCENT
+        } else {
+            IDLE_PACING_DECAY_PERCENT
+        };
+        let decayed = (self.pacing_interval * percent / 100).saturating_sub(BUSY_QUEUE_DELAY);
+        self.pacing_interval = target.max(decayed).min(PACING_INTERVAL_MAX);
     }
 
     fn has_headroom(&self) -> bool {

@@ -333,7 +333,7 @@ impl Endpoint {
     }
 
     fn prefers_relay(&self, context: &PeerContext<'_>) -> bool {
-        self.router.routing == PeerRouting::Relay || context.budget.is_congested(context.now)
+        self.router.routing == PeerRouting::Relay || context.budget.prefers_batching(context.now)
     }
 
     /// Returns whether the first transmission of a challenge waits in a batch.

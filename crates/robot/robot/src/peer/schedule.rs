@@ -15,10 +15,12 @@ use crate::budget::{AirtimeBudget, Path};
 
 /// How long before a key proof ends its leader renews it: time for five transmissions.
 const REFRESH_MARGIN: Duration = Duration::from_millis(500);
+/// The same on a slow radio, where a few certificates at once delay a round trip by 300 ms.
+const SLOW_REFRESH_MARGIN: Duration = Duration::from_millis(750);
 /// Spare airtime adds up to this much to the margin, which gives a key proof every second.
 const EARLY_MARGIN_MAX: Duration = Duration::from_millis(1500);
 /// Each contact beyond this count shortens the early margin, so that a crowd does not multiply it.
-const EARLY_CONTACT_COUNT_MAX: u32 = 14;
+const EARLY_CONTACT_COUNT_MAX: u32 = 20;
 /// A key proof that is renewed with more time left than this counts as early work.
 const EARLY_REMAINING_MIN: Duration = Duration::from_millis(700);
 
@@ -140,7 +142,12 @@ impl Endpoint {
         let has_grant = contact.get_grant(&self.cache).get_index().is_some();
         let margin_max = EARLY_MARGIN_MAX * u32::from(has_grant) * EARLY_CONTACT_COUNT_MAX
             / self.contact_count.max(EARLY_CONTACT_COUNT_MAX);
-        let margin = REFRESH_MARGIN + context.budget.compute_early_margin(context.now, margin_max);
+        let margin = if context.budget.is_limited_by_bytes() {
+            SLOW_REFRESH_MARGIN
+        } else {
+            REFRESH_MARGIN
+        };
+        let margin = margin + context.budget.compute_early_margin(context.now, margin_max);
         // The follower only sends if the leader's first transmissions were lost or the contact is one-sided.
         let delay =
             margin / 2 * u32::from(!contact.is_leader && contact.session.peer_nonces.is_mutual());
@@ -190,6 +197,13 @@ impl Contact {
         self.send_at = context.now
             + match (self.is_leader, self.state.needs_key()) {
                 (true, _) => Duration::ZERO,
+                // Two challenges at once cost one more frame, and pass four queues instead of six.
+                (false, false)
+                    if context.budget.is_limited_by_bytes()
+                        && context.budget.get_peer_request_time() == MonotonicTime::ZERO =>
+                {
+                    Duration::ZERO
+                }
                 // 30 ms on an idle radio: the 99th percentile of two hops.
                 (false, false) => (timeout * 2 / 3)
                     .max(context.budget.compute_queue_allowance(Path::Peer) * 3 / 2),

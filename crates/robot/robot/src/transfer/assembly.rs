@@ -50,9 +50,13 @@ impl Assembly {
         }
     }
 
+    pub(super) fn has_all_fragments(&self) -> bool {
+        !self.payloads.iter().any(Vec::is_empty)
+    }
+
     /// Returns the object once every fragment and the summary have arrived.
     pub(super) fn take_object(&mut self) -> Option<Object> {
-        if self.payloads.iter().any(Vec::is_empty) {
+        if !self.has_all_fragments() {
             return None;
         }
         Some(Object {

@@ -42,7 +42,7 @@ struct SentRequest {
     /// The object whose fragments were selected, if the request named one.
     object_id: Option<ObjectId>,
     is_probe: bool,
-    is_answered: bool,
+    answered_at: Option<MonotonicTime>,
 }
 
 /// What has happened since the latest request, which decides the request at the deadline.
@@ -144,7 +144,7 @@ impl Exchange {
                 Selection::Probe | Selection::All => None,
             },
             is_probe,
-            is_answered: false,
+            answered_at: None,
         });
         // On a channel that has been idle, the first timeout more likely means loss than a queue.
         let may_be_queued = self.timeout_count > 0 && !channel.budget.is_link_silent(now)
@@ -179,6 +179,12 @@ impl Exchange {
                 let assembly =
                     self.select_assembly(&request, fragment.object_id, fragment.count)?;
                 assembly.insert_fragment(fragment.index, fragment.payload);
+                if request.object_id.is_none() && assembly.has_all_fragments() {
+                    channel.budget.record_download(
+                        fragment.count,
+                        now.saturating_duration_since(request.answered_at.unwrap_or(now)),
+                    );
+                }
                 assembly.take_object().map(Outcome::Complete)
             }
             GatewayMessage::Summary(summary) if summary.fragment_count == 0 => {
@@ -246,7 +252,8 @@ impl Exchange {
             .requests
             .iter_mut()
             .find(|request| request.id == request_id)?;
-        if !core::mem::replace(&mut request.is_answered, true) {
+        if request.answered_at.is_none() {
+            request.answered_at = Some(now);
             self.latest_round_trip = now
                 .saturating_duration_since(request.sent_at)
                 .min(2 * REPLY_TIMEOUT_MAX);
