@@ -27,6 +27,7 @@ use zeroize::Zeroizing;
 use super::PeerError;
 use super::key::{PairKey, RobotKey, derive_secret, encode_public_key};
 use super::message::{Ciphertext, ExchangeMessage, ExchangePayload, PublicKey, Timestamp};
+use super::reply_limit::ReplyKind;
 use super::route::Route;
 
 /// Exchanges that a responder tracks at once, at about 1 KiB each. A source that sends at its rate
@@ -157,6 +158,23 @@ enum ResponderState {
 }
 
 impl Responders {
+    /// Returns the kind of reply that `request` needs. A ciphertext without an exchange needs none, and
+    /// so uses up no limit.
+    pub(super) fn classify_request(
+        &self,
+        source: &Route,
+        request: &ExchangeMessage,
+    ) -> Result<ReplyKind, PeerError> {
+        match request.payload {
+            ExchangePayload::PublicKey(_) => Ok(ReplyKind::PublicKey),
+            ExchangePayload::Ciphertext(_) => self
+                .iter_exchanges(source)
+                .any(|responder| responder.exchange_id == request.exchange_id)
+                .then_some(ReplyKind::Ciphertext)
+                .ok_or(PeerError::UnexpectedMessage),
+        }
+    }
+
     /// Returns the reply to `request`.
     pub(super) fn handle_request(
         &mut self,

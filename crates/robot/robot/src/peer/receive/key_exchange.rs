@@ -3,8 +3,8 @@
 use qlease_core::codec;
 
 use crate::peer::PeerError;
-use crate::peer::message::{ExchangeMessage, ExchangePayload, Nonce, PeerMessage};
-use crate::peer::reply_limit::ReplyKind;
+use crate::peer::message::{ExchangeMessage, Nonce, PeerMessage};
+
 use crate::peer::route::{Route, Urgency};
 use crate::peer::set::{PeerContext, PeerSet};
 use crate::peer::state::{Attempts, ContactState};
@@ -45,10 +45,10 @@ impl PeerSet {
         source: &Route,
         request: ExchangeMessage,
     ) -> Result<(), PeerError> {
-        let kind = match request.payload {
-            ExchangePayload::PublicKey(_) => ReplyKind::PublicKey,
-            ExchangePayload::Ciphertext(_) => ReplyKind::Ciphertext,
-        };
+        let kind = self
+            .endpoint
+            .responders
+            .classify_request(source, &request)?;
         if !self.try_acquire_reply(context.now, source, kind) {
             return Err(PeerError::RateLimited);
         }

@@ -3,8 +3,10 @@
 mod application;
 mod carry_over;
 mod cost;
+mod early_work;
 mod hint;
 mod holder;
+mod interference;
 mod liveness;
 mod short_proof;
 mod site;
