@@ -334,12 +334,14 @@ impl AirtimeBudget {
 
     /// Returns whether the access point has recently had no queue.
     pub(crate) fn has_spare_airtime(&self, now: MonotonicTime) -> bool {
-        self.early_work_start.is_some_and(|start| start <= now)
+        self.early_work_start.is_some() && !self.is_congested(now)
     }
 
-    /// Returns whether a recent queue suspends early work.
+    /// Returns whether early work is suspended: by a recent queue, or because the radio is so slow that
+    /// the next site version probably fills it.
     pub(crate) fn is_congested(&self, now: MonotonicTime) -> bool {
         self.early_work_start.is_some_and(|start| now < start)
+            || self.is_limited_by_bytes() && !self.has_headroom()
     }
 
     /// Returns whether a probe that has just found a new certificate may download it early. That
@@ -362,7 +364,7 @@ impl AirtimeBudget {
     ) -> Duration {
         let Some(start) = self
             .early_work_start
-            .filter(|_| self.is_early_work_enabled && Some(now) < self.gaps_expected_until)
+            .filter(|_| self.permits_early_work(now) && Some(now) < self.gaps_expected_until)
         else {
             return Duration::ZERO;
         };

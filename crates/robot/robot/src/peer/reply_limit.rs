@@ -57,7 +57,7 @@ impl ReplyLimit {
 /// The limits of the sources that are not contacts.
 pub(super) struct UnknownSourceLimits {
     hasher: FixedState,
-    by_source: Box<[ReplyLimit; SOURCE_BUCKET_COUNT]>,
+    by_source: Option<Box<[ReplyLimit; SOURCE_BUCKET_COUNT]>>,
     total: ReplyLimit,
 }
 
@@ -65,7 +65,7 @@ impl UnknownSourceLimits {
     pub(super) fn new(hash_seed: u64) -> Self {
         Self {
             hasher: FixedState::with_seed(hash_seed),
-            by_source: Box::default(),
+            by_source: None,
             total: ReplyLimit::default(),
         }
     }
@@ -77,7 +77,7 @@ impl UnknownSourceLimits {
         kind: ReplyKind,
     ) -> bool {
         let index = self.hasher.hash_one(source) as usize % SOURCE_BUCKET_COUNT;
-        self.by_source[index].try_acquire(now, kind)
+        self.by_source.get_or_insert_default()[index].try_acquire(now, kind)
             && self
                 .total
                 .try_acquire_share(now, kind, UNKNOWN_SOURCE_SHARE_COUNT)

@@ -197,13 +197,6 @@ impl Contact {
         self.send_at = context.now
             + match (self.is_leader, self.state.needs_key()) {
                 (true, _) => Duration::ZERO,
-                // Two challenges at once cost one more frame, and pass four queues instead of six.
-                (false, false)
-                    if context.budget.is_limited_by_bytes()
-                        && context.budget.get_peer_request_time() == MonotonicTime::ZERO =>
-                {
-                    Duration::ZERO
-                }
                 // 30 ms on an idle radio: the 99th percentile of two hops.
                 (false, false) => (timeout * 2 / 3)
                     .max(context.budget.compute_queue_allowance(Path::Peer) * 3 / 2),
