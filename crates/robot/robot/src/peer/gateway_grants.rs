@@ -75,6 +75,10 @@ impl PeerSet {
         let (cache, requests) = (&self.endpoint.cache, &mut self.endpoint.grant_requests);
         let is_repeated =
             !context.budget.is_congested(now) || now < requests.replacements_expected_until;
+        if now < context.budget.get_peer_request_time() {
+            requests.next_request_time = context.budget.get_peer_request_time();
+            return None;
+        }
         let mut robots = Vec::new();
         requests.contacts.retain_mut(|(handle, remaining_count)| {
             let contact = self

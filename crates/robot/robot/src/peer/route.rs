@@ -102,6 +102,8 @@ pub(super) struct ContactRouting {
     /// By gateway index.
     relay_reply_limits: Vec<ReplyLimit>,
     attempts: PathAttempts,
+    /// The path of a retransmission that is in flight although a relayed reply has arrived.
+    unanswered_path: Option<PeerPath>,
     /// The path of the previous step of a key exchange. The responder keeps its state by source, so
     /// the other steps take the same one.
     exchange_path: Option<(u64, PeerPath)>,
@@ -144,7 +146,9 @@ impl PeerSet {
                     && matches!(contact.state, ContactState::Idle)
                     && contact.key_proof_deadline <= now + PIGGYBACK_MARGIN
                     && contact.get_zones(&endpoint.cache, now).is_ok()
+                    && context.budget.get_peer_request_time() <= now
                 {
+                    context.budget.charge_peer_request(now);
                     endpoint.send_request(context, contact);
                 }
             }
@@ -186,6 +190,15 @@ impl Contact {
         path == PeerPath::Direct || attempts.latest_path == Some(path)
     }
 
+    /// Returns, once, whether a second answer over `source` measures the queue. A late relayed
+    /// answer alone does not, because one gateway could then throttle all peer traffic.
+    pub(super) fn take_delay_confirmation(&mut self, source: &Route) -> bool {
+        let unanswered_path = &mut self.session.route.unanswered_path;
+        unanswered_path
+            .take_if(|path| *path == source.get_path())
+            .is_some()
+    }
+
     /// Notes that a request has left over `route`, and adds the time that it and its reply may wait
     /// in batches to the retransmission timer, which the caller has just started.
     pub(super) fn record_route(&mut self, now: MonotonicTime, route: &Route) {
@@ -193,6 +206,7 @@ impl Contact {
         if self.state.get_attempts().count <= 1 {
             request.attempts = PathAttempts::default();
         }
+        request.unanswered_path = None;
         request.attempts.record_attempt(route.get_path());
         if let Route::Relay(_, options) = route {
             let allowance =
@@ -270,7 +284,13 @@ impl Endpoint {
             contact.state.needs_key() || contact.get_zones(&self.cache, now).is_ok();
         let (request, path) = (&mut contact.session.route, source.get_path());
         let attempts = core::mem::take(&mut request.attempts);
-        if is_conclusive {
+        if path != PeerPath::Direct
+            && let Some(latest_path) = attempts.latest_path
+        {
+            request.unanswered_path = (latest_path != path).then_some(latest_path);
+        }
+        // A late reply shows a queue, and no failure of the retransmission's path.
+        if is_conclusive && attempts.latest_path == Some(path) {
             self.router.paths.record_reply(now, attempts, path);
         }
         request.exchange_path = contact

@@ -164,6 +164,14 @@ impl Endpoint {
             .min(session.last_sent_at)
             .max(created_at);
         if created_at + KEY_PROOF_LIFETIME <= contact.key_proof_deadline {
+            if contact.take_delay_confirmation(source)
+                && contact.get_zones(&self.cache, now).is_ok()
+            {
+                let round_trip = now.saturating_duration_since(sent_at);
+                context
+                    .budget
+                    .record_round_trip(now, Path::Peer, round_trip);
+            }
             return Some(sent_at);
         }
         let was_trusted = contact.get_zones(&self.cache, now).is_ok();
