@@ -1,5 +1,6 @@
 //! How peer datagrams travel: directly or through a gateway. What they contain does not depend on it.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::net::SocketAddr;
@@ -101,6 +102,8 @@ pub(super) struct Router {
 pub(super) struct ContactRouting {
     /// By gateway index.
     relay_reply_limits: Vec<ReplyLimit>,
+    /// Another address from which the peer has replied. Requests never go to it.
+    reply_address: Option<Box<SocketAddr>>,
     attempts: PathAttempts,
     /// The path of a retransmission that is in flight although a relayed reply has arrived.
     unanswered_path: Option<PeerPath>,
@@ -161,9 +164,24 @@ impl Contact {
     /// Returns whether `route` leads to this contact's peer, as far as the robot can tell.
     pub(super) fn is_at(&self, route: &Route) -> bool {
         match route {
-            Route::Direct(address) => self.session.address == *address,
+            Route::Direct(address) => {
+                self.session.address == *address
+                    || self.session.route.reply_address.as_deref() == Some(address)
+            }
             Route::Relay(robot_id, _) => self.robot_id == *robot_id,
         }
+    }
+
+    /// Returns whether a reply that repeats a random value of this contact may come from `source`.
+    /// A peer with several IP addresses replies from the one that its kernel's routing selects.
+    pub(super) fn accept_reply_source(&mut self, source: &Route) -> bool {
+        if let Route::Direct(address) = source
+            && !self.is_at(source)
+            && address.port() == self.session.address.port()
+        {
+            self.session.route.reply_address = Some(Box::new(*address));
+        }
+        self.is_at(source)
     }
 
     /// Returns the limit of the large replies that `source` can request in this contact's name.

@@ -138,3 +138,22 @@ fn grant_of_a_new_contact_comes_from_whichever_gateway_answers() {
         assert!(fleet.is_trusted(0, handle), "gateway {gateway} is silent");
     }
 }
+
+#[test]
+fn peer_that_replies_from_another_ip_address_needs_no_relay() {
+    let mut fleet = Fleet::boot(2);
+    fleet.run_for(1000);
+    fleet.filter = Box::new(|datagram| {
+        if datagram.source == get_robot_address(1) && is_peer_datagram(&datagram.payload) {
+            datagram.source.set_ip([192, 0, 2, 2].into());
+        }
+        !is_relayed(datagram)
+    });
+    let handle = fleet.begin_contact(0, 1);
+    fleet.run_for(500);
+    assert!(fleet.is_trusted(0, handle));
+    // Without its pair key, the peer now replies that it cannot verify the challenge.
+    fleet.robots[1] = fleet.create_robot(1);
+    fleet.run_for(4000);
+    assert!(fleet.is_trusted(0, handle));
+}

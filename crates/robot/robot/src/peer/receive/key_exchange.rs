@@ -22,13 +22,14 @@ impl PeerSet {
         source: &Route,
         nonce: &Nonce,
     ) -> Result<(), PeerError> {
-        for contact in self.contacts.iter_at_mut(source) {
+        for contact in self.contacts.iter_mut() {
             let is_issued = contact
                 .session
                 .nonces
                 .iter()
                 .any(|issued| issued.nonce == *nonce);
             if is_issued
+                && contact.accept_reply_source(source)
                 && contact.confirm_unknown_key(context.now, source)
                 && contact.state.handle_unknown_key()
             {
@@ -78,13 +79,15 @@ impl PeerSet {
         reply: &ExchangeMessage,
     ) -> Result<(), PeerError> {
         let endpoint = &mut self.endpoint;
-        for contact in self.contacts.iter_at_mut(source) {
-            if let ContactState::Initiating {
-                initiator,
-                attempts,
-                yields_to_peer,
-            } = &mut contact.state
-                && initiator.exchange_id == reply.exchange_id
+        for contact in self.contacts.iter_mut() {
+            let initiator = contact.state.get_initiator();
+            if initiator.is_some_and(|initiator| initiator.exchange_id == reply.exchange_id)
+                && contact.accept_reply_source(source)
+                && let ContactState::Initiating {
+                    initiator,
+                    attempts,
+                    yields_to_peer,
+                } = &mut contact.state
             {
                 initiator.handle_reply(
                     endpoint.own_key.get_expanded(),
