@@ -7,8 +7,11 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use qlease_checker::Action;
+use qlease_core::session::SessionKey;
+use qlease_core::status::StatusReply;
 use qlease_core::{ClockReading, WallTime};
 
+use crate::process::robot::create_robot_key;
 use crate::process::{Input, Process, StepContext};
 use crate::{Fault, Node, Operation, Setup, Simulation};
 
@@ -38,6 +41,7 @@ impl Recording {
             inputs: Vec::new(),
         });
         simulation.start_machines()?;
+        simulation.inject_fault(Fault::CutLink(Node::Robot(0), Node::Robot(2)))?;
         simulation.run_for(Duration::from_millis(300))?;
         simulation.inject_fault(Fault::EraseDisk(Node::Replica(0)))?;
         simulation.submit_operation(Operation::ChangeRobot(1, Action::Revoke))?;
@@ -46,6 +50,29 @@ impl Recording {
         Ok(simulation
             .recording
             .expect("the simulation keeps its recording"))
+    }
+
+    /// Returns the datagram at input `index`.
+    pub fn get_datagram(&self, index: usize) -> Option<&[u8]> {
+        match self.inputs.get(index)? {
+            (.., Input::Datagram(_, datagram)) => Some(datagram),
+            _ => None,
+        }
+    }
+
+    /// Derives the keys of a recorded robot's gateway sessions.
+    pub fn derive_session_keys(&self) -> Vec<SessionKey> {
+        let datagrams = (0..self.inputs.len()).filter_map(|index| self.get_datagram(index));
+        let keys =
+            datagrams.filter_map(
+                |datagram| match (self.node, StatusReply::decode(datagram)) {
+                    (Node::Robot(robot), Ok(StatusReply::Welcome { ciphertext, .. })) => Some(
+                        SessionKey::new(&create_robot_key(robot).decapsulate_secret(&ciphertext)),
+                    ),
+                    _ => None,
+                },
+            );
+        keys.collect()
     }
 
     /// Returns one message of each type and size, with its input index.

@@ -1,10 +1,17 @@
 //! Property: no message makes a running replica, gateway or robot panic or stop.
 //!
-//! An input is a little-endian `u16` index into a [`Recording`], then the message to put there.
+//! An input is a little-endian `u16` index into a [`Recording`], then the message to put there. An
+//! altered session datagram of robot 0 gets a valid tag, as a Byzantine robot or gateway would give it.
 
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
+use qlease_core::WallTime;
+use qlease_core::radio::Membership;
+use qlease_core::session::{
+    SessionKey, SessionReply, decode_unverified_reply, decode_unverified_request,
+};
 use qlease_dst::{Node, Recording};
+use qlease_fixtures::TestCluster;
 
 pub(crate) fn get_recording(node: Node) -> &'static Recording {
     static RECORDINGS: [OnceLock<Recording>; 3] = [const { OnceLock::new() }; 3];
@@ -21,16 +28,58 @@ pub(crate) fn check_message(node: Node, input: &[u8]) -> bool {
     let Some((index, message)) = input.split_first_chunk() else {
         return false;
     };
+    let index = u16::from_le_bytes(*index).into();
+    let tagged = find_session_key(node, index).and_then(|key| replace_tag(key, message));
     let result =
-        get_recording(node).replay_with_message(u16::from_le_bytes(*index).into(), message);
+        get_recording(node).replay_with_message(index, tagged.as_deref().unwrap_or(message));
     result.unwrap_or_else(|error| panic!("a message stopped {node:?}: {error:#}"));
     true
 }
 
 pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
-    let messages = get_recording(node).list_distinct_messages();
+    let mut messages = get_recording(node).list_distinct_messages();
+    if node == Node::Robot(0) {
+        let sessions = messages
+            .iter()
+            .filter_map(|(index, _)| Some((*index, find_session_key(node, *index)?)));
+        let (index, key) = sessions
+            .max_by_key(|(index, _)| *index)
+            .expect("the robot has a session");
+        let lease = TestCluster::new(1).create_lease(WallTime::from_millis(3000));
+        let membership = Membership {
+            site_version: lease.certificate.header.version,
+            grant: lease.grant,
+            proof: lease.proof,
+        };
+        let mut datagram = Vec::new();
+        key.encode_reply(&SessionReply::Grants(vec![membership]), &mut datagram);
+        messages.push((index, datagram.into()));
+    }
     messages
         .iter()
         .map(|(index, message)| [&(*index as u16).to_le_bytes(), &message[..]].concat())
         .collect()
+}
+
+/// Finds the key of the recorded datagram at `index`, if it is in a session of robot 0.
+fn find_session_key(node: Node, index: usize) -> Option<&'static SessionKey> {
+    static KEYS: LazyLock<Vec<SessionKey>> =
+        LazyLock::new(|| get_recording(Node::Robot(0)).derive_session_keys());
+    let datagram = get_recording(node).get_datagram(index)?;
+    KEYS.iter().find(|key| key.verify_datagram(datagram))
+}
+
+/// Encodes a session datagram again under `key`, and checks that nothing else changes.
+fn replace_tag(key: &SessionKey, datagram: &[u8]) -> Option<Vec<u8>> {
+    const TAG_SIZE: usize = 12;
+    let mut tagged = Vec::new();
+    match decode_unverified_request(datagram) {
+        Ok((header, body)) if header.session_id == key.get_id() => {
+            tagged = key.encode_request(header.instance_id, header.sequence, header.cookie, &body)
+        }
+        _ => key.encode_reply(&decode_unverified_reply(datagram).ok()?, &mut tagged),
+    }
+    let [actual, expected] = [&tagged[..], datagram].map(|bytes| &bytes[..bytes.len() - TAG_SIZE]);
+    assert_eq!(actual, expected, "a session datagram has a second encoding");
+    Some(tagged)
 }
