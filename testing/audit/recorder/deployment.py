@@ -124,8 +124,7 @@ def create_deployment(deployment: Deployment) -> None:
         site = gateway.split("-")[0]
         names = ["--site", site, "--name", gateway]
         run_qlease("keygen", "gateway", *names, "--out-dir", directory / gateway)
-        settings = {"site": site, "key_file": "gateway.key"}
-        write_config(deployment, gateway, settings)
+        write_config(deployment, gateway, {"site": site, "key_file": "gateway.key"})
     for index, replica in enumerate(REPLICAS):
         run_qlease("keygen", "replica", "--out-dir", directory / replica)
         keys = {f"{kind}_key_file": f"{kind}.key" for kind in ("identity", "attestation")}
