@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -75,13 +76,17 @@ fn create_command(directory: &Path, arguments: &str, timeout: Duration) -> Comma
     command
 }
 
-/// Serializes the tests that start servers, which would otherwise compete for cores.
+/// Limits the concurrent tests that start servers to one for every four cores.
 pub(crate) fn acquire_cluster_lock() -> MutexGuard<'static, ()> {
-    static LOCK: Mutex<()> = Mutex::new(());
-    LOCK.lock().unwrap_or_else(PoisonError::into_inner)
+    static LOCKS: [Mutex<()>; 8] = [const { Mutex::new(()) }; _];
+    static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    let lock_count = (core_count / 4).clamp(1, LOCKS.len());
+    let lock = &LOCKS[NEXT_INDEX.fetch_add(1, Ordering::Relaxed) % lock_count];
+    lock.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Seven replicas, and the site `north` with the zones `dock` and `lift`. One runs at a time.
+/// Seven replicas, and the site `north` with the zones `dock` and `lift`.
 pub(crate) struct TestCluster {
     pub(crate) nodes: LocalCluster,
     pub(crate) directory: TempDir,
