@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use qlease_netem::{NetworkConfig, Node, Wan};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::time::timeout;
 
 const SITE: Node = Node::Site(0);
@@ -78,4 +78,36 @@ async fn close_reaches_the_other_end_after_the_data() {
     let mut received = Vec::new();
     client.read_to_end(&mut received).await.unwrap();
     assert_eq!(received, b"last");
+}
+
+#[tokio::test]
+async fn datagram_round_trip_follows_the_matrix() {
+    let (wan, ..) = open_connection(r#""warehouse""#).await;
+    let bind_socket = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (client, server, mut buffer) = (bind_socket().await, bind_socket().await, [0]);
+    let address = wan.add_proxy(SITE, REPLICA, server.local_addr().unwrap());
+    let start = Instant::now();
+    client.send_to(&[1], address.unwrap()).await.unwrap();
+    let (_, source) = server.recv_from(&mut buffer).await.unwrap();
+    server.send_to(&[buffer[0] + 1], source).await.unwrap();
+    client.recv(&mut buffer).await.unwrap();
+    assert_eq!(buffer, [2]);
+    assert!(start.elapsed() >= Duration::from_millis(70));
+}
+
+#[tokio::test]
+async fn datagrams_share_the_capacity_loss_and_partitions_of_their_uplink() {
+    let network = "{ uplink = { capacity_mbit_s = 8, loss_percent = 10, has_backup = true } }";
+    let ((wan, ..), now) = (open_connection(network).await, Instant::now());
+    let send_datagrams = |site| {
+        Vec::from_iter((0..1000).filter_map(|_| wan.schedule_datagram(REPLICA, site, now, 972)))
+    };
+    wan.schedule_arrival(REPLICA, SITE, now, 1_000_000);
+    let arrivals = send_datagrams(SITE);
+    assert!((850..950).contains(&arrivals.len()));
+    assert!(arrivals[0] > now + Duration::from_secs(1));
+    assert!(wan.schedule_arrival(REPLICA, SITE, now, 1000) >= now + Duration::from_secs(2));
+    wan.block(REPLICA, SITE);
+    assert_eq!(send_datagrams(SITE), []);
+    assert!(send_datagrams(wan.get_gateway_node(0, 1))[0] < now + Duration::from_secs(1));
 }

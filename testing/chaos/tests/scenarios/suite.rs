@@ -47,3 +47,13 @@ fn disks() {
     assert_eq!(get_evidence("full_disk", "stopped_processes"), 1);
     assert!(get_evidence("duplicate_process", "peer_reports") > 0);
 }
+
+#[test]
+#[ignore = "takes 40 s"]
+fn loss_of_either_uplink_slows_no_robot() {
+    let report = Scenario::read_file("field/lost-uplink", "").run_without_violation();
+    for partition in [1, 2] {
+        assert!(report.get_number(&format!("faults/{partition}/evidence/blocked_bytes")) > 0.0);
+    }
+    report.assert_at_most("slowdown_count", 0.0);
+}

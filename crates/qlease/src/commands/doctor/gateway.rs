@@ -100,6 +100,14 @@ async fn check_feeds(
         join_all(probes),
         probe_replicas(bundle.clone(), config.replica_addresses.clone(), timeout)
     );
+    let replicas = health?.replicas;
+    if feeds.iter().all(Result::is_err)
+        && replicas
+            .iter()
+            .all(|replica| replica.round_trip_ms.is_none())
+    {
+        diagnosis.add_check("uplink", Err("no replica answers this host".into()), Severity::Failure, "If `qlease status` works elsewhere, repair this uplink, its firewall or replica_addresses.");
+    }
     let (feed_count, quorum_size) = (feeds.iter().flatten().count(), bundle.get_quorum_size());
     let details = format!(
         "{feed_count} of {} replicas attest site {}, and a lease needs {quorum_size}",
@@ -112,7 +120,7 @@ async fn check_feeds(
         Severity::Failure,
         "The causes follow.",
     );
-    for (replica, feed) in health?.replicas.iter().zip(feeds) {
+    for (replica, feed) in replicas.iter().zip(feeds) {
         diagnosis.add_check(
             format!("replica {}", replica.id),
             feed.and_then(|()| describe_round_trip(replica)),

@@ -52,6 +52,10 @@ pub(super) async fn check_sites(
             .iter()
             .any(|(site, gateway)| check_version(site, gateway, &first, last).is_ok());
         for (site, gateway) in gateways {
+            let is_cut_off = has_quorum
+                && gateway.error.is_none()
+                && gateway.site_version.is_none()
+                && last.get_version(site).is_some();
             let outcome = gateway
                 .error
                 .clone()
@@ -60,7 +64,7 @@ pub(super) async fn check_sites(
                 format!("gateway {}", gateway.address),
                 outcome.map_err(|problem| format!("site {site}: {problem}")),
                 Severity::from_tolerance(is_served),
-                "Check [gateways], and run `qlease doctor` on the gateway's host.",
+                if is_cut_off { "The replicas have a quorum, so the gateway may have lost its uplink. Run `qlease doctor` on its host." } else { "Check [gateways], and run `qlease doctor` on the gateway's host." },
             );
         }
     }

@@ -6,6 +6,7 @@ use qlease_agent::AgentClient;
 use qlease_cluster::Node;
 use qlease_core::ZoneId;
 use qlease_fixtures::wait_until;
+use qlease_netem::{NetworkConfig, Node as WanNode, Wan};
 
 use super::{Incident, find_digest};
 use crate::environment::{TestAgent, assert_contains, write_setting};
@@ -214,5 +215,58 @@ fn cloned_key_is_reported_and_both_copies_are_revoked() {
     incident.run_command("qlease robot revoke", 0);
     robot.wait_for_lease(false);
     clone.wait_for_lease(false);
+    incident.assert_covered();
+}
+
+#[test]
+#[ignore = "run by .ci/steps/52-runbook"]
+fn lost_uplink_is_diagnosed_and_its_gateway_reconnects() {
+    let mut incident = Incident::start("A site has lost an uplink");
+    incident.set_placeholder("/etc/qlease/gateway.toml", "gateway-0-0/config.toml");
+    let wan = Wan::start(&NetworkConfig::default(), &["north"], 1).unwrap();
+    let uplinks = [WanNode::Site(0), WanNode::SiteBackup(0)];
+    let gateways = [0, 1].map(|index| Node::Gateway { site: 0, index });
+    let nodes = &mut incident.cluster.nodes;
+    nodes.kill_nodes(&gateways);
+    for (gateway, uplink) in gateways.into_iter().zip(uplinks) {
+        for index in 0..7 {
+            let target = nodes.get_address(Node::Replica(index));
+            let proxy = wan.add_proxy(uplink, WanNode::Replica(index.into()), target);
+            nodes.set_route(gateway, index, proxy.unwrap());
+        }
+    }
+    nodes.start_nodes(&gateways).unwrap();
+    let change_uplink = |uplink, change: fn(&Wan, WanNode, WanNode)| {
+        for replica in (0..7).map(WanNode::Replica) {
+            change(&wan, uplink, replica);
+            change(&wan, replica, uplink);
+        }
+    };
+    let robot = TestAgent::start(&incident.cluster, "robot-17");
+    let wait_for_diagnosis = |cluster: &crate::harness::TestCluster, text: &str, expected_count| {
+        wait_until(text, || {
+            cluster.run_command("doctor").stdout.matches(text).count() == expected_count
+        });
+    };
+    wait_for_diagnosis(&incident.cluster, "serves site version", 2);
+
+    incident
+        .section
+        .cover_passage("A gateway without an uplink", 3);
+    change_uplink(uplinks[0], Wan::block);
+    wait_for_diagnosis(&incident.cluster, "no fresh certificate", 1);
+    robot.wait_for_lease(true);
+
+    incident.section.cover_passage("shows the gateway as", 2);
+    assert_contains(&incident.run_command("qlease doctor", 0), "lost its uplink");
+    let output =
+        incident.run_with_arguments("qlease doctor /etc/qlease/gateway.toml", "--timeout 2", 1);
+    assert_contains(&output, "no replica answers this host");
+    change_uplink(uplinks[1], Wan::block);
+    robot.wait_for_lease(false);
+
+    incident.section.cover_passage("Repair the link", 2);
+    change_uplink(uplinks[0], Wan::unblock);
+    robot.wait_for_lease(true);
     incident.assert_covered();
 }

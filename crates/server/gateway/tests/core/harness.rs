@@ -170,11 +170,15 @@ impl Harness {
 
     pub(crate) fn send_extensions(&mut self, replicas: Range<u8>) {
         for replica in replicas {
-            let (start, chain) = self.chains[usize::from(replica)].as_ref().unwrap();
-            let index = self.now.saturating_duration_since(*start).as_millis() as u64 / STEP_MS;
-            let message = FeedMessage::Extension(chain.get_extension(index as u16).unwrap());
-            self.send_feed_message(replica, message).unwrap();
+            self.send_feed_message(replica, self.create_extension(replica))
+                .unwrap();
         }
+    }
+
+    pub(crate) fn create_extension(&self, replica: u8) -> FeedMessage {
+        let (start, chain) = self.chains[usize::from(replica)].as_ref().unwrap();
+        let index = self.now.saturating_duration_since(*start).as_millis() as u64 / STEP_MS;
+        FeedMessage::Extension(chain.get_extension(index as u16).unwrap())
     }
 
     /// Returns the expiry of an attestation that is made now.

@@ -2,6 +2,7 @@
 
 mod admission;
 mod budgets;
+mod datagrams;
 mod epochs_and_time;
 mod harness;
 mod renewal;

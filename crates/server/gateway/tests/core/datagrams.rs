@@ -1,0 +1,170 @@
+//! The gateway's feed against the datagram layer of replica 0. Every lease needs that replica.
+
+use std::net::SocketAddr;
+
+use qlease_core::feed::datagram::{DatagramBody, FeedDatagram, PROBE_PADDING_SIZE};
+use qlease_core::feed::{FeedMessage, FeedRequest};
+use qlease_core::{Digest, ReplicaId, codec};
+use qlease_replica::{ClientId, ConnectionId, DatagramFeeds, LinkId};
+
+use crate::harness::{Harness, STEP_MS, TestRobot};
+
+const REPLICA: ReplicaId = ReplicaId(0);
+const LINK: LinkId = LinkId::Gateway(ClientId {
+    connection: ConnectionId(0),
+    key_hash: Digest::ZERO,
+});
+
+struct Feed {
+    harness: Harness,
+    sender: DatagramFeeds,
+    route_request: FeedRequest,
+}
+
+impl Feed {
+    /// Answers the gateway's probe after `round_trip_ms`, and applies its request.
+    fn open(round_trip_ms: u64) -> Self {
+        let (mut harness, mut sender) = (Harness::with_grants(), DatagramFeeds::new([2; 32]));
+        let (replica, probe) = harness.gateway.poll_feed_datagram().unwrap();
+        let ticket = sender.answer_probe(harness.address, &probe).unwrap();
+        harness.advance_time(round_trip_ms);
+        harness
+            .gateway
+            .handle_feed_datagram(harness.now, replica, &ticket)
+            .unwrap();
+        let [(0, route_request)] = harness.take_feed_requests()[..] else {
+            panic!("expected one request to replica 0");
+        };
+        sender.handle_frame(LINK, &codec::encode(&route_request));
+        Self {
+            harness,
+            sender,
+            route_request,
+        }
+    }
+
+    /// Sends `message` without the datagrams at `lost_indexes`, and returns the number of datagrams.
+    fn send_message(&mut self, message: FeedMessage, lost_indexes: &[usize]) -> usize {
+        let Harness { gateway, now, .. } = &mut self.harness;
+        let Some((_, datagrams)) = self
+            .sender
+            .convert_frame(*now, LINK, &codec::encode(&message))
+        else {
+            gateway.handle_feed_message(*now, REPLICA, message).unwrap();
+            return 0;
+        };
+        for (index, datagram) in datagrams.iter().enumerate().rev() {
+            if !lost_indexes.contains(&index) {
+                gateway
+                    .handle_feed_datagram(*now, REPLICA, datagram)
+                    .unwrap();
+            }
+        }
+        datagrams.len()
+    }
+
+    fn publish_version(&mut self, lost_indexes: &[usize]) -> usize {
+        let update = self.harness.commit_version(0..1, []);
+        self.harness.publish_update(1..5, &update);
+        let attestation = self.harness.sign_attestation(0);
+        self.send_message(attestation, lost_indexes)
+    }
+
+    fn run_step(&mut self, lost_indexes: &[usize]) -> usize {
+        self.harness.advance_time(STEP_MS);
+        self.harness.send_extensions(1..5);
+        self.send_message(self.harness.create_extension(0), lost_indexes)
+    }
+
+    fn measure_lease_age_ms(&mut self) -> u64 {
+        let mut robot = TestRobot::new(3);
+        self.harness.renew_lease(&mut robot).unwrap();
+        (self.harness.compute_expiry().0 - robot.query.expiry.0) / 1000
+    }
+}
+
+#[test]
+fn lost_chain_value_costs_one_step() {
+    let mut feed = Feed::open(0);
+    assert_eq!(feed.publish_version(&[]), 0);
+    for (lost_indexes, expected_age_ms) in [(&[][..], 0), (&[0], STEP_MS), (&[], 0)] {
+        assert_eq!(feed.run_step(lost_indexes), 1);
+        assert_eq!(feed.measure_lease_age_ms(), expected_age_ms);
+    }
+    let [(0, FeedRequest::SetDatagramRoute(Some(route)))] = feed.harness.take_feed_requests()[..]
+    else {
+        panic!("expected a new route after the loss");
+    };
+    assert!(route.includes_attestations);
+}
+
+#[test]
+fn attestation_survives_the_loss_of_any_fragment() {
+    let mut feed = Feed::open(100);
+    for lost_index in 0..4 {
+        assert_eq!(feed.publish_version(&[lost_index]), 4);
+        assert_eq!(feed.measure_lease_age_ms(), 0);
+    }
+    assert_eq!(feed.harness.take_feed_requests(), []);
+}
+
+#[test]
+fn attestation_without_two_fragments_is_requested_again() {
+    let mut feed = Feed::open(100);
+    feed.publish_version(&[0, 2]);
+    feed.run_step(&[]);
+    assert_eq!(feed.harness.take_feed_requests(), []);
+    feed.run_step(&[]);
+    assert!(matches!(
+        feed.harness.take_feed_requests()[..],
+        [(0, FeedRequest::Subscribe { .. })]
+    ));
+}
+
+#[test]
+fn feed_returns_to_tcp_when_datagrams_stop() {
+    let mut feed = Feed::open(0);
+    feed.publish_version(&[]);
+    for _ in 0..6 {
+        feed.run_step(&[0]);
+    }
+    let request = FeedRequest::SetDatagramRoute(None);
+    assert_eq!(feed.harness.take_feed_requests(), [(0, request)]);
+    feed.sender.handle_frame(LINK, &codec::encode(&request));
+    assert_eq!(feed.run_step(&[0]), 0);
+    assert_eq!(feed.measure_lease_age_ms(), 0);
+}
+
+#[test]
+fn replica_sends_no_datagrams_to_an_unproven_address() {
+    let mut feed = Feed::open(100);
+    let FeedRequest::SetDatagramRoute(Some(route)) = &mut feed.route_request else {
+        panic!("expected a route");
+    };
+    route.ticket.address.set_port(9);
+    feed.sender
+        .handle_frame(LINK, &codec::encode(&feed.route_request));
+    assert_eq!([feed.publish_version(&[]), feed.run_step(&[])], [0, 0]);
+
+    let probe = codec::encode(&FeedDatagram {
+        body: DatagramBody::Probe([0; PROBE_PADDING_SIZE]),
+        token: [0; 8],
+    });
+    let source: SocketAddr = "[::1]:9".parse().unwrap();
+    let answer = feed.sender.answer_probe(source, &probe).unwrap();
+    assert!(answer.len() <= probe.len());
+    assert_eq!(feed.sender.answer_probe(source, &answer), None);
+}
+
+#[test]
+fn datagrams_without_the_token_do_not_count_against_the_replica() {
+    let Harness {
+        mut gateway, now, ..
+    } = Harness::with_grants();
+    for _ in 0..1000 {
+        gateway
+            .handle_feed_datagram(now, REPLICA, &[0; 1000])
+            .unwrap();
+    }
+    assert!(!gateway.is_feed_suspended(REPLICA));
+}
