@@ -25,6 +25,9 @@ const OVERDUE_AGE: Duration = Duration::from_millis(600);
 const OBJECTION_DURATION: Duration = Duration::from_secs(1);
 const OBJECTION_INTERVAL: Duration = Duration::from_secs(8);
 
+/// How long a bulk decision yields to revocations, so that a flood of those cannot starve it.
+const BULK_EXCLUSION_MAX: Duration = Duration::from_secs(15);
+
 /// The mempool as consensus sees it during one step.
 pub(super) struct PayloadSource<'a> {
     pub(super) now: MonotonicTime,
@@ -96,7 +99,9 @@ impl PayloadSource<'_> {
                 .iter_decisions()
                 .any(|pending| pending.demand.queue.priority == Priority::RemovesTrust);
         self.mempool.iter_decisions().filter(move |pending| {
-            pending.available_at.is_some() && !(excludes_bulk && pending.demand.is_bulk())
+            pending.available_at.is_some_and(|time| {
+                !(excludes_bulk && pending.demand.is_bulk() && self.now < time + BULK_EXCLUSION_MAX)
+            })
         })
     }
 
