@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use qlease_config::{ConfigError, HostAddress, read_trust_bundle};
 use qlease_core::{Digest, SiteId, TrustBundle};
-use qlease_robot::RobotConfig;
+use qlease_robot::{RobotConfig, RobotSettings};
 
 use crate::gateways::is_reachable;
 use crate::site_state::SiteState;
@@ -24,6 +24,9 @@ pub struct StartupReport {
     /// Why the state directory cannot be written. The agent then runs without storing anything.
     pub storage_error: Option<ConfigError>,
 }
+
+/// The largest site, with room for replaced keys. The cache grows only as peers are met.
+const CACHED_PEER_COUNT_DEFAULT: u16 = 12_000;
 
 impl StartupReport {
     /// Creates the configuration of the robot core.
@@ -52,7 +55,13 @@ impl AgentConfig {
             site: SiteId::from_name(&self.site),
             trust_bundle: Arc::clone(bundle),
             gateways,
-            settings: self.robot.clone(),
+            settings: RobotSettings {
+                cached_peer_count_max: self
+                    .robot
+                    .cached_peer_count_max
+                    .or(Some(CACHED_PEER_COUNT_DEFAULT)),
+                ..self.robot.clone()
+            },
         }
     }
 }

@@ -20,8 +20,8 @@ const KEY_FILE_NAME: &str = "robot.key";
 const EPOCH_FILE_NAME: &str = "newest-epoch.toml";
 const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
 
-/// Twice the size of a full cache whose robot IDs all have the maximum length.
-const PAIR_KEY_FILE_SIZE_MAX: usize = 256 * 1024;
+/// Above the size of the largest cache whose robot IDs all have the maximum length.
+const PAIR_KEY_FILE_SIZE_MAX: usize = 9 << 20;
 
 /// The size of the test write, which is about that of a trust bundle of seven replicas.
 const WRITE_CHECK_SIZE: usize = 64 * 1024;
@@ -231,12 +231,13 @@ mod tests {
     fn pair_keys_persist_until_the_robot_key_changes() {
         let directory = create_directory();
         let open_state = || StateDirectory::open(directory.path()).unwrap();
-        let records = [PairKeyRecord {
-            owner_key_hash: open_state().key.get_key_hash(),
-            robot_id: "peer".parse().unwrap(),
+        let owner_key_hash = open_state().key.get_key_hash();
+        let records = Vec::from_iter((0..u16::MAX).map(|index| PairKeyRecord {
+            owner_key_hash,
+            robot_id: format!("{index:064}").parse().unwrap(),
             key_hash: Digest([1; 32]),
             secret: [2; 32],
-        }];
+        }));
         open_state().write_pair_keys(&records).unwrap();
         assert_eq!(open_state().read_pair_keys().unwrap(), records);
         fs::remove_file(directory.path().join(KEY_FILE_NAME)).unwrap();

@@ -15,6 +15,9 @@ use crate::StateDirectory;
 /// a shorter interval wears flash storage.
 const PAIR_KEY_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 
+/// A larger file is written less often, which bounds the average write rate at about 2.5 kB/s.
+const PAIR_KEYS_PER_INTERVAL: usize = 1024;
+
 /// The interval between attempts while writes fail.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -57,6 +60,7 @@ impl StateWriter {
                 RETRY_INTERVAL
             } else {
                 PAIR_KEY_WRITE_INTERVAL
+                    * (1 + self.stored.pair_keys.len() / PAIR_KEYS_PER_INTERVAL) as u32
             };
             tokio::select! {
                 () = &mut shutdown => is_running = false,

@@ -3,7 +3,10 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use super::site::{Site, ZONE};
+use qlease_core::Digest;
+
+use super::site::{Site, ZONE, create_key, get_id};
+use crate::peer::{PairKeyRecord, PeerSet};
 
 const PEER_COUNT: usize = 1000;
 const CONTACT_COUNT: usize = 10;
@@ -31,6 +34,25 @@ fn peer_state_fits_192_kib() {
     let size = -allocation_counter::measure(|| drop(robot)).bytes_current;
     println!("robot with {PEER_COUNT} cached peers: {size} bytes");
     assert!(size <= 192 * 1024);
+}
+
+#[test]
+fn pair_keys_of_ten_thousand_robots_fit_2_mib() {
+    let key = create_key(0);
+    let mut peers = PeerSet::new(get_id(0), key.clone(), [0; 32], 12_000);
+    let measurement = allocation_counter::measure(|| {
+        for index in 1..=10_000 {
+            let key_hash = Digest::compute("test peer", &index);
+            peers.import_pair_key(&PairKeyRecord {
+                owner_key_hash: key.get_key_hash(),
+                robot_id: get_id(index),
+                key_hash,
+                secret: key_hash.0,
+            });
+        }
+    });
+    assert_eq!(peers.endpoint.cache.iter().count(), 10_000);
+    assert!(measurement.bytes_current <= 2 << 20, "{measurement:?}");
 }
 
 #[test]
