@@ -20,6 +20,10 @@ use qlease_core::rate_limit::TokenBucket;
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(8);
 /// Requests to peers are paced above this delay per hop. A contact then still takes under 500 ms.
 const PACING_QUEUE_DELAY: Duration = Duration::from_millis(70);
+/// A shorter queue of up to twice that delay is a burst of certificates, which drains by itself.
+const STANDING_QUEUE_DURATION: Duration = Duration::from_millis(800);
+/// For this long after pacing, any such queue counts as the same overload. It limits no traffic.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(6);
 /// The interval between paced requests, as a multiple of the delay above [`PACING_QUEUE_DELAY`].
 const PACING_GAIN: u32 = 24;
 /// The longest interval between paced requests. Each one also measures the queue again.
@@ -159,6 +163,10 @@ pub(crate) struct AirtimeBudget {
     has_observed_gap: bool,
     /// The least time between requests to peers.
     pacing_interval: Duration,
+    /// The latest sample below [`PACING_QUEUE_DELAY`].
+    short_queue_sampled_at: MonotonicTime,
+    /// The robot has had to pace its requests shortly before this time.
+    overloaded_until: MonotonicTime,
     /// A retransmission proved spurious shortly before this time.
     retransmissions_limited_until: MonotonicTime,
     /// The time between the fragments of the latest certificates.
@@ -183,6 +191,8 @@ impl AirtimeBudget {
             has_link_returned: false,
             has_observed_gap: false,
             pacing_interval: Duration::ZERO,
+            short_queue_sampled_at: MonotonicTime::ZERO,
+            overloaded_until: MonotonicTime::ZERO,
             retransmissions_limited_until: MonotonicTime::ZERO,
             fragment_intervals: None,
             retransmissions: TokenBucket::default(),
@@ -197,7 +207,7 @@ impl AirtimeBudget {
             .min(BASE_DELAY_MAX)
             .min(hop_delay);
         self.queue_delays.push_sample(hop_delay - *base_delay);
-        self.update_pacing();
+        self.update_pacing(now);
         let period = now.saturating_duration_since(self.sampled_at);
         self.sampled_at = now;
         self.record_reply(now - sample);
@@ -372,6 +382,21 @@ impl AirtimeBudget {
         margin_max * elapsed.as_millis() as u32 / EARLY_WORK_RAMP.as_millis() as u32
     }
 
+    /// Returns whether requests to peers have recently needed pacing.
+    pub(crate) fn is_overloaded(&self, now: MonotonicTime) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Records that a new site version exists. If the channel is already overloaded, requests to peers
+    /// stop before the downloads fill the queue.
+    pub(crate) fn reserve_certificate_airtime(&mut self, now: MonotonicTime) {
+        if self.is_overloaded(now) && self.is_busy(self.get_queue_delay()) {
+            self.pacing_interval = PACING_INTERVAL_MAX;
+            self.peer_request_sent_at =
+                self.peer_request_sent_at.max(now - PACING_INTERVAL_MAX / 4);
+        }
+    }
+
     /// Returns the earliest time of the next request to a peer.
     pub(crate) fn get_peer_request_time(&self) -> MonotonicTime {
         match self.pacing_interval {
@@ -406,9 +431,19 @@ impl AirtimeBudget {
     }
 
     /// The interval shrinks in steps. Otherwise every robot would send its whole backlog at once.
-    fn update_pacing(&mut self) {
+    fn update_pacing(&mut self, now: MonotonicTime) {
         let queue_delay = self.get_queue_delay().min(self.queue_delays.get_latest());
-        let target = PACING_GAIN * queue_delay.saturating_sub(PACING_QUEUE_DELAY);
+        if queue_delay <= PACING_QUEUE_DELAY {
+            self.short_queue_sampled_at = now;
+        } else if self.is_overloaded(now)
+            || queue_delay > 2 * PACING_QUEUE_DELAY
+            || now > self.short_queue_sampled_at + STANDING_QUEUE_DURATION
+        {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
+        let target = PACING_GAIN
+            * queue_delay.saturating_sub(PACING_QUEUE_DELAY)
+            * u32::from(self.is_overloaded(now));
         let percent = if self.is_latest_sample_delayed() {
             BUSY_PACING_DECAY_PERCENT
         } else {

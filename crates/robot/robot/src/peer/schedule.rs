@@ -24,6 +24,9 @@ const EARLY_CONTACT_COUNT_MAX: u32 = 20;
 /// A key proof that is renewed with more time left than this counts as early work.
 const EARLY_REMAINING_MIN: Duration = Duration::from_millis(700);
 
+/// The part of a round trip's queue allowance for which a follower waits for the leader's challenge.
+const FOLLOWER_ALLOWANCE_PERCENT: u32 = 150;
+
 /// The interval of proof requests to a peer that has none yet. A peer that senses this robot sends
 /// its proof unasked once it has one, so only one-sided contacts are polled.
 const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -198,8 +201,10 @@ impl Contact {
             + match (self.is_leader, self.state.needs_key()) {
                 (true, _) => Duration::ZERO,
                 // 30 ms on an idle radio: the 99th percentile of two hops.
-                (false, false) => (timeout * 2 / 3)
-                    .max(context.budget.compute_queue_allowance(Path::Peer) * 3 / 2),
+                (false, false) => (timeout * 2 / 3).max(
+                    context.budget.compute_queue_allowance(Path::Peer) * FOLLOWER_ALLOWANCE_PERCENT
+                        / 100,
+                ),
                 // A duplicate key exchange is expensive, so this allows for one retransmission.
                 (false, true) => timeout * 5 / 3,
             };
