@@ -262,6 +262,13 @@ impl AirtimeBudget {
             .is_some_and(|intervals| intervals.get_median() > SLOW_FRAGMENT_INTERVAL)
     }
 
+    /// Returns whether a download waits for the reply to a probe. On a slow radio a few certificates
+    /// at once make a long queue. The extra round trip moves most of that backlog to the robots, where
+    /// it delays no key proof.
+    pub(crate) fn requires_probe(&self, now: MonotonicTime) -> bool {
+        self.is_congested(now) && self.is_limited_by_bytes() && !self.is_overloaded(now)
+    }
+
     /// Returns whether peer datagrams should share frames, at the cost of more bytes and delay.
     pub(crate) fn prefers_batching(&self, now: MonotonicTime) -> bool {
         self.is_congested(now) && !self.is_limited_by_bytes()

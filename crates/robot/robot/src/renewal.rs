@@ -403,7 +403,8 @@ impl RenewalClient {
             self.is_probing = !is_due;
             if is_due {
                 self.schedule.record_start();
-            } else {
+            }
+            if !is_due || self.channel.budget.requires_probe(now) {
                 transfer.begin_with_probe();
             }
             self.transfers.push(transfer);
