@@ -59,6 +59,9 @@ const SAMPLE_PERIOD_MAX: Duration = Duration::from_millis(250);
 /// Early work resumes this long after the last queue at the latest.
 const SUSPENSION_MAX: Duration = Duration::from_secs(60);
 
+/// Batching removes the queue that caused it, so it continues for this long without one.
+const BATCHING_DURATION_MIN: Duration = Duration::from_secs(30);
+
 /// Requests that stay unanswered for this long show a gap that the usual margins barely cover.
 const GAP_DURATION_MIN: Duration = Duration::from_millis(200);
 /// How long after a gap the robot builds margin for the next one.
@@ -68,6 +71,8 @@ const INITIAL_GAP_MEMORY: Duration = Duration::from_secs(20);
 
 /// Above the 99th percentile of a round trip to a peer on an idle radio.
 const PEER_TIMEOUT_MIN: Duration = Duration::from_millis(45);
+/// Above the 99th percentile of one hop on an idle radio.
+const JITTER_MIN: Duration = Duration::from_millis(20);
 /// Without any reply for this long, the robot assumes that its own link is in a roaming gap.
 const LINK_SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
 /// A longer silence is an outage, whose end need not be noticed at once.
@@ -163,6 +168,7 @@ pub(crate) struct AirtimeBudget {
     has_observed_gap: bool,
     /// The least time between requests to peers.
     pacing_interval: Duration,
+    batching_until: MonotonicTime,
     /// The latest sample below [`PACING_QUEUE_DELAY`].
     short_queue_sampled_at: MonotonicTime,
     /// The robot has had to pace its requests shortly before this time.
@@ -191,6 +197,7 @@ impl AirtimeBudget {
             has_link_returned: false,
             has_observed_gap: false,
             pacing_interval: Duration::ZERO,
+            batching_until: MonotonicTime::ZERO,
             short_queue_sampled_at: MonotonicTime::ZERO,
             overloaded_until: MonotonicTime::ZERO,
             retransmissions_limited_until: MonotonicTime::ZERO,
@@ -228,6 +235,9 @@ impl AirtimeBudget {
             self.idle_certificate_count = 0;
             let suspension = SUSPENSION_FACTOR * period.min(SAMPLE_PERIOD_MAX);
             *start = ((*start).max(now - credit) + suspension).min(now + SUSPENSION_MAX);
+            if now < *start && !self.has_observed_gap {
+                self.batching_until = now + BATCHING_DURATION_MIN;
+            }
         }
     }
 
@@ -271,7 +281,7 @@ impl AirtimeBudget {
 
     /// Returns whether peer datagrams should share frames, at the cost of more bytes and delay.
     pub(crate) fn prefers_batching(&self, now: MonotonicTime) -> bool {
-        self.is_congested(now) && !self.is_limited_by_bytes()
+        (self.is_congested(now) || now < self.batching_until) && !self.is_limited_by_bytes()
     }
 
     /// Records a peer's answer after `attempt_count` transmissions, of which the first `is_lost` or not.
@@ -311,6 +321,11 @@ impl AirtimeBudget {
     /// Returns, once, whether a roaming gap has ended.
     pub(crate) fn take_link_return(&mut self) -> bool {
         core::mem::take(&mut self.has_link_returned)
+    }
+
+    /// Returns the longest pause between the datagrams of one reply. A queue delays them all alike.
+    pub(crate) fn compute_jitter_max(&self) -> Duration {
+        JITTER_MIN + 4 * self.get_base_delay()
     }
 
     /// Returns how much longer than on an idle channel a reply over `path` may take.

@@ -173,6 +173,7 @@ impl Exchange {
     ) -> Option<Outcome> {
         let request = self.record_reply(now, channel, message.get_request_id()?)?;
         let reorder_timeout = channel.links[self.gateway_index].compute_reply_timeout() / 2;
+        let reorder_timeout = reorder_timeout.min(channel.budget.compute_jitter_max());
         match message {
             GatewayMessage::Fragment(fragment) => {
                 self.schedule_request(State::Incomplete, now + reorder_timeout);

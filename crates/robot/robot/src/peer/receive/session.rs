@@ -61,7 +61,10 @@ impl PeerSet {
                     .session
                     .grant_query
                     .handle_answer(sent_at, has_proof);
-                endpoint.record_reply_route(context.now, contact, source);
+                // A gateway does not relay to a revoked robot, which is no fault of that path.
+                if contact.get_zones(&endpoint.cache, context.now).is_ok() {
+                    endpoint.record_reply_route(context.now, contact, source);
+                }
                 endpoint.request_missing_grant(context, contact);
                 contact.state.handle_answer(sent_at);
             }
