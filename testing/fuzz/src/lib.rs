@@ -4,6 +4,7 @@
 mod archive;
 mod console;
 mod cores;
+mod join;
 mod proposal;
 mod registry;
 mod text;
@@ -24,7 +25,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 13] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -34,6 +35,11 @@ pub const TARGETS: [Target; 12] = [
         name: "frames",
         check_input: wire::check_frame,
         create_samples: wire::create_frame_samples,
+    },
+    Target {
+        name: "join",
+        check_input: join::check_input,
+        create_samples: join::create_samples,
     },
     Target {
         name: "proposal",

@@ -83,3 +83,8 @@ fn console_answers_every_request_and_serves_only_the_proxy() {
 fn no_message_stops_a_transfer() {
     check_mutations("transfer", 12);
 }
+
+#[test]
+fn altered_join_token_request_or_directory_is_refused() {
+    check_mutations("join", 5000);
+}
