@@ -52,6 +52,8 @@ const EARLY_WORK_RAMP: Duration = Duration::from_secs(4);
 /// Each second with a queue suspends early work for this many seconds, so that it stays off where
 /// every new certificate fills the channel.
 const SUSPENSION_FACTOR: u32 = 30;
+/// The same where the robot has observed gaps, so that early work is worth some queueing.
+const GAP_SUSPENSION_FACTOR: u32 = 8;
 /// Suspension that has no effect after a long time without a queue, so that jitter stops nothing.
 const SUSPENSION_CREDIT: Duration = Duration::from_secs(4);
 /// The time that one sample stands for, at most.
@@ -176,7 +178,7 @@ pub(crate) struct AirtimeBudget {
     /// A retransmission proved spurious shortly before this time.
     retransmissions_limited_until: MonotonicTime,
     /// The time between the fragments of the latest certificates.
-    fragment_intervals: Option<Samples>,
+    fragment_intervals: Samples,
     retransmissions: TokenBucket,
 }
 
@@ -201,7 +203,7 @@ impl AirtimeBudget {
             short_queue_sampled_at: MonotonicTime::ZERO,
             overloaded_until: MonotonicTime::ZERO,
             retransmissions_limited_until: MonotonicTime::ZERO,
-            fragment_intervals: None,
+            fragment_intervals: Samples::default(),
             retransmissions: TokenBucket::default(),
         }
     }
@@ -233,7 +235,12 @@ impl AirtimeBudget {
         {
             self.expected_queue_delay = self.expected_queue_delay.max(2 * queue_delay);
             self.idle_certificate_count = 0;
-            let suspension = SUSPENSION_FACTOR * period.min(SAMPLE_PERIOD_MAX);
+            let factor = if self.has_observed_gap {
+                GAP_SUSPENSION_FACTOR
+            } else {
+                SUSPENSION_FACTOR
+            };
+            let suspension = factor * period.min(SAMPLE_PERIOD_MAX);
             *start = ((*start).max(now - credit) + suspension).min(now + SUSPENSION_MAX);
             if now < *start && !self.has_observed_gap {
                 self.batching_until = now + BATCHING_DURATION_MIN;
@@ -243,7 +250,11 @@ impl AirtimeBudget {
 
     /// Records that a gateway or a proven peer answered after `silence` without an answer.
     pub(crate) fn record_silence(&mut self, now: MonotonicTime, silence: Duration) {
-        if silence >= GAP_DURATION_MIN {
+        // A full queue drops datagrams too, which is no gap.
+        if silence >= GAP_DURATION_MIN
+            && !self.is_congested(now)
+            && !self.is_latest_sample_delayed()
+        {
             self.gaps_expected_until = Some(now + GAP_MEMORY);
             self.has_observed_gap = true;
         }
@@ -260,16 +271,13 @@ impl AirtimeBudget {
     pub(crate) fn record_download(&mut self, fragment_count: u8, duration: Duration) {
         if fragment_count >= MEASURABLE_FRAGMENT_COUNT_MIN {
             let interval = duration / fragment_count.into();
-            self.fragment_intervals
-                .get_or_insert(Samples([interval; 3]))
-                .push_sample(interval);
+            self.fragment_intervals.push_sample(interval);
         }
     }
 
     /// Returns whether the radio is so slow that saving frames saves little airtime.
     pub(crate) fn is_limited_by_bytes(&self) -> bool {
-        self.fragment_intervals
-            .is_some_and(|intervals| intervals.get_median() > SLOW_FRAGMENT_INTERVAL)
+        self.fragment_intervals.get_median() > SLOW_FRAGMENT_INTERVAL
     }
 
     /// Returns whether a download waits for the reply to a probe. On a slow radio a few certificates
@@ -409,16 +417,6 @@ impl AirtimeBudget {
         now < self.overloaded_until
     }
 
-    /// Records that a new site version exists. If the channel is already overloaded, requests to peers
-    /// stop before the downloads fill the queue.
-    pub(crate) fn reserve_certificate_airtime(&mut self, now: MonotonicTime) {
-        if self.is_overloaded(now) && self.is_busy(self.get_queue_delay()) {
-            self.pacing_interval = PACING_INTERVAL_MAX;
-            self.peer_request_sent_at =
-                self.peer_request_sent_at.max(now - PACING_INTERVAL_MAX / 4);
-        }
-    }
-
     /// Returns the earliest time of the next request to a peer.
     pub(crate) fn get_peer_request_time(&self) -> MonotonicTime {
         match self.pacing_interval {
@@ -430,8 +428,7 @@ impl AirtimeBudget {
     /// Returns when the robot may repeat a request to a peer, and charges it if that is `now`. Behind a
     /// queue most timeouts are spurious, so their rate is limited.
     pub(crate) fn acquire_retransmission(&mut self, now: MonotonicTime) -> MonotonicTime {
-        let is_queued = self.get_queue_delay().min(self.queue_delays.get_latest())
-            > RETRANSMISSION_QUEUE_DELAY
+        let is_queued = self.queue_delays.get_latest() > RETRANSMISSION_QUEUE_DELAY
             || now < self.retransmissions_limited_until;
         if !is_queued
             || self.loss_rate >= LOSS_RATE_MAX
@@ -462,6 +459,7 @@ impl AirtimeBudget {
             || now > self.short_queue_sampled_at + STANDING_QUEUE_DURATION
         {
             self.overloaded_until = now + OVERLOAD_MEMORY;
+            self.has_observed_gap = false;
         }
         let target = PACING_GAIN
             * queue_delay.saturating_sub(PACING_QUEUE_DELAY)

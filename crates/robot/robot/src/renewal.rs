@@ -185,9 +185,7 @@ impl RenewalClient {
         is_relevant: bool,
     ) -> bool {
         let is_admitted = self.schedule.admit_hint(now, hint.site_version);
-        if is_admitted {
-            self.channel.budget.reserve_certificate_airtime(now);
-        }
+
         if is_admitted && is_relevant && self.channel.budget.permits_early_work(now) {
             self.schedule
                 .schedule_hinted_renewal(now, &mut self.channel, hint);

@@ -19,9 +19,7 @@ impl Robot {
         if self.renewal.is_renewing() {
             return;
         }
-        // An overloaded robot needs hints, to make room for the certificates that they announce.
-        let budget = &self.renewal.channel.budget;
-        let is_congested = budget.is_congested(now) && !budget.is_overloaded(now);
+        let is_congested = self.renewal.channel.budget.is_congested(now);
         let options = &mut self.renewal.channel.renewal_options;
         let indexes = self
             .peers

@@ -156,6 +156,8 @@ impl Exchange {
             .max(REPLY_TIMEOUT_MIN / 2 + allowance);
         let doubling_count = if channel.budget.is_link_silent(now) {
             0
+        } else if channel.budget.is_congested(now) {
+            self.timeout_count
         } else {
             self.timeout_count.saturating_sub(FAST_TIMEOUT_COUNT)
         };
