@@ -2,6 +2,7 @@
 
 use alloc::vec::Vec;
 
+use qlease_core::MonotonicTime;
 use qlease_core::radio::{FRAGMENT_COUNT_MAX, FragmentMask, ObjectId, Selection};
 
 use super::{ChainLinks, Object};
@@ -13,6 +14,7 @@ pub(super) struct Assembly {
     /// The payloads by index. A missing one is empty.
     payloads: Vec<Vec<u8>>,
     links: Option<ChainLinks>,
+    pub(super) first_fragment_at: Option<MonotonicTime>,
 }
 
 impl Assembly {
@@ -22,6 +24,7 @@ impl Assembly {
             object_id,
             payloads,
             links: None,
+            first_fragment_at: None,
         }
     }
 

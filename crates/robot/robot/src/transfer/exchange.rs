@@ -42,7 +42,7 @@ struct SentRequest {
     /// The object whose fragments were selected, if the request named one.
     object_id: Option<ObjectId>,
     is_probe: bool,
-    answered_at: Option<MonotonicTime>,
+    is_answered: bool,
 }
 
 /// What has happened since the latest request, which decides the request at the deadline.
@@ -144,7 +144,7 @@ impl Exchange {
                 Selection::Probe | Selection::All => None,
             },
             is_probe,
-            answered_at: None,
+            is_answered: false,
         });
         // On a channel that has been idle, the first timeout more likely means loss than a queue.
         let may_be_queued = self.timeout_count > 0 && !channel.budget.is_link_silent(now)
@@ -181,11 +181,12 @@ impl Exchange {
                 self.schedule_request(State::Incomplete, now + reorder_timeout);
                 let assembly =
                     self.select_assembly(&request, fragment.object_id, fragment.count)?;
+                let first_fragment_at = *assembly.first_fragment_at.get_or_insert(now);
                 assembly.insert_fragment(fragment.index, fragment.payload);
                 if request.object_id.is_none() && assembly.has_all_fragments() {
                     channel.budget.record_download(
                         fragment.count,
-                        now.saturating_duration_since(request.answered_at.unwrap_or(now)),
+                        now.saturating_duration_since(first_fragment_at),
                     );
                 }
                 assembly.take_object().map(Outcome::Complete)
@@ -255,8 +256,7 @@ impl Exchange {
             .requests
             .iter_mut()
             .find(|request| request.id == request_id)?;
-        if request.answered_at.is_none() {
-            request.answered_at = Some(now);
+        if !core::mem::replace(&mut request.is_answered, true) {
             self.latest_round_trip = now
                 .saturating_duration_since(request.sent_at)
                 .min(2 * REPLY_TIMEOUT_MAX);
