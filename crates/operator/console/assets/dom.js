@@ -47,7 +47,7 @@ export const createAlert = (tone, ...children) =>
 
 /** @type {(error: unknown) => HTMLElement} */
 export const createErrorAlert = (error) =>
-  createAlert("error", error instanceof Error ? error.message : String(error));
+  createAlert("error", ...localizeTimes(error instanceof Error ? error.message : String(error)));
 
 /** @type {(text: string) => HTMLElement} */
 export const createNote = (text) => createElement("p", { className: "note" }, text);

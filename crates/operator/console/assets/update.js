@@ -18,7 +18,11 @@ export function updateChildren(parent, children) {
   updateNodes(parent, previousChildren, children);
   if (focusedElement && !focusedElement.isConnected) {
     const controls = /** @type {HTMLElement[]} */ ([...parent.querySelectorAll(FOCUSABLE_SELECTOR)]);
-    controls.find((control) => control.isEqualNode(focusedElement))?.focus({ preventScroll: true });
+    // The target of a link such as "Next page" changes with the data.
+    const successor =
+      controls.find((control) => control.isEqualNode(focusedElement)) ??
+      controls.find((control) => control.matches("a") && control.textContent === focusedElement.textContent);
+    successor?.focus({ preventScroll: true });
   }
 }
 

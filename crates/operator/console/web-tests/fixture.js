@@ -11,7 +11,7 @@ import { startCluster } from "./cluster.js";
 
 export const TIMEOUT_MS = 60_000;
 export const TABLET_SIZE = { width: 768, height: 1024 };
-const DESKTOP_SIZE = { width: 1280, height: 760 };
+const DESKTOP_SIZE = { width: 1280, height: 800 };
 
 export let browser, callApi, cluster, page;
 export const pageErrors = [];

@@ -139,6 +139,14 @@ test("a preview lists every robot", async () => {
   await page.getByRole("row", { name: /north-0119.*zone-/ }).waitFor();
 });
 
+test("removing the last ID never widens the selection to its whole site", async () => {
+  await openRoute("change?site=north&ids=north-0009");
+  await clickButton("Preview");
+  await clickButton("Remove north-0009");
+  await waitForText("The last ID cannot be removed");
+  await waitForText("Revoke 1 robot");
+});
+
 test("the audit log is filtered and downloaded as on the command line", async () => {
   await clickLink("Audit log");
   await page.getByLabel("Robot ID").fill("NORTH-0003");

@@ -3,7 +3,14 @@
 /** @import { PageFactory } from "../app.js" */
 import { getOverview } from "../api.js";
 import { isHealthUnknown } from "../banners.js";
-import { createBadge, createNote, createSection, createStatistics, createTable } from "../dom.js";
+import {
+  createAlert,
+  createBadge,
+  createNote,
+  createSection,
+  createStatistics,
+  createTable,
+} from "../dom.js";
 
 /** @type {PageFactory} */
 export const createReplicaListPage = () => ({
@@ -21,7 +28,6 @@ export const createReplicaListPage = () => ({
         "Clock offset": (replica) => formatMilliseconds(replica.clock_offset_ms),
         "Round trip": (replica) => formatMilliseconds(replica.round_trip_ms),
         "Accused by": (replica) => replica.accused_by.join(", ") || null,
-        Problem: (replica) => replica.problem,
       },
       "",
     );
@@ -51,6 +57,9 @@ export const createReplicaListPage = () => ({
       createSection(
         "State",
         replicaTable,
+        ...health.replicas.map(({ id, problem }) =>
+          problem ? createAlert("error", `Replica ${id}: ${problem}`) : "",
+        ),
         createNote(`Cluster ${health.cluster_id}. Clock offsets are relative to the console's machine.`),
       ),
       createSection("Evidence of misbehaviour", evidenceTable),

@@ -2,7 +2,9 @@
 
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use qlease_client::{PlanOptions, RevocationSummary, RobotOperation, RobotView, Selector};
+use qlease_client::{
+    ClientError, InputError, PlanOptions, RevocationSummary, RobotOperation, RobotView, Selector,
+};
 use qlease_core::Digest;
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{Person, RobotStatus};
@@ -78,7 +80,8 @@ pub(super) async fn create_operation(
                 lift_all_revocations,
             },
         )
-        .await?;
+        .await
+        .map_err(describe_plan_error)?;
     let operation = Operation::from_plan(plan, selector, change);
     state.operations.add_operation(operation.clone())?;
     Ok(Json(operation))
@@ -158,4 +161,18 @@ pub(super) async fn submit_operation(
         _ => StatusCode::OK,
     };
     Ok((status, Json(operation.clone())))
+}
+
+/// Replaces the message that names options of the command line.
+fn describe_plan_error(error: ClientError) -> ApiError {
+    let ClientError::Input(InputError::MixedRevocations(revocations)) = error else {
+        return error.into();
+    };
+    let lines = revocations
+        .iter()
+        .map(|revocation| format!("\n{revocation}"));
+    ApiError::InvalidRequest(format!(
+        "the selection mixes several revocations; lift one by its digest, or choose to lift all{}",
+        lines.collect::<String>()
+    ))
 }
