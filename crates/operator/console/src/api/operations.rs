@@ -98,12 +98,7 @@ pub(super) async fn list_robots(
     state: SharedState,
     Path(id): Path<String>,
 ) -> ApiResult<Vec<RobotView>> {
-    let preview = state
-        .operations
-        .find_operation(&id)?
-        .borrow()
-        .preview
-        .clone();
+    let preview = state.operations.find_preview(&id)?;
     Ok(Json(preview.robots.clone()))
 }
 
@@ -112,12 +107,7 @@ pub(super) async fn list_revocations(
     state: SharedState,
     Path(id): Path<String>,
 ) -> ApiResult<Vec<RevocationSummary>> {
-    let preview = state
-        .operations
-        .find_operation(&id)?
-        .borrow()
-        .preview
-        .clone();
+    let preview = state.operations.find_preview(&id)?;
     let revoked = preview
         .robots
         .iter()

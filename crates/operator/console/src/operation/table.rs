@@ -1,11 +1,11 @@
 //! The operations that the console remembers.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 
-use super::{Operation, OperationState};
+use super::{Operation, OperationState, Preview};
 use crate::error::ApiError;
 
 /// Older operations are forgotten. Their decisions stay in the audit log.
@@ -45,6 +45,10 @@ impl OperationTable {
             .ok_or_else(|| ApiError::NotFound(format!("operation {id:?}")))
     }
 
+    pub(crate) fn find_preview(&self, id: &str) -> Result<Arc<Preview>, ApiError> {
+        Ok(self.find_operation(id)?.borrow().preview.clone())
+    }
+
     pub(crate) fn list_operations(&self, is_match: impl Fn(&Operation) -> bool) -> Vec<Operation> {
         let operations = self.lock_operations();
         let matches = operations
@@ -80,7 +84,6 @@ fn find_evictable_index(operations: &[watch::Sender<Operation>], now: Instant) -
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::operation::Preview;
 
     #[test]
     fn full_table_refuses_an_operation_until_an_idle_one_has_expired() {
