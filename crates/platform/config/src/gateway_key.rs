@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use qlease_core::{PublicKey, SignatureSuite, SigningKey};
+use qlease_core::{PublicKey, SignatureSuite};
 use serde::{Deserialize, Serialize};
 
 use crate::file::FormatVersion;
-use crate::keys::write_signing_key;
+use crate::keys::read_or_generate_key;
 use crate::{ConfigError, FileAccess, read_toml, write_toml};
 
 /// The private key in a gateway's key directory.
@@ -27,23 +27,32 @@ pub struct GatewayPublicFile {
     pub public_key: PublicKey,
 }
 
-/// Generates the key of the gateway `name` of `site` in `directory`. An existing key is never
-/// overwritten.
+/// Generates the key of the gateway `name` of `site` in `directory`. An existing key is kept; one of
+/// another gateway is an error.
 pub fn generate_gateway_key(
     directory: &Path,
     site: &str,
     name: &str,
 ) -> Result<GatewayPublicFile, ConfigError> {
-    let key = SigningKey::generate(SignatureSuite::MlDsa44);
-    write_signing_key(&directory.join(GATEWAY_KEY_FILE_NAME), &key)?;
+    let key_file = directory.join(GATEWAY_KEY_FILE_NAME);
+    let public_file = directory.join(GATEWAY_PUBLIC_FILE_NAME);
+    if key_file.exists() && public_file.exists() {
+        let existing = read_gateway_public_file(&public_file)?;
+        if existing.site != site || existing.name != name {
+            let message = format!(
+                "key belongs to gateway {} of site {} and is not overwritten",
+                existing.name, existing.site
+            );
+            return Err(ConfigError::from_message(&key_file, message));
+        }
+    }
     let file = GatewayPublicFile {
         format_version: FormatVersion,
         site: site.to_owned(),
         name: name.to_owned(),
-        public_key: key.get_public_key().clone(),
+        public_key: read_or_generate_key(&key_file, SignatureSuite::MlDsa44)?,
     };
-    let path = directory.join(GATEWAY_PUBLIC_FILE_NAME);
-    write_toml(&path, &file, FileAccess::Public)?;
+    write_toml(&public_file, &file, FileAccess::Public)?;
     Ok(file)
 }
 

@@ -44,33 +44,45 @@ struct ReplicaPublicFile {
 }
 
 /// Generates a replica's keys in `directory`. `suite` applies to the attestation key; the identity
-/// key is ML-DSA-44. Existing keys are never overwritten.
+/// key is ML-DSA-44. Existing keys are kept, and an erased attestation key stays absent (R11).
 pub fn generate_replica_keys(
     directory: &Path,
     suite: SignatureSuite,
 ) -> Result<ReplicaKeys, ConfigError> {
+    let identity_file = directory.join(IDENTITY_KEY_FILE_NAME);
+    let attestation_file = directory.join(ATTESTATION_KEY_FILE_NAME);
+    let public_file = directory.join(REPLICA_PUBLIC_FILE_NAME);
+    if public_file.exists() {
+        let keys = read_replica_keys(&public_file)?;
+        if *read_signing_key(&identity_file)?.get_public_key() != keys.identity_key {
+            let message = format!("key differs from the one in {REPLICA_PUBLIC_FILE_NAME}");
+            return Err(ConfigError::from_message(&identity_file, message));
+        }
+        return Ok(keys);
+    }
+    // The identity key is written second, so that it proves that the attestation key has existed.
+    let attestation_key = if identity_file.exists() {
+        read_signing_key(&attestation_file)?
+            .get_public_key()
+            .clone()
+    } else {
+        read_or_generate_key(&attestation_file, suite)?
+    };
     let replica = ReplicaKeys {
-        identity_key: generate_key_file(
-            &directory.join(IDENTITY_KEY_FILE_NAME),
-            SignatureSuite::MlDsa44,
-        )?,
-        attestation_key: generate_key_file(&directory.join(ATTESTATION_KEY_FILE_NAME), suite)?,
+        identity_key: read_or_generate_key(&identity_file, SignatureSuite::MlDsa44)?,
+        attestation_key,
     };
     let file = ReplicaPublicFile {
         format_version: FormatVersion,
         replica,
     };
-    write_toml(
-        &directory.join(REPLICA_PUBLIC_FILE_NAME),
-        &file,
-        FileAccess::Public,
-    )?;
+    write_toml(&public_file, &file, FileAccess::Public)?;
     Ok(file.replica)
 }
 
-/// Generates an operator's key in `directory`. An existing key is never overwritten.
+/// Generates an operator's key in `directory`. An existing key is kept.
 pub fn generate_operator_key(directory: &Path) -> Result<PublicKey, ConfigError> {
-    let public_key = generate_key_file(
+    let public_key = read_or_generate_key(
         &directory.join(OPERATOR_KEY_FILE_NAME),
         SignatureSuite::MlDsa44,
     )?;
@@ -134,7 +146,13 @@ pub fn check_private_access(path: &Path) -> Result<(), ConfigError> {
     Ok(())
 }
 
-fn generate_key_file(path: &Path, suite: SignatureSuite) -> Result<PublicKey, ConfigError> {
+pub(crate) fn read_or_generate_key(
+    path: &Path,
+    suite: SignatureSuite,
+) -> Result<PublicKey, ConfigError> {
+    if path.exists() {
+        return Ok(read_signing_key(path)?.get_public_key().clone());
+    }
     let key = SigningKey::generate(suite);
     write_signing_key(path, &key)?;
     Ok(key.get_public_key().clone())

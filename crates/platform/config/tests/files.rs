@@ -17,8 +17,10 @@ fn private_key_is_owner_only_and_never_overwritten() {
     let path = directory.path().join("operator.key");
     let public_key = generate_operator_key(directory.path()).unwrap();
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(generate_operator_key(directory.path()).unwrap(), public_key);
+    let other_key = qlease_core::SigningKey::generate(public_key.get_suite());
     assert!(
-        generate_operator_key(directory.path())
+        qlease_config::write_signing_key(&path, &other_key)
             .unwrap_err()
             .to_string()
             .contains("not overwritten")

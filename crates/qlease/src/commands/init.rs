@@ -1,5 +1,5 @@
 //! `qlease init`: creates a cluster. This is an explicit step, so that a replica never takes an
-//! empty disk for a new cluster (R6).
+//! empty disk for a new cluster (R6). Both commands can be repeated.
 
 use std::path::{Path, PathBuf};
 
@@ -8,13 +8,14 @@ use qlease_config::file::check_absent;
 use qlease_config::gateway_key::read_gateway_public_file;
 use qlease_config::{
     ConfigFile, FileAccess, ReplicaConfig, read_file, read_public_key, read_replica_keys,
-    write_file, write_trust_bundle,
+    read_trust_bundle, write_file, write_trust_bundle,
 };
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ClusterId, Epoch, Timing, TrustBundle, codec};
 use qlease_registry::{GatewayKey, Genesis, Operator, Registry, Role, RulesVersion};
+use qlease_replica::keys::{FileKeyStore, KeyStore};
 
-use crate::terminal::print_message;
+use crate::terminal::{print_message, print_note};
 
 /// Sixteen replicas, several hundred administrators and 10,000 gateway keys fit.
 const GENESIS_SIZE_MAX: usize = 2 << 20;
@@ -25,8 +26,8 @@ pub enum InitCommand {
     Cluster(ClusterArguments),
     /// Create one replica's data directory for a new cluster
     ///
-    /// Never run this after a disk loss. Start the replica with an empty data directory instead, so
-    /// that it recovers from its peers before it votes.
+    /// It does so once for each set of keys. After a disk loss it leaves the data directory empty, so
+    /// that the replica recovers from its peers before it votes.
     Replica {
         /// The replica's configuration file
         #[arg(long, value_name = "FILE")]
@@ -70,19 +71,34 @@ pub fn run_command(command: InitCommand) -> anyhow::Result<()> {
 }
 
 fn create_cluster_files(arguments: &ClusterArguments) -> anyhow::Result<()> {
-    let genesis = assemble_genesis(arguments)?;
+    let mut genesis = assemble_genesis(arguments)?;
     Registry::create(&genesis)?;
     let bundle_file = arguments.output_directory.join("trust-bundle.toml");
     let genesis_file = arguments.output_directory.join("genesis.bin");
-    check_absent(&bundle_file)?;
-    check_absent(&genesis_file)?;
-    write_file(&genesis_file, &codec::encode(&genesis), FileAccess::Public)?;
-    write_trust_bundle(&bundle_file, &genesis.trust_bundle)?;
-    print_message(format_args!(
-        "Wrote {} and {}",
-        bundle_file.display(),
-        genesis_file.display()
-    ));
+    if genesis_file.exists() {
+        let existing = read_genesis(&genesis_file)?;
+        genesis.trust_bundle.cluster = existing.trust_bundle.cluster;
+        genesis.rules_version = existing.rules_version;
+        ensure!(
+            genesis == existing,
+            "{} was created with other arguments and is not overwritten",
+            genesis_file.display()
+        );
+    } else {
+        check_absent(&bundle_file)?;
+        write_file(&genesis_file, &codec::encode(&genesis), FileAccess::Public)?;
+        print_message(format_args!("Wrote {}", genesis_file.display()));
+    }
+    if bundle_file.exists() {
+        ensure!(
+            read_trust_bundle(&bundle_file)?.cluster == genesis.trust_bundle.cluster,
+            "{} belongs to another cluster and is not overwritten",
+            bundle_file.display()
+        );
+    } else {
+        write_trust_bundle(&bundle_file, &genesis.trust_bundle)?;
+        print_message(format_args!("Wrote {}", bundle_file.display()));
+    }
     print_message(format_args!(
         "Cluster {}, genesis hash {}",
         genesis.trust_bundle.cluster,
@@ -141,24 +157,48 @@ fn read_gateway_keys(paths: &[PathBuf]) -> anyhow::Result<Vec<GatewayKey>> {
     keys.collect()
 }
 
+fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
+    codec::decode(&read_file(path, GENESIS_SIZE_MAX as u64)?, GENESIS_SIZE_MAX)
+        .with_context(|| format!("{} is not a genesis file", path.display()))
+}
+
 fn initialize_replica(config_file: &Path, genesis_file: &Path) -> anyhow::Result<()> {
     let config = ReplicaConfig::load(config_file)?;
-    let genesis: Genesis = codec::decode(
-        &read_file(genesis_file, GENESIS_SIZE_MAX as u64)?,
-        GENESIS_SIZE_MAX,
-    )
-    .with_context(|| format!("{} is not a genesis file", genesis_file.display()))?;
+    let genesis = read_genesis(genesis_file)?;
     ensure!(
         genesis.trust_bundle == config.read_trust_bundle()?,
         "{} and {} hold different trust bundles",
         genesis_file.display(),
         config.trust_bundle_file.display()
     );
-    qlease_replica::create_data_directory(&config.data_directory, &genesis)?;
+    qlease_replica::check_startup(&config)?;
+    let marker_file = config.attestation_key_file.with_extension("initialized");
+    if marker_file.try_exists()? || has_changed_keys(&config)? {
+        print_note(format_args!(
+            "Replica {} was initialized before, so {} is unchanged. If it is empty, the replica recovers from its peers when it starts.",
+            config.id,
+            config.data_directory.display()
+        ));
+        return Ok(());
+    }
+    // R6: the marker precedes the data. A crash between the two leaves an empty disk, which is safe.
+    let marker = "# Prevents `qlease init replica` from resetting this replica's votes.\nformat_version = 1\n";
+    write_file(&marker_file, marker.as_bytes(), FileAccess::Public)?;
+    qlease_replica::create_data_directory(&config.data_directory, &genesis)
+        .context("initialization failed; the replica recovers from its peers when it starts")?;
     print_message(format_args!(
         "Created {} with genesis hash {}",
         config.data_directory.display(),
         genesis.compute_hash()
     ));
     Ok(())
+}
+
+/// Detects a replica that has run without a marker, which version 0.1 did not write. A replica
+/// generates its next attestation key as soon as it is active (R11).
+fn has_changed_keys(config: &ReplicaConfig) -> anyhow::Result<bool> {
+    let key_store = FileKeyStore::open(&config.attestation_key_file)?;
+    Ok(key_store.list_keys().len() != 1
+        || key_store.get_bundle().is_some()
+        || !config.attestation_key_file.exists())
 }

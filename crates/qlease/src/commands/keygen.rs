@@ -1,11 +1,14 @@
-//! `qlease keygen`: generates private keys on the host that will use them.
+//! `qlease keygen`: generates private keys on the host that will use them. It keeps existing keys.
 
 use std::path::PathBuf;
 
-use qlease_config::gateway_key::{GATEWAY_PUBLIC_FILE_NAME, generate_gateway_key};
+use anyhow::ensure;
+use qlease_config::gateway_key::{
+    GATEWAY_KEY_FILE_NAME, GATEWAY_PUBLIC_FILE_NAME, generate_gateway_key,
+};
 use qlease_config::keys::{
-    OPERATOR_PUBLIC_FILE_NAME, REPLICA_PUBLIC_FILE_NAME, generate_operator_key,
-    generate_replica_keys,
+    IDENTITY_KEY_FILE_NAME, OPERATOR_KEY_FILE_NAME, OPERATOR_PUBLIC_FILE_NAME,
+    REPLICA_PUBLIC_FILE_NAME, generate_operator_key, generate_replica_keys,
 };
 use qlease_core::SignatureSuite;
 use qlease_registry::validate_name;
@@ -43,15 +46,42 @@ pub enum KeygenCommand {
     },
 }
 
+impl KeygenCommand {
+    fn get_private_key_file(&self) -> PathBuf {
+        match self {
+            Self::Replica {
+                output_directory, ..
+            } => output_directory.join(IDENTITY_KEY_FILE_NAME),
+            Self::Gateway {
+                output_directory, ..
+            } => output_directory.join(GATEWAY_KEY_FILE_NAME),
+            Self::Operator { output_directory } => output_directory.join(OPERATOR_KEY_FILE_NAME),
+        }
+    }
+}
+
 pub fn run_command(command: KeygenCommand) -> anyhow::Result<()> {
+    let action = if command.get_private_key_file().exists() {
+        "Kept the existing key of"
+    } else {
+        "Wrote"
+    };
     let (public_key, public_key_file) = match command {
         KeygenCommand::Replica {
             output_directory,
             suite,
-        } => (
-            generate_replica_keys(&output_directory, suite)?.identity_key,
-            output_directory.join(REPLICA_PUBLIC_FILE_NAME),
-        ),
+        } => {
+            let keys = generate_replica_keys(&output_directory, suite)?;
+            let existing_suite = keys.attestation_key.get_suite();
+            ensure!(
+                existing_suite == suite,
+                "--suite is {suite}, but the existing key has suite {existing_suite} and is not overwritten"
+            );
+            (
+                keys.identity_key,
+                output_directory.join(REPLICA_PUBLIC_FILE_NAME),
+            )
+        }
         KeygenCommand::Gateway {
             site,
             name,
@@ -70,7 +100,7 @@ pub fn run_command(command: KeygenCommand) -> anyhow::Result<()> {
         ),
     };
     print_message(format_args!(
-        "Wrote {} with fingerprint {}",
+        "{action} {} with fingerprint {}",
         public_key_file.display(),
         public_key.compute_fingerprint()
     ));
