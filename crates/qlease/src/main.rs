@@ -8,6 +8,7 @@
 compile_error!("--cfg qlease_insecure_signatures is only for simulation and fuzzing");
 
 mod commands;
+mod deployment;
 mod exit_code;
 mod terminal;
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use qlease_core::{Digest, RobotId, SiteId, ZoneId, ZoneSet};
-use qlease_registry::{Labels, RobotRecord, RobotStatus, SiteSummary};
+use qlease_registry::{Command, Labels, RobotRecord, RobotStatus, SiteDefinition, SiteSummary};
 use serde::Serialize;
 
 use crate::{Client, ClientError, InputError};
@@ -52,6 +52,19 @@ impl SiteDirectory {
             .get(&SiteId::from_name(name))
             .filter(|site| site.name == name);
         site.ok_or_else(|| InputError::UnknownSite(name.into()))
+    }
+
+    /// Plans the command that creates the site of `definition` or its missing zones, if any.
+    pub fn plan_site(&self, definition: &SiteDefinition) -> Option<Command> {
+        let Ok(existing) = self.find_site(&definition.name) else {
+            return Some(Command::CreateSite(definition.clone()));
+        };
+        let mut zone_names = definition.zone_names.clone();
+        zone_names.retain(|name| !existing.zone_names.contains(name));
+        (!zone_names.is_empty()).then_some(Command::AddZones {
+            site_id: existing.id,
+            zone_names,
+        })
     }
 
     /// Finds the zone called `name` in a site.

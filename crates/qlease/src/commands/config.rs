@@ -1,4 +1,4 @@
-//! `qlease config`: checks a configuration file and the files that it names, without a connection.
+//! `qlease config`: generates and checks configuration files, without a connection.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -13,12 +13,21 @@ use qlease_core::TrustBundle;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::terminal::{OutputFormat, print_notes};
+use crate::deployment::Deployment;
+use crate::terminal::{OutputFormat, print_message, print_notes};
 
 #[derive(clap::Subcommand)]
 pub enum ConfigCommand {
     /// Check a configuration file, its keys and its trust bundle
     Validate(ConfigArguments),
+    /// Write every host's configuration and the Ansible inventory from a deployment file
+    Generate {
+        /// The description of the replicas, sites, zones and gateways
+        deployment_file: PathBuf,
+        /// Directory for the files; keep it, because the playbook adds the trust bundle
+        #[arg(long = "out-dir", value_name = "DIR")]
+        output_directory: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -52,7 +61,27 @@ pub enum ValidConfig {
     Agent(AgentConfig),
 }
 
-pub fn run_command(ConfigCommand::Validate(arguments): &ConfigCommand) -> anyhow::Result<()> {
+pub fn run_command(command: &ConfigCommand) -> anyhow::Result<()> {
+    match command {
+        ConfigCommand::Validate(arguments) => print_validation(arguments),
+        ConfigCommand::Generate {
+            deployment_file,
+            output_directory,
+        } => {
+            let deployment_file = std::path::absolute(deployment_file)?;
+            let deployment = Deployment::load(&deployment_file)?;
+            print_notes("warning", &deployment.list_warnings());
+            deployment.write_files(&deployment_file, output_directory)?;
+            print_message(format_args!(
+                "Wrote the configuration to {}",
+                output_directory.display()
+            ));
+            Ok(())
+        }
+    }
+}
+
+fn print_validation(arguments: &ConfigArguments) -> anyhow::Result<()> {
     let (_, warnings) = arguments.validate_config()?;
     print_notes("warning", &warnings);
     let kind = arguments.detect_kind()?;

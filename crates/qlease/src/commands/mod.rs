@@ -23,7 +23,7 @@ pub enum Command {
     Client(client::ClientCommand),
     /// Check the files, host and connections of an operator, replica, gateway or agent
     Doctor(doctor::DoctorArguments),
-    /// Check configuration files
+    /// Generate and check configuration files
     #[command(subcommand)]
     Config(config::ConfigCommand),
     /// Print a shell completion script

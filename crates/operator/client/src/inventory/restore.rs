@@ -38,25 +38,13 @@ pub struct RestorePlan {
 /// Plans the commands that create the sites and zones of `backup` that `sites` lacks, and that
 /// retire its retired robot keys (R5).
 pub fn plan_restore_commands(backup: &Registry, sites: &SiteDirectory) -> Vec<Command> {
-    let plan_site = |site: &Site| {
-        let definition = site.get_definition();
-        let Ok(existing) = sites.find_site(&definition.name) else {
-            return Some(Command::CreateSite(definition.clone()));
-        };
-        let mut zone_names = definition.zone_names.clone();
-        zone_names.retain(|name| !existing.zone_names.contains(name));
-        (!zone_names.is_empty()).then_some(Command::AddZones {
-            site_id: existing.id,
-            zone_names,
-        })
-    };
     let retired_keys = Vec::from_iter(backup.list_retired_robot_keys());
     let retirements = retired_keys
         .chunks(DECISION_ENTRY_COUNT_MAX)
         .map(|chunk| Command::RetireRobotKeys(chunk.into()));
     backup
         .iter_sites()
-        .filter_map(plan_site)
+        .filter_map(|site| sites.plan_site(site.get_definition()))
         .chain(retirements)
         .collect()
 }

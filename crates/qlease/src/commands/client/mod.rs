@@ -5,6 +5,7 @@ mod audit;
 mod backup;
 mod cluster;
 mod decision;
+mod deployment;
 mod gateway_key;
 mod lease;
 mod limit;

@@ -5,6 +5,7 @@ use qlease_config::HostAddress;
 use qlease_registry::{Command, RulesVersion, SiteDefinition};
 use serde_json::json;
 
+use super::deployment::{ApplyArguments, apply_deployment};
 use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
 use crate::terminal::{format_table, print_note};
@@ -29,6 +30,8 @@ pub enum SiteCommand {
         #[command(flatten)]
         decision: DecisionArguments,
     },
+    /// Add the sites, zones and gateway keys of a deployment file that the cluster lacks
+    Apply(ApplyArguments),
     /// List the gateway addresses that robots follow
     Gateways,
     /// Publish the addresses at which robots reach a site's gateways
@@ -86,6 +89,7 @@ pub async fn run_site_command(
                 format_table(["SITE", "ZONES", "ACTIVE", "REVOKED", "VERSION"], rows)
             })
         }
+        SiteCommand::Apply(arguments) => apply_deployment(&arguments, session).await,
         SiteCommand::Gateways => print_gateways(session).await,
         SiteCommand::SetGateways {
             name,

@@ -1,0 +1,132 @@
+//! The deployment file: the replicas, sites, zones and gateways of one cluster.
+
+mod checks;
+mod output;
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use qlease_config::file::FormatVersion;
+use qlease_config::{ConfigFile, HostAddress};
+use qlease_registry::SiteDefinition;
+use qlease_registry::limits::NAME_SIZE_MAX;
+use serde::{Deserialize, Serialize};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deployment {
+    #[serde(rename = "format_version")]
+    _format_version: FormatVersion,
+    package_file: PathBuf,
+    operator_key_file: PathBuf,
+    /// The public key files of the first administrators, by name.
+    administrators: BTreeMap<String, PathBuf>,
+    #[serde(default = "get_default::<1>")]
+    approval_threshold: u16,
+    #[serde(default = "get_default_listen_ip")]
+    listen_ip: IpAddr,
+    #[serde(default)]
+    time_servers: Vec<Host>,
+    replicas: Vec<Replica>,
+    #[serde(default)]
+    pub sites: Vec<Site>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Replica {
+    host: Host,
+    #[serde(default = "get_default::<7400>")]
+    port: u16,
+    /// Replicas with the same value can fail together.
+    failure_domain: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    pub name: String,
+    zones: Vec<String>,
+    pub gateways: Vec<Gateway>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Gateway {
+    pub host: Host,
+    #[serde(default = "get_default::<7500>")]
+    port: u16,
+    /// Names the key directory, so that raising it rotates the key.
+    #[serde(default = "get_default::<1>")]
+    key_generation: u16,
+}
+
+/// A lowercase host name or an IP address. It is also a valid file name and gateway name.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Host(pub String);
+
+impl TryFrom<String> for Host {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let is_name = text
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+        let is_valid = (is_name || text.parse::<IpAddr>().is_ok())
+            && text.starts_with(|character: char| character.is_ascii_alphanumeric())
+            && text.len() <= NAME_SIZE_MAX
+            && !text.eq_ignore_ascii_case("localhost");
+        if !is_valid {
+            return Err(format!(
+                "host is {text:?}, expected the name or IP address of a remote host, without a port and of at most {NAME_SIZE_MAX} bytes"
+            ));
+        }
+        Ok(Self(text.to_ascii_lowercase()))
+    }
+}
+
+impl Host {
+    fn get_address(&self, port: u16) -> HostAddress {
+        match self.0.parse() {
+            Ok(ip_address) => SocketAddr::new(ip_address, port).into(),
+            Err(_) => format!("{}:{port}", self.0)
+                .parse()
+                .expect("host and port are validated"),
+        }
+    }
+}
+
+impl Site {
+    pub fn get_definition(&self) -> SiteDefinition {
+        SiteDefinition {
+            name: self.name.clone(),
+            zone_names: self.zones.clone(),
+        }
+    }
+}
+
+impl ConfigFile for Deployment {
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        let mut paths = vec![&mut self.package_file, &mut self.operator_key_file];
+        paths.extend(self.administrators.values_mut());
+        paths
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        self.check_values().map_err(|error| format!("{error:#}"))
+    }
+}
+
+fn get_monitoring_port(port: u16) -> u16 {
+    port + 1
+}
+
+fn get_default<const VALUE: u16>() -> u16 {
+    VALUE
+}
+
+fn get_default_listen_ip() -> IpAddr {
+    Ipv4Addr::UNSPECIFIED.into()
+}
