@@ -1,0 +1,101 @@
+---
+# Installs, extends and upgrades a cluster. docs/deployment.md describes its use.
+- name: Inspect the hosts
+  hosts: replicas:gateways
+  become: true
+  gather_subset: ["!all", "!min", local]
+  tasks:
+    - name: Read the state of the hosts and the control machine
+      ansible.builtin.import_tasks: tasks/inspect.yml
+
+- name: Set up and start the replicas that are not running
+  hosts: replicas
+  become: true
+  gather_facts: false
+  vars:
+    qlease_service: replica
+  tasks:
+    - name: Generate the keys
+      ansible.builtin.include_tasks: tasks/keys.yml
+      when: qlease_service not in qlease_running_services
+
+    - name: Create the cluster
+      ansible.builtin.include_tasks: tasks/create_cluster.yml
+      when: qlease_is_new_cluster
+
+    - name: Start the replica
+      ansible.builtin.include_tasks: tasks/update_service.yml
+      when: qlease_service not in qlease_running_services
+
+# With `serial: 1`, the first failure ends the run.
+- name: Upgrade the running replicas one at a time
+  hosts: replicas
+  serial: 1
+  become: true
+  gather_facts: false
+  vars:
+    qlease_service: replica
+  tasks: &upgrade_tasks
+    - name: Upgrade the service if the others can replace it
+      ansible.builtin.include_tasks: "tasks/{{ qlease_task_file }}"
+      loop: ["check_{{ qlease_service }}_margin.yml", update_service.yml]
+      loop_control:
+        loop_var: qlease_task_file
+      when: qlease_service in qlease_running_services and qlease_is_outdated
+
+- name: Set up the sites and start the gateways that are not running
+  hosts: gateways
+  become: true
+  gather_facts: false
+  vars:
+    qlease_service: gateway
+    qlease_keygen_options: ["--site={{ qlease_gateway.site }}", "--name={{ inventory_hostname }}"]
+  tasks:
+    - name: Generate the key
+      ansible.builtin.import_tasks: tasks/keys.yml
+
+    - name: Add the missing sites, zones and gateway keys
+      ansible.builtin.command:
+        argv: >-
+          {{ ['qlease', 'site', 'apply', qlease_deployment_file, '--hosts-dir', qlease_directory + '/hosts',
+              '--reason=deployment', '--yes'] + qlease_operator_options }}
+      register: qlease_application
+      changed_when: qlease_application.rc == 0 and (qlease_application.stdout | from_json).additions != []
+      delegate_to: localhost
+      become: false
+      run_once: true
+
+    - name: Start the gateway
+      ansible.builtin.include_tasks: tasks/update_service.yml
+      when: qlease_service not in qlease_running_services
+
+- name: Upgrade the running gateways one at a time
+  hosts: gateways
+  serial: 1
+  become: true
+  gather_facts: false
+  vars:
+    qlease_service: gateway
+  tasks: *upgrade_tasks
+
+- name: Publish the gateway addresses
+  hosts: gateways
+  gather_facts: false
+  tasks:
+    # Otherwise robots could be sent from a working gateway to one that has failed to start.
+    - name: Publish only if every gateway has been set up
+      when: ansible_play_hosts | length == groups.gateways | length
+      delegate_to: localhost
+      run_once: true
+      block:
+        - name: Read the published addresses
+          ansible.builtin.command:
+            argv: "{{ ['qlease', 'site', 'gateways'] + qlease_operator_options }}"
+          register: qlease_old_addresses
+          changed_when: false
+
+        - name: Publish the addresses that differ
+          ansible.builtin.command:
+            argv: "{{ ['qlease', 'site', 'set-gateways', '--reason=deployment'] + qlease_operator_options }}"
+          register: qlease_new_addresses
+          changed_when: qlease_new_addresses.stdout != qlease_old_addresses.stdout

@@ -1,0 +1,17 @@
+---
+# `qlease config generate` writes the other variables to the inventory.
+qlease_directory: "{{ hostvars[qlease_replica_hosts[0]].inventory_dir }}"
+qlease_operator_options: ["--config={{ qlease_directory }}/operator.toml", --output=json]
+# Health checks are repeated this often, one second apart.
+qlease_retry_count: 120
+
+# These depend on qlease_service, which each play sets to replica or gateway.
+qlease_server: "{{ lookup('vars', 'qlease_' + qlease_service) }}"
+qlease_user: "{{ 'qlease' if qlease_service == 'replica' else 'qlease-gateway' }}"
+qlease_config_file: "{{ qlease_directory }}/hosts/{{ inventory_hostname }}/{{ qlease_service }}.toml"
+# Covers everything that needs a restart. A host records it once the restarted service is ready, so
+# that an interrupted run is resumed.
+qlease_revision: "{{ ([qlease_package.stat.checksum, lookup('file', qlease_config_file)] + qlease_time_servers) | join(' ') | hash('sha256') }}"
+qlease_recorded: "{{ ansible_local | default({}) }}"
+qlease_is_outdated: "{{ qlease_recorded['qlease_' + qlease_service].revision | default('') != qlease_revision }}"
+qlease_needs_package: "{{ qlease_installed_checksum | default(qlease_recorded.qlease_package.checksum | default('')) != qlease_package.stat.checksum }}"

@@ -1,0 +1,17 @@
+---
+# Needs the generated inventory, and one of yours with the group `robots`.
+- name: Give the robots the cluster's time sources
+  hosts: robots
+  become: true
+  gather_facts: false
+  vars:
+    # Limits how fast a false time source can slow the clock on which a lease expires.
+    qlease_chrony_directives: [maxslewrate 500, maxdrift 500, makestep 0.05 -1]
+  tasks:
+    - name: Require time servers
+      ansible.builtin.assert:
+        that: qlease_time_servers != []
+        fail_msg: time_servers is empty in the deployment file, expected at least one host
+
+    - name: Configure chrony
+      ansible.builtin.import_tasks: tasks/chrony.yml

@@ -1,0 +1,31 @@
+---
+- name: Install chrony
+  ansible.builtin.shell: # noqa: command-instead-of-module
+    # The apt module would need a reachable mirror even if chrony is installed.
+    cmd: apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes chrony
+    creates: /usr/sbin/chronyd
+
+# Replaces the whole file: other sources and leapsectz would apply a smeared leap second again.
+- name: Use only the cluster's time sources
+  ansible.builtin.copy:
+    dest: /etc/chrony/chrony.conf
+    mode: "644"
+    backup: true
+    content: |
+      # Written by the qlease playbook.
+      {% for server in qlease_time_servers %}
+      server {{ server }} iburst
+      {% endfor %}
+      driftfile /var/lib/chrony/chrony.drift
+      rtcsync
+      {% for directive in qlease_chrony_directives | default(['makestep 1 3']) %}
+      {{ directive }}
+      {% endfor %}
+  register: qlease_chrony_config
+
+# A server runs these tasks only while its time sources are not recorded as applied.
+- name: Apply the configuration of chrony
+  ansible.builtin.systemd:
+    name: chrony
+    enabled: true
+    state: "{{ 'restarted' if qlease_chrony_config is changed or qlease_service is defined else 'started' }}"

@@ -1,0 +1,49 @@
+---
+- name: Find the running services
+  ansible.builtin.command: systemctl is-active qlease-replica qlease-gateway # noqa: command-instead-of-module
+  register: qlease_unit_states
+  changed_when: false
+  failed_when: qlease_unit_states.stdout_lines | length != 2
+  check_mode: false
+
+- name: Inspect the control machine
+  delegate_to: localhost
+  become: false
+  run_once: true
+  block:
+    - name: Compute the checksum of package_file
+      ansible.builtin.stat:
+        path: "{{ qlease_package_file }}"
+        checksum_algorithm: sha256
+        follow: true
+      register: qlease_package
+
+    - name: Require package_file
+      ansible.builtin.assert:
+        that: qlease_package.stat.checksum is defined
+        fail_msg: package_file {{ qlease_package_file }} is not a readable file
+        quiet: true
+
+- name: Record the state at the start of the run
+  ansible.builtin.set_fact:
+    qlease_running_services: "{{ ['replica', 'gateway'] | zip(qlease_unit_states.stdout_lines) | selectattr(1, 'eq', 'active') | map('first') | list }}"
+    qlease_has_bundle: "{{ (qlease_directory + '/trust-bundle.toml') is exists }}"
+    # genesis.bin exists only until every replica has been initialized.
+    qlease_is_new_cluster: "{{ (qlease_directory + '/trust-bundle.toml') is not exists or (qlease_directory + '/genesis.bin') is exists }}"
+
+- name: Refuse to create a second cluster (R6)
+  when: not qlease_has_bundle
+  any_errors_fatal: true
+  block:
+    - name: Look for a trust bundle on the host
+      ansible.builtin.stat:
+        path: /etc/qlease/trust-bundle.toml
+      register: qlease_host_bundle
+
+    - name: Require a host that belongs to no cluster
+      ansible.builtin.assert:
+        that: not qlease_host_bundle.stat.exists and qlease_running_services == []
+        fail_msg: >-
+          {{ inventory_hostname }} already belongs to a cluster. Copy an operator's trust-bundle.toml
+          to {{ qlease_directory }} and run the playbook again.
+        quiet: true

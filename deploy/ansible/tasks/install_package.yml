@@ -1,0 +1,27 @@
+---
+- name: Create the directories
+  ansible.builtin.file:
+    path: "{{ item }}"
+    state: directory
+    mode: "755"
+  loop: [/etc/ansible/facts.d, /var/cache/qlease]
+  when: qlease_recorded.qlease_package is not defined
+
+- name: Copy the package
+  ansible.builtin.copy:
+    src: "{{ qlease_package_file }}"
+    dest: /var/cache/qlease/qlease.deb
+    mode: "644"
+
+# The apt module would skip a different build with the same version. The package restarts no service.
+- name: Install the package and record its checksum
+  ansible.builtin.shell: |
+    set -e
+    dpkg --install /var/cache/qlease/qlease.deb
+    /lib/systemd/systemd-sysctl 30-qlease.conf
+    echo '{"checksum": "{{ qlease_package.stat.checksum }}"}' >/etc/ansible/facts.d/qlease_package.fact
+  changed_when: true
+
+- name: Record the installation for later plays
+  ansible.builtin.set_fact:
+    qlease_installed_checksum: "{{ qlease_package.stat.checksum }}"

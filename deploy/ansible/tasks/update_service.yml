@@ -1,0 +1,33 @@
+---
+- name: Install the package
+  ansible.builtin.include_tasks: install_package.yml
+  when: qlease_needs_package
+
+# A restart of chrony can step the clock, so it needs the same fault margin as that of the service.
+- name: Configure chrony
+  ansible.builtin.include_tasks: chrony.yml
+  when: qlease_time_servers not in [[], qlease_recorded['qlease_' + qlease_service].time_servers | default([])]
+
+- name: Install the configuration
+  ansible.builtin.import_tasks: configure_service.yml
+
+- name: Restart the service
+  ansible.builtin.systemd:
+    name: qlease-{{ qlease_service }}
+    enabled: true
+    state: restarted
+
+- name: Wait until the service is ready
+  ansible.builtin.uri:
+    url: http://{{ qlease_server.monitoring_address }}/readyz
+    use_proxy: false
+  register: qlease_readiness
+  until: qlease_readiness.status == 200
+  retries: "{{ qlease_retry_count }}"
+  delay: 1
+
+- name: Record the revision
+  ansible.builtin.copy:
+    content: "{{ {'revision': qlease_revision, 'time_servers': qlease_time_servers} | to_json }}"
+    dest: /etc/ansible/facts.d/qlease_{{ qlease_service }}.fact
+    mode: "644"
