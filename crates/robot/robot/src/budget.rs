@@ -292,9 +292,17 @@ impl AirtimeBudget {
         (self.is_congested(now) || now < self.batching_until) && !self.is_limited_by_bytes()
     }
 
-    /// Records a peer's answer after `attempt_count` transmissions, of which the first `is_lost` or not.
-    pub(crate) fn record_answer(&mut self, now: MonotonicTime, attempt_count: u8, is_lost: bool) {
-        if attempt_count > 1 && !is_lost && self.queue_delays.get_latest() > QUEUE_ALLOWANCE_MAX {
+    /// Records a peer's answer after `attempt_count` transmissions, to the one `silence` after the first.
+    pub(crate) fn record_answer(
+        &mut self,
+        now: MonotonicTime,
+        attempt_count: u8,
+        silence: Duration,
+    ) {
+        // Timestamps have a resolution of 1 ms. A long silence is a gap or a booting peer, and no loss.
+        let is_spurious = attempt_count > 1 && silence <= Duration::from_millis(1);
+        let is_lost = attempt_count > 1 && !is_spurious && silence < 2 * GAP_DURATION_MIN;
+        if is_spurious && self.queue_delays.get_latest() > QUEUE_ALLOWANCE_MAX {
             self.retransmissions_limited_until = now + SPURIOUS_RETRANSMISSION_MEMORY;
         }
 
@@ -338,7 +346,7 @@ impl AirtimeBudget {
 
     /// Returns how much longer than on an idle channel a reply over `path` may take.
     pub(crate) fn compute_queue_allowance(&self, path: Path) -> Duration {
-        let expected = self.expected_queue_delay * u32::from(self.loss_rate < LOSS_RATE_MAX);
+        let expected = self.expected_queue_delay * u32::from(!self.is_lossy());
         let latest =
             2 * self.queue_delays.get_latest() * u32::from(self.is_latest_sample_delayed());
         let present = self.get_queue_delay();
@@ -431,7 +439,7 @@ impl AirtimeBudget {
         let is_queued = self.queue_delays.get_latest() > RETRANSMISSION_QUEUE_DELAY
             || now < self.retransmissions_limited_until;
         if !is_queued
-            || self.loss_rate >= LOSS_RATE_MAX
+            || self.is_lossy()
             || self.retransmissions.try_charge_cost(
                 now,
                 RETRANSMISSION_INTERVAL,
@@ -471,6 +479,11 @@ impl AirtimeBudget {
         };
         let decayed = (self.pacing_interval * percent / 100).saturating_sub(BUSY_QUEUE_DELAY);
         self.pacing_interval = target.max(decayed).min(PACING_INTERVAL_MAX);
+    }
+
+    /// Returns whether silence more likely means loss than a queue.
+    pub(crate) fn is_lossy(&self) -> bool {
+        self.loss_rate >= LOSS_RATE_MAX
     }
 
     fn has_headroom(&self) -> bool {

@@ -68,6 +68,8 @@ pub(super) struct PeerSession {
     pub(super) peer_nonces: PeerNonces,
     /// When the latest challenge was sent.
     pub(super) last_sent_at: MonotonicTime,
+    /// The latest direct round trip, or zero.
+    pub(super) round_trip: Duration,
     /// The class of the latest request, which the rest of its exchange shares.
     pub(super) request_class: TrafficClass,
     /// The low byte of the own grant version in the latest challenge.
@@ -237,6 +239,7 @@ impl ContactTable {
                 nonces: IssuedNonces::default(),
                 peer_nonces: PeerNonces::default(),
                 last_sent_at: MonotonicTime::ZERO,
+                round_trip: Duration::ZERO,
                 request_class: TrafficClass::NewContact,
                 sent_version_byte: 0,
                 announced_version_byte: None,

@@ -18,8 +18,8 @@ use alloc::collections::VecDeque;
 
 use ml_kem::ml_kem_512::{DecapsulationKey, EncapsulationKey};
 use ml_kem::{Decapsulate, Encapsulate};
-use qlease_core::Digest;
 use qlease_core::grant::compute_robot_key_hash;
+use qlease_core::{Digest, MonotonicTime};
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
@@ -146,6 +146,7 @@ struct Responder {
     source: Route,
     exchange_id: u64,
     state: ResponderState,
+    replied_at: MonotonicTime,
 }
 
 enum ResponderState {
@@ -175,9 +176,25 @@ impl Responders {
         }
     }
 
+    /// Returns whether the same step of the same exchange was answered after `time`.
+    pub(super) fn has_replied_since(
+        &self,
+        source: &Route,
+        request: &ExchangeMessage,
+        time: MonotonicTime,
+    ) -> bool {
+        let is_first_step = matches!(request.payload, ExchangePayload::PublicKey(_));
+        self.iter_exchanges(source).any(|responder| {
+            responder.exchange_id == request.exchange_id
+                && responder.replied_at > time
+                && (is_first_step || matches!(responder.state, ResponderState::Derived { .. }))
+        })
+    }
+
     /// Returns the reply to `request`.
     pub(super) fn handle_request(
         &mut self,
+        now: MonotonicTime,
         keys: &KemKeys,
         rng: &mut ChaCha20Rng,
         source: &Route,
@@ -188,10 +205,13 @@ impl Responders {
             timestamp,
             payload,
         } = request;
-        let existing = self
+        let mut existing = self
             .0
             .iter_mut()
             .find(|responder| responder.source == *source && responder.exchange_id == exchange_id);
+        if let Some(responder) = &mut existing {
+            responder.replied_at = now;
+        }
         let payload = match (payload, existing) {
             (ExchangePayload::PublicKey(public_key), existing) => {
                 if existing.is_none() {
@@ -199,6 +219,7 @@ impl Responders {
                         source: source.clone(),
                         exchange_id,
                         state: ResponderState::ExpectCiphertext(public_key),
+                        replied_at: now,
                     });
                 }
                 ExchangePayload::PublicKey(Box::new(keys.public_key))

@@ -7,7 +7,7 @@ use qlease_core::MonotonicTime;
 use super::cache::GrantState;
 use super::contact::Contact;
 use super::grant::GrantQuery;
-use super::route::Urgency;
+use super::route::{Route, Urgency};
 use super::set::{Endpoint, PeerContext, PeerSet};
 use super::state::ContactState;
 use crate::TrafficClass;
@@ -37,7 +37,7 @@ const SPARE_AIRTIME_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// On a congested radio, the interval of challenges to a peer whose grant was removed. A new grant
 /// usually arrives unasked, from a gateway or from the peer.
 const REMOVED_PEER_INTERVAL: Duration = Duration::from_secs(5);
-/// The silence after which timeouts grow. A new contact is overdue soon after.
+/// The silence after which timeouts grow on a lossy radio. A new contact is overdue soon after.
 const BACKOFF_START: Duration = Duration::from_millis(300);
 /// The end of the backoff, unless the round trip itself needs a longer timeout.
 const BACKOFF_TIMEOUT_MAX: Duration = Duration::from_secs(1);
@@ -217,6 +217,20 @@ impl Contact {
             };
     }
 
+    /// Records the round trip of the transmission of `sent_at`. A relayed one includes batching delays.
+    pub(super) fn record_round_trip(
+        &mut self,
+        now: MonotonicTime,
+        source: &Route,
+        sent_at: MonotonicTime,
+    ) {
+        if matches!(source, Route::Direct(_)) {
+            self.session.round_trip = now
+                .saturating_duration_since(sent_at)
+                .min(BACKOFF_TIMEOUT_MAX);
+        }
+    }
+
     /// Makes an idle contact send a challenge at once, although its key proof is fresh.
     pub(super) fn schedule_key_test(&mut self) {
         if self.state.start_challenge() {
@@ -231,19 +245,25 @@ impl Contact {
     pub(super) fn schedule_retransmission(&mut self, context: &PeerContext<'_>) {
         let now = context.now;
         self.state.handle_transmission(now);
-        let backoff = self
-            .state
-            .get_attempts()
-            .compute_silence(now)
-            .saturating_sub(BACKOFF_START)
-            / 2;
-        let timeout = context.compute_reply_timeout();
+        let attempts = self.state.get_attempts();
+        let silence = attempts.compute_silence(now);
+        let backoff = if context.budget.is_lossy() {
+            silence.saturating_sub(BACKOFF_START) / 2
+        } else if self.state.needs_key() && attempts.count > 2 {
+            silence * 3 / 2
+        } else {
+            silence * 3 / 4
+        };
+        // The queue may be at the peer's access point, which the robot's other contacts do not show.
+        let contact_timeout = self.session.round_trip * 5 / 4;
+        let timeout = context.compute_reply_timeout().max(contact_timeout);
         self.send_at = now
             + match self.key_proof_deadline.saturating_duration_since(now) {
                 Duration::ZERO => timeout.max(backoff.min(BACKOFF_TIMEOUT_MAX)),
                 remaining => timeout
                     .min((remaining / 3).max(context.budget.compute_peer_timeout_min()))
-                    .max(remaining / 16),
+                    .max(remaining / 16)
+                    .max(contact_timeout),
             };
     }
 }

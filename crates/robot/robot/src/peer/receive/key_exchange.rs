@@ -50,14 +50,25 @@ impl PeerSet {
             .endpoint
             .responders
             .classify_request(source, &request)?;
-        if !self.try_acquire_reply(context.now, source, kind) {
+        // Behind a long queue, a repeated request has crossed the reply to the first one.
+        let queued_since = context.now - 2 * context.budget.get_queue_delay();
+        let is_reply_queued = context.budget.is_overloaded(context.now)
+            && self
+                .endpoint
+                .responders
+                .has_replied_since(source, &request, queued_since);
+        if is_reply_queued || !self.try_acquire_reply(context.now, source, kind) {
             return Err(PeerError::RateLimited);
         }
         let endpoint = &mut self.endpoint;
         let keys = endpoint.own_key.get_expanded();
-        let reply = endpoint
-            .responders
-            .handle_request(keys, &mut endpoint.rng, source, request)?;
+        let reply = endpoint.responders.handle_request(
+            context.now,
+            keys,
+            &mut endpoint.rng,
+            source,
+            request,
+        )?;
         let mut urgency = Urgency::NEW_CONTACT;
         for contact in self.contacts.iter_at_mut(source) {
             urgency = endpoint.compute_urgency(context.now, contact);
@@ -71,7 +82,7 @@ impl PeerSet {
         Ok(())
     }
 
-    /// Anyone can reply, so the round trip does not count towards the budget.
+    /// Anyone can reply, so the round trip affects only this contact.
     pub(super) fn handle_exchange_reply(
         &mut self,
         context: &mut PeerContext<'_>,
@@ -94,7 +105,12 @@ impl PeerSet {
                     &mut endpoint.rng,
                     &reply.payload,
                 )?;
+                let sent_at = reply
+                    .timestamp
+                    .compute_latest_time(context.now)
+                    .max(attempts.first_sent_at);
                 (*attempts, *yields_to_peer) = (Attempts::default(), false);
+                contact.record_round_trip(context.now, source, sent_at);
                 endpoint.record_reply_route(context.now, contact, source);
                 endpoint.send_request(context, contact);
                 return Ok(());

@@ -9,7 +9,7 @@ use crate::peer::PeerEventKind;
 use crate::peer::cache::EntryIndex;
 use crate::peer::contact::{Contact, KEY_PROOF_LIFETIME};
 use crate::peer::grant::GrantQuery;
-use crate::peer::message::{Challenge, ProofRequest, SessionMessage, Timestamp};
+use crate::peer::message::{Challenge, ProofRequest, SessionMessage};
 use crate::peer::reply_limit::ReplyKind;
 use crate::peer::route::{Route, Urgency};
 use crate::peer::set::{Endpoint, PeerContext, PeerSet};
@@ -66,10 +66,12 @@ impl PeerSet {
                     endpoint.record_reply_route(context.now, contact, source);
                 }
                 endpoint.request_missing_grant(context, contact);
+                contact.record_round_trip(context.now, source, sent_at);
                 contact.state.handle_answer(sent_at);
             }
             if let Some(challenge) = message.challenge.filter(|_| contact.is_at(source)) {
                 reply = match message.echo {
+                    None if is_answer_queued(context, contact, &challenge) => None,
                     None => Some(endpoint.plan_second_message(context, contact, source)),
                     Some(_) => plan_third_message(contact, &challenge),
                 };
@@ -190,11 +192,9 @@ impl Endpoint {
             }
             let silence = contact.state.get_attempts().compute_silence(sent_at);
             context.budget.record_reply(sent_at);
-            context.budget.record_answer(
-                now,
-                contact.state.get_attempts().count,
-                silence > Timestamp::RESOLUTION,
-            );
+            context
+                .budget
+                .record_answer(now, contact.state.get_attempts().count, silence);
             if was_proven && contact.state.get_attempts().is_stalled() {
                 context.budget.record_silence(now, silence);
             }
@@ -241,6 +241,13 @@ impl Endpoint {
             urgency,
         }
     }
+}
+
+/// Returns whether an earlier answer to `challenge` is probably still in an overloaded queue.
+fn is_answer_queued(context: &PeerContext<'_>, contact: &Contact, challenge: &Challenge) -> bool {
+    context.budget.is_overloaded(context.now)
+        && contact.session.peer_nonces.is_answered(challenge)
+        && context.now < contact.session.last_sent_at + 2 * context.budget.get_queue_delay()
 }
 
 /// The third message carries no challenge, so an exchange ends even if both robots lack proofs. It
