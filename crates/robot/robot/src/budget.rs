@@ -178,7 +178,7 @@ pub(crate) struct AirtimeBudget {
     /// A retransmission proved spurious shortly before this time.
     retransmissions_limited_until: MonotonicTime,
     /// The time between the fragments of the latest certificates.
-    fragment_intervals: Samples,
+    fragment_intervals: Option<Samples>,
     retransmissions: TokenBucket,
 }
 
@@ -203,7 +203,7 @@ impl AirtimeBudget {
             short_queue_sampled_at: MonotonicTime::ZERO,
             overloaded_until: MonotonicTime::ZERO,
             retransmissions_limited_until: MonotonicTime::ZERO,
-            fragment_intervals: Samples::default(),
+            fragment_intervals: None,
             retransmissions: TokenBucket::default(),
         }
     }
@@ -263,21 +263,32 @@ impl AirtimeBudget {
     /// Records a reply to the transmission of `sent_at`, over any path.
     pub(crate) fn record_reply(&mut self, sent_at: MonotonicTime) {
         // A reply that was only delayed answers a transmission from before the silence.
-        self.has_link_returned |= self.is_link_silent(sent_at - LINK_SILENCE_TIMEOUT / 8);
+        if let Some(since) = self.silent_since
+            && self.is_link_silent(sent_at - LINK_SILENCE_TIMEOUT / 8)
+        {
+            self.has_link_returned = true;
+            self.record_silence(
+                sent_at,
+                sent_at.saturating_duration_since(since + LINK_SILENCE_TIMEOUT),
+            );
+        }
         self.silent_since = None;
     }
 
     /// Records the time from the first to the last of `fragment_count` fragments of one reply.
     pub(crate) fn record_download(&mut self, fragment_count: u8, duration: Duration) {
         if fragment_count >= MEASURABLE_FRAGMENT_COUNT_MIN {
-            let interval = duration / fragment_count.into();
-            self.fragment_intervals.push_sample(interval);
+            let interval = duration / (fragment_count - 1).into();
+            self.fragment_intervals
+                .get_or_insert(Samples([interval; 3]))
+                .push_sample(interval);
         }
     }
 
     /// Returns whether the radio is so slow that saving frames saves little airtime.
     pub(crate) fn is_limited_by_bytes(&self) -> bool {
-        self.fragment_intervals.get_median() > SLOW_FRAGMENT_INTERVAL
+        self.fragment_intervals
+            .is_some_and(|intervals| intervals.get_median() > SLOW_FRAGMENT_INTERVAL)
     }
 
     /// Returns whether a download waits for the reply to a probe. On a slow radio a few certificates

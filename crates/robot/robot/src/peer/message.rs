@@ -101,8 +101,6 @@ impl ProofRequest {
 pub struct Timestamp(u16);
 
 impl Timestamp {
-    pub(super) const RESOLUTION: Duration = Duration::from_millis(1);
-
     /// Creates the timestamp of `now`.
     pub fn new(now: MonotonicTime) -> Self {
         Self((now.as_micros() / 1000) as u16)

@@ -19,8 +19,6 @@ const REFRESH_MARGIN: Duration = Duration::from_millis(500);
 const SLOW_REFRESH_MARGIN: Duration = Duration::from_millis(750);
 /// Spare airtime adds up to this much to the margin, which gives a key proof every second.
 const EARLY_MARGIN_MAX: Duration = Duration::from_millis(1500);
-/// The same for an approaching robot, which may never come near.
-const APPROACHING_MARGIN_MAX: Duration = Duration::from_millis(1100);
 /// Each contact beyond this count shortens the early margin, so that a crowd does not multiply it.
 const EARLY_CONTACT_COUNT_MAX: u32 = 20;
 /// A key proof that is renewed with more time left than this counts as early work.
@@ -57,7 +55,7 @@ impl PeerSet {
     /// Repeats the requests that a gap has swallowed.
     pub(crate) fn handle_link_return(&mut self) {
         for contact in self.contacts.iter_mut() {
-            if contact.state.get_attempts().count > 0 {
+            if contact.state.restart_attempts() {
                 contact.send_at = MonotonicTime::ZERO;
             }
         }
@@ -145,12 +143,7 @@ impl Endpoint {
 
     fn compute_refresh_time(&self, context: &PeerContext<'_>, contact: &Contact) -> MonotonicTime {
         let has_grant = contact.get_grant(&self.cache).get_index().is_some();
-        let margin_max = if contact.is_approaching {
-            APPROACHING_MARGIN_MAX
-        } else {
-            EARLY_MARGIN_MAX
-        };
-        let margin_max = margin_max * u32::from(has_grant) * EARLY_CONTACT_COUNT_MAX
+        let margin_max = EARLY_MARGIN_MAX * u32::from(has_grant) * EARLY_CONTACT_COUNT_MAX
             / self.contact_count.max(EARLY_CONTACT_COUNT_MAX);
         let margin = if context.budget.is_limited_by_bytes() {
             SLOW_REFRESH_MARGIN

@@ -110,6 +110,15 @@ impl ContactState {
         is_idle
     }
 
+    /// A gap has ended, so the backoff starts again. Returns whether a request is outstanding.
+    pub(super) fn restart_attempts(&mut self) -> bool {
+        let (Self::Initiating { attempts, .. } | Self::Challenging { attempts }) = self else {
+            return false;
+        };
+        *attempts = Attempts::default();
+        true
+    }
+
     /// The robot has sent a request.
     pub(super) fn handle_transmission(&mut self, now: MonotonicTime) {
         self.start_challenge();

@@ -53,13 +53,16 @@ impl Assembly {
         }
     }
 
-    pub(super) fn has_all_fragments(&self) -> bool {
-        !self.payloads.iter().any(Vec::is_empty)
+    pub(super) fn count_missing_fragments(&self) -> usize {
+        self.payloads
+            .iter()
+            .filter(|payload| payload.is_empty())
+            .count()
     }
 
     /// Returns the object once every fragment and the summary have arrived.
     pub(super) fn take_object(&mut self) -> Option<Object> {
-        if !self.has_all_fragments() {
+        if self.count_missing_fragments() > 0 {
             return None;
         }
         Some(Object {

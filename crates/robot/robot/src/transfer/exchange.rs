@@ -18,6 +18,8 @@ use crate::event::Outbox;
 
 /// Requests whose replies are still accepted. They span more than a round trip through full queues.
 const REQUEST_COUNT_MAX: usize = 8;
+/// The last fragments to arrive show jitter and loss more than the rate of the radio.
+const UNMEASURED_FRAGMENT_COUNT: u8 = 2;
 /// Timeouts before the exponential backoff starts. They cover a lost datagram and a roaming gap.
 const FAST_TIMEOUT_COUNT: u32 = 3;
 /// The delay after the first refusal or invalid object. It doubles with each further one.
@@ -183,9 +185,11 @@ impl Exchange {
                     self.select_assembly(&request, fragment.object_id, fragment.count)?;
                 let first_fragment_at = *assembly.first_fragment_at.get_or_insert(now);
                 assembly.insert_fragment(fragment.index, fragment.payload);
-                if request.object_id.is_none() && assembly.has_all_fragments() {
+                if request.object_id.is_none()
+                    && assembly.count_missing_fragments() == usize::from(UNMEASURED_FRAGMENT_COUNT)
+                {
                     channel.budget.record_download(
-                        fragment.count,
+                        fragment.count - UNMEASURED_FRAGMENT_COUNT,
                         now.saturating_duration_since(first_fragment_at),
                     );
                 }

@@ -212,7 +212,7 @@ impl Endpoint {
     /// together with three messages instead of four.
     fn plan_second_message(
         &mut self,
-        context: &PeerContext<'_>,
+        context: &mut PeerContext<'_>,
         contact: &mut Contact,
         source: &Route,
     ) -> Reply {
@@ -233,6 +233,17 @@ impl Endpoint {
             urgency = contact.get_reply_urgency();
         } else {
             contact.session.request_class = urgency.class;
+            if contact.state.get_attempts().is_stalled()
+                && context.budget.has_spare_airtime(context.now)
+            {
+                if contact.key_proof_deadline != MonotonicTime::ZERO {
+                    context.budget.record_silence(
+                        context.now,
+                        contact.state.get_attempts().compute_silence(context.now),
+                    );
+                }
+                contact.state.restart_attempts();
+            }
             contact.schedule_retransmission(context);
             contact.record_route(context.now, source);
         }
