@@ -357,7 +357,9 @@ impl AirtimeBudget {
 
     /// Returns how much longer than on an idle channel a reply over `path` may take.
     pub(crate) fn compute_queue_allowance(&self, path: Path) -> Duration {
-        let expected = self.expected_queue_delay * u32::from(!self.is_lossy());
+        let expects_loss =
+            self.is_lossy() || self.has_observed_gap && !self.is_congested(self.sampled_at);
+        let expected = self.expected_queue_delay * u32::from(!expects_loss);
         let latest =
             2 * self.queue_delays.get_latest() * u32::from(self.is_latest_sample_delayed());
         let present = self.get_queue_delay();

@@ -20,6 +20,8 @@ use crate::event::Outbox;
 const REQUEST_COUNT_MAX: usize = 8;
 /// The last fragments to arrive show jitter and loss more than the rate of the radio.
 const UNMEASURED_FRAGMENT_COUNT: u8 = 2;
+/// The interval of probes to each gateway during a roaming gap, where they use no airtime.
+const GAP_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Timeouts before the exponential backoff starts. They cover a lost datagram and a roaming gap.
 const FAST_TIMEOUT_COUNT: u32 = 3;
 /// The delay after the first refusal or invalid object. It doubles with each further one.
@@ -149,23 +151,24 @@ impl Exchange {
             is_answered: false,
         });
         // On a channel that has been idle, the first timeout more likely means loss than a queue.
-        let may_be_queued = self.timeout_count > 0 && !channel.budget.is_link_silent(now)
-            || channel.budget.is_congested(now);
+        let may_be_queued = self.timeout_count > 0 || channel.budget.is_congested(now);
         let allowance =
             channel.budget.compute_queue_allowance(Path::Gateway) * u32::from(may_be_queued);
         let timeout = channel.links[self.gateway_index]
             .compute_reply_timeout()
             .max(REPLY_TIMEOUT_MIN / 2 + allowance);
-        let doubling_count = if channel.budget.is_link_silent(now) {
-            0
-        } else if channel.budget.is_congested(now) {
+        let doubling_count = if channel.budget.is_congested(now) {
             self.timeout_count
         } else {
             self.timeout_count.saturating_sub(FAST_TIMEOUT_COUNT)
         };
         self.state = State::AwaitingReply;
-        self.deadline =
-            now + compute_backoff(timeout, doubling_count, REPLY_TIMEOUT_MAX.max(timeout));
+        self.deadline = now
+            + if channel.budget.is_link_silent(now) {
+                GAP_PROBE_INTERVAL
+            } else {
+                compute_backoff(timeout, doubling_count, REPLY_TIMEOUT_MAX.max(timeout))
+            };
     }
 
     /// Handles a reply to one of this exchange's requests.
