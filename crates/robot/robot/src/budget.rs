@@ -350,6 +350,13 @@ impl AirtimeBudget {
         core::mem::take(&mut self.has_link_returned)
     }
 
+    /// Returns whether the latest sample is from after `time`, and shows no queue.
+    pub(crate) fn is_idle_since(&self, time: MonotonicTime) -> bool {
+        self.sampled_at > time
+            && !self.is_latest_sample_delayed()
+            && !self.is_busy(self.get_queue_delay())
+    }
+
     /// Returns the longest pause between the datagrams of one reply. A queue delays them all alike.
     pub(crate) fn compute_jitter_max(&self) -> Duration {
         JITTER_MIN + 4 * self.get_base_delay()

@@ -37,6 +37,8 @@ const SPARE_AIRTIME_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REMOVED_PEER_INTERVAL: Duration = Duration::from_secs(5);
 /// The silence after which timeouts grow on a lossy radio. A new contact is overdue soon after.
 const BACKOFF_START: Duration = Duration::from_millis(300);
+/// A new contact should be trusted within this time.
+const CONTACT_DEADLINE: Duration = Duration::from_millis(450);
 /// The end of the backoff, unless the round trip itself needs a longer timeout.
 const BACKOFF_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
@@ -252,6 +254,22 @@ impl Contact {
         let timeout = context.compute_reply_timeout().max(contact_timeout);
         self.send_at = now
             + match self.key_proof_deadline.saturating_duration_since(now) {
+                // The first timeout has passed without a sign of a queue, so a datagram was lost.
+                Duration::ZERO
+                    if attempts.count > 1
+                        && silence < CONTACT_DEADLINE
+                        && !self.state.needs_key()
+                        && context.budget.is_idle_since(attempts.first_sent_at) =>
+                {
+                    timeout
+                        .min((CONTACT_DEADLINE - silence) / 3)
+                        .max(context.budget.compute_peer_timeout_min())
+                        .max(contact_timeout)
+                        .max(silence / 5)
+                }
+                Duration::ZERO if silence < CONTACT_DEADLINE && !self.state.needs_key() => {
+                    timeout.max(backoff / 2)
+                }
                 Duration::ZERO => timeout.max(backoff.min(BACKOFF_TIMEOUT_MAX)),
                 remaining => timeout
                     .min((remaining / 3).max(context.budget.compute_peer_timeout_min()))
