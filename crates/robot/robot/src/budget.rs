@@ -69,7 +69,7 @@ const GAP_DURATION_MIN: Duration = Duration::from_millis(200);
 /// How long after a gap the robot builds margin for the next one.
 const GAP_MEMORY: Duration = Duration::from_secs(600);
 /// A robot expects gaps for this long after its first contact, in which it would observe one.
-const INITIAL_GAP_MEMORY: Duration = Duration::from_secs(20);
+const INITIAL_GAP_MEMORY: Duration = Duration::from_secs(40);
 
 /// Above the 99th percentile of a round trip to a peer on an idle radio.
 const PEER_TIMEOUT_MIN: Duration = Duration::from_millis(45);
@@ -413,11 +413,11 @@ impl AirtimeBudget {
     }
 
     /// Returns whether a probe that has just found a new certificate may download it early. That
-    /// doubles the rate of downloads, so it needs headroom or a real gap.
+    /// doubles the rate of downloads, so it needs one site version without a queue, or a real gap.
     pub(crate) fn permits_early_download(&self, now: MonotonicTime) -> bool {
         self.permits_early_work(now)
             && !self.is_latest_sample_delayed()
-            && (self.has_headroom() || self.has_observed_gap)
+            && (self.idle_certificate_count > 1 || self.has_observed_gap)
     }
 
     fn is_latest_sample_delayed(&self) -> bool {
