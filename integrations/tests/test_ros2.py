@@ -29,7 +29,8 @@ from qlease_ros2.messages import (
     Vector3,
     create_topic,
 )
-from qlease_ros2.surroundings import parse_neighbours
+from qlease_ros2.outputs import summarize_status
+from qlease_ros2.surroundings import Verdicts, parse_neighbours
 
 DOMAIN_ID = 77
 HEADER = Header(Time(1, 2), "map")
@@ -229,6 +230,27 @@ def test_command_that_bypasses_the_clamp_is_corrected_and_wrong_topics_are_repor
     wait_until(lambda: adapter.read_last_line().endswith("limit 0.3 m/s: agent_unavailable"))
 
 
+def test_drive_topic_gets_only_limited_commands_from_every_publisher(
+    workspace: Workspace, participant: DomainParticipant
+) -> None:
+    adapter = workspace.start_adapter(workspace.directory / "absent.sock")
+    drive, recorder = (create_reader(participant, "cmd_vel_limited", Twist) for _ in range(2))
+    for topic in ("cmd_vel_unclamped", "cmd_vel"):
+        writer = create_writer(participant, topic, Twist)
+        wait_for_speed(writer, drive, 0.3)
+        wait_until(lambda: Twist() in drive.take(100))
+    assert {command.linear.x for command in recorder.take(10_000)} == {0.3, 0.0}
+    wait_until(lambda: adapter.read_last_line().endswith("limit 0.3 m/s: agent_unavailable"))
+
+
+def test_status_names_what_is_not_checked() -> None:
+    verdicts = Verdicts(math.inf, None)
+    assert summarize_status(verdicts, [], checks_neighbours=True) == (0, "no limit")
+    level, summary = summarize_status(verdicts, [], checks_neighbours=False)
+    assert level == 1
+    assert "--neighbour-input" in summary
+
+
 def test_unchanged_speed_limit_is_not_published_in_every_cycle(
     workspace: Workspace, participant: DomainParticipant
 ) -> None:
@@ -272,6 +294,8 @@ def test_only_valid_inputs_give_full_speed(
     ]:
         assert wait_for_verdicts(inputs, expected_text)["speed_limit_m_s"] == 0.3
         assert wait_for_verdicts(valid, '"speed_limit_m_s": null')["zone"] == "zone-0"
+    del writers["zone"], valid["zone"]
+    assert wait_for_verdicts(valid, "zone has exited")["speed_limit_m_s"] == 0.3
 
 
 @pytest.mark.parametrize(

@@ -38,6 +38,9 @@ class Subscription(Generic[Message]):
         samples = [sample for reader in self.readers for sample in reader.take()]
         return [sample for sample in samples if isinstance(sample, self._message_type)]
 
+    def has_publisher(self) -> bool:
+        return any(reader.get_matched_publications() for reader in self.readers)
+
 
 class StatePublisher(Generic[Message]):
     """Publishes a state when it changes, when a subscriber appears, and at `repeat_interval_s`."""

@@ -15,12 +15,11 @@ from cyclonedds.domain import DomainParticipant
 from qlease_ros2.agent import AgentConnector
 from qlease_ros2.discovery import create_domain
 from qlease_ros2.endpoints import PublisherDirectory
-from qlease_ros2.limits import CommandClamp
 from qlease_ros2.messages import Twist, TwistStamped
 from qlease_ros2.outputs import SpeedLimitOutput, StatusOutput
 from qlease_ros2.state import InputLimits
 from qlease_ros2.surroundings import NeighbourInput, SurroundingsChecker, ZoneInput
-from qlease_ros2.velocity import Command, VelocityOutput
+from qlease_ros2.velocity import Command, CommandPublisher, VelocityOutput
 
 # The longest time between two checks: half of what the revocation bound allows for.
 CHECK_INTERVAL_S = 0.05
@@ -55,13 +54,18 @@ def run_adapter(inputs: InputLimits, arguments: argparse.Namespace) -> None:
     publishers = PublisherDirectory(participant)
     checker = create_checker(participant, arguments)
     speed_limit = SpeedLimitOutput(participant, arguments.limit_output, inputs, arguments.max_speed)
-    status = StatusOutput(participant, arguments.verdict_output, arguments.diagnostics_output)
+    status = StatusOutput(
+        participant,
+        arguments.verdict_output,
+        arguments.diagnostics_output,
+        checks_neighbours=bool(arguments.neighbour_input),
+    )
     velocity = VelocityOutput(
         participant,
         arguments.cmd_vel_input,
-        arguments.cmd_vel_output,
+        CommandPublisher(participant, arguments.cmd_vel_output, arguments.cmd_vel_timeout),
+        CommandPublisher(participant, arguments.drive_output, arguments.cmd_vel_timeout),
         COMMAND_TYPES[arguments.stamped],
-        CommandClamp(arguments.cmd_vel_timeout),
     )
     while True:
         publishers.receive_changes()
@@ -72,7 +76,7 @@ def run_adapter(inputs: InputLimits, arguments: argparse.Namespace) -> None:
         speed_limit.publish_limit(now, verdicts.speed_limit_m_s)
         bypasses = [
             f"another node publishes {topic}; remap it to an input of the adapter"
-            for topic in (arguments.cmd_vel_output, arguments.limit_output)
+            for topic in (arguments.drive_output, arguments.limit_output)
             if publishers.get_type_names(topic)
         ]
         status.publish_status(now, verdicts, bypasses + velocity.list_problems(publishers))
@@ -144,6 +148,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cmd-vel-input", default="cmd_vel_unclamped", help="default: %(default)s")
     parser.add_argument("--cmd-vel-output", default="cmd_vel", help="default: %(default)s")
     parser.add_argument(
+        "--drive-output",
+        type=parse_name,
+        help="topic with the limited commands of both cmd_vel topics; default: OUTPUT_limited",
+    )
+    parser.add_argument(
         "--cmd-vel-timeout",
         type=parse_positive_number,
         default=0.5,
@@ -156,6 +165,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--state-file", type=Path, help="keeps the input limits across restarts")
     arguments = parser.parse_args()
+    arguments.drive_output = arguments.drive_output or f"{arguments.cmd_vel_output}_limited"
     if arguments.limit_input and arguments.state_file is None:
         parser.error("--limit-input requires --state-file")
     if arguments.neighbour_input and not (arguments.zone or arguments.zone_input):
@@ -169,6 +179,7 @@ def parse_arguments() -> argparse.Namespace:
         arguments.limit_output,
         arguments.cmd_vel_input,
         arguments.cmd_vel_output,
+        arguments.drive_output,
     ]
     if len({topic.lstrip("/") for topic in topics}) < len(topics):
         parser.error(f"topics must be distinct, got {topics}")

@@ -77,8 +77,14 @@ class StatusOutput:
     """Publishes the verdicts and the diagnostics, and logs each change of their summary."""
 
     def __init__(
-        self, participant: DomainParticipant, verdict_topic: str, diagnostics_topic: str
+        self,
+        participant: DomainParticipant,
+        verdict_topic: str,
+        diagnostics_topic: str,
+        *,
+        checks_neighbours: bool,
     ) -> None:
+        self._checks_neighbours = checks_neighbours
         interval_s = STATUS_REPEAT_INTERVAL_S
         self._verdicts = StatePublisher(participant, verdict_topic, String, interval_s)
         self._diagnostics = StatePublisher(
@@ -88,7 +94,9 @@ class StatusOutput:
 
     def publish_status(self, now: float, verdicts: Verdicts, problems: list[str]) -> None:
         """`problems` describes topics that are connected wrongly."""
-        level, summary = summarize_status(verdicts, problems)
+        level, summary = summarize_status(
+            verdicts, problems, checks_neighbours=self._checks_neighbours
+        )
         if summary != self._logged_summary:
             self._logged_summary = summary
             logger.log((logging.INFO, logging.WARNING, logging.ERROR)[level], "%s", summary)
@@ -111,11 +119,15 @@ def encode_verdicts(verdicts: Verdicts) -> dict[str, object]:
     return asdict(verdicts) | {"speed_limit_m_s": limit if limit < math.inf else None}
 
 
-def summarize_status(verdicts: Verdicts, problems: list[str]) -> tuple[DiagnosticLevel, str]:
+def summarize_status(
+    verdicts: Verdicts, problems: list[str], *, checks_neighbours: bool
+) -> tuple[DiagnosticLevel, str]:
     errors = [*filter(None, [verdicts.error]), *problems]
     cause = verdicts.reason or ("untrusted_neighbour" if verdicts.untrusted else None)
-    if cause is None:
+    if cause is None and checks_neighbours:
         level, summary = DiagnosticLevel.OK, "no limit"
+    elif cause is None:
+        level, summary = DiagnosticLevel.WARN, "no limit, but no --neighbour-input is checked"
     elif verdicts.speed_limit_m_s < math.inf:
         level, summary = DiagnosticLevel.WARN, f"limit {verdicts.speed_limit_m_s} m/s: {cause}"
     else:

@@ -78,7 +78,7 @@ class NeighbourInput:
 
 
 class ZoneInput:
-    """The last zone name on `topic`, or `zone` until there is one."""
+    """The fixed `zone`, or the last name on `topic` for as long as that has a publisher."""
 
     def __init__(self, participant: DomainParticipant, topic: str | None, zone: str | None) -> None:
         self._subscription = (
@@ -86,12 +86,16 @@ class ZoneInput:
         )
         self._topic = topic
         self._zone = zone
+        self._error = f"no message on {topic} yet"
 
     def read_zone(self) -> str:
         for message in self._subscription.take_messages() if self._subscription else []:
             self._zone = message.data
+        if self._subscription and self._zone is not None and not self._subscription.has_publisher():
+            # Nobody would report the robot's next change of zone.
+            self._zone, self._error = None, f"the publisher of {self._topic} has exited"
         if self._zone is None:
-            raise MissingInputError(f"no message on {self._topic} yet")
+            raise MissingInputError(self._error)
         return self._zone
 
 

@@ -22,29 +22,68 @@ def get_twist(command: Command) -> Twist:
     return command.twist if isinstance(command, TwistStamped) else command
 
 
+class CommandPublisher:
+    """Publishes limited commands on one topic, and corrects the last one."""
+
+    def __init__(self, participant: DomainParticipant, topic: str, timeout_s: float) -> None:
+        self.topic = topic
+        self.last_command: Command | None = None
+        self._participant = participant
+        self._clamp = CommandClamp(timeout_s)
+        self._writers: dict[type[Command], DataWriter[Command]] = {}
+
+    def add_type(self, command_type: type[Command]) -> None:
+        if command_type not in self._writers:
+            topic = create_topic(self._participant, self.topic, command_type)
+            self._writers[command_type] = DataWriter(self._participant, topic, QOS)
+
+    def has_subscriber(self) -> bool:
+        """Return whether the type of the last command, or before one any type, has a subscriber."""
+        return any(
+            writer.get_matched_subscriptions()
+            for command_type, writer in self._writers.items()
+            if self.last_command is None or isinstance(self.last_command, command_type)
+        )
+
+    def publish_command(self, now: float, command: Command, limit: float) -> None:
+        self.last_command = command
+        self.publish_twist(command, self._clamp.handle_command(now, get_twist(command), limit))
+
+    def publish_correction(self, now: float, limit: float) -> None:
+        correction = self._clamp.poll_correction(now, limit)
+        if correction is not None and self.last_command is not None:
+            self.publish_twist(self.last_command, correction)
+
+    def publish_twist(self, command: Command, twist: Twist) -> None:
+        """Publish `twist` with the type and the header of `command`."""
+        message = replace(command, twist=twist) if isinstance(command, TwistStamped) else twist
+        self._writers[type(command)].write(message)
+
+
 class VelocityOutput:
-    """Creates endpoints only for the types in use, because ROS tools refuse a topic with two."""
+    """Limits `input_topic` to `output`, and all commands on either of them to `drive`.
+
+    It creates endpoints only for the types in use, because ROS tools refuse a topic with two.
+    """
 
     def __init__(
         self,
         participant: DomainParticipant,
         input_topic: str,
-        output_topic: str,
+        output: CommandPublisher,
+        drive: CommandPublisher,
         command_types: Sequence[type[Command]],
-        clamp: CommandClamp,
     ) -> None:
         self._participant = participant
         self._input_topic = input_topic
-        self._output_topic = output_topic
+        self._output = output
+        self._drive = drive
         self._types_by_name = {item.__idl_typename__: item for item in command_types}
-        self._clamp = clamp
         self._wait_set = WaitSet(participant)
         self._subscriptions: dict[tuple[str, str], Subscription[Command]] = {}
-        self._writers: dict[type[Command], DataWriter[Command]] = {}
-        self._last_command: Command | None = None
 
     def follow_publishers(self, publishers: PublisherDirectory) -> None:
-        for topic in (self._input_topic, self._output_topic):
+        for topic in (self._input_topic, self._output.topic):
             for type_name in publishers.get_type_names(topic) & self._types_by_name.keys():
                 if (topic, type_name) not in self._subscriptions:
                     self._create_endpoints(topic, type_name)
@@ -52,44 +91,43 @@ class VelocityOutput:
     def forward_commands(self, now: float, limit: float) -> None:
         for (topic, _), subscription in self._subscriptions.items():
             for command in subscription.take_messages():
+                self._drive.publish_command(now, command, limit)
                 twist = get_twist(command)
                 if topic == self._input_topic:
-                    self._last_command = command
-                    self._publish_twist(command, self._clamp.handle_command(now, twist, limit))
+                    self._output.publish_command(now, command, limit)
                 elif (clamped := clamp_twist(twist, limit)) != twist:
-                    # The command has bypassed the clamp, and a drive executes the last one.
-                    self._publish_twist(command, clamped)
-        correction = self._clamp.poll_correction(now, limit)
-        if correction is not None and self._last_command is not None:
-            self._publish_twist(self._last_command, correction)
+                    # A drive that reads this topic has the original, and executes the last command.
+                    self._output.publish_twist(command, clamped)
+        self._drive.publish_correction(now, limit)
+        self._output.publish_correction(now, limit)
 
     def list_problems(self, publishers: PublisherDirectory) -> list[str]:
-        """Describe why commands do not reach the drive."""
-        type_names = publishers.get_type_names(self._input_topic) - self._types_by_name.keys()
+        """Describe why commands do not reach the drive, or reach it without the limit."""
+        output, drive = self._output, self._drive
         problems = [
-            f"{self._input_topic} has the type {name}, expected {' or '.join(self._types_by_name)}"
-            for name in sorted(type_names)
+            f"{topic} has the type {name}, expected {' or '.join(self._types_by_name)}"
+            for topic in (self._input_topic, output.topic)
+            for name in sorted(publishers.get_type_names(topic) - self._types_by_name.keys())
         ]
-        if self._last_command is not None:
-            command_type = type(self._last_command)
-            if not self._writers[command_type].get_matched_subscriptions():
-                problems.append(f"{self._output_topic} has no {command_type.__name__} subscriber")
+        if drive.has_subscriber():
+            return problems
+        if publishers.get_type_names(output.topic):
+            problems.append(
+                f"another node publishes {output.topic}; remap the drive to {drive.topic}"
+            )
+        if output.last_command is not None and not output.has_subscriber():
+            type_name = type(output.last_command).__name__
+            problems.append(f"{output.topic} has no {type_name} subscriber")
         return problems
 
     def wait_for_command(self, timeout_s: float) -> None:
         self._wait_set.wait(duration(seconds=timeout_s))
 
     def _create_endpoints(self, topic: str, type_name: str) -> None:
-        participant, command_type = self._participant, self._types_by_name[type_name]
-        if command_type not in self._writers:
-            output = create_topic(participant, self._output_topic, command_type)
-            self._writers[command_type] = DataWriter(participant, output, QOS)
-        subscription = Subscription(participant, topic, command_type, [COMMAND_READER_QOS])
+        command_type = self._types_by_name[type_name]
+        self._output.add_type(command_type)
+        self._drive.add_type(command_type)
+        subscription = Subscription(self._participant, topic, command_type, [COMMAND_READER_QOS])
         self._subscriptions[topic, type_name] = subscription
         any_sample = SampleState.Any | ViewState.Any | InstanceState.Any
         self._wait_set.attach(ReadCondition(subscription.readers[0], any_sample))
-
-    def _publish_twist(self, command: Command, twist: Twist) -> None:
-        """Publish `twist` with the type and the header of `command`."""
-        message = replace(command, twist=twist) if isinstance(command, TwistStamped) else twist
-        self._writers[type(command)].write(message)
