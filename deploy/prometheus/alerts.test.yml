@@ -93,3 +93,30 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{site="north"}', value: 1 }
+
+  - name: each robot counts once, and only lasting problems of robots with a grant alert
+    interval: 1m
+    input_series:
+      - { series: 'qlease_replica_attesting', values: 7x25 }
+      - { series: 'qlease_gateway_certificate_expiry_timestamp_seconds{instance="a", site="north"}', values: 9999x25 }
+      - { series: 'qlease_gateway_certificate_expiry_timestamp_seconds{instance="b", site="north"}', values: 9999x25 }
+      # Gateway a cannot read gateway b, which stops exporting its counts after 10 minutes.
+      - { series: 'qlease_gateway_robots{instance="a", site="north", mode="normal", has_grant="true"}', values: 4x25 }
+      - { series: 'qlease_gateway_robots{instance="a", site="north", mode="unknown", has_grant="true"}', values: 6x25 }
+      - { series: 'qlease_gateway_robots{instance="b", site="north", mode="unknown", has_grant="true"}', values: 0x10 stale }
+      - { series: 'qlease_gateway_robots{instance="b", site="north", mode="silent", has_grant="true"}', values: 1x10 stale }
+      - { series: 'qlease_gateway_robots{instance="b", site="north", mode="normal", has_grant="true"}', values: 9 7 9 9 7x6 stale }
+      - { series: 'qlease_gateway_robots{instance="b", site="north", mode="conservative", has_grant="true"}', values: 0 2 0 0 2x6 stale }
+      - { series: 'qlease_gateway_robots{instance="b", site="north", mode="conservative", has_grant="false"}', values: 1x10 stale }
+    promql_expr_test:
+      - { expr: 'sum(qlease:robots)', eval_time: 3m, exp_samples: [{ labels: '{}', value: 11 }] }
+      - { expr: *firing, eval_time: 3m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="QleaseRobotsSlowed"}', value: 1 }
+          - { labels: '{alertname="QleaseRobotsSilent"}', value: 1 }
+      - expr: *firing
+        eval_time: 22m
+        exp_samples:
+          - { labels: '{alertname="QleaseRobotModesUnknown"}', value: 1 }

@@ -70,3 +70,29 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Several agents use one robot's key. The console names the robot.
+      # Each gateway counts its whole site. This takes the one with the fewest unknown robots, and
+      # among equals one that serves leases, whose grants are current.
+      - record: qlease:robots
+        expr: >-
+          sum by (site, mode, reason, has_grant) (
+            qlease_gateway_robots and on (site, instance) bottomk by (site) (1,
+              qlease_gateway_robots{mode="unknown"} - on (site, instance) qlease:gateway_serving / 2))
+      # A revoked robot is expected to be slow.
+      - alert: QleaseRobotsSlowed
+        expr: sum by (site) (qlease:robots{mode="conservative", has_grant="true"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Robots that are not revoked move at the conservative speed.
+      - alert: QleaseRobotsSilent
+        expr: sum by (site) (qlease:robots{mode="silent"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Robots with a grant reach no gateway. They are switched off or slowed.
+      - alert: QleaseRobotModesUnknown
+        expr: sum by (site) (qlease:robots{mode="unknown"}) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: No gateway can read the reports of all others, so slowed and silent robots may be missed.

@@ -6,9 +6,10 @@
 use std::sync::{LazyLock, OnceLock};
 
 use qlease_core::WallTime;
+use qlease_core::exposure::{ContactReport, RobotIdHash};
 use qlease_core::radio::Membership;
 use qlease_core::session::{
-    SessionKey, SessionReply, decode_unverified_reply, decode_unverified_request,
+    SessionKey, SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
 };
 use qlease_dst::{Node, Recording};
 use qlease_fixtures::TestCluster;
@@ -55,10 +56,33 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
         key.encode_reply(&SessionReply::Grants(vec![membership]), &mut datagram);
         messages.push((index, datagram.into()));
     }
+    let contact_sample = messages
+        .iter()
+        .find_map(|(index, _)| Some((*index, create_contact_sample(node, *index)?.into())));
+    messages.extend(contact_sample);
     messages
         .iter()
         .map(|(index, message)| [&(*index as u16).to_le_bytes(), &message[..]].concat())
         .collect()
+}
+
+/// Creates a contact report, or its acknowledgement, to replace the session datagram at `index`.
+fn create_contact_sample(node: Node, index: usize) -> Option<Vec<u8>> {
+    let key = find_session_key(node, index)?;
+    let mut datagram = Vec::new();
+    if let Ok((header, _)) = decode_unverified_request(get_recording(node).get_datagram(index)?) {
+        let body = SessionRequest::Contacts(ContactReport {
+            report_id: 1,
+            age_ms: u32::MAX,
+            duration_ms: u32::MAX,
+            is_truncated: false,
+            contacts: [2, 1].map(RobotIdHash).into(),
+        });
+        datagram = key.encode_request(header.instance_id, header.sequence, header.cookie, &body);
+    } else {
+        key.encode_reply(&SessionReply::ContactsStored(1), &mut datagram);
+    }
+    Some(datagram)
 }
 
 /// Finds the key of the recorded datagram at `index`, if it is in a session of robot 0.

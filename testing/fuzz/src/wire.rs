@@ -5,6 +5,9 @@ use std::any::type_name;
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qlease_core::exposure::{
+    AgeRange, ExposureQuery, ExposureResponse, WitnessRecord, merge_ranges,
+};
 use qlease_core::feed::datagram::FeedDatagram;
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::radio::{GatewayMessage, LeaseUpdate, RobotMessage};
@@ -48,6 +51,8 @@ pub(crate) fn check_frame(input: &[u8]) -> bool {
         | check_round_trip::<ClientResponse>(input)
         | check_round_trip::<SiteStatusRequest>(input)
         | check_round_trip::<SiteStatusResponse>(input)
+        | check_round_trip::<ExposureQuery>(input)
+        | check_exposure_response(input)
         | check_round_trip::<LogEntry>(input)
         | check_round_trip::<Vec<qlease_consensus::VoteLogEntry>>(input)
 }
@@ -64,8 +69,22 @@ pub(crate) fn create_datagram_samples() -> Vec<Vec<u8>> {
 }
 
 pub(crate) fn create_frame_samples() -> Vec<Vec<u8>> {
+    let range = AgeRange {
+        end_age_s: 0,
+        start_age_s: u32::MAX,
+    };
+    let record = WitnessRecord {
+        coverage: vec![range; 2],
+        ..WitnessRecord::default()
+    };
+    let robot_id = &LEASE.grant.robot;
+    let exposure_frames = [
+        codec::encode(&ExposureQuery::ListWitnesses(robot_id.clone(), range)),
+        codec::encode(&Some(vec![(robot_id, record)])),
+    ];
     list_recorded_messages()
         .filter(|message| check_frame(message))
+        .chain(exposure_frames)
         .collect()
 }
 
@@ -87,6 +106,19 @@ pub(crate) fn check_round_trip<T: BorshDeserialize + BorshSerialize>(input: &[u8
         type_name::<T>()
     );
     true
+}
+
+fn check_exposure_response(input: &[u8]) -> bool {
+    if let Ok(Some(witnesses)) = codec::decode::<ExposureResponse>(input, input.len()) {
+        for (_, record) in witnesses {
+            let mut merged = record.coverage.clone();
+            merge_ranges(&mut merged);
+            for range in record.coverage {
+                assert!(merged.iter().any(|outer| outer.contains_range(range)));
+            }
+        }
+    }
+    check_round_trip::<ExposureResponse>(input)
 }
 
 fn check_lease(input: &[u8]) {

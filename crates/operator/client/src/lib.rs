@@ -15,6 +15,7 @@ mod client;
 mod directory;
 mod error;
 mod explain;
+mod exposure;
 mod feed_access;
 mod gateway_directory;
 mod health;
@@ -44,6 +45,7 @@ pub use client::{Client, ClientOptions, DEFAULT_TIMEOUT};
 pub use directory::{RobotView, SiteDirectory};
 pub use error::{ClientError, InputError, TimeoutDetails};
 pub use explain::{Explanation, Finding, HistoryEvent};
+pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
 pub use gateway_directory::create_gateway_command;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
@@ -53,8 +55,9 @@ pub use pending::{DecisionFailure, read_decision_file};
 pub use plan::{
     ChangePlan, CorrectedId, PlanOptions, RevocationSummary, UnappliedCause, UnappliedId,
 };
+pub use qlease_core::status::ReportedMode;
 pub use report::{ChangeReport, ChangeState, DecisionReport, EntryReport, EntryResult};
 pub use selection::{RobotOperation, RobotViewPage, Selection, Selector};
-pub use site_status::{GatewayStatus, ModeCounts, ReportedMode, SiteStatus};
+pub use site_status::{GatewayStatus, ModeCounts, SiteStatus};
 pub use submission::{Progress, Submission, SubmissionEvent, SubmissionResult};
 pub use summary::{DecisionResult, DecisionSummary, EntrySummary, format_time};

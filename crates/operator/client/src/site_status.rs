@@ -10,18 +10,15 @@ use std::time::Duration;
 
 use qlease_config::HostAddress;
 use qlease_core::status::{
-    REPORT_INTERVAL, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest,
-    SiteStatusResponse, SiteStatusResponseV2,
+    ReportedMode, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest,
+    SiteStatusResponse, SiteStatusResponseV2, merge_reports,
 };
 use qlease_core::{RobotId, SiteVersion, codec};
 use qlease_net::{Endpoint, Identity, NetError, Protocol, ServerKey, connect};
 use qlease_registry::RobotStatus;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::Client;
-
-/// How late a periodic report may arrive before it counts as overdue.
-const REPORT_DELAY_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) const UNCONFIRMED_KEY_MESSAGE: &str = "reports are withheld because the replicas have not confirmed the operator's key to the gateway";
 
@@ -43,23 +40,6 @@ pub struct GatewayStatus {
     pub site_version: Option<SiteVersion>,
     /// Why it gave no reports.
     pub error: Option<String>,
-}
-
-/// What the gateways' reports say about a robot's motion.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ReportedMode {
-    /// It recently reported normal mode.
-    Normal,
-    /// It recently reported conservative mode.
-    Conservative,
-    /// It recently reported that it limits its speed in neither mode.
-    NotEnforcing,
-    /// It is active and every gateway answers, but none has a recent report.
-    Silent,
-    /// There is no recent report, and a running robot need not have one: a gateway does not answer,
-    /// or the robot has no grant, without which it cannot start to report.
-    Unknown,
 }
 
 /// The number of robots in each [`ReportedMode`].
@@ -109,17 +89,8 @@ impl Sum for ModeCounts {
 impl SiteStatus {
     /// Returns the mode of `robot`, whose status in the registry is `status`.
     pub fn get_mode(&self, robot: &RobotId, status: RobotStatus) -> ReportedMode {
-        match self.get_current_report(robot) {
-            Some(report) if report.is_observe_only => ReportedMode::NotEnforcing,
-            Some(report) if report.status.conservative_reason.is_some() => {
-                ReportedMode::Conservative
-            }
-            // A report of normal mode dates from before the robot lost its grant.
-            _ if status != RobotStatus::Active => ReportedMode::Unknown,
-            Some(_) => ReportedMode::Normal,
-            None if self.is_complete() => ReportedMode::Silent,
-            None => ReportedMode::Unknown,
-        }
+        let has_grant = status == RobotStatus::Active;
+        ReportedMode::from_report(self.robots.get(robot), has_grant, self.is_complete())
     }
 
     /// Counts the robots that have reported, as if all were active.
@@ -133,11 +104,9 @@ impl SiteStatus {
     /// Returns the report of `robot`, unless it is stale or its successor is overdue and may be on a
     /// gateway that does not answer.
     pub(crate) fn get_current_report(&self, robot: &RobotId) -> Option<&ReportedStatus> {
-        self.robots.get(robot).filter(|report| {
-            let is_overdue =
-                Duration::from_millis(report.age_ms) > REPORT_INTERVAL + REPORT_DELAY_MAX;
-            !report.is_stale() && (!is_overdue || self.is_complete())
-        })
+        self.robots
+            .get(robot)
+            .filter(|report| report.is_current(self.is_complete()))
     }
 
     fn is_complete(&self) -> bool {
@@ -178,15 +147,7 @@ impl Client {
                         .robots
                         .is_none()
                         .then(|| UNCONFIRMED_KEY_MESSAGE.into());
-                    for (robot, report) in response.robots.unwrap_or_default() {
-                        let newest = status.robots.entry(robot).or_insert(report);
-                        // A faulty gateway must not hide a clone with a newer report.
-                        let is_key_cloned = newest.is_key_cloned || report.is_key_cloned;
-                        if report.age_ms < newest.age_ms {
-                            *newest = report;
-                        }
-                        newest.is_key_cloned = is_key_cloned;
-                    }
+                    merge_reports(&mut status.robots, response.robots.unwrap_or_default());
                 }
             }
             status.gateways.push(gateway);

@@ -14,6 +14,7 @@ import {
 import { createField, createForm, createNameInput } from "./form.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createChangePage } from "./pages/change.js";
+import { createContactPage } from "./pages/contacts.js";
 import { createDecisionPage } from "./pages/decision.js";
 import { createFleetPage, createSitePage } from "./pages/fleet.js";
 import { createTokenListPage, createTokenPage } from "./pages/join.js";
@@ -39,6 +40,7 @@ const REFRESH_INTERVAL_MS = 2000;
 const SECTIONS = {
   fleet: [createFleetPage, createSitePage],
   robots: [createRobotListPage, createRobotPage],
+  contacts: [createRobotListPage, createContactPage],
   change: [createChangePage, createOperationPage],
   join: [createTokenListPage, createTokenPage],
   replicas: [createReplicaListPage],

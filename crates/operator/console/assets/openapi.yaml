@@ -68,6 +68,19 @@ paths:
           description: An unknown ID has the status unenrolled
           content: { application/json: { schema: { $ref: "#/components/schemas/Explanation" } } }
         default: { $ref: "#/components/responses/Error" }
+  /robots/{id}/contacts:
+    get:
+      operationId: listContacts
+      summary: The robots that had a contact with this one. The list is advisory.
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { name: since, in: query, schema: { type: string }, description: "An RFC 3339 time, a UTC date or an age such as 90m. The default is an hour before until." }
+        - { name: until, in: query, schema: { type: string }, description: The default is now. }
+      responses:
+        "200":
+          description: Most recent first
+          content: { application/json: { schema: { $ref: "#/components/schemas/Exposure" } } }
+        default: { $ref: "#/components/responses/Error" }
   /operator:
     get:
       operationId: getOperator
@@ -408,6 +421,24 @@ components:
               - $ref: "#/components/schemas/Robot"
               - { type: object, required: [mode], properties: { mode: { $ref: "#/components/schemas/Mode" } } }
         next_cursor: { type: [string, "null"] }
+    Exposure:
+      type: object
+      required: [since, until, contacts, uncovered_robots, warnings]
+      properties:
+        since: { type: string }
+        until: { type: string }
+        contacts:
+          type: array
+          items:
+            type: object
+            required: [id, first_at, last_at, is_confirmed]
+            properties:
+              id: { type: string }
+              first_at: { type: string }
+              last_at: { type: string }
+              is_confirmed: { type: boolean, description: False if only the robot in the path reported the contact }
+        uncovered_robots: { type: array, items: { type: string }, description: Robots whose reports do not cover the period }
+        warnings: { type: array, items: { type: string }, description: Each reason why the list may be incomplete }
     Explanation:
       type: object
       required: [robot, mode, report, findings, history]

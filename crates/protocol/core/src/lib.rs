@@ -23,6 +23,7 @@ pub mod directory;
 pub mod discovery;
 pub mod epoch;
 pub mod error;
+pub mod exposure;
 pub mod feed;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;

@@ -16,6 +16,7 @@ pub use self::envelope::{
     decode_unverified_request, is_session_datagram,
 };
 use crate::codec::{create_data_error, read_bounded_vec};
+use crate::exposure::ContactReport;
 use crate::radio::{Membership, Request};
 use crate::status::StatusQuery;
 use crate::{GrantIndex, RobotId, SiteVersion};
@@ -63,6 +64,8 @@ pub enum SessionRequest {
     } = 0x04,
     /// Asks the gateway to forward each item to its peer.
     Relay(Vec<RelayItem>) = 0x05,
+    /// Reports contacts. The reply is [`SessionReply::ContactsStored`].
+    Contacts(ContactReport) = 0x1c,
 }
 
 /// What a gateway sends in a session.
@@ -76,6 +79,8 @@ pub enum SessionReply {
     Grants(Vec<Membership>) = 0x47,
     /// Items from peers.
     Relay(Vec<RelayItem>) = 0x48,
+    /// The gateway has the [`ContactReport`] with this ID.
+    ContactsStored(u32) = 0x5c,
 }
 
 /// What a renewal in a session asks for besides the lease.

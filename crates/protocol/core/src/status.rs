@@ -4,6 +4,7 @@
 //! reaches a replica or changes a lease or a verdict.
 
 mod datagram;
+mod mode;
 mod version_2;
 
 use alloc::vec::Vec;
@@ -17,6 +18,7 @@ pub use self::datagram::{
     ObserveOnlyReport, Report, ReportKey, StatusQuery, StatusReply, StatusRequest, Welcome,
     is_status_datagram,
 };
+pub use self::mode::{ReportedMode, merge_reports};
 pub use self::version_2::SiteStatusResponseV2;
 use crate::{RobotId, SiteVersion};
 
@@ -76,7 +78,7 @@ pub struct SiteStatusResponse {
     /// The version that the gateway serves, or `None` if it has no fresh certificate.
     pub site_version: Option<SiteVersion>,
     /// The latest report of each requested robot, or `None` unless the replicas have confirmed that
-    /// the client's key is an operator's.
+    /// the client's key is an operator's or that of a gateway of the site.
     pub robots: Option<Vec<(RobotId, ReportedStatus)>>,
 }
 

@@ -97,6 +97,18 @@ impl GatewayKeys {
         self.records.contains_key(fingerprint)
     }
 
+    /// Returns the keys that are registered for the same site as `fingerprint`, including itself.
+    pub fn list_site_keys(&self, fingerprint: &Digest) -> BTreeSet<Digest> {
+        let Some(own) = self.records.get(fingerprint) else {
+            return BTreeSet::new();
+        };
+        self.records
+            .values()
+            .filter(|record| record.key.site_id == own.key.site_id)
+            .map(|record| record.key.fingerprint)
+            .collect()
+    }
+
     /// Returns the number of registered keys.
     pub fn count_keys(&self) -> usize {
         self.records.len()

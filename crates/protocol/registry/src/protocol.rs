@@ -54,6 +54,8 @@ pub enum Request {
         /// The fewest zones of a table that is new to the gateway.
         zone_count_min: u16,
     },
+    /// The response is `SiteGatewayKeys`. A gateway asks with its own key, after `SignDirectory`.
+    GetSiteGatewayKeys,
 }
 
 /// A message from a replica.
@@ -92,6 +94,8 @@ pub enum Response {
     SignedDirectory(Option<(GatewayDirectory, Signature)>),
     /// The site's zones with this replica's signature, unless they are too few or not the caller's.
     ZoneTable(Option<ZoneTable>),
+    /// The fingerprints of the gateway keys of the caller's site. Empty if its key is not registered.
+    SiteGatewayKeys(BTreeSet<Digest>),
 }
 
 /// One replica's unverified view of itself and its peers.

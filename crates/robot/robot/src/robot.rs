@@ -1,5 +1,6 @@
 //! The facade that joins lease renewal and peer checks.
 
+mod contact_log;
 mod gateway_session;
 
 use alloc::sync::Arc;
@@ -12,6 +13,7 @@ use qlease_core::{
     ClockReading, Digest, Grant, Lease, MonotonicTime, RobotId, SiteId, SiteVersion, TrustBundle,
 };
 
+use self::contact_log::ContactLog;
 use crate::config::check_gateway_limit;
 use crate::event::{Outbox, canonicalize_address};
 use crate::peer::{PeerContext, PeerSet, Route, is_peer_datagram};
@@ -38,6 +40,7 @@ pub struct Robot {
     pub(crate) view: SiteView,
     pub(crate) outbox: Outbox,
     pub(crate) peers: PeerSet,
+    pub(crate) contact_log: ContactLog,
     renewal: RenewalClient,
     reporter: StatusReporter,
     sessions: SessionClient,
@@ -80,6 +83,7 @@ impl Robot {
         let mut robot = Self {
             view: SiteView::new(&config.trust_bundle.timing),
             outbox: Outbox::default(),
+            contact_log: ContactLog::new(now.monotonic, &config.robot_id),
             reporter: StatusReporter::new(
                 now.monotonic,
                 config.robot_id.clone(),
@@ -202,6 +206,7 @@ impl Robot {
         peers.handle_timeout(&mut context);
         self.send_peer_requests(now.monotonic);
         self.report_status(now.monotonic);
+        self.report_contacts(now.monotonic);
     }
 
     /// Returns when [`Self::handle_timeout`] is next due.
@@ -305,6 +310,8 @@ impl Robot {
             let (peers, mut context) = self.borrow_peers(now);
             peers.handle_site_change(&mut context, &site_change);
             let contact_grants = core::mem::take(&mut site_change.contact_grants);
+            self.contact_log
+                .record_site_version(now, site_change.membership.site_version);
             self.view.apply_change(now, site_change);
             self.renewal.channel.budget.record_certificate();
             let (peers, mut context) = self.borrow_peers(now);
@@ -319,6 +326,12 @@ impl Robot {
     fn report_status(&mut self, now: MonotonicTime) {
         self.reporter
             .report_status(now, &self.view, &mut self.renewal, &mut self.outbox);
+    }
+
+    fn report_contacts(&mut self, now: MonotonicTime) {
+        let log = &mut self.contact_log;
+        log.close_due_interval(now, self.peers.iter_near_robots());
+        log.send_due_report(now, &mut self.renewal.channel, &mut self.outbox);
     }
 
     pub(crate) fn borrow_peers(&mut self, now: MonotonicTime) -> (&mut PeerSet, PeerContext<'_>) {

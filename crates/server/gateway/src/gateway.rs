@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use qlease_config::UdpConfig;
+use qlease_core::exposure::{AgeRange, WitnessRecord};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
-use qlease_core::{MonotonicTime, ReplicaId, SiteId, TrustBundle, codec};
+use qlease_core::{MonotonicTime, ReplicaId, RobotId, SiteId, TrustBundle, codec};
 
 use crate::catalog::Catalog;
 use crate::responder::Responder;
@@ -36,6 +37,17 @@ impl Gateway {
                 Arc::new(StatusTable::new(seed).into()),
             ),
         }
+    }
+
+    /// Returns what each other robot has reported about contacts with `subject` in `period`.
+    pub fn list_witnesses(
+        &self,
+        now: MonotonicTime,
+        subject: &RobotId,
+        period: AgeRange,
+    ) -> Vec<(RobotId, WitnessRecord)> {
+        let history = self.responder.get_contact_history();
+        history.list_witnesses(now, self.catalog.site.list_robots(), subject, period)
     }
 
     /// Reports a new connection to `replica`.

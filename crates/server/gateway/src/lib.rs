@@ -12,6 +12,7 @@
 
 mod address_pair;
 mod catalog;
+mod contact_history;
 mod gateway;
 mod join_table;
 mod outbox;

@@ -12,6 +12,7 @@ use qlease_core::status::{
 use qlease_core::{MonotonicTime, RobotId};
 
 use crate::catalog::Site;
+use crate::contact_history::ContactHistory;
 use crate::responder::DiscoveryState;
 use crate::sessions::{RETENTION_DURATION, Sender, SessionTable};
 
@@ -36,6 +37,7 @@ struct Entry {
 #[derive(Debug)]
 pub(crate) struct StatusTable {
     pub(crate) discovery: DiscoveryState,
+    pub(crate) contact_history: Arc<ContactHistory>,
     entries: IndexMap<RobotId, Entry>,
     sessions: Arc<Mutex<SessionTable>>,
     /// When each robot that may run an agent without sessions last showed that.
@@ -47,6 +49,7 @@ impl StatusTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
             discovery: DiscoveryState::default(),
+            contact_history: Arc::default(),
             entries: IndexMap::new(),
             sessions: Arc::new(SessionTable::new(seed).into()),
             sessionless_agents: IndexMap::new(),

@@ -266,6 +266,7 @@ fn describe_response(response: &Response) -> String {
         Response::Status(_)
         | Response::EpochChanges(_)
         | Response::OperatorKeys(_)
+        | Response::SiteGatewayKeys(_)
         | Response::ZoneTable(_)
         | Response::SignedDirectory(_)
         | Response::Subscriptions(_) => "answered".into(),

@@ -184,6 +184,7 @@ impl ClusterState {
             (
                 _,
                 Request::GetOperatorKeys
+                | Request::GetSiteGatewayKeys
                 | Request::GetZoneTable { .. }
                 | Request::SignDirectory { .. },
             ) => {

@@ -16,10 +16,10 @@ import {
 } from "../dom.js";
 import { createField, createForm, createNameInput } from "../form.js";
 import { createPageLinks } from "../paging.js";
+import { createPeriodFields, parsePeriod } from "../period.js";
 
 const PAGE_SIZE = 25;
 const RECENT_DECISION_COUNT = 5;
-const MINUTE_MS = 60_000;
 
 /** @type {PageFactory} `cursors` holds the value of `before` for each page after the first. */
 export function createAuditPage({ parameters: { cursors: cursorList, ...filter } }) {
@@ -102,13 +102,10 @@ function createFilterForm(filter) {
     createField("Robot ID", createNameInput("robot", filter)),
     createField("Operator or person", createNameInput("operator", filter)),
     createField("Reason contains", createNameInput("reason", filter)),
-    createField("Since", createTimeInput("since", filter.since)),
-    createField("Until", createTimeInput("until", filter.until)),
+    ...createPeriodFields(filter),
   ];
   const filterForm = createForm(fields, createElement("button", {}, "Filter"), (values) => {
-    const since = values.since && new Date(values.since).toISOString();
-    const until = values.until && new Date(Date.parse(values.until) + MINUTE_MS - 1).toISOString();
-    location.hash = `/decisions?${formatQuery({ ...values, since, until })}`;
+    location.hash = `/decisions?${formatQuery({ ...values, ...parsePeriod(values) })}`;
   });
   const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
   const downloadForm = createForm(
@@ -117,14 +114,4 @@ function createFilterForm(filter) {
     () => downloadFile(`/decisions.csv?${formatQuery(filter)}`, "qlease-audit.csv"),
   );
   return createElement("section", { className: "stack" }, filterForm, downloadForm);
-}
-
-/**
- * @param {string} name
- * @param {string} time In RFC 3339 form. The input shows it in the browser's zone.
- */
-function createTimeInput(name, time) {
-  const date = new Date(time);
-  const minuteCount = Math.floor(date.getTime() / MINUTE_MS) - date.getTimezoneOffset();
-  return createElement("input", { name, type: "datetime-local", valueAsNumber: minuteCount * MINUTE_MS });
 }

@@ -113,6 +113,7 @@ export const createRobotPage = ({ key: id }) => ({
           ...Object.entries(actions)
             .filter(([action]) => canAddTrust || action === "revoke")
             .map(([action, text]) => createButtonLink(`change?${formatQuery({ action, ids: id })}`, text)),
+          createButtonLink(`contacts/${id}`, "Robots that were near"),
         ),
       ),
       createSection(

@@ -48,6 +48,7 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/sites/{site}/zones", get(fleet::list_zones))
         .route("/robots", get(robots::list_robots))
         .route("/robots/{id}", get(robots::get_robot))
+        .route("/robots/{id}/contacts", get(robots::list_contacts))
         .route("/operator", get(operations::get_operator))
         .route("/operations", post(operations::create_operation))
         .route("/operations/{id}", get(operations::get_operation))

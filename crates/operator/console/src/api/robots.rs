@@ -1,7 +1,10 @@
 //! Robot search and explanation.
 
 use axum::Json;
-use qlease_client::{Explanation, ReportedMode, RobotView, RobotViewPage, Selector, parse_labels};
+use qlease_client::{
+    Explanation, Exposure, ExposurePeriod, ReportedMode, RobotView, RobotViewPage, Selector,
+    parse_labels,
+};
 use qlease_core::RobotId;
 use qlease_registry::RobotStatus;
 use serde::{Deserialize, Serialize};
@@ -23,6 +26,13 @@ pub(super) struct RobotQuery {
     conservative: bool,
     cursor: Option<RobotId>,
     limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PeriodQuery {
+    since: Option<String>,
+    until: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -103,6 +113,16 @@ pub(super) async fn get_robot(
         mode: get_mode(&state.get_snapshot(), &explanation.robot),
         value: explanation,
     }))
+}
+
+pub(super) async fn list_contacts(
+    state: SharedState,
+    id: Path<RobotId>,
+    Query(query): Query<PeriodQuery>,
+) -> ApiResult<Exposure> {
+    let period = ExposurePeriod::new(query.since, query.until)?;
+    let subject = get_robot(state.clone(), id).await?.0.value;
+    Ok(Json(state.client.find_exposure(&subject, period).await))
 }
 
 fn get_mode(snapshot: &Snapshot, robot: &RobotView) -> ReportedMode {

@@ -3,6 +3,7 @@
 //! Each section has one test, which fails if the section has a passage or command that it did not
 //! use. Those tests need a pseudoterminal and mounts, so `.ci/steps/52-runbook` runs them.
 
+mod monitoring;
 mod page;
 mod recovery;
 mod replicas;
@@ -25,6 +26,7 @@ const ALERTS: &str = include_str!("../../../../../deploy/prometheus/alerts.yml")
 #[test]
 fn every_section_has_a_test() {
     let sources = [
+        include_str!("monitoring.rs"),
         include_str!("recovery.rs"),
         include_str!("replicas.rs"),
         include_str!("robots.rs"),

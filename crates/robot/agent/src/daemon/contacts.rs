@@ -71,6 +71,9 @@ impl Contacts {
             (contact.handle, contact.discovery) = (handle, None);
             contact.supplied_address = address;
         } else {
+            if contact.handle.is_none() {
+                robot.record_unlocated_contact(&robot_id);
+            }
             contact
                 .discovery
                 .get_or_insert_default()
@@ -201,6 +204,9 @@ impl Contacts {
                     (2 * discovery.retry_interval).clamp(FIRST_RETRY_INTERVAL, DISCOVERY_INTERVAL);
                 discovery.due_at = now + discovery.retry_interval;
                 robot.request_peer_address(robot_id);
+                if !discovery.is_early {
+                    robot.record_unlocated_contact(robot_id);
+                }
                 contact.handle = discovery
                     .try_next_address(robot, now, robot_id)
                     .or(contact.handle);

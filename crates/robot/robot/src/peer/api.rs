@@ -67,6 +67,7 @@ impl Robot {
 
     /// Stops sending to the peer. Its pair key and grant stay cached.
     pub fn end_contact(&mut self, handle: PeerHandle) {
+        self.record_contact_end(handle);
         self.peers.end_contact(handle);
     }
 

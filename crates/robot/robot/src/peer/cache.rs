@@ -33,8 +33,9 @@ pub(super) struct EntryIndex(u16);
 
 pub(super) struct Entry {
     grant: GrantState,
-    /// A proof at an older site version is known to be useless.
-    oldest_useful_version: SiteVersion,
+    /// A proof at an older site version is known to be useless. Its 48 bits, in little-endian
+    /// order, save eight bytes with padding.
+    oldest_useful_version: [u8; 6],
     /// The peer's last proof led to no known root, so the next one must not be shortened.
     pub(super) needs_full_proof: bool,
     /// The peer's latest nonce, to which outbound application messages are bound.
@@ -58,7 +59,15 @@ impl Entry {
     }
 
     pub(super) fn get_oldest_useful_version(&self) -> SiteVersion {
-        self.oldest_useful_version
+        let mut bytes = [0; 8];
+        bytes[..6].copy_from_slice(&self.oldest_useful_version);
+        SiteVersion(u64::from_le_bytes(bytes))
+    }
+
+    /// A site reaches 48 bits after 8,900 years at 1,000 versions a second.
+    fn set_oldest_useful_version(&mut self, version: SiteVersion) {
+        let [low_bytes @ .., _, _] = version.0.to_le_bytes();
+        self.oldest_useful_version = low_bytes;
     }
 
     #[inline]
@@ -72,12 +81,12 @@ impl Entry {
 
     fn remove_grant(&mut self, version: SiteVersion) {
         self.grant = GrantState::Removed;
-        self.oldest_useful_version = version;
+        self.set_oldest_useful_version(version);
     }
 
     fn discard_grant(&mut self) {
         self.grant = GrantState::Unknown;
-        self.oldest_useful_version = SiteVersion(0);
+        self.set_oldest_useful_version(SiteVersion(0));
     }
 }
 
@@ -203,7 +212,7 @@ impl PeerCache {
             GrantChange::Verified { entry, membership } => {
                 let grant = membership.grant;
                 self.assign_robot_id(entry, &grant.robot);
-                self[entry].oldest_useful_version = membership.site_version.next();
+                self[entry].set_oldest_useful_version(membership.site_version.next());
                 self[entry].grant = GrantState::Verified {
                     index: grant.index,
                     version_byte: grant.version as u8,
@@ -247,7 +256,7 @@ impl PeerCache {
     fn allocate_entry(&mut self, key: PairKey) -> EntryIndex {
         let entry = Entry {
             grant: GrantState::Unknown,
-            oldest_useful_version: SiteVersion(0),
+            oldest_useful_version: [0; _],
             needs_full_proof: false,
             peer_nonce: None,
             last_used_s: 0,

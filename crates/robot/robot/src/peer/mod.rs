@@ -17,6 +17,7 @@ mod compact;
 mod contact;
 mod error;
 mod exchange;
+mod exposure;
 mod gateway_grants;
 mod grant;
 mod hint;

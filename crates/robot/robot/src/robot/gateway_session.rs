@@ -139,6 +139,7 @@ impl Robot {
             .ok_or(DatagramError::UnknownSession)?;
         match decode_unverified_reply(datagram)? {
             SessionReply::Confirmation => {}
+            SessionReply::ContactsStored(id) => self.contact_log.handle_acknowledgement(id),
             SessionReply::Grants(grants) => {
                 let (peers, mut context) = self.borrow_peers(now);
                 peers.accept_gateway_grants(&mut context, grants);

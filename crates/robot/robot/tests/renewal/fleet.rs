@@ -145,7 +145,7 @@ impl Fleet {
         self.in_flight.extend(datagrams);
     }
 
-    fn read_clocks(&self) -> ClockReading {
+    pub(crate) fn read_clocks(&self) -> ClockReading {
         ClockReading {
             monotonic: self.now,
             wall: get_true_time(self.now),

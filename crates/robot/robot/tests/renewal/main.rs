@@ -1,6 +1,7 @@
 //! Lease renewal against the real gateway core, in virtual time.
 
 mod addresses;
+mod exposure;
 mod faulty_gateway;
 mod fleet;
 mod harness;

@@ -47,7 +47,7 @@ pub(crate) struct ScriptedSite {
     next_step_at: MonotonicTime,
     grants: BTreeMap<GrantIndex, Grant>,
     headers: Vec<SiteHeader>,
-    gateways: [Gateway; 2],
+    pub(crate) gateways: [Gateway; 2],
     feeds: [VecDeque<(MonotonicTime, ReplicaId, FeedMessage)>; 2],
 }
 

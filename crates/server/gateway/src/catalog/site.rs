@@ -75,6 +75,11 @@ impl Site {
         self.grants.get(self.robots.get(&index)?)
     }
 
+    /// Returns the robots that have a grant, in any order.
+    pub(crate) fn list_robots(&self) -> Vec<RobotId> {
+        self.grants.keys().cloned().collect()
+    }
+
     pub(crate) fn get_grant_count(&self) -> usize {
         self.grants.len()
     }

@@ -32,6 +32,7 @@ use self::reply::Reply;
 use self::sources::{SourceKey, SourceTable};
 use self::time::TimeService;
 use crate::catalog::Catalog;
+use crate::contact_history::ContactHistory;
 use crate::sessions::{Sender, SessionTable};
 use crate::status_table::StatusTable;
 use crate::{AddressPair, Outbox};
@@ -109,6 +110,10 @@ impl Responder {
             self.handle_object_request(now, catalog, address, datagram, outbox)
         };
         result.unwrap_or_else(|outcome| outcome)
+    }
+
+    pub(crate) fn get_contact_history(&self) -> Arc<ContactHistory> {
+        self.status_table.lock().contact_history.clone()
     }
 
     /// Removes the nonces that the subscriber should have signed.

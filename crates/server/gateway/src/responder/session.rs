@@ -83,6 +83,11 @@ impl Responder {
                     send_reply(SessionReply::Confirmation);
                 }
             }
+            SessionRequest::Contacts(report) => {
+                send_reply(SessionReply::ContactsStored(report.report_id));
+                let history = self.get_contact_history();
+                history.store_report(now, &sender.robot, report);
+            }
             // The remaining requests are for members of the site.
             _ if !sender.has_grant => return Outcome::Unauthenticated,
             SessionRequest::GetGrants {

@@ -1,6 +1,7 @@
-//! Collects a quorum of replicas' signatures of the newest gateway directory.
+//! Collects a quorum of replicas' signatures of the newest gateway directory, and the keys of the
+//! site's gateways.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,17 +11,20 @@ use qlease_config::HostAddress;
 use qlease_core::directory::{
     DirectoryStatement, GatewayDirectory, SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory,
 };
-use qlease_core::{ReplicaId, Signature, TrustBundle, codec};
+use qlease_core::{Digest, ReplicaId, Signature, TrustBundle, codec};
 use qlease_net::Identity;
 use qlease_registry::{Request, Response};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Shared;
 use super::replica_connection::{ReplicaConnection, create_client_endpoint};
 
 /// The interval between requests to one replica. An unchanged directory costs about 250 bytes.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval between requests for the site's gateway keys, and so how long a withdrawn one can
+/// read robots' reports.
+const KEY_POLL_INTERVAL: Duration = Duration::from_secs(20);
 /// The interval between connection attempts. A replica of an earlier release closes each connection.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(15);
 /// The additional delay for each byte of a response. It limits a Byzantine replica to 4 kB/s.
@@ -33,6 +37,7 @@ struct DirectoryCollector {
     identity: Identity,
     /// The latest answer of each replica. It is verified at each use, because replicas are replaced.
     answers: Mutex<BTreeMap<ReplicaId, (GatewayDirectory, Signature)>>,
+    key_answers: Mutex<BTreeMap<ReplicaId, BTreeSet<Digest>>>,
 }
 
 /// Keeps the shared directory up to date until the future is dropped.
@@ -48,6 +53,7 @@ pub(super) async fn follow_directory(
         shared,
         identity,
         answers: Mutex::default(),
+        key_answers: Mutex::default(),
     });
     let mut tasks = JoinSet::new();
     for (replica, address) in (0..).map(ReplicaId).zip(replica_addresses) {
@@ -75,17 +81,41 @@ impl DirectoryCollector {
             .await
             .ok()?;
         let mut known_version = 0;
+        let mut next_key_poll_time = None;
         while get_bundle().find_replica(&keys.identity_key) == Some(replica) {
-            let request = Request::SignDirectory { known_version };
+            let request = if next_key_poll_time.is_some_and(|time| time <= Instant::now()) {
+                next_key_poll_time = Some(Instant::now() + KEY_POLL_INTERVAL);
+                Request::GetSiteGatewayKeys
+            } else {
+                Request::SignDirectory { known_version }
+            };
             let response = connection.send_request(request).await.ok()?;
             let response_size = codec::encode(&response).len() as u32;
-            if let Response::SignedDirectory(Some((directory, signature))) = response {
-                known_version = directory.version;
-                self.add_answer(&get_bundle(), replica, directory, signature);
+            match response {
+                Response::SignedDirectory(Some((directory, signature))) => {
+                    known_version = directory.version;
+                    self.add_answer(&get_bundle(), replica, directory, signature);
+                    // Gateways connect to each other only once their addresses are published.
+                    next_key_poll_time.get_or_insert_with(Instant::now);
+                }
+                Response::SiteGatewayKeys(keys) => {
+                    self.add_key_answer(&get_bundle(), replica, keys)
+                }
+                _ => {}
             }
             sleep(POLL_INTERVAL + DELAY_PER_BYTE * response_size).await;
         }
         Some(())
+    }
+
+    /// Accepts the keys that the latest answers of a quorum list.
+    fn add_key_answer(&self, bundle: &TrustBundle, replica: ReplicaId, keys: BTreeSet<Digest>) {
+        let mut answers = self.key_answers.lock();
+        answers.insert(replica, keys);
+        let confirmed_keys = answers.values().flatten().filter(|key| {
+            answers.values().filter(|keys| keys.contains(key)).count() >= bundle.get_quorum_size()
+        });
+        *self.shared.site_gateway_keys.lock() = confirmed_keys.copied().collect();
     }
 
     /// Publishes `directory` once a quorum of the current `bundle` has signed it.

@@ -9,11 +9,13 @@ mod operator_keys;
 mod packet_info;
 mod probe;
 mod replica_connection;
+mod robot_metrics;
 mod socket;
 mod status_server;
 mod worker;
 mod zone_names;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -22,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use qlease_clock::read_monotonic_time;
 use qlease_config::{ConfigError, GatewayConfig, read_signing_key};
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{SignatureSuite, SigningKey, SiteId, TrustBundle};
+use qlease_core::{Digest, SignatureSuite, SigningKey, SiteId, TrustBundle};
 use qlease_monitoring::prometheus_client::registry::Registry;
 use qlease_monitoring::{listen_for_shutdown, spawn_monitoring_server};
 use qlease_net::{Identity, Listener, NetError};
@@ -32,6 +34,7 @@ use tokio::task::JoinSet;
 use self::metrics::Metrics;
 use self::operator_keys::OperatorKeys;
 pub use self::probe::{ProbeError, probe_feed};
+use self::robot_metrics::RobotMetrics;
 pub use self::socket::{BatchSocket, bind_sockets, check_buffer_sizes};
 use self::worker::WorkerHandle;
 use self::zone_names::{ZoneNames, follow_replica};
@@ -105,6 +108,8 @@ struct Shared {
     catalog: RwLock<Catalog>,
     status_table: Arc<Mutex<StatusTable>>,
     zone_names: ZoneNames,
+    /// The fingerprints of the keys of this site's gateways, which may read each other's reports.
+    site_gateway_keys: Mutex<BTreeSet<Digest>>,
     metrics: Metrics,
 }
 
@@ -144,9 +149,14 @@ impl Server {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
             status_table: Arc::new(Mutex::new(StatusTable::new(seed))),
             zone_names: ZoneNames::default(),
+            site_gateway_keys: Mutex::default(),
             metrics: Metrics::new(&mut registry),
         });
+        let mut tasks = JoinSet::new();
         if let Some(address) = config.monitoring_address {
+            let robot_metrics = RobotMetrics::new(&config.site);
+            registry.register_collector(Box::new(robot_metrics.clone()));
+            tasks.spawn(robot_metrics.update_counts(shared.clone(), identity.clone()));
             let shared = shared.clone();
             spawn_monitoring_server(address, registry, move || {
                 shared
@@ -157,7 +167,7 @@ impl Server {
         }
 
         let (nonce_sender, nonces) = mpsc::channel(NONCE_QUEUE_LENGTH);
-        let (mut tasks, mut workers) = (JoinSet::new(), Vec::new());
+        let mut workers = Vec::new();
         for socket in sockets {
             let (worker, result) = WorkerHandle::spawn(
                 socket,

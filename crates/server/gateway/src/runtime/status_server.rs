@@ -6,13 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
+use qlease_core::exposure::{ExposureQuery, ExposureResponse};
 use qlease_core::join::{JoinQuery, JoinRequestList};
 use qlease_core::status::{
-    SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse, SiteStatusResponseV2,
+    REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
+    SiteStatusResponseV2,
 };
-use qlease_core::{TrustBundle, codec};
+use qlease_core::{MonotonicTime, TrustBundle, codec};
 use qlease_net::{Connection, Listener, NetError, Protocol};
-use tokio::task::JoinSet;
+use tokio::sync::Mutex;
+use tokio::task::{JoinError, JoinSet, spawn_blocking};
 
 use super::Shared;
 use super::operator_keys::OperatorKeys;
@@ -32,6 +35,9 @@ const CLONE_COUNT_INTERVAL: Duration = Duration::from_secs(2);
 struct StatusServer {
     shared: Arc<Shared>,
     operator_keys: OperatorKeys,
+    start_time: MonotonicTime,
+    /// Limits exposure queries to one thread.
+    exposure_lock: Arc<Mutex<()>>,
 }
 
 /// Serves connections until the future is dropped.
@@ -43,6 +49,8 @@ pub(super) async fn serve_status(
     let server = Arc::new(StatusServer {
         shared,
         operator_keys,
+        start_time: read_monotonic_time(),
+        exposure_lock: Arc::default(),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().prefetch_operator_keys());
@@ -100,12 +108,17 @@ impl StatusServer {
         if !matches!(protocol, Protocol::Status | Protocol::StatusV2) {
             return Err(NetError::UnknownProtocol.into());
         }
-        let is_operator = match connection.get_peer_key() {
-            Some(key) => {
-                let (bundle, fingerprint) = (self.get_newest_bundle(), key.compute_fingerprint());
-                self.operator_keys.contains_key(&bundle, &fingerprint).await
+        let fingerprint = connection
+            .get_peer_key()
+            .map(|key| key.compute_fingerprint());
+        let is_gateway =
+            fingerprint.is_some_and(|key| self.shared.site_gateway_keys.lock().contains(&key));
+        let is_operator = match fingerprint {
+            Some(key) if !is_gateway => {
+                let bundle = self.get_newest_bundle();
+                self.operator_keys.contains_key(&bundle, &key).await
             }
-            None => false,
+            _ => false,
         };
         let (mut reader, mut writer) = connection.split(SITE_STATUS_REQUEST_SIZE_MAX);
         let frame = reader.read_frame().await?;
@@ -113,8 +126,14 @@ impl StatusServer {
             let list = codec::encode(&self.list_join_requests(&query, is_operator));
             return Ok(writer.write_frame(&list).await?);
         }
+        if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
+            let list = codec::encode(&self.list_witnesses(query, is_operator).await?);
+            return Ok(writer.write_frame(&list).await?);
+        }
         let request: SiteStatusRequest = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)?;
-        let response = self.create_response(&request, is_operator);
+        // Until then, a robot whose report was lost in a restart would be counted as silent.
+        let has_all_reports = read_monotonic_time() >= self.start_time + REPORT_AGE_MAX;
+        let response = self.create_response(&request, is_operator || is_gateway && has_all_reports);
         let frame = match protocol {
             Protocol::StatusV2 => codec::encode(&SiteStatusResponseV2::from(response)),
             _ => codec::encode(&response),
@@ -125,7 +144,7 @@ impl StatusServer {
     fn create_response(
         &self,
         request: &SiteStatusRequest,
-        is_operator: bool,
+        includes_reports: bool,
     ) -> SiteStatusResponse {
         let Shared {
             catalog,
@@ -140,7 +159,7 @@ impl StatusServer {
             .map(|offer| offer.version);
         SiteStatusResponse {
             site_version,
-            robots: is_operator.then(|| {
+            robots: includes_reports.then(|| {
                 status_table
                     .lock()
                     .list_reports(now, request.robot.as_ref())
@@ -155,6 +174,26 @@ impl StatusServer {
         let JoinQuery::ListRequests(token_id) = *query;
         let table = &mut self.shared.status_table.lock().discovery.join_table;
         JoinRequestList::Requests(table.list_requests(read_monotonic_time(), token_id))
+    }
+
+    async fn list_witnesses(
+        &self,
+        query: ExposureQuery,
+        is_operator: bool,
+    ) -> Result<ExposureResponse, JoinError> {
+        if !is_operator {
+            return Ok(None);
+        }
+        let ExposureQuery::ListWitnesses(subject, period) = query;
+        let now = read_monotonic_time();
+        let guard = self.exposure_lock.clone().lock_owned().await;
+        let members = self.shared.catalog.read().site.list_robots();
+        let history = self.shared.status_table.lock().contact_history.clone();
+        spawn_blocking(move || {
+            let _guard = guard;
+            Some(history.list_witnesses(now, members, &subject, period))
+        })
+        .await
     }
 
     fn get_newest_bundle(&self) -> Arc<TrustBundle> {

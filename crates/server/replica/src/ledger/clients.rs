@@ -97,6 +97,12 @@ impl Clients {
                 let table = sign_zone_table(options, phase, &caller, site, zone_count_min);
                 Some(Response::ZoneTable(table))
             }
+            Request::GetSiteGatewayKeys => Some(match scope.phase.get_registry() {
+                Some(registry) => {
+                    Response::SiteGatewayKeys(registry.gateway_keys().list_site_keys(&caller))
+                }
+                None => create_stateless_response(),
+            }),
             Request::GetOperatorKeys if has_gateway_access(scope.phase, &caller) => {
                 Some(Response::OperatorKeys(scope.phase.list_operator_keys()))
             }

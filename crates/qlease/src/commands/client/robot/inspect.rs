@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use qlease_client::inventory::write_inventory_csv;
-use qlease_client::{Explanation, RobotView, Selector};
+use qlease_client::{Explanation, Exposure, ExposurePeriod, RobotView, Selector};
 use qlease_config::{FileAccess, write_file};
 use qlease_core::RobotId;
 use serde_json::json;
@@ -14,6 +14,29 @@ use crate::terminal::{escape_text, format_count, format_optional, format_table, 
 pub const ROBOT_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
 /// Most zone names in one table cell.
 const LISTED_ZONE_COUNT_MAX: usize = 6;
+
+#[derive(clap::Args)]
+pub struct ExplainArguments {
+    /// The robot
+    id: RobotId,
+    /// Also list the robots that had a contact with it, by default in the last hour
+    #[arg(long)]
+    contacts: bool,
+    /// List contacts from this time: an RFC 3339 time, a UTC date or an age such as 90m
+    #[arg(long, value_name = "TIME")]
+    since: Option<String>,
+    /// List contacts up to this time
+    #[arg(long, value_name = "TIME")]
+    until: Option<String>,
+}
+
+#[derive(serde::Serialize)]
+struct ExplainOutput {
+    #[serde(flatten)]
+    explanation: Explanation,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    exposure: Option<Exposure>,
+}
 
 pub async fn list_robots(selector: &Selector, session: &OperatorSession) -> anyhow::Result<()> {
     let robots = session
@@ -54,11 +77,29 @@ pub async fn export_robots(
     Ok(())
 }
 
-pub async fn explain_robot(robot_id: &RobotId, session: &OperatorSession) -> anyhow::Result<()> {
-    let explanation = session.client.explain_robot(robot_id).await?;
-    session
-        .output
-        .print_result(&explanation, || format_explanation(&explanation))
+pub async fn explain_robot(
+    arguments: ExplainArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
+    let period = (arguments.contacts || arguments.since.is_some() || arguments.until.is_some())
+        .then(|| ExposurePeriod::new(arguments.since, arguments.until))
+        .transpose()?;
+    let explanation = session.client.explain_robot(&arguments.id).await?;
+    let exposure = match period {
+        Some(period) => Some(session.client.find_exposure(&explanation, period).await),
+        None => None,
+    };
+    let output = ExplainOutput {
+        explanation,
+        exposure,
+    };
+    session.output.print_result(&output, || {
+        let text = format_explanation(&output.explanation);
+        match &output.exposure {
+            Some(exposure) => format!("{text}\n\n{}", format_exposure(&arguments.id, exposure)),
+            None => text,
+        }
+    })
 }
 
 pub fn format_robot(robot: &RobotView) -> [String; 6] {
@@ -113,4 +154,29 @@ fn format_explanation(explanation: &Explanation) -> String {
         ));
     }
     sections.join("\n\n")
+}
+
+fn format_exposure(subject: &RobotId, exposure: &Exposure) -> String {
+    let mut lines = vec![format!(
+        "{} had a reported contact with {subject} from {} to {}. The list is advisory.",
+        format_count(exposure.contacts.len(), "robot"),
+        exposure.since,
+        exposure.until
+    )];
+    if !exposure.contacts.is_empty() {
+        let rows = exposure.contacts.iter().map(|contact| {
+            let source = if contact.is_confirmed {
+                contact.id.to_string()
+            } else {
+                format!("only {subject}")
+            };
+            let (first_at, last_at) = (contact.first_at.clone(), contact.last_at.clone());
+            [contact.id.to_string(), first_at, last_at, source]
+        });
+        lines.push(format_table(["ID", "FROM", "TO", "REPORTED BY"], rows));
+    }
+    for warning in &exposure.warnings {
+        lines.push(format!("Warning: {}", escape_text(warning)));
+    }
+    lines.join("\n")
 }

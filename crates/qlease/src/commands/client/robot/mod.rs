@@ -9,8 +9,6 @@ mod selector;
 
 use std::path::PathBuf;
 
-use qlease_core::RobotId;
-
 use self::selector::SelectorArguments;
 use super::session::OperatorSession;
 
@@ -18,12 +16,9 @@ use super::session::OperatorSession;
 pub enum RobotCommand {
     /// List robots
     List(SelectorArguments),
-    /// Show a robot's state and history, and why it is slow or untrusted
+    /// Show a robot's state and history, why it is slow or untrusted, and who was near it
     #[command(visible_alias = "show")]
-    Explain {
-        /// The robot
-        id: RobotId,
-    },
+    Explain(inspect::ExplainArguments),
     /// Enrol one robot
     #[command(alias = "enroll")]
     Enrol(enrol::EnrolArguments),
@@ -48,7 +43,7 @@ pub async fn run_command(command: RobotCommand, session: &OperatorSession) -> an
         RobotCommand::List(selector) => {
             inspect::list_robots(&selector.into_selector()?, session).await
         }
-        RobotCommand::Explain { id } => inspect::explain_robot(&id, session).await,
+        RobotCommand::Explain(arguments) => inspect::explain_robot(arguments, session).await,
         RobotCommand::Enrol(arguments) => enrol::enrol_robot(arguments, session).await,
         RobotCommand::Join(command) => join::run_command(command, session).await,
         RobotCommand::Change(command) => change::change_robots(command, session).await,

@@ -1,0 +1,234 @@
+//! Finds the robots that had a contact with a given robot (`docs/exposure.md`).
+//!
+//! The result is advisory: a Byzantine gateway can omit or invent contacts.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::time::Duration;
+
+use futures::future::join_all;
+use jiff::Timestamp;
+use qlease_clock::read_wall_time;
+use qlease_config::HostAddress;
+use qlease_core::exposure::{
+    AgeRange, CONTACT_REPORT_INTERVAL, ExposureQuery, ExposureResponse, WitnessRecord, merge_ranges,
+};
+use qlease_core::{RobotId, WallTime, codec};
+use serde::Serialize;
+
+use crate::site_status::{UNCONFIRMED_KEY_MESSAGE, call_gateway};
+use crate::{AuditFilter, Client, Explanation, InputError, format_time};
+
+const DEFAULT_PERIOD: Duration = Duration::from_hours(1);
+/// A contact that is more recent may not have been reported yet. It allows for two retransmissions.
+const REPORT_DELAY_MAX_S: u32 = CONTACT_REPORT_INTERVAL.as_secs() as u32 + 10;
+
+/// The robots that had a contact with one robot, the subject. Times are in RFC 3339 form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Exposure {
+    /// The start of the period.
+    pub since: String,
+    /// The end of the period.
+    pub until: String,
+    /// Most recent first.
+    pub contacts: Vec<ExposedRobot>,
+    /// The robots whose reports do not cover the period, so that they may be missing from `contacts`.
+    pub uncovered_robots: Vec<RobotId>,
+    /// Each reason why `contacts` may be incomplete.
+    pub warnings: Vec<String>,
+}
+
+/// A robot that had a contact with the subject.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ExposedRobot {
+    /// The robot.
+    pub id: RobotId,
+    /// The start of the first report interval with a contact.
+    pub first_at: String,
+    /// The end of the last one.
+    pub last_at: String,
+    /// False if only the subject reported the contact.
+    pub is_confirmed: bool,
+}
+
+/// The period of an [`Exposure`].
+#[derive(Clone, Copy, Debug)]
+pub struct ExposurePeriod {
+    since: WallTime,
+    until: WallTime,
+}
+
+impl ExposurePeriod {
+    /// Parses times as an [`AuditFilter`] does. By default the period ends now and lasts an hour.
+    pub fn new(since: Option<String>, until: Option<String>) -> Result<Self, InputError> {
+        let filter = AuditFilter {
+            since,
+            until,
+            ..AuditFilter::default()
+        }
+        .parse_filter(Timestamp::now())?;
+        let until = filter.until.unwrap_or(WallTime::MAX).min(read_wall_time());
+        let since = filter.since.unwrap_or(until - DEFAULT_PERIOD);
+        if since > until {
+            return Err(InputError::EmptyPeriod);
+        }
+        Ok(Self { since, until })
+    }
+
+    fn to_ages(self, now: WallTime) -> AgeRange {
+        let [end_age_s, start_age_s] = [self.until, self.since]
+            .map(|time| now.saturating_duration_since(time).as_secs() as u32);
+        AgeRange {
+            end_age_s,
+            start_age_s,
+        }
+    }
+}
+
+impl Client {
+    /// Asks the gateways of the subject's site, or those of all sites if it has none or has entered
+    /// it since the start of `period`.
+    pub async fn find_exposure(&self, subject: &Explanation, period: ExposurePeriod) -> Exposure {
+        let (now, since) = (read_wall_time(), format_time(period.since));
+        let has_entered_site = subject
+            .history
+            .iter()
+            .any(|event| matches!(event.action, "move" | "enrol") && event.created_at >= since);
+        let own_site = subject.robot.site.as_ref();
+        let gateways = Vec::from_iter(
+            self.gateways
+                .iter()
+                .filter(|(site, _)| has_entered_site || own_site.is_none_or(|own| own == *site))
+                .flat_map(|(_, addresses)| addresses),
+        );
+        let mut warnings = Vec::new();
+        if gateways.is_empty() || own_site.is_some_and(|site| !self.gateways.contains_key(site)) {
+            warnings.push("The configuration lists no gateways for the robot's site.".into());
+        }
+        let query = ExposureQuery::ListWitnesses(subject.robot.id.clone(), period.to_ages(now));
+        let calls = gateways
+            .iter()
+            .map(|address| self.fetch_witnesses(address, &query));
+        let mut records = Vec::new();
+        for (address, result) in gateways.iter().zip(join_all(calls).await) {
+            match result {
+                Ok(witnesses) => records.extend(witnesses),
+                Err(error) => warnings.push(format!(
+                    "The contacts that gateway {address} holds are missing: {error}."
+                )),
+            }
+        }
+        create_exposure(now, period, records, warnings)
+    }
+
+    async fn fetch_witnesses(
+        &self,
+        address: &HostAddress,
+        query: &ExposureQuery,
+    ) -> Result<Vec<(RobotId, WitnessRecord)>, Box<dyn Error + Send + Sync>> {
+        let request = codec::encode(query);
+        let call = call_gateway(address, &self.transport.identity, &request);
+        let (_, frame) = tokio::time::timeout(self.timeout, call).await??;
+        let response: ExposureResponse = codec::decode(&frame, frame.len())?;
+        Ok(response.ok_or(UNCONFIRMED_KEY_MESSAGE)?)
+    }
+}
+
+fn create_exposure(
+    now: WallTime,
+    period: ExposurePeriod,
+    records: Vec<(RobotId, WitnessRecord)>,
+    mut warnings: Vec<String>,
+) -> Exposure {
+    let mut witnesses = BTreeMap::<_, WitnessRecord>::new();
+    for (id, record) in records {
+        let merged = witnesses.entry(id).or_default();
+        merged.coverage.extend(record.coverage);
+        merged.own_reports.extend(record.own_reports);
+        merged.subject_reports.extend(record.subject_reports);
+    }
+    let mut contacts = Vec::from_iter(
+        witnesses
+            .iter()
+            .filter_map(|(id, record)| describe_contact(now, id, record)),
+    );
+    contacts.sort_by(|left, right| right.last_at.cmp(&left.last_at));
+
+    let ages = period.to_ages(now);
+    let due_range = AgeRange {
+        end_age_s: ages.end_age_s.max(REPORT_DELAY_MAX_S),
+        start_age_s: ages.start_age_s.max(REPORT_DELAY_MAX_S),
+    };
+    let robot_count = witnesses.len();
+    witnesses.retain(|_, WitnessRecord { coverage, .. }| {
+        merge_ranges(coverage);
+        !coverage.iter().any(|range| range.contains_range(due_range))
+    });
+    if !witnesses.is_empty() {
+        warnings.push(format!(
+            "The list may be incomplete: the reports of {} of {robot_count} robots do not cover the whole period.",
+            witnesses.len()
+        ));
+    }
+    if ages != due_range {
+        warnings.push(format!(
+            "Contacts of the last {REPORT_DELAY_MAX_S} s may not have been reported yet."
+        ));
+    }
+    Exposure {
+        since: format_time(period.since),
+        until: format_time(period.until),
+        contacts,
+        uncovered_robots: witnesses.into_keys().collect(),
+        warnings,
+    }
+}
+
+fn describe_contact(now: WallTime, id: &RobotId, record: &WitnessRecord) -> Option<ExposedRobot> {
+    let ranges = record.own_reports.iter().chain(&record.subject_reports);
+    let format_age = |age_s: u32| format_time(now - Duration::from_secs(age_s.into()));
+    Some(ExposedRobot {
+        id: id.clone(),
+        first_at: format_age(ranges.clone().map(|range| range.start_age_s).max()?),
+        last_at: format_age(ranges.map(|range| range.end_age_s).min()?),
+        is_confirmed: !record.own_reports.is_empty(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn coverage_is_joined_across_gateways_and_every_gap_is_reported() {
+        let now = WallTime::from_millis(10_000_000);
+        let period = ExposurePeriod {
+            since: now - Duration::from_secs(600),
+            until: now - Duration::from_secs(60),
+        };
+        let records = [
+            ("both", 10, 300),
+            ("both", 301, 620),
+            ("gap", 10, 300),
+            ("gap", 330, 620),
+            ("started", 10, 590),
+            ("stopped", 70, 620),
+        ]
+        .map(|(id, end_age_s, start_age_s)| {
+            let record = WitnessRecord {
+                coverage: vec![AgeRange {
+                    end_age_s,
+                    start_age_s,
+                }],
+                ..WitnessRecord::default()
+            };
+            (id.parse().unwrap(), record)
+        });
+        let complete = create_exposure(now, period, records[..2].into(), Vec::new());
+        assert!(complete.warnings.is_empty());
+        let exposure = create_exposure(now, period, records.into(), Vec::new());
+        let ids = Vec::from_iter(exposure.uncovered_robots.iter().map(RobotId::as_str));
+        assert_eq!(ids, ["gap", "started", "stopped"]);
+        assert!(exposure.warnings[0].contains("3 of 4 robots"));
+    }
+}

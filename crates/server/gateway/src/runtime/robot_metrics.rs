@@ -1,0 +1,203 @@
+//! Counts the robots of the whole site by mode (`docs/monitoring.md`).
+//!
+//! A robot reports to one gateway, and may change it at any time. So each gateway reads the reports
+//! of all, as the console does, and counts each robot's newest.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use parking_lot::Mutex;
+use qlease_clock::read_monotonic_time;
+use qlease_core::directory::{SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory};
+use qlease_core::status::{
+    ConservativeReason, ReportedMode, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX,
+    SiteStatusRequest, SiteStatusResponse, merge_reports,
+};
+use qlease_core::{RobotId, codec};
+use qlease_monitoring::prometheus_client::collector::Collector;
+use qlease_monitoring::prometheus_client::encoding::DescriptorEncoder;
+use qlease_monitoring::prometheus_client::metrics::MetricType;
+use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::Shared;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Reports = Vec<(RobotId, ReportedStatus)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Category {
+    mode: ReportedMode,
+    reason: Option<ConservativeReason>,
+    has_grant: bool,
+}
+
+/// The metric `qlease_gateway_robots`. All its series change at once, so a scrape counts no robot twice.
+#[derive(Debug)]
+pub(super) struct RobotMetrics {
+    site_name: String,
+    /// Empty until the gateway knows the site's grants.
+    counts: Mutex<BTreeMap<Category, i64>>,
+}
+
+impl RobotMetrics {
+    pub(super) fn new(site_name: &str) -> Arc<Self> {
+        Arc::new(Self {
+            site_name: site_name.into(),
+            counts: Mutex::default(),
+        })
+    }
+
+    /// Keeps the counts up to date until the future is dropped.
+    pub(super) async fn update_counts(
+        self: Arc<Self>,
+        shared: Arc<Shared>,
+        identity: Identity,
+    ) -> io::Result<()> {
+        while shared.check_readiness().is_err() {
+            sleep(POLL_TIMEOUT).await;
+        }
+        loop {
+            let answers = fetch_all_reports(self.list_addresses(&shared), &identity).await;
+            let is_complete = !answers.is_empty() && answers.iter().all(Option::is_some);
+            let now = read_monotonic_time();
+            let own_reports = shared.status_table.lock().list_reports(now, None);
+            let mut reports = BTreeMap::from_iter(own_reports);
+            merge_reports(&mut reports, answers.into_iter().flatten().flatten());
+            let members = shared.catalog.read().site.list_robots();
+            *self.counts.lock() = count_robots(&members, reports, is_complete);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the site's published addresses. A gateway cannot tell which of them is its own.
+    fn list_addresses(&self, shared: &Shared) -> Vec<String> {
+        // The other gateways would refuse a key that is not registered.
+        if shared.site_gateway_keys.lock().is_empty() {
+            return Vec::new();
+        }
+        let bytes = shared.status_table.lock().discovery.directory.clone();
+        codec::decode::<SignedDirectory>(&bytes, SIGNED_DIRECTORY_SIZE_MAX)
+            .ok()
+            .and_then(|mut signed| signed.directory.sites.remove(&self.site_name))
+            .unwrap_or_default()
+    }
+}
+
+impl Collector for RobotMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let mut family = encoder.encode_descriptor(
+            "qlease_gateway_robots",
+            "Robots of the whole site. Do not add up the gateways of one site.",
+            None,
+            MetricType::Gauge,
+        )?;
+        for (category, count) in self.counts.lock().iter() {
+            let labels = [
+                ("site", self.site_name.as_str()),
+                ("mode", get_mode_label(category.mode)),
+                ("reason", category.reason.map_or("none", get_reason_label)),
+                ("has_grant", &category.has_grant.to_string()),
+            ];
+            family.encode_family(&labels)?.encode_gauge(count)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns `None` for each gateway that gives no reports.
+async fn fetch_all_reports(addresses: Vec<String>, identity: &Identity) -> Vec<Option<Reports>> {
+    let tasks = addresses.into_iter().map(|address| {
+        let endpoint = Endpoint {
+            address,
+            protocol: Protocol::Status,
+            server_key: ServerKey::Unverified,
+            identity: Some(identity.clone()),
+        };
+        async move {
+            timeout(POLL_TIMEOUT, fetch_reports(&endpoint))
+                .await
+                .unwrap_or_else(|elapsed| Err(elapsed.into()))
+                .inspect_err(
+                    |error| tracing::debug!(endpoint.address, %error, "status poll failed"),
+                )
+                .ok()?
+        }
+    });
+    JoinSet::from_iter(tasks).join_all().await
+}
+
+async fn fetch_reports(
+    endpoint: &Endpoint,
+) -> Result<Option<Reports>, Box<dyn Error + Send + Sync>> {
+    let size_max = SITE_STATUS_RESPONSE_SIZE_MAX;
+    let (mut reader, mut writer) = connect(endpoint).await?.split(size_max);
+    let request = codec::encode(&SiteStatusRequest { robot: None });
+    writer.write_frame(&request).await?;
+    Ok(codec::decode::<SiteStatusResponse>(&reader.read_frame().await?, size_max)?.robots)
+}
+
+/// Counts `members`, which have a grant, and the robots without one that still report.
+fn count_robots(
+    members: &[RobotId],
+    mut reports: BTreeMap<RobotId, ReportedStatus>,
+    is_complete: bool,
+) -> BTreeMap<Category, i64> {
+    let mut counts = BTreeMap::new();
+    let mut add_robot = |report: Option<ReportedStatus>, has_grant| {
+        let mode = ReportedMode::from_report(report.as_ref(), has_grant, is_complete);
+        let report = report.filter(|report| report.is_current(is_complete));
+        let category = Category {
+            mode,
+            reason: report.and_then(|report| report.status.conservative_reason),
+            has_grant,
+        };
+        if has_grant || mode != ReportedMode::Unknown {
+            *counts.entry(category).or_default() += 1;
+        }
+    };
+    for robot in members {
+        add_robot(reports.remove(robot), true);
+    }
+    for report in reports.into_values() {
+        add_robot(Some(report), false);
+    }
+    // The rule `qlease:robots` ranks gateways by this series.
+    let unknown = Category {
+        mode: ReportedMode::Unknown,
+        reason: None,
+        has_grant: true,
+    };
+    counts.entry(unknown).or_default();
+    counts
+}
+
+fn get_mode_label(mode: ReportedMode) -> &'static str {
+    match mode {
+        ReportedMode::Normal => "normal",
+        ReportedMode::Conservative => "conservative",
+        ReportedMode::NotEnforcing => "not_enforcing",
+        ReportedMode::Silent => "silent",
+        ReportedMode::Unknown => "unknown",
+    }
+}
+
+fn get_reason_label(reason: ConservativeReason) -> &'static str {
+    match reason {
+        ConservativeReason::Starting => "starting",
+        ConservativeReason::RenewalLate => "renewal_late",
+        ConservativeReason::GatewayUnreachable => "gateway_unreachable",
+        ConservativeReason::NoQuorum => "no_quorum",
+        ConservativeReason::NoGrant => "no_grant",
+        ConservativeReason::UnknownSite => "unknown_site",
+        ConservativeReason::KeyMismatch => "key_mismatch",
+        ConservativeReason::InvalidReply => "invalid_reply",
+        ConservativeReason::ExpiredOnArrival => "expired_on_arrival",
+    }
+}
