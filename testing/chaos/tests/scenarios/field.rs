@@ -91,7 +91,6 @@ fn early_contacts_hide_roaming_gaps() {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn zone_closure_slows_no_robot() {
     let decisions = "decisions = { rate_per_minute = 20, bursts = [
         { at_s = 1, duration_s = 5, count = 30, kind = 'admit' },
@@ -113,7 +112,6 @@ fn isolated_robots_keep_full_speed() {
 
 /// In a smaller site, most pairs would have met during the warm-up.
 #[test]
-#[ignore = "misses its target"]
 fn cold_keys_meet_their_targets() {
     let report = run_scenario("cold-keys", &resize_site(300));
     report.assert_at_most("windows/steady/degraded_percent", 0.5);
@@ -121,7 +119,6 @@ fn cold_keys_meet_their_targets() {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn stall_causes_no_renewal_storm() {
     run_incident("stall", 260, 8).assert_at_most("windows/recovered/degraded_percent", 0.5);
 }
