@@ -29,5 +29,19 @@ in real time on `warehouse`, with 20 decisions a minute. The first row changes n
 | `intermittent_signatures`, `invalid_signatures` | 411, 389 |
 | `sign_stale_state`, `sign_future_expiry`, `withhold_signatures`, `equivocate` | 348 to 377 |
 
-`thin-uplink` went from 54% and 100% of degraded time to none, with a p99 of 166 ms steady and 217 ms in the burst. That run
-also had datagrams and [fewer versions](site-versions.md); the budgets were not measured alone.
+## The first half second
+
+With datagrams, [fewer versions](site-versions.md) and budgets, `thin-uplink` went from 54% and 100% of degraded time to
+none. The budgets were not measured alone. But its steady window includes the start of the attack, and seed 1 had hidden
+that. The evidence waits in the queue that the attack builds, and robots' time refreshes add 35 kB per batch, ten times a
+second. In virtual time both always coincide. Steady p99 in ms, seeds 1 to 3:
+
+| Change | Virtual time | Real time |
+|---|---|---|
+| None | 494, 481, 483 | 166, 195, 289 |
+| A time batch that met a queue delays the next | 377, 358, 373 | |
+| Also, one redundant signature without a chain suspends | 190, 162, 195 | 145, 166, 174 |
+
+Suspending at the first signature of an unknown header gained as much, but hit correct replicas that skip versions.
+An attacker that attaches chains still gets three signatures. The margin is small, because each version alone fills the
+link for 110 ms.

@@ -24,6 +24,9 @@ const WINDOW_BYTES_MIN: i64 = 1800;
 /// The tolerated debt. It covers a new subscription and the updates of a short outage.
 const DEBT_BYTES_MAX: i64 = 16 << 10;
 
+/// The credit that a replica keeps while it lags.
+const BACKLOG_BYTES_MAX: i64 = 1 << 20;
+
 /// Redundant bytes are forgiven at one signature a second.
 const REDUNDANT_BYTE_COST: Duration = Duration::from_micros(400);
 
@@ -36,6 +39,9 @@ const REDUNDANCY_CAPACITY: Duration = Duration::from_secs(10);
 /// A replica's suspension doubles from this duration.
 const SUSPENSION_MIN: Duration = Duration::from_secs(30);
 const SUSPENSION_MAX: Duration = Duration::from_secs(240);
+
+/// The doubling starts again after this long without a suspension.
+const SUSPENSION_RESET_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
 pub(super) struct Budgets {
@@ -53,6 +59,7 @@ struct Account {
     redundancy_end_time: MonotonicTime,
     suspension_end_time: Option<MonotonicTime>,
     suspension_duration: Duration,
+    suspension_reset_time: MonotonicTime,
 }
 
 impl Budgets {
@@ -87,12 +94,22 @@ impl Budgets {
     }
 
     /// Returns whether `replica` exceeds a limit while fewer than f replicas are suspended.
-    pub(super) fn should_suspend(&self, now: MonotonicTime, replica: ReplicaId) -> bool {
+    /// `is_strict` tolerates no burst of redundant bytes.
+    pub(super) fn should_suspend(
+        &self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+        is_strict: bool,
+    ) -> bool {
         let account = &self.accounts[usize::from(replica.0)];
         let get_redundancy =
             |account: &Account| account.redundancy_end_time.saturating_duration_since(now);
-        let redundancy_max =
-            REDUNDANCY_MAX + REFERENCE_FACTOR * self.find_reference(get_redundancy);
+        let tolerance = if is_strict {
+            Duration::ZERO
+        } else {
+            REDUNDANCY_MAX
+        };
+        let redundancy_max = tolerance + REFERENCE_FACTOR * self.find_reference(get_redundancy);
         (account.is_overdrawn || get_redundancy(account) > redundancy_max)
             && self.iter_suspension_end_times().count() < self.fault_count_max
     }
@@ -100,10 +117,14 @@ impl Budgets {
     /// Clears the debts of `replica`, and returns the duration of its suspension.
     pub(super) fn start_suspension(&mut self, now: MonotonicTime, replica: ReplicaId) -> Duration {
         let account = &mut self.accounts[usize::from(replica.0)];
+        if now >= account.suspension_reset_time {
+            account.suspension_duration = Duration::ZERO;
+        }
         let suspension_duration =
             (2 * account.suspension_duration).clamp(SUSPENSION_MIN, SUSPENSION_MAX);
         *account = Account {
             suspension_end_time: Some(now + suspension_duration),
+            suspension_reset_time: now + SUSPENSION_RESET_DELAY,
             suspension_duration,
             ..Account::default()
         };
@@ -136,9 +157,15 @@ impl Budgets {
         for account in &mut self.accounts {
             // A debt counts one window late, for the first replica that sends a large update.
             account.is_overdrawn = account.balance_bytes + allowance < -DEBT_BYTES_MAX;
-            account.balance_bytes += allowance - std::mem::take(&mut account.window_bytes);
-            // A credit lasts a few windows, for the last one.
-            account.balance_bytes -= account.balance_bytes.max(0) / 4;
+            let window_bytes = std::mem::take(&mut account.window_bytes);
+            account.balance_bytes += allowance - window_bytes;
+            // A credit lasts a few windows, for the last one, or until a lagging replica catches up.
+            let kept_bytes = if 2 * window_bytes < reference {
+                BACKLOG_BYTES_MAX
+            } else {
+                0
+            };
+            account.balance_bytes -= (account.balance_bytes - kept_bytes).max(0) / 4;
         }
     }
 

@@ -217,7 +217,7 @@ impl Subscriber {
                 check_signer(replica, time.replica)?;
                 let batch = self
                     .time_batcher
-                    .insert_time(&self.bundle, nonce_root, time)?;
+                    .insert_time(now, &self.bundle, nonce_root, time)?;
                 self.publications.extend(batch.map(Publication::Time));
                 return Ok(());
             }

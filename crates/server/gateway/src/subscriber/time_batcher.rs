@@ -22,11 +22,17 @@ const BATCH_NONCE_COUNT_MAX: usize = 16_384;
 /// How long a batch waits for a quorum before the next may replace it. Its robots then retry.
 const SIGNING_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A batch that took longer than the fastest has met a queue. The next waits twice that excess, up
+/// to this limit, because ten batches a second exceed a 2 Mbit/s uplink.
+const BACKOFF_MAX: Duration = Duration::from_millis(250);
+
 #[derive(Debug, Default)]
 pub(super) struct TimeBatcher {
     queued_nonces: IndexSet<TimeNonce>,
     last_batch_time: Option<MonotonicTime>,
     open_batch: Option<SignedBatch>,
+    signing_duration_min: Option<Duration>,
+    backoff_end_time: MonotonicTime,
 }
 
 impl TimeBatcher {
@@ -45,7 +51,7 @@ impl TimeBatcher {
         let due_time = self
             .last_batch_time
             .map_or(MonotonicTime::ZERO, |time| time + delay);
-        (!self.queued_nonces.is_empty()).then_some(due_time)
+        (!self.queued_nonces.is_empty()).then_some(due_time.max(self.backoff_end_time))
     }
 
     pub(super) fn get_open_root(&self) -> Option<Digest> {
@@ -69,6 +75,7 @@ impl TimeBatcher {
     /// Adds one replica's reading, and returns the batch once it has a quorum.
     pub(super) fn insert_time(
         &mut self,
+        now: MonotonicTime,
         bundle: &TrustBundle,
         nonce_root: Digest,
         time: SignedTime,
@@ -87,6 +94,12 @@ impl TimeBatcher {
         if times.len() < bundle.get_quorum_size() {
             return Ok(None);
         }
+        let duration = now.saturating_duration_since(self.last_batch_time.unwrap_or(now));
+        let duration_min = self
+            .signing_duration_min
+            .map_or(duration, |known| known.min(duration));
+        self.signing_duration_min = Some(duration_min);
+        self.backoff_end_time = now + (2 * (duration - duration_min)).min(BACKOFF_MAX);
         Ok(self.open_batch.take())
     }
 

@@ -20,6 +20,8 @@ enum Charge {
     Exempt,
     Normal,
     Redundant,
+    /// A redundant signature that abandons a chain for none, so another is due at each tick.
+    Unchained,
 }
 
 impl Subscriber {
@@ -171,12 +173,24 @@ impl Subscriber {
                 }
             }
             FeedMessage::Update(_) => feed.is_attestation_expected = true,
-            FeedMessage::Attestation { header_hash, .. } => {
+            FeedMessage::Attestation {
+                header_hash,
+                attestation,
+            } => {
                 // A datagram can overtake its update, which another replica has then usually sent.
                 let is_first = feed.attestations.find_candidate(*header_hash).is_none()
                     && self.site_sync.contains_header(*header_hash);
                 if !std::mem::take(&mut feed.is_attestation_expected) && !is_first {
-                    return Charge::Redundant;
+                    let current = feed
+                        .attestations
+                        .find_candidate(self.site_sync.get_header_hash());
+                    let has_chain =
+                        current.is_some_and(|candidate| candidate.attestation.chain.is_some());
+                    return if has_chain && attestation.chain.is_none() {
+                        Charge::Unchained
+                    } else {
+                        Charge::Redundant
+                    };
                 }
             }
             _ => {}
@@ -219,14 +233,12 @@ impl Subscriber {
             .as_ref()
             .is_err_and(|error| error.get_faulty_replica().is_none());
         if charge != Charge::Exempt {
-            self.budgets.charge_message(
-                now,
-                replica,
-                size,
-                is_invalid || charge == Charge::Redundant,
-            );
+            self.budgets
+                .charge_message(now, replica, size, is_invalid || charge != Charge::Normal);
         }
-        if self.budgets.should_suspend(now, replica)
+        if self
+            .budgets
+            .should_suspend(now, replica, charge == Charge::Unchained)
             && now < self.find_quorum_end_time(Some(replica))
         {
             self.handle_disconnected(replica);

@@ -1,7 +1,7 @@
 //! Which feeds a gateway suspends, and when it resumes them.
 
-use qlease_core::ReplicaId;
 use qlease_core::feed::FeedMessage;
+use qlease_core::{AttestationStatement, ReplicaId};
 use qlease_fixtures::create_grant;
 
 use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
@@ -92,5 +92,43 @@ fn large_update_suspends_neither_its_first_nor_its_last_sender() {
 fn cluster_without_chains_keeps_all_feeds() {
     let mut harness = Harness::with_grants();
     run_steps(&mut harness, 40, |harness| harness.send_attestations(ALL));
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn replica_that_abandons_its_chain_is_suspended_at_once() {
+    let mut harness = Harness::with_grants();
+    let (header_hash, expiry) = (
+        harness.get_header().compute_hash(),
+        harness.compute_expiry(),
+    );
+    let attestation =
+        AttestationStatement::new(&harness.cluster.bundle, ReplicaId(2), header_hash, expiry)
+            .sign(&harness.cluster.attestation_keys[2]);
+    harness
+        .send_feed_message(
+            2,
+            FeedMessage::Attestation {
+                header_hash,
+                attestation,
+            },
+        )
+        .unwrap_err();
+    assert_eq!(list_suspended(&harness), [2]);
+}
+
+#[test]
+fn backlog_of_a_stalled_feed_causes_no_suspension() {
+    let (mut harness, mut backlog) = (Harness::with_grants(), Vec::new());
+    for index in 0..40 {
+        let update = harness.commit_version(index..index + 1, []);
+        harness.publish_update(1..7, &update);
+        backlog.extend([FeedMessage::Update(update), harness.sign_attestation(0)]);
+        run_steps(&mut harness, 5, |harness| harness.send_extensions(1..7));
+    }
+    for message in backlog {
+        harness.send_feed_message(0, message).unwrap();
+    }
+    run_steps(&mut harness, 40, |harness| harness.send_extensions(ALL));
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }
