@@ -13,4 +13,5 @@
     src: "{{ qlease_config_file }}"
     dest: /etc/qlease/{{ qlease_service }}.toml
     mode: "644"
+    backup: true
     validate: qlease config validate %s
