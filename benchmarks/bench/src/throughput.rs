@@ -13,9 +13,6 @@ use crate::deployment::{Deployment, DeploymentArguments, Workload};
 use crate::generator::{Pacing, Target, create_generators, run_generators};
 use crate::sample::RobotSample;
 
-/// Source addresses for each gateway thread: enough that none reaches its rate limit.
-const SOURCE_COUNT_PER_THREAD: u32 = 50_000;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -60,7 +57,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         let target = deployment.fetch_target(0)?;
         let mut generators = create_generators(
             arguments.generator_count,
-            SOURCE_COUNT_PER_THREAD * cores.len() as u32,
+            target.sessions.len() as u32,
             slice::from_ref(&target),
         )?;
         let mut saturate_server = |target: &Target| {

@@ -8,6 +8,7 @@ mod envelope;
 
 use alloc::vec;
 use alloc::vec::Vec;
+use core::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
@@ -19,7 +20,7 @@ use crate::codec::{create_data_error, read_bounded_vec};
 use crate::exposure::ContactReport;
 use crate::radio::{Membership, Request};
 use crate::status::StatusQuery;
-use crate::{GrantIndex, RobotId, SiteVersion};
+use crate::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 /// The most indexes in [`RenewalOptions::contact_grants`], with which the largest request fits a datagram.
 pub const CONTACT_GRANT_COUNT_MAX: usize = 200;
@@ -27,8 +28,8 @@ pub const CONTACT_GRANT_COUNT_MAX: usize = 200;
 pub const REQUESTED_GRANT_COUNT_MAX: usize = 16;
 /// The largest [`RelayItem::payload`] in bytes. It is above the largest peer datagram.
 pub const RELAY_PAYLOAD_SIZE_MAX: usize = 1024;
-/// The most bytes of list elements in a message that consists of one list.
-pub const LIST_SIZE_MAX: usize = REQUEST_BODY_SIZE_MAX - size_of::<u8>() - size_of::<u32>();
+/// The most bytes of list elements in a message of relay items or grants.
+pub const LIST_SIZE_MAX: usize = REQUEST_BODY_SIZE_MAX - size_of::<(u8, u32, RelayTimestamp)>();
 
 /// What a robot sends in a session.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,8 +63,8 @@ pub enum SessionRequest {
         #[borsh(deserialize_with = "read_bounded_vec::<_, _, REQUESTED_GRANT_COUNT_MAX>")]
         robots: Vec<RobotId>,
     } = 0x04,
-    /// Asks the gateway to forward each item to its peer.
-    Relay(Vec<RelayItem>) = 0x05,
+    /// Asks the gateway to forward each item to its peer. It has its send time.
+    Relay(Vec<RelayItem>, RelayTimestamp) = 0x05,
     /// Reports contacts. The reply is [`SessionReply::ContactsStored`].
     Contacts(ContactReport) = 0x1c,
 }
@@ -77,8 +78,9 @@ pub enum SessionReply {
     Confirmation = 0x46,
     /// Some of the requested grants.
     Grants(Vec<Membership>) = 0x47,
-    /// Items from peers.
-    Relay(Vec<RelayItem>) = 0x48,
+    /// Items from peers. The first batch after a request echoes that request's timestamp, advanced
+    /// by the time since its arrival, which gives the robot a round-trip sample.
+    Relay(Vec<RelayItem>, Option<RelayTimestamp>) = 0x48,
     /// The gateway has the [`ContactReport`] with this ID.
     ContactsStored(u32) = 0x5c,
 }
@@ -92,6 +94,35 @@ pub struct RenewalOptions {
     /// to it; see [`decode_lease_object`](crate::radio::decode_lease_object).
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, CONTACT_GRANT_COUNT_MAX>")]
     pub contact_grants: Vec<GrantIndex>,
+}
+
+/// A wrapping time on the robot's clock, in units of 100 microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayTimestamp(u16);
+
+impl RelayTimestamp {
+    const UNIT_US: u64 = 100;
+
+    /// Creates the timestamp of `now`.
+    pub fn new(now: MonotonicTime) -> Self {
+        Self((now.as_micros() / Self::UNIT_US) as u16)
+    }
+
+    /// Returns the timestamp that is `duration` later.
+    pub fn add_duration(self, duration: Duration) -> Self {
+        Self(
+            self.0
+                .wrapping_add((duration.as_micros() as u64 / Self::UNIT_US) as u16),
+        )
+    }
+
+    /// Computes the age at `now`, or `None` for a timestamp in the future.
+    pub fn compute_age(self, now: MonotonicTime) -> Option<Duration> {
+        let unit_count = Self::new(now).0.wrapping_sub(self.0).cast_signed();
+        Some(Duration::from_micros(
+            u64::try_from(unit_count).ok()? * Self::UNIT_US,
+        ))
+    }
 }
 
 /// A datagram of the peer protocol that a gateway forwards.

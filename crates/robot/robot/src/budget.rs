@@ -153,6 +153,8 @@ pub(crate) struct AirtimeBudget {
     /// The latest queueing delays per hop.
     queue_delays: Samples,
     sampled_at: MonotonicTime,
+    /// The latest queueing delay that no relaying gateway reported.
+    independent_queue_delay: Duration,
     /// When early work starts to grow. `None` before the first reply of a gateway.
     early_work_start: Option<MonotonicTime>,
     /// `None` before the first gap and the first trusted neighbour.
@@ -189,6 +191,7 @@ impl AirtimeBudget {
             base_delays: [BASE_DELAY_MAX; 2],
             queue_delays: Samples::default(),
             sampled_at: MonotonicTime::ZERO,
+            independent_queue_delay: Duration::ZERO,
             early_work_start: None,
             gaps_expected_until: None,
             peer_request_sent_at: MonotonicTime::ZERO,
@@ -219,6 +222,7 @@ impl AirtimeBudget {
         self.update_pacing(now);
         let period = now.saturating_duration_since(self.sampled_at);
         self.sampled_at = now;
+        self.independent_queue_delay = self.queue_delays.get_latest();
         self.record_reply(now - sample);
         if path == Path::Peer {
             self.gaps_expected_until
@@ -246,6 +250,17 @@ impl AirtimeBudget {
                 self.batching_until = now + BATCHING_DURATION_MIN;
             }
         }
+    }
+
+    /// Records a round trip that a relaying gateway has echoed. One gateway supplies most such samples,
+    /// so they throttle requests only as far as other samples support them.
+    pub(crate) fn record_relay_round_trip(&mut self, now: MonotonicTime, sample: Duration) {
+        let (path, independent) = (Path::Gateway, self.independent_queue_delay);
+        let base_delay = self.base_delays[path as usize];
+        let delay_max = base_delay + (2 * independent).max(RETRANSMISSION_QUEUE_DELAY);
+        let hop_delay = (sample / path.get_hop_count()).clamp(base_delay, delay_max);
+        self.record_round_trip(now, path, hop_delay * path.get_hop_count());
+        self.independent_queue_delay = independent;
     }
 
     /// Records that a gateway or a proven peer answered after `silence` without an answer.

@@ -88,7 +88,7 @@ impl ByzantineGateway {
             && self.behaviours.contains(&GatewayBehaviour::WithholdRelayed)
             && match decode_unverified_reply(datagram) {
                 Ok(SessionReply::Grants(_)) => true,
-                Ok(SessionReply::Relay(items)) => items.iter().any(|item| {
+                Ok(SessionReply::Relay(items, _)) => items.iter().any(|item| {
                     let pair_hash = Digest::compute("withheld pair", &(self.robot, &item.peer));
                     pair_hash.0[0].is_multiple_of(WITHHELD_PAIR_DIVISOR)
                 }),

@@ -16,8 +16,14 @@ use crate::GATEWAY_COUNT_MAX;
 const FAILURE_RATE_GAIN: f32 = 1.0 / 8.0;
 /// Reached after five consecutive failures. A loss of 10% on each of four hops gives 0.34.
 const FAILURE_RATE_MAX: f32 = 0.45;
+/// The same limit for a gateway, which is cheaper to replace.
+const GATEWAY_FAILURE_RATE_MAX: f32 = 0.36;
+/// Below this rate a gateway is reliable enough for requests without time to spare.
+const RELIABLE_FAILURE_RATE_MAX: f32 = 0.15;
+/// Four successes make a new gateway reliable, and two failures demote it.
+const GATEWAY_FAILURE_RATE_INITIAL: f32 = 0.25;
 /// How long a path is ranked last before it is tried first again.
-const DEMOTION_DURATION: Duration = Duration::from_secs(20);
+const DEMOTION_DURATION: Duration = Duration::from_secs(60);
 /// A request with more transmissions than this met an outage of all paths, such as a roaming gap.
 const CONCLUSIVE_ATTEMPT_COUNT_MAX: u8 = 4;
 
@@ -51,6 +57,11 @@ impl PathAttempts {
         self.count = self.count.saturating_add(1);
     }
 
+    /// Returns whether an answer over `path` follows a transmission through another gateway.
+    pub(super) fn is_failover(self, path: PeerPath) -> bool {
+        (0..GATEWAY_COUNT_MAX).any(|index| index != path.to_index() && self.has_index(index))
+    }
+
     fn has_index(self, index: usize) -> bool {
         self.mask >> index & 1 == 1
     }
@@ -62,14 +73,37 @@ struct PathHealth {
     demoted_until: MonotonicTime,
 }
 
-#[derive(Default)]
 pub(super) struct PathTable {
     /// The gateways with a session, in the order in which every robot prefers them.
     pub(super) gateway_indexes: SmallVec<[u8; GATEWAY_COUNT_MAX]>,
     health: [PathHealth; GATEWAY_COUNT_MAX + 1],
 }
 
+impl Default for PathTable {
+    fn default() -> Self {
+        let mut health = [PathHealth {
+            failure_rate: GATEWAY_FAILURE_RATE_INITIAL,
+            demoted_until: MonotonicTime::ZERO,
+        }; GATEWAY_COUNT_MAX + 1];
+        health[PeerPath::Direct.to_index()] = PathHealth::default();
+        Self {
+            gateway_indexes: SmallVec::new(),
+            health,
+        }
+    }
+}
+
 impl PathTable {
+    /// Returns whether the preferred gateway has served recent requests or is the only choice, or
+    /// `None` if no gateway is preferable to the direct path.
+    pub(super) fn check_relay_reliability(&self, now: MonotonicTime) -> Option<bool> {
+        let path = Some(self.rank_paths(now, true)[0]).filter(|path| *path != PeerPath::Direct)?;
+        Some(
+            self.health[path.to_index()].failure_rate < RELIABLE_FAILURE_RATE_MAX
+                || now < self.health[PeerPath::Direct.to_index()].demoted_until,
+        )
+    }
+
     /// Lists the paths of successive transmissions. The direct path appears twice unless it is
     /// demoted, so that ordinary loss puts little load on the gateways.
     pub(super) fn rank_paths(
@@ -85,10 +119,13 @@ impl PathTable {
         if is_demoted(&PeerPath::Direct) {
             paths.push(PeerPath::Direct);
         } else {
-            paths.insert_many(
-                healthy_count.min(prefers_relay.into()),
-                [PeerPath::Direct; 2],
-            );
+            // After a first gateway, the second one precedes the repetition of the direct path.
+            for position in [2, 1] {
+                paths.insert(
+                    healthy_count.min(position * usize::from(prefers_relay)),
+                    PeerPath::Direct,
+                );
+            }
         }
         paths
     }
@@ -108,7 +145,12 @@ impl PathTable {
                 let has_failed = index != path.to_index();
                 health.failure_rate +=
                     FAILURE_RATE_GAIN * (f32::from(has_failed) - health.failure_rate);
-                if has_failed && health.failure_rate > FAILURE_RATE_MAX {
+                let rate_max = if index == PeerPath::Direct.to_index() {
+                    FAILURE_RATE_MAX
+                } else {
+                    GATEWAY_FAILURE_RATE_MAX
+                };
+                if has_failed && health.failure_rate > rate_max {
                     health.demoted_until = now + DEMOTION_DURATION;
                 } else if health.failure_rate < FAILURE_RATE_MAX / 2.0 {
                     health.demoted_until = MonotonicTime::ZERO;

@@ -22,6 +22,10 @@ const BATCHING_STAGE_COUNT: u32 = 4;
 /// The part of a key proof's lifetime that batching leaves for retransmissions.
 const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(450);
 
+/// The interval of the requests that test a gateway which has not proven reliable.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+const TRIAL_QUEUE_DELAY_MAX: Duration = Duration::from_millis(5);
+
 /// How long after its last reply a restarted key exchange avoids the gateway of that reply.
 const EXCHANGE_FAILOVER_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -95,6 +99,7 @@ pub(super) struct Router {
     routing: PeerRouting,
     paths: PathTable,
     queue: RelayQueue,
+    next_trial_time: MonotonicTime,
 }
 
 /// The routing state of one contact.
@@ -208,6 +213,23 @@ impl Contact {
         path == PeerPath::Direct || attempts.latest_path == Some(path)
     }
 
+    /// Returns whether an answer over `source` is that of the second transmission, and a gateway may
+    /// have withheld the first. That is no evidence of radio loss.
+    pub(super) fn is_failover(&self, source: &Route) -> bool {
+        self.state.get_attempts().count == 2
+            && self.session.route.attempts.is_failover(source.get_path())
+    }
+
+    /// Returns whether the next transmission replaces a relayed one that no queue can have delayed this long.
+    pub(super) fn is_relay_overdue(&self, context: &PeerContext<'_>) -> bool {
+        let attempts = self.state.get_attempts();
+        attempts.count == 1
+            && self.session.route.attempts.is_failover(PeerPath::Direct)
+            && attempts.compute_silence(context.now)
+                >= context.budget.compute_peer_timeout_min()
+                    + BATCHING_STAGE_COUNT * NEW_CONTACT_DELAY_MAX
+    }
+
     /// Returns, once, whether a second answer over `source` measures the queue. A late relayed
     /// answer alone does not, because one gateway could then throttle all peer traffic.
     pub(super) fn take_delay_confirmation(&mut self, source: &Route) -> bool {
@@ -250,13 +272,21 @@ impl PeerContext<'_> {
 impl Endpoint {
     /// Selects the route of the next request to `contact`. A reply takes the route of its request.
     pub(super) fn select_route(
-        &self,
+        &mut self,
         context: &PeerContext<'_>,
         contact: &Contact,
         urgency: Urgency,
     ) -> Route {
+        let attempt_count = usize::from(contact.state.get_attempts().count);
+        // Only a renewal tests a gateway, because it has time for a failover.
+        let is_trial = attempt_count == 0
+            && context.now + RETRANSMISSION_MARGIN * 3 / 2 < urgency.deadline
+            && self.is_trial_due(context);
+        if is_trial {
+            self.router.next_trial_time = context.now + TRIAL_INTERVAL;
+        }
         // A key exchange step fills a frame by itself.
-        let prefers_relay = self.prefers_relay(context) && !contact.state.needs_key();
+        let prefers_relay = (is_trial || self.is_batching(context)) && !contact.state.needs_key();
         let mut paths = self.router.paths.rank_paths(context.now, prefers_relay);
         if let Some((exchange_id, previous)) = contact.session.route.exchange_path
             && let Some(initiator) = contact.state.get_initiator()
@@ -269,7 +299,6 @@ impl Endpoint {
                 paths.retain(|path| *path != previous);
             }
         }
-        let attempt_count = usize::from(contact.state.get_attempts().count);
         let Some(&PeerPath::Gateway(gateway_index)) = paths.iter().cycle().nth(attempt_count)
         else {
             return Route::Direct(contact.session.address);
@@ -277,6 +306,7 @@ impl Endpoint {
         let delay = match urgency.class {
             _ if !prefers_relay || attempt_count > 0 => Duration::ZERO,
             TrafficClass::NewContact => self.compute_new_contact_delay(),
+            _ if is_trial => NEW_CONTACT_DELAY_MAX,
             _ => {
                 let slack = (urgency.deadline - RETRANSMISSION_MARGIN)
                     .saturating_duration_since(context.now);
@@ -324,7 +354,7 @@ impl Endpoint {
         contact: &Contact,
         refresh_time: MonotonicTime,
     ) -> MonotonicTime {
-        if contact.is_leader && self.is_batching(context) {
+        if contact.is_leader && (self.is_batching(context) || self.is_trial_due(context)) {
             return refresh_time.min(contact.key_proof_deadline - BATCHED_REFRESH_MARGIN);
         }
         refresh_time
@@ -377,7 +407,15 @@ impl Endpoint {
     /// Returns whether the first transmission of a challenge waits in a batch.
     fn is_batching(&self, context: &PeerContext<'_>) -> bool {
         self.prefers_relay(context)
-            && self.router.paths.rank_paths(context.now, true)[0] != PeerPath::Direct
+            && self.router.paths.check_relay_reliability(context.now) == Some(true)
+    }
+
+    /// A gateway that withholds wastes the airtime of a trial, so none runs behind a queue.
+    fn is_trial_due(&self, context: &PeerContext<'_>) -> bool {
+        self.router.next_trial_time <= context.now
+            && self.prefers_relay(context)
+            && context.budget.get_queue_delay() < TRIAL_QUEUE_DELAY_MAX
+            && self.router.paths.check_relay_reliability(context.now) == Some(false)
     }
 
     /// Waiting pays only if further contacts begin meanwhile, so the delay grows with their number.

@@ -188,7 +188,7 @@ impl Endpoint {
         };
         // A follower sends first only because the leader's challenge is overdue.
         let is_retransmission = contact.state.get_attempts().count > 0 || !contact.is_leader;
-        if due_at <= now && is_retransmission {
+        if due_at <= now && is_retransmission && !contact.is_relay_overdue(context) {
             return context.budget.acquire_retransmission(now);
         }
         due_at

@@ -5,7 +5,8 @@ use core::net::SocketAddr;
 
 use qlease_core::MonotonicTime;
 use qlease_core::session::{
-    CONTACT_GRANT_COUNT_MAX, RelayItem, SessionReply, SessionRequest, decode_unverified_reply,
+    CONTACT_GRANT_COUNT_MAX, RelayItem, RelayTimestamp, SessionReply, SessionRequest,
+    decode_unverified_reply,
 };
 use qlease_core::status::StatusReply;
 
@@ -83,7 +84,7 @@ impl Robot {
             let link = &mut self.renewal.channel.links[usize::from(batch.gateway_index)];
             link.send_in_session(
                 &mut self.outbox,
-                &SessionRequest::Relay(batch.items),
+                &SessionRequest::Relay(batch.items, RelayTimestamp::new(now)),
                 batch.class,
             );
         }
@@ -144,7 +145,15 @@ impl Robot {
                 let (peers, mut context) = self.borrow_peers(now);
                 peers.accept_gateway_grants(&mut context, grants);
             }
-            SessionReply::Relay(items) => self.handle_relay_items(now, gateway_index, items),
+            SessionReply::Relay(items, echo) => {
+                if let Some(round_trip) = echo.and_then(|echo| echo.compute_age(now)) {
+                    self.renewal
+                        .channel
+                        .budget
+                        .record_relay_round_trip(now, round_trip);
+                }
+                self.handle_relay_items(now, gateway_index, items)
+            }
         }
         self.start_requested_renewal(now);
         self.send_peer_requests(now);

@@ -119,7 +119,7 @@ fn forged_exchange_requests_do_not_block_the_exchange_through_the_other_gateway(
                     payload: ExchangePayload::PublicKey(Box::new(public_key)),
                 })),
             };
-            gateway.send_reply(fleet, 1, &SessionReply::Relay(vec![item]));
+            gateway.send_reply(fleet, 1, &SessionReply::Relay(vec![item], None));
         });
         assert!(fleet.is_trusted(0, handle), "gateway {index} is faulty");
     }
@@ -136,7 +136,7 @@ fn exchange_leaves_a_gateway_that_forwards_only_its_first_step() {
     };
     fleet.filter = Box::new(
         move |datagram| match decode_unverified_reply(&datagram.payload) {
-            Ok(SessionReply::Relay(items)) if datagram.source == get_gateway_address(0) => {
+            Ok(SessionReply::Relay(items, _)) if datagram.source == get_gateway_address(0) => {
                 items.iter().all(is_first_step)
             }
             _ => !is_peer_datagram(&datagram.payload),
@@ -171,7 +171,7 @@ fn flooding_robot_is_limited_and_its_target_stays_trusted() {
         batching_delay_ms: u8::MAX,
         payload: vec![0; 900],
     };
-    let request = SessionRequest::Relay(vec![item]);
+    let request = SessionRequest::Relay(vec![item], Default::default());
     fleet.run_steps(6000, |fleet| {
         header.sequence += 1;
         fleet.in_flight.push_back(Datagram {

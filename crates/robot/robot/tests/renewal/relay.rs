@@ -12,7 +12,7 @@ use crate::site::get_gateway_address;
 fn is_relayed(datagram: &Datagram) -> bool {
     matches!(
         decode_unverified_reply(&datagram.payload),
-        Ok(SessionReply::Relay(_))
+        Ok(SessionReply::Relay(..))
     )
 }
 

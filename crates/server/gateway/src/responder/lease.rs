@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::radio::{
     GatewayMessage, HEADER_COUNT_MAX, LeaseQuery, RefusalReason, Selection, encode_lease_update,
 };
@@ -9,6 +10,7 @@ use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
 
 use super::grants::{append_changed_grants, prove_grant};
 use super::reply::Reply;
+use super::sources::SourceKey;
 use crate::Outbox;
 use crate::catalog::{Catalog, Offer, SignerSet, Site};
 
@@ -27,11 +29,19 @@ pub(super) fn serve_lease(
     if (query.site_version, query.expiry) >= (Some(current.version), current.expiry) {
         return Err(RefusalReason::Unchanged);
     }
-    let grant = catalog
-        .site
-        .get_grant(&query.robot)
-        .ok_or(RefusalReason::NoGrant)?;
-    let (offer, signers) = find_named_offer(now, catalog, reply.selection, grant)
+    // A robot that holds the current version has its grant. The lookup would cost a cache miss.
+    let needs_grant = query.site_version != Some(current.version)
+        || reply.selection != Selection::All
+        || matches!(reply.source, SourceKey::Address(_));
+    let find_grant = || {
+        catalog
+            .site
+            .get_grant(&query.robot)
+            .ok_or(RefusalReason::NoGrant)
+    };
+    let grant = needs_grant.then(find_grant).transpose()?;
+    let (offer, signers) = grant
+        .and_then(|grant| find_named_offer(now, catalog, reply.selection, grant))
         .filter(|(offer, _)| Some(offer.version) >= query.site_version)
         .unwrap_or_else(|| (current, current.choose_signers(query)));
 
@@ -39,11 +49,12 @@ pub(super) fn serve_lease(
     let missing = candidates
         .clone()
         .filter(|candidate| !query.attestations.contains(&candidate.tag));
-    let proof =
-        (query.site_version != Some(offer.version)).then(|| offer.tree.create_proof(grant.index));
-    let site_change = proof.as_ref().map(|proof| {
+    let proof = grant
+        .filter(|_| query.site_version != Some(offer.version))
+        .map(|grant| (grant, offer.tree.create_proof(grant.index)));
+    let site_change = proof.as_ref().map(|(grant, proof)| {
         let versions = choose_header_versions(&catalog.site, offer, query.site_version);
-        (catalog.site.headers(versions), grant, proof)
+        (catalog.site.headers(versions), *grant, proof)
     });
     object.clear();
     encode_lease_update(
@@ -61,9 +72,11 @@ pub(super) fn serve_lease(
         .map(|candidate| candidate.expiry)
         .min()
         .unwrap_or(offer.expiry);
-    summary.links = candidates
-        .filter_map(|candidate| Some((candidate.attestation.replica, candidate.extension?)))
-        .collect();
+    summary.links.reserve_exact(REPLICA_COUNT_MAX);
+    summary.links.extend(
+        candidates
+            .filter_map(|candidate| Some((candidate.attestation.replica, candidate.extension?))),
+    );
     reply.send_message(&GatewayMessage::Summary(summary), outbox);
     Ok(())
 }

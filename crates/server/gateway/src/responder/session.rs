@@ -46,11 +46,11 @@ impl Responder {
             self.send_cookie(now, reply, true, outbox);
         }
         // Relay traffic has a separate rate limit, so that it never costs the robot a renewal.
-        if let SessionRequest::Relay(items) = request {
+        if let SessionRequest::Relay(items, timestamp) = request {
             let mut sessions = self.sessions.lock();
             return Ok(if !sender.has_grant {
                 Outcome::Unauthenticated
-            } else if sessions.relay_items(now, &catalog.site, &sender, items, outbox) {
+            } else if sessions.relay_items(now, &catalog.site, &sender, items, timestamp, outbox) {
                 Outcome::Relay
             } else {
                 Outcome::RateLimited
@@ -97,7 +97,7 @@ impl Responder {
                 grants::prove_grants(catalog, site_version, &robots, send_reply);
                 return Outcome::Object;
             }
-            SessionRequest::Relay(_) => unreachable!("the caller forwards relay items"),
+            SessionRequest::Relay(..) => unreachable!("the caller forwards relay items"),
         }
         Outcome::Status
     }

@@ -15,7 +15,7 @@ use ml_kem::ml_kem_512::EncapsulationKey;
 use qlease_core::grant::compute_robot_key_hash;
 use qlease_core::session::{SessionHeader, SessionId, SessionKey, SessionReply};
 use qlease_core::status::{ReportKey, StatusReply, Welcome};
-use qlease_core::{Digest, MonotonicTime, RobotId};
+use qlease_core::{Digest, MonotonicTime, RobotId, SiteVersion};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -54,6 +54,8 @@ struct Session {
     robot: RobotId,
     key_hash: Digest,
     key: SessionKey,
+    /// The newest version in which the robot is known to have a grant. It saves renewals a cache miss.
+    granted_version: Option<SiteVersion>,
     report_key: ReportKey,
     /// Retained so that a repeated hello costs one hash and no encapsulation.
     ciphertext: Box<[u8; 768]>,
@@ -69,6 +71,9 @@ struct Session {
 impl Session {
     /// Returns whether the robot has a grant, or `None` if its key was replaced.
     fn check_grant(&self, site: &Site) -> Option<bool> {
+        if self.granted_version == Some(site.get_version()) {
+            return Some(true);
+        }
         match site.get_grant(&self.robot) {
             Some(grant) => (grant.key_hash == self.key_hash).then_some(true),
             None => Some(false),
@@ -146,6 +151,7 @@ impl SessionTable {
         let (has_grant, session) = session
             .and_then(|session| Some((session.check_grant(site)?, session)))
             .ok_or(AuthenticationError::UnknownSession)?;
+        session.granted_version = has_grant.then(|| site.get_version());
         if !session.key.verify_datagram(datagram) {
             return Err(AuthenticationError::InvalidTag);
         }
@@ -247,6 +253,7 @@ impl SessionTable {
             clone_detector: CloneDetector::default(),
             last_use_time: now,
             last_datagram: None,
+            granted_version: None,
             relay: RelayState::default(),
         };
         let session_id = session.key.get_id();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use qlease_core::MonotonicTime;
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::session::{LIST_SIZE_MAX, RelayItem, SessionId, SessionReply};
+use qlease_core::session::{LIST_SIZE_MAX, RelayItem, RelayTimestamp, SessionId, SessionReply};
 
 use super::{Sender, SessionTable};
 use crate::Outbox;
@@ -18,6 +18,8 @@ use crate::catalog::Site;
 const ITEM_COST: Duration = Duration::from_millis(2);
 const BYTE_COST: Duration = Duration::from_micros(20);
 const BURST_CAPACITY: Duration = Duration::from_secs(2);
+/// An older timestamp no longer describes the queue, and is not echoed.
+const ECHO_AGE_MAX: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Default)]
 pub(super) struct RelayState {
@@ -25,6 +27,8 @@ pub(super) struct RelayState {
     budget: TokenBucket,
     /// What the robot will receive.
     batch: Option<Batch>,
+    /// The arrival time and the timestamp of the latest request, until they are echoed.
+    echo: Option<(MonotonicTime, RelayTimestamp)>,
 }
 
 #[derive(Debug)]
@@ -43,8 +47,12 @@ impl SessionTable {
         site: &Site,
         sender: &Sender,
         items: Vec<RelayItem>,
+        timestamp: RelayTimestamp,
         outbox: &mut Outbox,
     ) -> bool {
+        if let Some(session) = self.sessions.get_mut(&sender.session_id) {
+            session.relay.echo = Some((now, timestamp));
+        }
         items.into_iter().all(|mut item| {
             let cost = ITEM_COST + BYTE_COST * item.payload.len() as u32;
             let session = self.sessions.get_mut(&sender.session_id);
@@ -71,7 +79,7 @@ impl SessionTable {
         {
             self.relay_deadlines.pop_first();
             if let Some(session) = self.sessions.get_mut(&session_id) {
-                session.send_batch(outbox);
+                session.send_batch(now, outbox);
             }
         }
     }
@@ -93,7 +101,7 @@ impl SessionTable {
         if let Some(batch) = &session.relay.batch {
             self.relay_deadlines.remove(&(batch.deadline, session_id));
             if batch.size + size > LIST_SIZE_MAX {
-                session.send_batch(outbox);
+                session.send_batch(now, outbox);
             }
         }
         let deadline = now + Duration::from_millis(item.batching_delay_ms.into());
@@ -110,9 +118,17 @@ impl SessionTable {
 }
 
 impl super::Session {
-    fn send_batch(&mut self, outbox: &mut Outbox) {
+    fn send_batch(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
         if let (Some(batch), Some((_, address))) = (self.relay.batch.take(), self.last_datagram) {
-            let reply = SessionReply::Relay(batch.items);
+            let echo = self
+                .relay
+                .echo
+                .take()
+                .and_then(|(arrival_time, timestamp)| {
+                    let age = now.saturating_duration_since(arrival_time);
+                    (age <= ECHO_AGE_MAX).then(|| timestamp.add_duration(age))
+                });
+            let reply = SessionReply::Relay(batch.items, echo);
             outbox.write_burst(address, |output| self.key.encode_reply(&reply, output));
         }
     }

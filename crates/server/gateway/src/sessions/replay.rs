@@ -35,24 +35,29 @@ impl ReplayFilter {
             .windows
             .iter()
             .position(|window| window.address == address);
-        let mut window = match index {
-            Some(index) => self.windows.remove(index),
-            None => Window {
-                address,
-                highest_sequence: sequence,
-                admitted_mask: 0,
-            },
-        };
+        match index {
+            Some(index) => self.windows[index..].rotate_left(1),
+            None => {
+                if self.windows.len() == WINDOW_COUNT_MAX {
+                    self.windows.remove(0);
+                }
+                self.windows.push(Window {
+                    address,
+                    highest_sequence: sequence,
+                    admitted_mask: 0,
+                });
+            }
+        }
+        let window = self
+            .windows
+            .last_mut()
+            .expect("the window of address is last");
         let shift_left = |mask: u64, count: u64| mask.unbounded_shl(count.min(64) as u32);
         let advance = sequence.saturating_sub(window.highest_sequence);
         window.highest_sequence += advance;
         window.admitted_mask = shift_left(window.admitted_mask, advance);
         let new_bit = shift_left(1, window.highest_sequence - sequence) & !window.admitted_mask;
         window.admitted_mask |= new_bit;
-        if self.windows.len() == WINDOW_COUNT_MAX {
-            self.windows.remove(0);
-        }
-        self.windows.push(window);
         new_bit != 0
     }
 }

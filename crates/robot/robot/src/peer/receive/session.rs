@@ -192,9 +192,11 @@ impl Endpoint {
             }
             let silence = contact.state.get_attempts().compute_silence(sent_at);
             context.budget.record_reply(sent_at);
-            context
-                .budget
-                .record_answer(now, contact.state.get_attempts().count, silence);
+            if !contact.is_failover(source) {
+                context
+                    .budget
+                    .record_answer(now, contact.state.get_attempts().count, silence);
+            }
             if was_proven && contact.state.get_attempts().is_stalled() {
                 context.budget.record_silence(now, silence);
             }
