@@ -70,7 +70,7 @@ impl Default for RobotSettings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerRouting {
-    /// Directly, unless the radio is congested or the peer does not answer.
+    /// Directly, unless the peer does not answer, or the robot has many contacts on a congested radio.
     #[default]
     Automatic,
     /// Never through a gateway, which spares gateways that load. It is not the default, because it

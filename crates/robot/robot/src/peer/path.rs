@@ -94,13 +94,17 @@ impl Default for PathTable {
 }
 
 impl PathTable {
+    pub(super) fn is_demoted(&self, now: MonotonicTime, path: PeerPath) -> bool {
+        now < self.health[path.to_index()].demoted_until
+    }
+
     /// Returns whether the preferred gateway has served recent requests or is the only choice, or
     /// `None` if no gateway is preferable to the direct path.
     pub(super) fn check_relay_reliability(&self, now: MonotonicTime) -> Option<bool> {
         let path = Some(self.rank_paths(now, true)[0]).filter(|path| *path != PeerPath::Direct)?;
         Some(
             self.health[path.to_index()].failure_rate < RELIABLE_FAILURE_RATE_MAX
-                || now < self.health[PeerPath::Direct.to_index()].demoted_until,
+                || self.is_demoted(now, PeerPath::Direct),
         )
     }
 
@@ -111,7 +115,7 @@ impl PathTable {
         now: MonotonicTime,
         prefers_relay: bool,
     ) -> SmallVec<[PeerPath; GATEWAY_COUNT_MAX + 2]> {
-        let is_demoted = |path: &PeerPath| now < self.health[path.to_index()].demoted_until;
+        let is_demoted = |path: &PeerPath| self.is_demoted(now, *path);
         let mut paths =
             SmallVec::from_iter(self.gateway_indexes.iter().copied().map(PeerPath::Gateway));
         paths.sort_by_key(is_demoted);

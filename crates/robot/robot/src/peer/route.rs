@@ -22,6 +22,8 @@ const BATCHING_STAGE_COUNT: u32 = 4;
 /// The part of a key proof's lifetime that batching leaves for retransmissions.
 const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(450);
 
+/// With fewer contacts, batches save too few frames to outweigh what a withholding gateway can cost.
+const BATCHING_CONTACT_COUNT_MIN: u32 = 20;
 /// The interval of the requests that test a gateway which has not proven reliable.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 const TRIAL_QUEUE_DELAY_MAX: Duration = Duration::from_millis(5);
@@ -401,7 +403,10 @@ impl Endpoint {
     }
 
     fn prefers_relay(&self, context: &PeerContext<'_>) -> bool {
-        self.router.routing == PeerRouting::Relay || context.budget.prefers_batching(context.now)
+        self.router.routing == PeerRouting::Relay
+            || context.budget.prefers_batching(context.now)
+                && (self.contact_count >= BATCHING_CONTACT_COUNT_MIN
+                    || self.router.paths.is_demoted(context.now, PeerPath::Direct))
     }
 
     /// Returns whether the first transmission of a challenge waits in a batch.
