@@ -39,7 +39,7 @@ const BATCHED_REFRESH_MARGIN: Duration = Duration::from_millis(900);
 const REFRESH_DELAY_MAX: Duration = Duration::from_millis(250);
 /// The batching delay of a new contact in each stage, for each contact that the robot has.
 const NEW_CONTACT_DELAY_STEP: Duration = Duration::from_millis(1);
-const NEW_CONTACT_DELAY_MAX: Duration = Duration::from_millis(30);
+const NEW_CONTACT_DELAY_MAX: Duration = Duration::from_millis(16);
 
 /// The origin or the destination of a peer datagram. Neither is authenticated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
