@@ -39,6 +39,9 @@ const REMOVED_PEER_INTERVAL: Duration = Duration::from_secs(5);
 const BACKOFF_START: Duration = Duration::from_millis(300);
 /// A new contact should be trusted within this time.
 const CONTACT_DEADLINE: Duration = Duration::from_millis(450);
+/// A silent link is in a gap once probes to the gateways have been unanswered for this long.
+const GAP_CONFIRMATION_DELAY: Duration = Duration::from_millis(200);
+const GAP_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(15);
 /// The end of the backoff, unless the round trip itself needs a longer timeout.
 const BACKOFF_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
@@ -254,6 +257,15 @@ impl Contact {
         let timeout = context.compute_reply_timeout().max(contact_timeout);
         self.send_at = now
             + match self.key_proof_deadline.saturating_duration_since(now) {
+                // In the robot's own gap a transmission uses no airtime, and trust is already late.
+                Duration::ZERO
+                    if silence > BACKOFF_START
+                        && !self.is_approaching
+                        && !self.state.needs_key()
+                        && context.budget.is_link_silent(now - GAP_CONFIRMATION_DELAY) =>
+                {
+                    GAP_RETRANSMISSION_INTERVAL
+                }
                 // The first timeout has passed without a sign of a queue, so a datagram was lost.
                 Duration::ZERO
                     if attempts.count > 1
@@ -273,7 +285,7 @@ impl Contact {
                 Duration::ZERO => timeout.max(backoff.min(BACKOFF_TIMEOUT_MAX)),
                 remaining => timeout
                     .min((remaining / 3).max(context.budget.compute_peer_timeout_min()))
-                    .max(remaining / 16)
+                    .max(remaining / 8)
                     .max(contact_timeout),
             };
     }

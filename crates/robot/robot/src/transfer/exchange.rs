@@ -164,7 +164,7 @@ impl Exchange {
         };
         self.state = State::AwaitingReply;
         self.deadline = now
-            + if channel.budget.is_link_silent(now) {
+            + if channel.budget.is_link_silent(now) && self.timeout_count >= FAST_TIMEOUT_COUNT {
                 GAP_PROBE_INTERVAL
             } else {
                 compute_backoff(timeout, doubling_count, REPLY_TIMEOUT_MAX.max(timeout))
