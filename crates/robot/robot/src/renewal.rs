@@ -169,6 +169,7 @@ impl RenewalClient {
         }
         self.start_lease_transfer(now);
         for transfer in &mut self.transfers {
+            transfer.next_scheduled_at = self.schedule.get_next_scheduled_time();
             transfer.handle_timeout(now, &mut self.channel, outbox);
             if transfer.is_every_gateway_unreachable() {
                 self.failure_reason = ConservativeReason::GatewayUnreachable;

@@ -55,6 +55,8 @@ pub(crate) struct Transfer {
     started_at: MonotonicTime,
     /// When the download starts, once an outage has ended.
     recovery_at: Option<MonotonicTime>,
+    /// The next scheduled renewal, which would repeat a download made just before it.
+    pub(crate) next_scheduled_at: MonotonicTime,
     /// By gateway index.
     exchanges: Vec<Exchange>,
 }
@@ -77,6 +79,7 @@ impl Transfer {
             query,
             started_at: now,
             recovery_at: None,
+            next_scheduled_at: MonotonicTime::MAX,
             exchanges: exchanges.collect(),
         }
     }
@@ -202,10 +205,20 @@ impl Transfer {
 
     /// Defers the first download after an outage to a random time. Returns whether that is after `now`.
     fn defer_recovery(&mut self, now: MonotonicTime, channel: &mut Channel, index: usize) -> bool {
-        let start = *self
-            .recovery_at
-            .get_or_insert_with(|| now + channel.sample_delay(RECOVERY_SPREAD));
-        self.exchanges[index].deadline = start;
+        let start = *self.recovery_at.get_or_insert_with(|| {
+            if self.next_scheduled_at <= now + RECOVERY_SPREAD {
+                self.next_scheduled_at
+            } else {
+                now + channel.sample_delay(RECOVERY_SPREAD)
+            }
+        });
+        if now < start {
+            // The other gateways are asked again only if this download fails.
+            for exchange in &mut self.exchanges {
+                exchange.deadline = start + BACKUP_DELAY;
+            }
+            self.exchanges[index].deadline = start;
+        }
         now < start
     }
 
