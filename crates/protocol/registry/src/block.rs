@@ -148,6 +148,9 @@ impl<'a> BlockExecutor<'a> {
         }
         if pending.is_rules_version_changed {
             add_record(StateRecord::RulesVersion(registry.rules_version));
+            if !registry.gateway_keys.is_required {
+                add_record(StateRecord::GatewayKeysOptional);
+            }
         }
         for scope in pending.limit_scopes {
             let count = registry.get_limit_usage(scope);

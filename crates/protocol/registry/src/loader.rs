@@ -26,6 +26,7 @@ pub struct RegistryLoader {
     rules_version: Option<RulesVersion>,
     revocations: BTreeMap<RobotId, Revocations>,
     gateway_keys: GatewayKeys,
+    requires_gateway_keys: Option<bool>,
     limit_usage: BTreeMap<LimitScope, u64>,
     join_tokens: BTreeMap<(SiteId, u16), JoinTokenRecord>,
     gateway_directory: GatewayDirectory,
@@ -81,7 +82,8 @@ impl RegistryLoader {
             StateRecord::GatewayKey(fingerprint, record) => {
                 self.gateway_keys.set_record(fingerprint, record)
             }
-            StateRecord::GatewayKeysRequired => self.gateway_keys.is_required = true,
+            StateRecord::GatewayKeysRequired => self.requires_gateway_keys = Some(true),
+StateRecord::GatewayKeysOptional => self.requires_gateway_keys = Some(false),
             StateRecord::JoinToken(index, record) => {
                 self.join_tokens
                     .insert((record.token.site_id, index), record);
@@ -117,11 +119,15 @@ impl RegistryLoader {
         let genesis = self
             .genesis
             .ok_or_else(|| create_missing_error("genesis"))?;
-        if genesis.rules_version >= RulesVersion::V2 && !self.gateway_keys.is_required {
-            return Err(create_missing_error("gateway key requirement"));
-        }
+        let rules_version = self.rules_version.unwrap_or(genesis.rules_version);
+        self.gateway_keys.is_required = match (rules_version, self.requires_gateway_keys) {
+            (RulesVersion::V1, None) => false,
+            (RulesVersion::V1, Some(_)) => return Err(create_missing_error("rules version")),
+            (_, None) => return Err(create_missing_error("gateway key requirement")),
+            (_, Some(is_required)) => is_required,
+        };
         Ok(Registry {
-            rules_version: self.rules_version.unwrap_or(genesis.rules_version),
+            rules_version,
             genesis,
             height,
             log_head,

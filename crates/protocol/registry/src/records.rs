@@ -141,6 +141,8 @@ pub(crate) enum StateRecord {
     /// A join token with its index in its site.
     JoinToken(u16, JoinTokenRecord),
     GatewayDirectory(GatewayDirectory),
+    /// Has the key of `GatewayKeysRequired`, so that a lost record differs from open feeds.
+    GatewayKeysOptional,
     OperatorAdditionCount(u64),
 }
 
@@ -166,7 +168,7 @@ impl StateRecord {
                 join(&site_prefix, &index.to_be_bytes())
             }
             Self::GatewayDirectory(_) => b"gateway-directory".to_vec(),
-            Self::GatewayKeysRequired => b"gateway-keys-required".to_vec(),
+            Self::GatewayKeysRequired | Self::GatewayKeysOptional => b"gateway-keys-required".to_vec(),
             Self::LimitUsage(usage) => match usage.scope {
                 LimitScope::Site(site_id) => join(b"ls/", &site_id.0.to_be_bytes()),
                 LimitScope::Operator(fingerprint) => join(b"lo/", &fingerprint.0),

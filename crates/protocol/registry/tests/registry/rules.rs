@@ -95,3 +95,22 @@ fn replicas_can_decide_nothing_but_an_activation() {
         Rejection::UnknownOperator(signed.decision.author),
     );
 }
+
+#[test]
+fn upgraded_state_that_lost_its_gateway_key_requirement_or_rules_version_is_refused() {
+    let mut fixture = Fixture::with_rules_version(RulesVersion::V1);
+    fixture.activate_rules();
+    fixture.registry = fixture.restore_registry();
+    let command = Command::ChangeGatewayKeys(GatewayKeyChange::Require);
+    let signed = fixture.sign_command(ADMINISTRATOR, command);
+    assert!(fixture.apply_decision(&signed)[0].is_ok());
+    fixture.restore_registry();
+    for missing_key in ["gateway-keys-required", "rules"] {
+        let records = fixture.records.scan_table(Table::State);
+        let result = Registry::restore(records.filter(|(key, _)| *key != missing_key.as_bytes()));
+        assert!(
+            matches!(result, Err(StorageError::Inconsistent(_))),
+            "{missing_key}"
+        );
+    }
+}
