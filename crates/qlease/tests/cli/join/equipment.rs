@@ -5,8 +5,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use qlease_agent::ClientError;
+use qlease_agent::{ClientError, check_startup};
 use qlease_cluster::Node;
+use qlease_config::read_trust_bundle;
 use qlease_core::{Epoch, MonotonicTime};
 use qlease_fixtures::{wait_for_ok, wait_until};
 
@@ -60,6 +61,25 @@ fn lift_admits_only_the_key_holder_across_epochs_and_a_clone_is_reported() {
     cluster.run_for_json("robot revoke amr --reason test --yes");
     std::thread::sleep(Duration::from_millis(2500));
     assert!(request_entry(&lift, &robot).is_err());
+    check_outdated_bundles(&cluster, lift);
+}
+
+/// R11: an installed bundle of epoch 1 outlasts a token and a file of epoch 0.
+fn check_outdated_bundles(cluster: &TestCluster, lift: TestAgent) {
+    let bundle_file = lift.config.trust_bundle_file.clone();
+    let stored_file = lift.config.state_directory.join("newest-epoch.toml");
+    let outdated_bundle = fs::read(&bundle_file).unwrap();
+    drop(lift);
+    fs::rename(stored_file, &bundle_file).unwrap();
+    join_robot(cluster, "lift-1", "lift-1", "lift-1.token");
+    assert_eq!(read_trust_bundle(&bundle_file).unwrap().epoch, Epoch(1));
+
+    let mut lift = TestAgent::start(cluster, "lift-1");
+    lift.wait_for_lease(|_| true);
+    fs::write(&bundle_file, outdated_bundle).unwrap();
+    wait_until("the agent would restart in epoch 1", || {
+        check_startup(&lift.config).unwrap().trust_bundle.epoch == Epoch(1)
+    });
 }
 
 /// `requester` claims to be the robot `amr`.

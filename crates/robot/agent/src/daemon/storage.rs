@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_config::ConfigError;
-use qlease_core::TrustBundle;
+use qlease_core::{Epoch, TrustBundle};
 use qlease_robot::PairKeyRecord;
 
 use super::agent::SharedAgent;
@@ -24,6 +24,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) struct StateWriter {
     directory: StateDirectory,
     stored: Snapshot,
+    /// Whether the bundle may be only in `trust_bundle_file`, which an older one can replace (R11).
+    needs_bundle_copy: bool,
 }
 
 struct Snapshot {
@@ -40,9 +42,11 @@ impl StateWriter {
         error: Option<ConfigError>,
     ) -> Self {
         record_error(agent, error);
+        let stored = create_snapshot(agent);
         Self {
             directory,
-            stored: create_snapshot(agent),
+            needs_bundle_copy: stored.trust_bundle.epoch > Epoch(0),
+            stored,
         }
     }
 
@@ -81,8 +85,9 @@ impl StateWriter {
         // A bundle of the wrong cluster must not erase the newest epoch of the right one (R11).
         let is_confirmed =
             current.has_grant || current.trust_bundle.cluster == self.stored.trust_bundle.cluster;
-        if is_confirmed && current.trust_bundle != self.stored.trust_bundle {
+        if (is_confirmed && current.trust_bundle != self.stored.trust_bundle) || (current.has_grant && self.needs_bundle_copy) {
             self.directory.write_trust_bundle(&current.trust_bundle)?;
+            self.needs_bundle_copy = false;
             tracing::info!(epoch = %current.trust_bundle.epoch, "stored a new epoch");
             self.stored.trust_bundle = current.trust_bundle;
         }
