@@ -14,6 +14,7 @@ use qlease_core::{
 };
 
 use self::contact_log::ContactLog;
+use crate::budget::AirtimeBudget;
 use crate::config::check_gateway_limit;
 use crate::event::{Outbox, canonicalize_address};
 use crate::peer::{PeerContext, PeerSet, Route, is_peer_datagram};
@@ -116,6 +117,29 @@ impl Robot {
             self.peers.set_routing(self.settings.peer_routing);
             self.update_relay_gateways();
         }
+        Ok(())
+    }
+
+    /// Replaces the settings, and keeps the lease, the contacts and the site version (R4). A lower
+    /// `cached_peer_count_max` stops the cache's growth, but does not shrink it.
+    pub fn set_settings(
+        &mut self,
+        now: MonotonicTime,
+        settings: RobotSettings,
+    ) -> Result<(), ConfigError> {
+        settings.validate()?;
+        self.renewal
+            .set_quorum_time_interval(now, settings.quorum_time_interval_s);
+        self.peers
+            .set_cached_peer_count_max(settings.get_cached_peer_count_max());
+        if settings.peer_routing != self.settings.peer_routing {
+            self.peers.set_routing(settings.peer_routing);
+            self.update_relay_gateways();
+        }
+        if settings.use_spare_airtime != self.settings.use_spare_airtime {
+            self.renewal.channel.budget = AirtimeBudget::new(settings.use_spare_airtime);
+        }
+        self.settings = settings;
         Ok(())
     }
 

@@ -58,7 +58,7 @@ fn agent_follows_routine_changes_without_a_restart() {
     cluster.wait_until_success("agent doctor --config amr/agent.toml");
     cluster.run_for_json("robot move amr --to-site north --to-zone dock --yes");
     agent.wait_for_lease(|status| status.setup.site == "north");
-    check_config_reload(&mut agent);
+    check_config_reload(&cluster, &mut agent);
     check_restore(cluster, &mut agent);
 }
 
@@ -131,11 +131,17 @@ fn serve_directory(socket: &UdpSocket, key_hash: Digest, directory: &[u8]) {
     }
 }
 
-fn check_config_reload(agent: &mut TestAgent) {
+fn check_config_reload(cluster: &TestCluster, agent: &mut TestAgent) {
     fs::write(&agent.config_file, "site =").unwrap();
     agent.wait_for_lease(|status| status.setup.reload_error.is_some());
+    // A new core would have neither a lease nor the site version that R4 forbids it to lower.
+    let site_version = agent.wait_for_status(|_| true).site_version;
+    cluster.run_for_json("robot revoke amr --reason test --yes");
     agent.config.robot.conservative_speed_m_s = 0.2;
     agent.write_config();
+    let status = agent.wait_for_status(|status| status.motion.speed_limit_m_s == Some(0.2));
+    assert_eq!(status.site_version, site_version);
+    cluster.run_for_json("robot reinstate amr --reason test --yes");
     agent.wait_for_lease(|status| status.setup.reload_error.is_none());
     wait_until("the client has the new speed", || {
         agent.client.get_conservative_speed_m_s() == 0.2

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_clock::read_clocks;
+use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_core::{SiteId, TrustBundle};
 use qlease_robot::{Robot, RobotConfig, RobotKey};
 use tokio::sync::mpsc;
@@ -80,10 +80,7 @@ impl SetupTask<'_> {
         let bundle = bundle.filter(|bundle| {
             bundle.cluster != held_bundle.cluster || bundle.epoch > held_bundle.epoch
         });
-        if bundle.is_some()
-            || config.site != self.active_config.site
-            || config.robot != self.active_config.robot
-        {
+        if bundle.is_some() || config.site != self.active_config.site {
             let robot_config = RobotConfig {
                 gateways,
                 ..self.create_robot_config(&config.site, bundle.as_ref().unwrap_or(held_bundle))
@@ -97,6 +94,12 @@ impl SetupTask<'_> {
             .expect("the settings and the trust bundle were validated when they were read");
             agent.replace_robot(robot);
             tracing::info!(site = config.site, "restarted the robot core");
+        } else if config.robot != self.active_config.robot {
+            let settings = self.create_robot_config(&config.site, held_bundle).settings;
+            agent
+                .robot
+                .set_settings(read_monotonic_time(), settings)
+                .expect("the settings were validated when they were read");
         }
         agent.apply_config(&config);
         if config.gateways != self.active_config.gateways {

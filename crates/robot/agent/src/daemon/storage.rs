@@ -85,7 +85,9 @@ impl StateWriter {
         // A bundle of the wrong cluster must not erase the newest epoch of the right one (R11).
         let is_confirmed =
             current.has_grant || current.trust_bundle.cluster == self.stored.trust_bundle.cluster;
-        if (is_confirmed && current.trust_bundle != self.stored.trust_bundle) || (current.has_grant && self.needs_bundle_copy) {
+        if (is_confirmed && current.trust_bundle != self.stored.trust_bundle)
+            || (current.has_grant && self.needs_bundle_copy)
+        {
             self.directory.write_trust_bundle(&current.trust_bundle)?;
             self.needs_bundle_copy = false;
             tracing::info!(epoch = %current.trust_bundle.epoch, "stored a new epoch");

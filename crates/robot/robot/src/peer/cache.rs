@@ -133,7 +133,7 @@ pub(super) enum GrantChange<'a> {
 }
 
 pub(super) struct PeerCache {
-    entry_count_max: usize,
+    pub(super) entry_count_max: usize,
     entries: Vec<Entry>,
     by_key_id: Lookup<[u8; 4]>,
     by_robot_id: Lookup<RobotId>,

@@ -140,6 +140,10 @@ impl PeerSet {
         }
     }
 
+    pub(crate) fn set_cached_peer_count_max(&mut self, count_max: usize) {
+        self.endpoint.cache.entry_count_max = count_max;
+    }
+
     /// Drops the cached grants that do not carry over to the newly certified version (R10).
     pub(crate) fn handle_site_change(
         &mut self,

@@ -45,6 +45,14 @@ pub(super) struct QuorumClock {
     measurement_slew_loss: Duration,
 }
 
+impl super::RenewalClient {
+    pub(crate) fn set_quorum_time_interval(&mut self, now: MonotonicTime, interval_s: u32) {
+        let clock = &mut self.clock;
+        clock.refresh_interval = Duration::from_secs(interval_s.into());
+        clock.refresh_at = clock.refresh_at.min(now + clock.refresh_interval);
+    }
+}
+
 impl QuorumClock {
     pub(super) fn new(now: MonotonicTime, timing: &Timing, refresh_interval: Duration) -> Self {
         Self {
