@@ -83,7 +83,7 @@ impl RegistryLoader {
                 self.gateway_keys.set_record(fingerprint, record)
             }
             StateRecord::GatewayKeysRequired => self.requires_gateway_keys = Some(true),
-StateRecord::GatewayKeysOptional => self.requires_gateway_keys = Some(false),
+            StateRecord::GatewayKeysOptional => self.requires_gateway_keys = Some(false),
             StateRecord::JoinToken(index, record) => {
                 self.join_tokens
                     .insert((record.token.site_id, index), record);

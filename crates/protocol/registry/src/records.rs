@@ -168,7 +168,9 @@ impl StateRecord {
                 join(&site_prefix, &index.to_be_bytes())
             }
             Self::GatewayDirectory(_) => b"gateway-directory".to_vec(),
-            Self::GatewayKeysRequired | Self::GatewayKeysOptional => b"gateway-keys-required".to_vec(),
+            Self::GatewayKeysRequired | Self::GatewayKeysOptional => {
+                b"gateway-keys-required".to_vec()
+            }
             Self::LimitUsage(usage) => match usage.scope {
                 LimitScope::Site(site_id) => join(b"ls/", &site_id.0.to_be_bytes()),
                 LimitScope::Operator(fingerprint) => join(b"lo/", &fingerprint.0),

@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use qlease_agent::protocol::{MotionReason, Status};
 use qlease_agent::{AgentClient, AgentConfig, StateDirectory};
-use qlease_config::file::check_absent;
 use qlease_config::bundle::select_newest_bundle;
+use qlease_config::file::check_absent;
 use qlease_config::{
     ConfigFile, FileAccess, HostAddress, OperatorConfig, read_trust_bundle, write_toml,
     write_trust_bundle,

@@ -1,5 +1,6 @@
 //! The whole sans-IO core behind one type.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qlease_config::UdpConfig;
@@ -139,6 +140,11 @@ impl Gateway {
     /// Returns whether `replica` has exceeded its budget, so that its connection must stay closed.
     pub fn is_feed_suspended(&self, replica: ReplicaId) -> bool {
         self.subscriber.is_suspended(replica)
+    }
+
+    /// Returns the robots whose key several processes have recently used at once.
+    pub fn list_cloned_robots(&self, now: MonotonicTime) -> BTreeSet<RobotId> {
+        self.responder.sessions.lock().list_cloned_robots(now)
     }
 
     /// Returns when [`Self::handle_timeout`] is due.

@@ -75,25 +75,55 @@ fn r2_receipt_delay_bounds_the_trust_of_cut_off_robots() -> Result<()> {
     Ok(())
 }
 
+/// Submits a revocation at `start_ms`. Replica 6 is down, so an overlap has its longest duration.
+fn submit_with_overlap(start_ms: u64) -> Result<Simulation> {
+    let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
+    simulation.inject_fault(Fault::SetConditions(Conditions {
+        delay_max_ms: 130,
+        ..Conditions::default()
+    }))?;
+    simulation.run_for(Duration::from_millis(start_ms))?;
+    cut_off_robots(&mut simulation)?;
+    simulation.inject_fault(Fault::Kill(Node::Replica(6)))?;
+    // The measured round trips remain, and receipts that travel fast leave the least margin.
+    simulation.inject_fault(Fault::SetConditions(Conditions {
+        delay_max_ms: 2,
+        ..Conditions::default()
+    }))?;
+    simulation.submit_operation(REVOCATION)?;
+    Ok(simulation)
+}
+
+#[test]
+fn r2_pause_or_restart_during_an_overlap_does_not_extend_the_old_header() -> Result<()> {
+    let faults: [fn(Node) -> Fault; _] = [
+        |node| Fault::Pause(node, Duration::from_millis(200)),
+        |node| Fault::Pause(node, Duration::from_secs(1)),
+        Fault::Restart,
+    ];
+    for create_fault in faults {
+        for start_ms in [2000, 2125] {
+            let mut simulation = submit_with_overlap(start_ms)?;
+            simulation.run_for(Duration::from_millis(200))?;
+            inject_at_replicas(&mut simulation, 0..5, create_fault)?;
+            simulation.run_for(Duration::from_secs(6))?;
+            assert_eq!(simulation.count_pending_decisions(), 0);
+            let report = simulation.finish()?;
+            assert!(
+                report.assembled_expiry_after_ack_max_ms <= 2350.0,
+                "{report:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn r2_receipt_delay_starts_after_the_overlap_between_distant_replicas() -> Result<()> {
     let mut delayed_count = 0;
     // In one of the runs, no clock probe falls between the submission and the commit.
     for start_ms in [2000, 2125] {
-        let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
-        simulation.inject_fault(Fault::SetConditions(Conditions {
-            delay_max_ms: 130,
-            ..Conditions::default()
-        }))?;
-        simulation.run_for(Duration::from_millis(start_ms))?;
-        cut_off_robots(&mut simulation)?;
-        simulation.inject_fault(Fault::Kill(Node::Replica(6)))?;
-        // The measured round trips remain, and receipts that travel fast leave the least margin.
-        simulation.inject_fault(Fault::SetConditions(Conditions {
-            delay_max_ms: 2,
-            ..Conditions::default()
-        }))?;
-        simulation.submit_operation(REVOCATION)?;
+        let mut simulation = submit_with_overlap(start_ms)?;
         simulation.run_for(Duration::from_millis(1150))?;
         delayed_count += simulation.count_pending_decisions();
         simulation.run_for(Duration::from_secs(4))?;

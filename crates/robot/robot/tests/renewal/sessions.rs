@@ -245,3 +245,43 @@ fn hints_pause_in_an_incident_and_after_a_stall() {
     fleet.run_for(500);
     assert_eq!(count_hints_of_revocation(&mut fleet), 0);
 }
+
+#[test]
+fn roaming_nat_rebinding_and_a_restart_are_no_clone_and_hide_none() {
+    let mut fleet = Fleet::boot(1);
+    // A NAT maps the robots to new ports in each round, and drops replies to the previous ones.
+    for round in 1..=40 {
+        match round {
+            15 => fleet.robots[0] = fleet.create_robot(0),
+            35 => fleet.robots.push(fleet.create_robot(0)),
+            _ => {}
+        }
+        fleet.filter = Box::new(|_| false);
+        fleet.run_for(300);
+        let port_offset = 100 * round;
+        fleet.filter = Box::new(
+            move |Datagram {
+                      source,
+                      destination,
+                      ..
+                  }| {
+                if destination.ip().is_loopback() {
+                    source.set_port(source.port() + port_offset);
+                    return true;
+                }
+                destination.set_port(destination.port().wrapping_sub(port_offset));
+                destination.port() < 100
+            },
+        );
+        fleet.run_for(4000);
+        assert_eq!(fleet.count_slow_robots(), 0, "round {round}");
+        let is_reported = fleet
+            .site
+            .gateways
+            .iter()
+            .any(|gateway| !gateway.list_cloned_robots(fleet.now).is_empty());
+        if !(35..37).contains(&round) {
+            assert_eq!(is_reported, round >= 37, "round {round}");
+        }
+    }
+}

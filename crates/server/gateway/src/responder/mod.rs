@@ -69,7 +69,7 @@ pub(crate) struct Responder {
     /// Shared by all responders.
     status_table: Arc<Mutex<StatusTable>>,
     /// Shared too. It is never locked before `status_table`.
-    sessions: Arc<Mutex<SessionTable>>,
+    pub(crate) sessions: Arc<Mutex<SessionTable>>,
     /// The encoded object of the current request. Reused to avoid an allocation.
     object_buffer: Vec<u8>,
 }
