@@ -1,9 +1,8 @@
 // Runs Caddy and oauth2-proxy with the files in deploy/console, and a mock identity provider.
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join, resolve } from "node:path";
 
@@ -12,15 +11,19 @@ import { OAuth2Server } from "oauth2-mock-server";
 import { stopProcess } from "./cluster.js";
 
 const CONFIG_DIRECTORY = resolve("../../../deploy/console");
+const CADDY_FILE = join(CONFIG_DIRECTORY, "Caddyfile");
 /** Keeps Caddy on loopback, and away from certificate authorities and the system's trust store. */
 const CADDY_OPTIONS = [
-  "admin off",
   "auto_https disable_redirects",
   "default_bind 127.0.0.1",
   "local_certs",
   "skip_install_trust",
   "log {\nlevel ERROR\n}",
 ];
+
+export function adaptCaddyFile() {
+  return JSON.parse(execFileSync("caddy", ["adapt", "--config", CADDY_FILE], { encoding: "utf8" }));
+}
 
 export async function findFreeAddress() {
   const server = createServer().listen(0, "127.0.0.1");
@@ -39,11 +42,10 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
   );
   await provider.start(0, "127.0.0.1");
   const proxyAddress = await findFreeAddress();
-  const caddyFile = join(directory, "Caddyfile");
-  writeFileSync(caddyFile, ["{", ...CADDY_OPTIONS, "}", `import ${CONFIG_DIRECTORY}/Caddyfile`].join("\n"));
   const env = {
     PATH: process.env.PATH,
     HOME: directory,
+    QLEASE_CADDY_OPTIONS: CADDY_OPTIONS.join("\n"),
     QLEASE_CONSOLE_URL: publicUrl,
     QLEASE_TOKEN_FILE: tokenFile,
     OAUTH2_PROXY_HTTP_ADDRESS: proxyAddress,
@@ -55,7 +57,7 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
   };
   const children = [
     ["oauth2-proxy", "--config", `${CONFIG_DIRECTORY}/oauth2-proxy.cfg`],
-    ["caddy", "run", "--config", caddyFile],
+    ["caddy", "run", "--config", CADDY_FILE],
   ].map(([program, ...args]) => spawn(program, args, { env, stdio: ["ignore", "ignore", "inherit"] }));
   return () => Promise.all([...children.map((child) => stopProcess(child)), provider.stop()]);
 }

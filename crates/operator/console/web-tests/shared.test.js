@@ -19,7 +19,7 @@ import {
   TIMEOUT_MS,
   waitForText,
 } from "./fixture.js";
-import { findFreeAddress, startProxy } from "./proxy.js";
+import { adaptCaddyFile, findFreeAddress, startProxy } from "./proxy.js";
 
 const EMAIL = "lead@example.com";
 const FORGED_HEADERS = { "X-Forwarded-Email": "other@example.com", "X-Forwarded-User": "other" };
@@ -55,6 +55,10 @@ test(
       await setTimeout(100, null, { signal });
   },
 );
+
+test("Caddy has no admin API, through which a local user could read the token", () => {
+  assert.equal(adaptCaddyFile().admin?.disabled, true);
+});
 
 test("a forged identity is refused without a session, and on direct access", async () => {
   assert.equal((await callProxy("/overview", undefined, FORGED_HEADERS)).status(), 401);
