@@ -4,7 +4,7 @@ import argparse
 import sys
 from pathlib import Path
 
-from audit.checker import decisions, leases, progress, trust
+from audit.checker import batches, decisions, leases, progress, trust
 from audit.checker.external import add_external_faults
 from audit.checker.model import Model
 from audit.checker.report import Report
@@ -15,7 +15,12 @@ CHECKS = (
     decisions.check_log,
     decisions.check_preconditions,
     decisions.check_reads,
+    batches.check_unsent_changes,
+    batches.check_given_ids,
+    batches.check_reinstatements,
+    batches.check_approvals,
     trust.check_verdicts,
+    trust.check_surroundings,
     trust.check_motion,
     trust.check_messages,
     trust.check_quorum_loss,

@@ -56,15 +56,24 @@ def check_log(model: Model, report: Report) -> None:
     digest_counts = Counter(record["digest"] for record in model.log)
     reason_counts = Counter(record["reason"] for record in model.log)
     targets = {event.request["target"] for event in model.decisions.values()}
+    for event in model.batches.values():
+        if event.request["action"] in ("import", "approve"):  # A token's target is a shared site.
+            targets.update(event.request["targets"])
     for sequence, record in enumerate(model.log, 1):
         report.check_condition("log_has_no_gap", record["sequence"] == sequence, record)
         decision = model.decisions.get(record["reason"])
-        count = reason_counts[record["reason"]] if decision else digest_counts[record["digest"]]
+        batch = model.batches.get(record["reason"])
+        count = digest_counts[record["digest"]]
+        if decision or batch:
+            count = reason_counts[record["reason"]]
         report.check_condition("applied_at_most_once", count == 1, record)
         logged_targets = [entry["target"] for entry in record["entries"]]
         if decision:
             sent = decision.request["operator"], [decision.request["target"]]
             is_authentic = (record["author"], logged_targets) == sent
+        elif batch:
+            is_requested = set(logged_targets) <= set(batch.request["targets"])
+            is_authentic = record["author"] == "auditor" and is_requested
         else:  # The simulated operator, whose decisions the fleet's own checker covers.
             is_authentic = record["author"] == "fleet" and targets.isdisjoint(logged_targets)
         report.check_condition("no_forged_decision", is_authentic, record)

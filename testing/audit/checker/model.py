@@ -87,6 +87,7 @@ class Model:
         self.history = history
         self.log: list[Json] = self.get_final_output("final_log") or []
         self.decisions = {event.request["reason"]: event for event in history["decision"]}
+        self.batches = {event.request["reason"]: event for event in history["batch"]}
         self.versions: dict[str, list[Version]] = defaultdict(lambda: [Version(RobotState())])
         for record in self.log:
             decision = self.decisions.get(record["reason"])

@@ -26,6 +26,14 @@ MINIMUM_WORK = {
     "role_enforced": (2, 8),
     "stream_matches_log": (50, 400),
     "recovers_unaided": (1, 1),
+    "full_speed_needs_trust": (300, 2_000),
+    "removed_neighbour_count": (30, 200),
+    "not_sent_never_commits": (1, 3),
+    "named_id_count": (5, 20),
+    "selective_reinstate_count": (1, 5),
+    "selective_lift_revocation_count": (1, 5),
+    "status_matches_revocations": (30, 100),
+    "token_limits_hold": (1, 3),
 }
 
 

@@ -7,6 +7,7 @@ from functools import cache, partial
 
 from audit.checker.model import MAX_LEASE_LIFETIME_US, REVOCATION_BOUND_US, Model, RobotState
 from audit.checker.report import Report
+from audit.history import Event
 
 AGENT_SITE = "north"
 CONSERVATIVE_SPEED_M_S = 0.3
@@ -79,6 +80,36 @@ def check_verdicts(model: Model, report: Report) -> None:
     report.add_count("removal_of_live_trust_count", sum(map(len, tested_removals.values())))
 
 
+def check_surroundings(model: Model, report: Report) -> None:
+    """P3 for the speed limit, and for each neighbour that the result does not list as untrusted."""
+    get_periods = cache(partial(find_grant_periods, model))
+
+    def may_trust(robot: str | None, event: Event) -> bool:
+        periods = get_periods(robot, event.request["zone"]) if robot else []
+        begun = [period for period in periods if period.start_us <= event.end_us]
+        return bool(begun) and event.start_us < event.response["valid_until_us"] <= min(
+            begun[-1].acknowledged_us + REVOCATION_BOUND_US,
+            begun[-1].effective_us,
+            event.end_us + MAX_LEASE_LIFETIME_US,
+        )
+
+    for event in model.history["surroundings"]:
+        limit = event.response.get("speed_limit_m_s", 0)
+        is_moving = limit in (None, CONSERVATIVE_SPEED_M_S)
+        if not report.check_condition("surroundings_never_stop", is_moving, event):
+            continue
+        neighbours = event.request["neighbours"]
+        if limit is None:
+            is_safe = all(
+                may_trust(robot, event) for robot in [event.request["robot"], *neighbours]
+            )
+            report.check_condition("full_speed_needs_trust", is_safe, event)
+        reasons = {item["robot_id"]: item["reason"] for item in event.response["untrusted"]}
+        is_complete = all(robot in reasons or may_trust(robot, event) for robot in neighbours)
+        report.check_condition("untrusted_list_is_complete", is_complete, event)
+        report.add_count("removed_neighbour_count", "grant_removed" in reasons.values())
+
+
 def check_motion(model: Model, report: Report) -> None:
     for event in model.history["poll"] + model.history["update"]:
         motion = event.response["motion"]
@@ -116,7 +147,7 @@ def check_quorum_loss(model: Model, report: Report) -> None:
                 is_expiring = max(deadlines) <= last_expiry_us
                 report.check_condition("no_lease_without_quorum", is_expiring, (fault, event))
                 report.add_count("poll_without_quorum_count", event.start_us > last_expiry_us)
-        for event in history["decision"] + history["read"]:
+        for event in history["decision"] + history["batch"] + history["read"]:
             if fault.start_us <= event.start_us <= fault.end_us:
                 response = event.response
                 is_success = response.get("outcome") == "acknowledged" or response.get("code") == 0

@@ -116,6 +116,23 @@ class Agent:
         request = {"robot": self.robot, "site": HOME_SITE, "connection": self._connection_count}
         self._writer.record_event("lease", start_us, request, response)
 
+    def poll_surroundings(self, stop_event: threading.Event, generator: random.Random) -> None:
+        """Ask for the speed limit beside random neighbours until the connection ends."""
+        with contextlib.suppress(OSError), self.open_connection() as connection:
+            while not stop_event.wait(0.05):
+                zone = generator.randrange(2)
+                neighbours = generator.sample([*self._peers, None], generator.choice([1, 1, 2, 3]))
+                start_us = read_clock_us()
+                [response] = connection.call_methods(
+                    {
+                        "method": "check_surroundings",
+                        "zone": f"zone-{zone}",
+                        "neighbours": neighbours,
+                    }
+                )
+                request = {"robot": self.robot, "zone": zone, "neighbours": neighbours}
+                self._writer.record_event("surroundings", start_us, request, response)
+
     def follow_updates(self, stop_event: threading.Event) -> None:
         """Record the subscription from which the C and Python libraries answer."""
         with contextlib.suppress(OSError), self.open_connection() as connection:

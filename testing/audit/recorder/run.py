@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from audit.history import HistoryWriter, read_clock_us
 from audit.recorder.agents import AGENT_IDS, Agent
+from audit.recorder.batches import Batches
 from audit.recorder.deployment import GATEWAYS, LATENCY_WINDOWS, REPLICAS, Deployment, run_qlease
 from audit.recorder.operators import CommandLine, Console
 from audit.recorder.processes import Loops, Processes, wait_until
@@ -53,7 +54,9 @@ class Run:
             raise TimeoutError(f"replicas are not ready after {RECOVERY_TIMEOUT_S} s")
         start_at = self._start_fleet(requested_start_at)
         agents = [Agent(robot, deployment, self.processes, self.writer) for robot in AGENT_IDS]
-        workload = Workload(deployment, self.cli, self._start_console(), agents, self.loops)
+        batches = Batches(deployment, self.cli, self.writer, self.loops)
+        console = self._start_console()
+        workload = Workload(deployment, self.cli, console, agents, self.loops, batches)
         workload.enrol_robots()
         workload.start_clients()
         behaviours = choose_behaviours(random.Random(f"{deployment.seed}/behaviours"))
@@ -93,6 +96,7 @@ class Run:
                 for replica in REPLICAS:  # The final reads must come from what the disks hold.
                     action(replica)
         self._record_final_state()
+        batches.read_robots("final_batch_read")
 
     def _inject_faults(
         self, servers: Servers, kinds: list[str], agents: list[Agent], end_at: float

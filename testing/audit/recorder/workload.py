@@ -9,6 +9,7 @@ from functools import partial
 
 from audit.history import Json
 from audit.recorder.agents import AGENT_IDS, Agent
+from audit.recorder.batches import GROUPS, Batches
 from audit.recorder.deployment import HOME_SITE, OTHER_SITE, Deployment
 from audit.recorder.operators import ROBOT_PREFIX, CommandLine, Console
 from audit.recorder.processes import Loops
@@ -41,6 +42,7 @@ class Workload:
     console: Console
     agents: list[Agent]
     loops: Loops
+    batches: Batches
 
     def enrol_robots(self) -> None:
         key_hashes = {robot: f"{index + 1:064x}" for index, robot in enumerate(CONTENDED_IDS)}
@@ -50,6 +52,7 @@ class Workload:
             agent.start_with_key(directory, key_hashes[agent.robot])
         with ThreadPoolExecutor(len(key_hashes)) as executor:
             list(executor.map(self.cli.enrol_robot, key_hashes, key_hashes.values()))
+        self.batches.import_robots()
         options = ["--role=viewer", f"--public-key={self.deployment.directory}/viewer/operator.pub"]
         change = {"action": "add_operator"}
         outcome = self.cli.submit_decision("viewer", change, "operator", "add", "viewer", *options)
@@ -60,6 +63,11 @@ class Workload:
         for agent in self.agents:
             self.loops.start_loop(partial(agent.poll_verdicts, self.loops.stop_event), 0.1)
             self.loops.start_loop(partial(agent.follow_updates, self.loops.stop_event), 0.1)
+            poll_surroundings = partial(agent.poll_surroundings, self.loops.stop_event)
+            self._start_seeded_loop(f"surroundings-{agent.robot}", poll_surroundings, 0.1)
+        for group in GROUPS:
+            self._start_seeded_loop(group[0], partial(self.batches.cycle_revocations, group), 0.1)
+        self._start_seeded_loop("tokens", self.batches.cycle_token, 0.1)
         for agent in self.agents[STEADY_AGENT_COUNT:]:
             self._start_seeded_loop(agent.robot, partial(self._cycle_trust, agent), 0)
         for index in range(4):

@@ -32,6 +32,10 @@ class Example:
         self.log: list[Json] = []
         self._add_operator_events()
         self._add_robot_events()
+        self._add_surroundings()
+        self._add_overlapping_revocations()
+        self._add_approvals()
+        self.add_event("archive", 40, {}, {"output": {"decision_count": len(self.log)}})
         self.add_event("run", 0, {"is_small": False, "fault_kinds": ["pause_quorum"]}, {})
         self.add_event("fault", 35, {"kind": "pause_quorum"}, {}).start_us = 30 * SECOND
         self.recovery = self.add_event(
@@ -57,7 +61,7 @@ class Example:
         request = {**self.revocation.request, "reason": "refused", "operator": "viewer"}
         self.refusal = self.add_event("decision", 23, request, {"outcome": "rejected"})
         request = {**self.revocation.request, "reason": "failed"}
-        self.add_event("decision", 32, request, {"outcome": "not_submitted"})
+        self.add_event("decision", 32, request, {"outcome": "not_submitted", "code": 5})
         robot = {"id": "a", "status": "active", "version": 1, **GRANT}
         self.read = self.add_event("read", 10, {}, {"code": 0, "output": [robot]})
         response = {"not_applied": [{"id": "a"}]}
@@ -65,7 +69,6 @@ class Example:
         self.final_robot = {**robot, "status": "revoked", "version": 2}
         self.add_event("final_read", 40, {}, {"code": 0, "output": [self.final_robot]})
         self.add_event("final_log", 40, {}, {"output": self.log})
-        self.add_event("archive", 40, {}, {"output": {"decision_count": len(self.log)}})
 
     def _add_robot_events(self) -> None:
         self.add_event("key_installation", 0, {"key_hash": "key"}, {})
@@ -82,21 +85,78 @@ class Example:
         zones, site_id = frozenset(["zone-0"]), compute_site_id("north")
         self.leases = [(event, Lease("a", "key", zones, 1, 0, site_id, 5, "header", 13 * SECOND))]
 
+    def _add_surroundings(self) -> None:
+        request = {"robot": "a", "zone": 0, "neighbours": ["a"]}
+        response: Json = {"speed_limit_m_s": None, "untrusted": [], "valid_until_us": 12_500_000}
+        self.full_speed = self.add_event("surroundings", 11, request, response)
+        request = {"robot": "b", "zone": 0, "neighbours": ["a"]}
+        response = {"speed_limit_m_s": 0.3, "valid_until_us": 15 * SECOND}
+        response["untrusted"] = [{"robot_id": "a", "reason": "grant_removed"}]
+        self.limited_speed = self.add_event("surroundings", 13, request, response)
+
+    def _add_overlapping_revocations(self) -> None:
+        """One revocation covers `x` and `y` and is lifted. Another covers only `y`."""
+        self.add_batch({"action": "import"}, x=("enrol", 1), y=("enrol", 1))
+        request: Json = {"action": "revoke", "ids": ["X", "y", "typo"]}
+        self.bulk_revocation = self.add_batch(request, "typo", x=("revoke", 2), y=("revoke", 2))
+        self.bulk_revocation.response["output"]["corrected_ids"] = [{"given": "X", "id": "x"}]
+        request = {"action": "reinstate", "revoked_by": self.log[-1]["digest"]}
+        self.add_batch({"action": "revoke", "ids": ["y"]}, y=("revoke", 3))
+        self.lift = self.add_batch(request, "y", x=("reinstate", 3), y=("lift_revocation", 4))
+        self.lift_entries = self.log[-1]["entries"]
+
+    def _add_approvals(self) -> None:
+        """Of three waiting robots, only `holder` both has the token and is approved."""
+        request: Json = {"action": "create_token", "token": "first", "count": 1}
+        self.token_creation = self.add_batch(request, north=("create_join_token", 0))
+        request = {"action": "revoke_token", "token": "second"}
+        self.token_revocation = self.add_batch(request, north=("revoke_join_token", 0))
+        for robot, token in {"holder": "first", "unapproved": "first", "other": "second"}.items():
+            self.add_event("join", 24, {"robot": robot, "token": token}, {"key_hash": robot})
+        request = {"action": "approve", "token": "first", "ids": ["holder", "other"]}
+        self.add_batch(request, "other", holder=("enrol", 1))
+        self.batch_robots: list[Json] = [
+            {"id": "y", "version": 4, "status": "revoked", "key_hash": "y"}
+        ]
+        self.add_enrolled_robot("holder")
+        self.add_event("final_batch_read", 40, {}, {"output": self.batch_robots})
+
+    def add_enrolled_robot(self, robot: str) -> None:
+        self.batch_robots.append({"id": robot, "version": 1, "status": "active", "key_hash": robot})
+
+    def add_batch(self, request: Json, *named_ids: str, **changes: tuple[str, int]) -> Event:
+        """Add a command that applies `changes`, each an action and a version, by target."""
+        entries = [
+            {"target": id, "id": id, "action": action, "result": "applied", "version": version}
+            for id, (action, version) in changes.items()
+        ]
+        request = {**request, "reason": f"batch-{len(self.log)}", "targets": [*changes]}
+        self._append_record(25, request["reason"], entries)
+        output = {"entries": [*entries], "not_applied": [{"id": id} for id in named_ids]}
+        stderr = "".join(f"not applied: {id}: cause\n" for id in named_ids)
+        response = {"code": 3 if named_ids else 0, "output": output, "stderr": stderr}
+        return self.add_event("batch", 25, request, response)
+
+    def _append_record(self, end_s: int, reason: str, entries: list[Json]) -> Json:
+        sequence = len(self.log) + 1
+        receipt = {"sequence": sequence, "digest": f"digest-{sequence}"}
+        self.log.append({**receipt, "reason": reason, "author": "auditor", "entries": entries})
+        self.add_event("stream_event", end_s, {}, {"id": sequence, **receipt})
+        return receipt
+
     def add_event(self, kind: str, end_s: int, request: Json, response: Json) -> Event:
         event = Event(kind, end_s * SECOND - 1000, end_s * SECOND, 0, request, response)
         self.history[kind].append(event)
         return event
 
     def add_decision(self, end_s: int, target: str, change: Json, version: int | None) -> Event:
-        sequence, reason = len(self.log) + 1, change["action"]
-        receipt = {"sequence": sequence, "digest": f"digest-{sequence}"}
+        reason = change["action"]
         entry = {
             "target": target,
             "result": "applied" if version else "rejected",
             "version": version,
         }
-        self.log.append({**receipt, "reason": reason, "author": "auditor", "entries": [entry]})
-        self.add_event("stream_event", end_s, {}, {"id": sequence, **receipt})
+        receipt = self._append_record(end_s, reason, [entry])
         output = {"decisions": [receipt], "entries": [{**entry}], "effective_at": None, "epoch": 1}
         request = {"target": target, "change": change, "reason": reason, "operator": "auditor"}
         outcome = "acknowledged" if version else "rejected"
@@ -168,6 +228,43 @@ DEFECTS: list[tuple[str, Callable[[Example], object]]] = [
     ("no_forked_header", lambda run: run.add_lease(header_hash="other")),
     ("agent_never_rolls_back", lambda run: run.add_lease(site_version=4)),
     ("deadline_within_lease", lambda run: run.add_lease(expiry_wall_us=12_998_000)),
+    (
+        "full_speed_needs_trust",
+        lambda run: run.full_speed.response.update(valid_until_us=12_500_001),
+    ),
+    ("full_speed_needs_trust", lambda run: move_event(run.full_speed, 13)),
+    ("full_speed_needs_trust", lambda run: run.full_speed.request.update(neighbours=[None])),
+    ("full_speed_needs_trust", lambda run: run.full_speed.request.update(neighbours=["b"])),
+    ("full_speed_needs_trust", lambda run: run.full_speed.request.update(robot="b")),
+    ("full_speed_needs_trust", lambda run: run.full_speed.request.update(zone=1)),
+    ("surroundings_never_stop", lambda run: run.limited_speed.response.update(speed_limit_m_s=0)),
+    ("surroundings_never_stop", lambda run: run.limited_speed.response.clear()),
+    ("untrusted_list_is_complete", lambda run: run.limited_speed.response.update(untrusted=[])),
+    ("not_sent_never_commits", lambda run: run.lift.response.update(code=5)),
+    (
+        "not_sent_never_commits",
+        lambda run: run.rotation.response["output"].update(state="not_sent"),
+    ),
+    ("outcome_durable", lambda run: run.lift_entries.pop()),
+    ("no_forged_decision", lambda run: run.lift.request.update(targets=["x"])),
+    ("no_answer_without_quorum", lambda run: move_event(run.token_creation, 31)),
+    ("id_applied_or_named", lambda run: run.bulk_revocation.request["ids"].append("omitted")),
+    ("id_applied_or_named", lambda run: run.bulk_revocation.response.update(code=0)),
+    ("id_applied_or_named", lambda run: run.bulk_revocation.response.update(stderr="")),
+    ("id_applied_or_named", lambda run: run.lift.response["output"].update(not_applied=[])),
+    ("id_applied_or_named", lambda run: run.lift.response.update(code=0)),
+    ("lifts_one_revocation", lambda run: run.lift_entries[1].update(action="reinstate")),
+    ("lifts_one_revocation", lambda run: run.lift.request.update(revoked_by="other")),
+    ("status_matches_revocations", lambda run: run.batch_robots[0].update(status="active")),
+    ("token_limits_hold", lambda run: run.token_creation.request.update(count=0)),
+    ("token_limits_hold", lambda run: run.token_revocation.request.update(token="first")),
+    ("only_approved_holders_enrol", lambda run: run.add_enrolled_robot("unapproved")),
+    ("only_approved_holders_enrol", lambda run: run.add_enrolled_robot("other")),
+    (
+        "only_approved_holders_enrol",
+        lambda run: run.history["join"][0].request.update(token="second"),
+    ),
+    ("only_approved_holders_enrol", lambda run: run.batch_robots[1].update(key_hash="other")),
     ("recovers_unaided", lambda run: run.recovery.response.update(agents_renewed=False)),
     ("no_process_exits", lambda run: run.add_event("exit", 3, {}, {})),
     ("recorder_completes", lambda run: run.add_event("recorder_error", 3, {}, {})),
