@@ -20,12 +20,13 @@ def get_logged_batches(model: Model) -> list[tuple[Json, Event]]:
 
 
 def get_named_ids(batch: Event) -> set[str]:
-    """Return the IDs that both the JSON and standard error name as not applied."""
-    return {
-        item["id"]
-        for item in (batch.response["output"] or {}).get("not_applied", [])
-        if f"not applied: {item['id']}:" in batch.response["stderr"]
-    }
+    """Return the IDs that both the JSON and standard error name as not applied or as rejected."""
+    output, stderr = batch.response["output"] or {}, batch.response["stderr"]
+    notes = {item["id"]: "not applied:" for item in output.get("not_applied", [])}
+    for entry in output.get("entries", []):
+        if entry["result"] == "rejected":
+            notes[entry["id"]] = f"rejected: {entry['action']}"
+    return {robot for robot, note in notes.items() if f"{note} {robot}:" in stderr}
 
 
 def check_unsent_changes(model: Model, report: Report) -> None:

@@ -299,6 +299,15 @@ def test_rotation_must_apply_exactly_if_its_key_is_unused(
     assert has_violation == (is_key_used == is_applied)
 
 
+@pytest.mark.parametrize("stderr", ["", "rejected: enrol other: join token is revoked"])
+def test_rejected_entry_must_be_named_on_standard_error(stderr: str) -> None:
+    example = Example()
+    response = example.history["batch"][-1].response
+    response["output"]["entries"].append({"id": "other", "action": "enrol", "result": "rejected"})
+    response["output"]["not_applied"], response["stderr"] = [], stderr
+    assert ("id_applied_or_named" in example.run_checks().violations) == (not stderr)
+
+
 def test_correct_history_with_little_work_fails() -> None:
     assert set(check_history(Example().history).violations) == {
         "enough_work",
