@@ -135,10 +135,11 @@ fn a_replica_that_applied_the_activation_as_empty_follows_only_after_its_upgrade
 fn a_proposer_cannot_commit_a_decision_that_the_previous_release_cannot_decode() {
     let mut activated = start_cluster(&[6]);
     activated.decide_command(ACTIVATION);
-    let (key, value) = activated
-        .read_table(0, Table::State)
-        .remove_entry(&b"rules"[..])
-        .unwrap();
+    let mut state = activated.read_table(0, Table::State);
+    let activation_writes = ["rules", "gateway-keys-required"].map(|key| {
+        let (key, value) = state.remove_entry(key.as_bytes()).unwrap();
+        Write::Put(Table::State, key, value)
+    });
 
     let mut cluster = start_cluster(&[6]);
     let proposer = usize::from(cluster.get_status(0).proposer.unwrap().0);
@@ -146,7 +147,7 @@ fn a_proposer_cannot_commit_a_decision_that_the_previous_release_cannot_decode()
     cluster.replicas[proposer]
         .disk
         .contents
-        .commit(vec![Write::Put(Table::State, key, value)])
+        .commit(activation_writes.into())
         .unwrap();
     cluster.start_nodes(&[proposer]);
     cluster.wait_until_attesting(&[proposer]);
