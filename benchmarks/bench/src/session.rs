@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use qlease_clock::read_wall_time;
 use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX};
-use qlease_core::session::{SessionKey, SessionRequest};
+use qlease_core::session::{SessionHeader, SessionKey, SessionRequest};
 use qlease_core::status::{StatusQuery, StatusReply, StatusRequest, Welcome};
 use qlease_core::{RobotId, codec};
 
@@ -18,6 +18,7 @@ const HELLO_COUNT_MAX: usize = 50;
 pub struct RobotSession {
     pub robot_id: RobotId,
     key: SessionKey,
+    destination_hash: u16,
 }
 
 impl RobotSession {
@@ -41,7 +42,11 @@ impl RobotSession {
                     StatusReply::decode(&buffer[..size])
                 {
                     let key = SessionKey::new(&robot_key.decapsulate_secret(&ciphertext));
-                    return Ok(Self { robot_id, key });
+                    return Ok(Self {
+                        robot_id,
+                        key,
+                        destination_hash: SessionHeader::hash_destination(gateway.ip()),
+                    });
                 }
             }
         }
@@ -50,7 +55,13 @@ impl RobotSession {
 
     /// The clock serves as the sequence number, so that several generators can share a session.
     pub fn encode_request(&self, cookie: Cookie, request: &SessionRequest) -> Vec<u8> {
-        let sequence = Welcome::SESSION_SEQUENCE_MIN + read_wall_time().0;
-        self.key.encode_request(0, sequence, cookie, request)
+        let header = SessionHeader {
+            session_id: self.key.get_id(),
+            instance_id: 0,
+            sequence: Welcome::SESSION_SEQUENCE_MIN + read_wall_time().0,
+            cookie,
+            destination_hash: self.destination_hash,
+        };
+        self.key.encode_request(header, request)
     }
 }

@@ -78,7 +78,7 @@ fn create_contact_sample(node: Node, index: usize) -> Option<Vec<u8>> {
             is_truncated: false,
             contacts: [2, 1].map(RobotIdHash).into(),
         });
-        datagram = key.encode_request(header.instance_id, header.sequence, header.cookie, &body);
+        datagram = key.encode_request(header, &body);
     } else {
         key.encode_reply(&SessionReply::ContactsStored(1), &mut datagram);
     }
@@ -99,7 +99,7 @@ fn replace_tag(key: &SessionKey, datagram: &[u8]) -> Option<Vec<u8>> {
     let mut tagged = Vec::new();
     match decode_unverified_request(datagram) {
         Ok((header, body)) if header.session_id == key.get_id() => {
-            tagged = key.encode_request(header.instance_id, header.sequence, header.cookie, &body)
+            tagged = key.encode_request(header, &body)
         }
         _ => key.encode_reply(&decode_unverified_reply(datagram).ok()?, &mut tagged),
     }

@@ -8,7 +8,7 @@ use core::net::SocketAddr;
 use core::time::Duration;
 
 use qlease_core::radio::{Cookie, CookieReply};
-use qlease_core::session::{SessionKey, SessionRequest};
+use qlease_core::session::{SessionHeader, SessionKey, SessionRequest};
 use qlease_core::status::{ReportKey, StatusQuery, StatusReply, StatusRequest};
 use qlease_core::{MonotonicTime, RobotId, codec};
 
@@ -250,11 +250,14 @@ impl GatewayLink {
         let Some(datagrams) = &mut self.session.datagrams else {
             return false;
         };
-        let sequence = datagrams.allocate_sequence();
-        let datagram =
-            datagrams
-                .key
-                .encode_request(self.instance_id, sequence, self.cookie, request);
+        let header = SessionHeader {
+            session_id: datagrams.key.get_id(),
+            instance_id: self.instance_id,
+            sequence: datagrams.allocate_sequence(),
+            cookie: self.cookie,
+            destination_hash: SessionHeader::hash_destination(self.address.ip()),
+        };
+        let datagram = datagrams.key.encode_request(header, request);
         outbox.push_transmit(self.address, datagram, class);
         self.session.has_sent = true;
         true

@@ -1,6 +1,7 @@
 //! The header and the tag around a session message.
 
 use alloc::vec::Vec;
+use core::net::IpAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hmac::{Hmac, KeyInit, Mac};
@@ -61,6 +62,22 @@ pub struct SessionHeader {
     pub sequence: u64,
     /// Valid for one source address, so that a replay from another one is ignored.
     pub cookie: Cookie,
+    /// The result of [`Self::hash_destination`] for the IP address to which the robot sent the datagram.
+    pub destination_hash: u16,
+}
+
+impl SessionHeader {
+    /// Hashes a gateway's IP address.
+    pub fn hash_destination(ip: IpAddr) -> u16 {
+        let ip = match ip {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        // Addresses that differ in one segment, as those of one subnet do, never collide.
+        ip.segments()
+            .iter()
+            .fold(0, |hash: u16, segment| hash.rotate_left(5) ^ segment)
+    }
 }
 
 /// Authenticates both directions of one session. Their type bytes differ, so no tag is valid in both.
@@ -87,19 +104,7 @@ impl SessionKey {
     }
 
     /// Encodes a robot's datagram.
-    pub fn encode_request(
-        &self,
-        instance_id: u32,
-        sequence: u64,
-        cookie: Cookie,
-        body: &SessionRequest,
-    ) -> Vec<u8> {
-        let header = SessionHeader {
-            session_id: self.id,
-            instance_id,
-            sequence,
-            cookie,
-        };
+    pub fn encode_request(&self, header: SessionHeader, body: &SessionRequest) -> Vec<u8> {
         let mut datagram = Vec::with_capacity(256);
         self.write_datagram(&(REQUEST_TYPE, header, body), &mut datagram);
         datagram

@@ -32,6 +32,11 @@ impl PeerSet {
         source: &Route,
         datagram: &[u8],
     ) -> Result<(), PeerError> {
+        if matches!(source, Route::Relay(..))
+            && !self.try_acquire_reply(context.now, source, ReplyKind::Relayed)
+        {
+            return Err(PeerError::RateLimited);
+        }
         match codec::decode(datagram, DATAGRAM_SIZE_MAX)? {
             PeerMessage::Session(message, tag) => {
                 let body = &datagram[..datagram.len() - tag.len()];

@@ -26,6 +26,8 @@ pub(super) enum ReplyKind {
     Ciphertext,
     /// Ten times as long as its request, which can be replayed.
     Proof,
+    /// Any reply through a gateway, which counts against the robot's own rate limit there.
+    Relayed,
 }
 
 impl ReplyKind {
@@ -34,13 +36,15 @@ impl ReplyKind {
         match self {
             Self::PublicKey => (64, 20),
             Self::Ciphertext | Self::Proof => (10, 10),
+            // Half of that limit if every reply is a key exchange step.
+            Self::Relayed => (25, 25),
         }
     }
 }
 
 /// The limits of one source.
 #[derive(Clone, Copy, Default)]
-pub(super) struct ReplyLimit([TokenBucket; 3]);
+pub(super) struct ReplyLimit([TokenBucket; 4]);
 
 impl ReplyLimit {
     pub(super) fn try_acquire(&mut self, now: MonotonicTime, kind: ReplyKind) -> bool {
@@ -78,8 +82,9 @@ impl UnknownSourceLimits {
     ) -> bool {
         let index = self.hasher.hash_one(source) as usize % SOURCE_BUCKET_COUNT;
         self.by_source.get_or_insert_default()[index].try_acquire(now, kind)
-            && self
+            // A faulty gateway can invent senders, and would exhaust a total for all gateways.
+            && (matches!(kind, ReplyKind::Relayed) || self
                 .total
-                .try_acquire_share(now, kind, UNKNOWN_SOURCE_SHARE_COUNT)
+                .try_acquire_share(now, kind, UNKNOWN_SOURCE_SHARE_COUNT))
     }
 }

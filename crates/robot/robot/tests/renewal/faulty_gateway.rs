@@ -1,7 +1,8 @@
 //! A Byzantine gateway or robot that uses its session keys.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::rc::Rc;
 
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, Membership};
@@ -12,7 +13,9 @@ use qlease_core::session::{
 use qlease_core::status::StatusReply;
 use qlease_core::{ZoneId, codec};
 use qlease_robot::peer::is_peer_datagram;
-use qlease_robot::peer::message::{ExchangeMessage, ExchangePayload, PeerMessage, Timestamp};
+use qlease_robot::peer::message::{
+    Challenge, ExchangeMessage, ExchangePayload, PeerMessage, SessionMessage, Timestamp,
+};
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
 use crate::site::{create_robot_key, get_gateway_address};
@@ -147,10 +150,16 @@ fn exchange_leaves_a_gateway_that_forwards_only_its_first_step() {
     assert!(fleet.is_trusted(0, handle));
 }
 
-#[test]
-fn flooding_robot_is_limited_and_its_target_stays_trusted() {
+/// Makes robot 0 relay a payload to robot 1 every 2 ms, and asserts that robot 2, which needs
+/// the same gateway, trusts robot 1 throughout, and robot 3 within 1 s.
+/// Returns the number of forwarded items.
+fn flood_target(duration_ms: u64, create_payload: impl FnOnce(&Fleet) -> Vec<u8>) -> usize {
     let (mut fleet, gateway) = FaultyGateway::boot_fleet(0);
-    fleet.robots.push(fleet.create_robot(2));
+    fleet.begin_contact(1, 0);
+    let flooder_handle = fleet.begin_contact(0, 1);
+    fleet.run_for(200);
+    fleet.robots[0].end_contact(flooder_handle);
+    (2..4).for_each(|index| fleet.robots.push(fleet.create_robot(index)));
     fleet.filter = Box::new(|datagram| {
         !is_peer_datagram(&datagram.payload) && datagram.source != get_gateway_address(1)
     });
@@ -166,32 +175,87 @@ fn flooding_robot_is_limited_and_its_target_stays_trusted() {
             .or(header);
     });
     let (mut header, mut forwarded_count) = (header.unwrap(), 0);
+    let payload = create_payload(&fleet);
     let item = RelayItem {
         peer: fleet.site.create_robot_config(1).robot_id,
         batching_delay_ms: u8::MAX,
-        payload: vec![0; 900],
+        payload: payload.clone(),
     };
     let request = SessionRequest::Relay(vec![item], Default::default());
-    fleet.run_steps(6000, |fleet| {
+    let mut send_item = |fleet: &mut Fleet| {
         header.sequence += 1;
         fleet.in_flight.push_back(Datagram {
             source: get_robot_address(0),
             destination: get_gateway_address(0),
-            payload: gateway.keys[&0].encode_request(
-                header.instance_id,
-                header.sequence,
-                header.cookie,
-                &request,
-            ),
+            payload: gateway.keys[&0].encode_request(header, &request),
         });
-        let is_forwarded = |datagram: &&Datagram| {
-            datagram.destination == get_robot_address(1) && datagram.payload.len() > 900
-        };
-        forwarded_count += fleet.in_flight.iter().filter(is_forwarded).count();
+        for datagram in &fleet.in_flight {
+            if let Ok(SessionReply::Relay(items, _)) = decode_unverified_reply(&datagram.payload) {
+                forwarded_count += items.iter().filter(|item| item.payload == payload).count();
+            }
+        }
         assert!(fleet.is_trusted(2, handle));
-    });
+    };
+    fleet.run_steps(duration_ms - 1000, &mut send_item);
+    let new_handle = fleet.begin_contact(3, 1);
+    fleet.run_steps(1000, &mut send_item);
+    assert!(fleet.is_trusted(3, new_handle));
+    forwarded_count
+}
+
+#[test]
+fn flooding_robot_is_limited_and_its_target_stays_trusted() {
+    let forwarded_count = flood_target(6000, |_| vec![0; 900]);
     assert!(
         (300..=420).contains(&forwarded_count),
         "{forwarded_count} of 3000 items"
     );
+}
+
+#[test]
+fn replies_to_a_flooding_robot_leave_the_relay_limit_of_its_target() {
+    flood_target(60_000, |fleet| {
+        let pair_key = fleet.robots[0].export_pair_keys().next().unwrap();
+        let message = SessionMessage {
+            challenge: Some(Challenge {
+                nonce: [0; _],
+                timestamp: Timestamp::new(fleet.now),
+                proof_request: None,
+            }),
+            ..SessionMessage::default()
+        };
+        pair_key.encode_session(&pair_key.owner_key_hash, message, None)
+    });
+}
+
+#[test]
+fn gateway_that_forwards_a_session_does_not_capture_the_relay_of_another() {
+    let faulty_address = SocketAddr::from(([127, 0, 0, 9], 0));
+    let forwarding_address = get_robot_address(99);
+    let mut fleet = Fleet::boot(2);
+    fleet.robots[1]
+        .set_gateways(fleet.now, &[get_gateway_address(0), faulty_address])
+        .unwrap();
+    // The faulty gateway forwards everything between robot 1 and gateway 0, except relayed items.
+    // It replays the first of those, and forwards the robot's answers to stay its latest address.
+    let first_batch = Rc::new(OnceCell::new());
+    let recorded_batch = Rc::clone(&first_batch);
+    fleet.filter = Box::new(move |datagram| {
+        if datagram.destination == faulty_address {
+            (datagram.source, datagram.destination) = (forwarding_address, get_gateway_address(0));
+        } else if datagram.destination == forwarding_address {
+            (datagram.source, datagram.destination) = (faulty_address, get_robot_address(1));
+            if let Ok(SessionReply::Relay(..)) = decode_unverified_reply(&datagram.payload) {
+                recorded_batch.get_or_init(|| datagram.clone());
+                return false;
+            }
+        }
+        !is_peer_datagram(&datagram.payload)
+    });
+    let handle = fleet.begin_contact(0, 1);
+    fleet.run_for(3000);
+    fleet.run_steps(30_000, |fleet| {
+        fleet.in_flight.extend(first_batch.get().cloned());
+        assert!(fleet.is_trusted(0, handle));
+    });
 }

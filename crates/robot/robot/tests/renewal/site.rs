@@ -11,7 +11,7 @@ use qlease_core::{
     ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
 };
 use qlease_fixtures::{TestCluster, create_grant};
-use qlease_gateway::{Gateway, Outbox};
+use qlease_gateway::{AddressPair, Gateway, Outbox};
 use qlease_robot::peer::RobotKey;
 use qlease_robot::{RobotConfig, RobotSettings};
 
@@ -133,7 +133,11 @@ impl ScriptedSite {
         datagram: &[u8],
     ) -> Vec<Reply> {
         let mut outbox = Outbox::default();
-        self.gateways[index].handle_datagram(now, source, datagram, &mut outbox);
+        let address = AddressPair {
+            remote: source,
+            local_ip: Some(get_gateway_address(index).ip()),
+        };
+        self.gateways[index].handle_datagram(now, address, datagram, &mut outbox);
         collect_replies(index, &outbox)
     }
 

@@ -145,9 +145,11 @@ impl Server {
         let listener = Listener::bind(local_address, &identity).await?;
         let (site, seed) = (SiteId::from_name(&config.site), generate_random_bytes());
         let mut registry = Registry::default();
+        let status_table = StatusTable::new(seed);
+        status_table.get_sessions().lock().listen_ip = Some(local_address.ip());
         let shared = Arc::new(Shared {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
-            status_table: Arc::new(Mutex::new(StatusTable::new(seed))),
+            status_table: Arc::new(Mutex::new(status_table)),
             zone_names: ZoneNames::default(),
             site_gateway_keys: Mutex::default(),
             metrics: Metrics::new(&mut registry),

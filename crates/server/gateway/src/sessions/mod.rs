@@ -7,6 +7,7 @@ mod relay;
 mod replay;
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -47,6 +48,8 @@ pub(crate) enum AuthenticationError {
     UnknownSession,
     InvalidTag,
     Replay,
+    /// The robot sent the datagram to another gateway, which forwarded it.
+    Forwarded,
 }
 
 #[derive(Debug)]
@@ -65,6 +68,8 @@ struct Session {
     last_use_time: MonotonicTime,
     /// The arrival time and source of the latest session datagram.
     last_datagram: Option<(MonotonicTime, AddressPair)>,
+    /// Until when the robot is known to send to this host's own IP address, and not to a translated one.
+    addressed_directly_until: MonotonicTime,
     relay: RelayState,
 }
 
@@ -88,6 +93,8 @@ impl Session {
 
 #[derive(Debug)]
 pub(crate) struct SessionTable {
+    /// The destination of the datagrams without an [`AddressPair::local_ip`].
+    pub(crate) listen_ip: Option<IpAddr>,
     sessions: HashMap<SessionId, Session>,
     session_ids: HashMap<RobotId, SessionId>,
     /// The sessions with relay items to deliver, by the deadline of their batch.
@@ -99,6 +106,7 @@ pub(crate) struct SessionTable {
 impl SessionTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
+            listen_ip: None,
             sessions: HashMap::new(),
             session_ids: HashMap::new(),
             relay_deadlines: BTreeSet::new(),
@@ -160,6 +168,13 @@ impl SessionTable {
             .admit_sequence(address.remote, header.sequence)
         {
             return Err(AuthenticationError::Replay);
+        }
+        // A faulty gateway can pass a robot's hello on, and would then be its address here.
+        let local_ip = address.local_ip.or(self.listen_ip);
+        if local_ip.map(SessionHeader::hash_destination) == Some(header.destination_hash) {
+            session.addressed_directly_until = now + ADDRESS_LIFETIME;
+        } else if now < session.addressed_directly_until {
+            return Err(AuthenticationError::Forwarded);
         }
         session
             .clone_detector
@@ -254,6 +269,7 @@ impl SessionTable {
             last_use_time: now,
             last_datagram: None,
             granted_version: None,
+            addressed_directly_until: MonotonicTime::ZERO,
             relay: RelayState::default(),
         };
         let session_id = session.key.get_id();
