@@ -20,12 +20,12 @@ use qlease_core::rate_limit::TokenBucket;
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(8);
 /// Requests to peers are paced above this delay per hop. A contact then still takes under 500 ms.
 const PACING_QUEUE_DELAY: Duration = Duration::from_millis(70);
-/// A shorter queue of up to twice that delay is a burst of certificates, which drains by itself.
+/// A shorter queue of up to three times that delay is a burst of certificates, which drains by itself.
 const STANDING_QUEUE_DURATION: Duration = Duration::from_millis(800);
 /// For this long after pacing, any such queue counts as the same overload. It limits no traffic.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(6);
-/// The interval between paced requests, as a multiple of the delay above [`PACING_QUEUE_DELAY`].
-const PACING_GAIN: u32 = 24;
+/// The interval between paced requests, as a multiple of the delay above half of [`PACING_QUEUE_DELAY`].
+const PACING_GAIN: u32 = 16;
 /// The longest interval between paced requests. Each one also measures the queue again.
 const PACING_INTERVAL_MAX: Duration = Duration::from_millis(2500);
 /// What remains of the interval after a sample with a queue, and after one without.
@@ -173,8 +173,8 @@ pub(crate) struct AirtimeBudget {
     /// The least time between requests to peers.
     pacing_interval: Duration,
     batching_until: MonotonicTime,
-    /// The latest sample below [`PACING_QUEUE_DELAY`].
-    short_queue_sampled_at: MonotonicTime,
+    /// The first of the consecutive samples above [`PACING_QUEUE_DELAY`].
+    long_queue_since: Option<MonotonicTime>,
     /// The robot has had to pace its requests shortly before this time.
     overloaded_until: MonotonicTime,
     /// A retransmission proved spurious shortly before this time.
@@ -203,7 +203,7 @@ impl AirtimeBudget {
             has_observed_gap: false,
             pacing_interval: Duration::ZERO,
             batching_until: MonotonicTime::ZERO,
-            short_queue_sampled_at: MonotonicTime::ZERO,
+            long_queue_since: None,
             overloaded_until: MonotonicTime::ZERO,
             retransmissions_limited_until: MonotonicTime::ZERO,
             fragment_intervals: None,
@@ -306,16 +306,20 @@ impl AirtimeBudget {
             .is_some_and(|intervals| intervals.get_median() > SLOW_FRAGMENT_INTERVAL)
     }
 
-    /// Returns whether a download waits for the reply to a probe. On a slow radio a few certificates
+    /// Returns whether a download waits for the reply to a probe. On a busy radio a few certificates
     /// at once make a long queue. The extra round trip moves most of that backlog to the robots, where
     /// it delays no key proof.
     pub(crate) fn requires_probe(&self, now: MonotonicTime) -> bool {
-        self.is_congested(now) && self.is_limited_by_bytes() && !self.is_overloaded(now)
+        (self.is_congested(now) || now < self.batching_until)
+            && !self.is_overloaded(now)
+            && self.get_queue_delay() < PACING_QUEUE_DELAY * 3 / 2
     }
 
     /// Returns whether peer datagrams should share frames, at the cost of more bytes and delay.
     pub(crate) fn prefers_batching(&self, now: MonotonicTime) -> bool {
-        (self.is_congested(now) || now < self.batching_until) && !self.is_limited_by_bytes()
+        (self.is_congested(now) || now < self.batching_until)
+            && !self.is_limited_by_bytes()
+            && !self.is_pacing_recent(now)
     }
 
     /// Records a peer's answer after `attempt_count` transmissions, to the one `silence` after the first.
@@ -381,7 +385,11 @@ impl AirtimeBudget {
     pub(crate) fn compute_queue_allowance(&self, path: Path) -> Duration {
         let expects_loss =
             self.is_lossy() || self.has_observed_gap && !self.is_congested(self.sampled_at);
-        let expected = self.expected_queue_delay * u32::from(!expects_loss);
+        // Early work for gaps that the robot only assumes can fill the channel without any queue.
+        let is_speculating = Some(self.sampled_at) < self.gaps_expected_until;
+        let expected = self.expected_queue_delay.max(
+            INITIAL_QUEUE_ALLOWANCE * u32::from(is_speculating && self.early_work_start.is_some()),
+        ) * u32::from(!expects_loss);
         let latest =
             2 * self.queue_delays.get_latest() * u32::from(self.is_latest_sample_delayed());
         let present = self.get_queue_delay();
@@ -496,16 +504,16 @@ impl AirtimeBudget {
     fn update_pacing(&mut self, now: MonotonicTime) {
         let queue_delay = self.get_queue_delay().min(self.queue_delays.get_latest());
         if queue_delay <= PACING_QUEUE_DELAY {
-            self.short_queue_sampled_at = now;
+            self.long_queue_since = None;
         } else if self.is_overloaded(now)
-            || queue_delay > 2 * PACING_QUEUE_DELAY
-            || now > self.short_queue_sampled_at + STANDING_QUEUE_DURATION
+            || queue_delay > 3 * PACING_QUEUE_DELAY
+            || now > *self.long_queue_since.get_or_insert(now) + STANDING_QUEUE_DURATION
         {
             self.overloaded_until = now + OVERLOAD_MEMORY;
             self.has_observed_gap = false;
         }
         let target = PACING_GAIN
-            * queue_delay.saturating_sub(PACING_QUEUE_DELAY)
+            * queue_delay.saturating_sub(PACING_QUEUE_DELAY / 2)
             * u32::from(self.is_overloaded(now));
         let percent = if self.is_latest_sample_delayed() {
             BUSY_PACING_DECAY_PERCENT
@@ -519,6 +527,11 @@ impl AirtimeBudget {
     /// Returns whether silence more likely means loss than a queue.
     pub(crate) fn is_lossy(&self) -> bool {
         self.loss_rate >= LOSS_RATE_MAX
+    }
+
+    /// Paced requests are too far apart to share a frame, so the relay would only add bytes and delay.
+    fn is_pacing_recent(&self, now: MonotonicTime) -> bool {
+        self.is_overloaded(now + OVERLOAD_MEMORY / 2)
     }
 
     fn has_headroom(&self) -> bool {

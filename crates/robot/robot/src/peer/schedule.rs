@@ -191,7 +191,14 @@ impl Endpoint {
         };
         // A follower sends first only because the leader's challenge is overdue.
         let is_retransmission = contact.state.get_attempts().count > 0 || !contact.is_leader;
-        if due_at <= now && is_retransmission && !contact.is_relay_overdue(context) {
+        let is_certainly_lost = contact.state.get_attempts().count > 0
+            && !contact.state.needs_key()
+            && now >= contact.session.last_sent_at + context.compute_reply_timeout() * 3 / 2;
+        if due_at <= now
+            && is_retransmission
+            && !is_certainly_lost
+            && !contact.is_relay_overdue(context)
+        {
             return context.budget.acquire_retransmission(now);
         }
         due_at
