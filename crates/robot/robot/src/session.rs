@@ -42,6 +42,8 @@ pub(crate) struct LinkSession {
     pub(crate) reports: Option<Sequenced<ReportKey>>,
     /// Absent also if the gateway's version has only reports.
     datagrams: Option<Box<Sequenced<SessionKey>>>,
+    /// The last sequence number sent, so that a delayed welcome cannot make the robot repeat any.
+    last_sent_sequence: u64,
     /// Whether the gateway is known to have the session and the robot's address.
     is_confirmed: bool,
     /// Whether a session datagram has left since the timer last fired.
@@ -133,6 +135,7 @@ impl SessionClient {
                     return;
                 }
                 session.reports = Some(Sequenced { key, last_sequence });
+                let last_sequence = last_sequence.max(session.last_sent_sequence);
                 session.datagrams = welcome.supports_sessions().then(|| {
                     let key = SessionKey::new(&secret);
                     Box::new(Sequenced { key, last_sequence })

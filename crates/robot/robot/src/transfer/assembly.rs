@@ -32,9 +32,11 @@ impl Assembly {
         (self.object_id, self.payloads.len()) == (object_id, usize::from(fragment_count))
     }
 
+    /// Two different copies make the fragment missing again, which costs less than an invalid object.
     pub(super) fn insert_fragment(&mut self, index: u8, payload: Vec<u8>) {
         if let Some(slot) = self.payloads.get_mut(usize::from(index)) {
-            *slot = payload;
+            let is_conflicting = !slot.is_empty() && *slot != payload;
+            *slot = if is_conflicting { Vec::new() } else { payload };
         }
     }
 
