@@ -100,7 +100,6 @@ fn zone_closure_slows_no_robot() {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn withholding_gateway_slows_no_robot() {
     assert_full_speed(&run_incident("withholding-gateway", 250, 75));
 }
