@@ -263,6 +263,7 @@ impl GatewayLink {
         let datagram = datagrams.key.encode_request(header, request);
         outbox.push_transmit(self.address, datagram, class);
         self.session.has_sent = true;
+        self.session.last_sent_sequence = header.sequence;
         true
     }
 
