@@ -31,9 +31,11 @@ def get_named_ids(batch: Event) -> set[str]:
 
 def check_unsent_changes(model: Model, report: Report) -> None:
     reasons = {record["reason"] for record in model.log}
-    # The console signs a preview once, so a later submission of it may commit the same decision.
-    repeated = {event.request["reason"]: event for event in model.history["repeated_decision"]}
-    for reason, event in (model.decisions | model.batches | repeated).items():
+    history = model.history
+    for event in history["decision"] + history["repeated_decision"] + history["batch"]:
+        if event.response.get("outcome") == "resending":  # The console says that it keeps sending.
+            continue
+        reason = event.request["reason"]
         is_signed = (event.response.get("output") or {}).get("state") == "not_sent"
         if is_signed or event.response.get("code") == NOT_SENT_EXIT_CODE:
             report.check_condition("not_sent_never_commits", reason not in reasons, event)

@@ -88,6 +88,7 @@ def check_coverage(model: Model, report: Report) -> None:
     if "power_loss_all" in settings["fault_kinds"]:
         report.add_count("interrupted_revocation_count", count_interrupted_revocations(model))
         minimums["interrupted_revocation_count"] = 1
+        minimums["signed_not_sent_count"] = 1
     for name, minimum in minimums.items():
         count = report.figures.get(name, report.observation_counts[name])
         report.check_condition("enough_work", count >= minimum, f"{name}: {count} < {minimum}")

@@ -13,6 +13,7 @@ from audit.recorder.processes import Loops
 
 BATCH_PREFIX = "batch-"
 GROUPS = [[f"{BATCH_PREFIX}{group}-{index}" for index in range(5)] for group in range(3)]
+PROBE_ID = f"{BATCH_PREFIX}probe"
 # The short timeouts expire while a decision is being sent, where "not sent" is hardest to tell.
 FIRST_ATTEMPT_TIMEOUTS_S = [1, 1, 3, 10]
 DECIDED_EXIT_CODES = (0, 3)
@@ -48,7 +49,7 @@ class Batches:
         self._cli.record_command(kind, "robot", "list", "--search", BATCH_PREFIX)
 
     def import_robots(self) -> None:
-        robots, path = [*itertools.chain(*GROUPS)], self._directory / "batch.csv"
+        robots, path = [PROBE_ID, *itertools.chain(*GROUPS)], self._directory / "batch.csv"
         rows = [f"{robot},{HOME_SITE},zone-0,b{index:063x}" for index, robot in enumerate(robots)]
         path.write_text("\n".join(["id,site,zones,key_hash", *rows]))
         response = self._submit_batch({"action": "import", "targets": robots}, "import", str(path))
@@ -61,6 +62,11 @@ class Batches:
             ids = [robots[0].upper(), *robots[1:], f"{robots[0]}x", "invalid@id"]
         request = {"action": "revoke", "ids": ids, "targets": [*robots, *ids]}
         return self._repeat_until_decided(timeout_s, request, "revoke", *ids)
+
+    def revoke_probe(self) -> None:
+        """Use the shortest timeout, so that an outage leaves signed decisions unsent."""
+        request = {"action": "revoke", "ids": [PROBE_ID], "targets": [PROBE_ID]}
+        self._submit_batch(request, "revoke", PROBE_ID, "--timeout=1")
 
     def cycle_revocations(self, group: list[str], generator: random.Random) -> None:
         """Make two overlapping revocations, and lift one of them while a third is submitted."""

@@ -1,6 +1,7 @@
 """Keys and configuration files of the cluster under test, made as docs/deployment.md says."""
 
 import json
+import shutil
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -120,6 +121,8 @@ def create_deployment(deployment: Deployment) -> None:
             for site in SITES
         }
         write_config(deployment, operator, {"key_file": "operator.key", **gateways})
+    # With a shared key file, the console would send what the command line reports as not sent.
+    shutil.copytree(directory / "auditor", directory / "console")
     for gateway in GATEWAYS:
         site = gateway.split("-")[0]
         names = ["--site", site, "--name", gateway]

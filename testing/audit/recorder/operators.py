@@ -158,6 +158,8 @@ class Console:
         path = f"/operations/{preview['operation_id']}/submit"
         status, body = self._call_api(path, {"reason": preview["reason"]})
         outcome = HTTP_OUTCOMES.get(status, "not_submitted")
+        if outcome == "not_submitted" and body.get("is_resending"):
+            outcome = "resending"
         response = {"outcome": outcome, "output": body.get("report", body)}
         self._writer.record_event(kind, start_us, preview, response)
         return outcome

@@ -142,7 +142,7 @@ class Run:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
         token_path = self.deployment.directory / "console-token"
-        options = [f"--config={self.deployment.get_config_path('auditor')}", f"--port={port}"]
+        options = [f"--config={self.deployment.get_config_path('console')}", f"--port={port}"]
         self.processes.start_process(
             "console", ["qlease", "console", *options, "--token-file", token_path]
         )

@@ -68,6 +68,7 @@ class Workload:
         for group in GROUPS:
             self._start_seeded_loop(group[0], partial(self.batches.cycle_revocations, group), 0.1)
         self._start_seeded_loop("tokens", self.batches.cycle_token, 0.1)
+        self.loops.start_loop(self.batches.revoke_probe, 0.1)
         for agent in self.agents[STEADY_AGENT_COUNT:]:
             self._start_seeded_loop(agent.robot, partial(self._cycle_trust, agent), 0)
         for index in range(4):
@@ -144,8 +145,8 @@ class Workload:
         delay_s, is_repeated = generator.choice([0, 0, 1.5]), generator.random() < 0.3
         if preview := self.console.preview_change(robot, change):
             self.loops.stop_event.wait(delay_s)
-            self.console.submit_preview(preview)
-            if is_repeated:
+            # A repetition would send a decision that was reported as not sent.
+            if self.console.submit_preview(preview) != "not_submitted" and is_repeated:
                 self.console.submit_preview(preview, "repeated_decision")
 
     def _fetch_lease(self, generator: random.Random) -> None:
