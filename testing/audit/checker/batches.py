@@ -43,20 +43,23 @@ def check_unsent_changes(model: Model, report: Report) -> None:
 
 
 def check_given_ids(model: Model, report: Report) -> None:
-    records = {record["reason"]: record for record in model.log}
+    # A revocation without a quorum adds a second decision for the IDs that it corrects later.
+    logged_versions: dict[str, dict[str, int]] = defaultdict(dict)
+    for record, _ in get_logged_batches(model):
+        for entry in get_applied_entries(record):
+            logged_versions[record["reason"]][entry["target"]] = entry["version"]
     imports = (batch for batch in model.batches.values() if batch.request["action"] == "import")
     enrolled = {robot for batch in imports for robot in batch.request["targets"]}
     for reason, batch in model.batches.items():
         code, output = batch.response["code"], batch.response["output"] or {}
         if code not in DECIDED_EXIT_CODES:
             continue
-        record = records.get(reason, {})
-        logged = {entry["target"]: entry["version"] for entry in get_applied_entries(record)}
+        logged = logged_versions[reason]
         is_durable = code != 0 or bool(logged)
         if "entries" in output:
             reported = {entry["id"]: entry["version"] for entry in get_applied_entries(output)}
             is_durable = reported == logged
-        report.check_condition("outcome_durable", is_durable, (record, batch))
+        report.check_condition("outcome_durable", is_durable, (logged, batch))
         named = get_named_ids(batch)
         corrections = {item["given"]: item["id"] for item in output.get("corrected_ids", [])}
         for given in batch.request.get("ids", []):

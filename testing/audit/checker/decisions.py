@@ -55,6 +55,9 @@ def matches_record(event: Event, record: Json) -> bool:
 def check_log(model: Model, report: Report) -> None:
     digest_counts = Counter(record["digest"] for record in model.log)
     reason_counts = Counter(record["reason"] for record in model.log)
+    entry_counts = Counter(
+        (record["reason"], entry["target"]) for record in model.log for entry in record["entries"]
+    )
     targets = {event.request["target"] for event in model.decisions.values()}
     for event in model.batches.values():
         if event.request["action"] in ("import", "approve"):  # A token's target is a shared site.
@@ -64,8 +67,12 @@ def check_log(model: Model, report: Report) -> None:
         decision = model.decisions.get(record["reason"])
         batch = model.batches.get(record["reason"])
         count = digest_counts[record["digest"]]
-        if decision or batch:
+        if decision:
             count = reason_counts[record["reason"]]
+        elif batch:  # It may have several decisions, but only one entry for each target.
+            count = max(
+                entry_counts[record["reason"], item["target"]] for item in record["entries"]
+            )
         report.check_condition("applied_at_most_once", count == 1, record)
         logged_targets = [entry["target"] for entry in record["entries"]]
         if decision:

@@ -245,6 +245,7 @@ DEFECTS: list[tuple[str, Callable[[Example], object]]] = [
         "not_sent_never_commits",
         lambda run: run.rotation.response["output"].update(state="not_sent"),
     ),
+    ("applied_at_most_once", lambda run: run.log.append({**run.log[-1], "digest": "other"})),
     ("outcome_durable", lambda run: run.lift_entries.pop()),
     ("no_forged_decision", lambda run: run.lift.request.update(targets=["x"])),
     ("no_answer_without_quorum", lambda run: move_event(run.token_creation, 31)),
