@@ -5,8 +5,10 @@ use std::mem;
 use std::path::PathBuf;
 
 use qlease_config::ConfigError;
+use qlease_core::Digest;
 use qlease_registry::{
-    Acknowledgement, DecisionDigest, EntryError, Outcome, RobotAction, RobotChange, SignedDecision,
+    Acknowledgement, Decision, DecisionDigest, EntryError, Outcome, RobotAction, RobotChange,
+    SignedDecision,
 };
 
 use crate::{
@@ -63,13 +65,14 @@ impl Client {
     /// storage error appears in the report and does not hold the decision back.
     pub fn sign_change(&self, mut plan: ChangePlan, reason: &str) -> SignedChange {
         let changes = mem::take(&mut plan.changes);
+        let decisions = self.sign_batches(&changes, plan.join_token, reason);
         plan.robots = Vec::new();
         let mut change = SignedChange {
             decisions: Vec::new(),
             states: Vec::new(),
             plan,
         };
-        self.add_decisions(&mut change, changes, reason);
+        self.add_decisions(&mut change, decisions);
         change
     }
 
@@ -151,8 +154,8 @@ impl Client {
         }
     }
 
-    fn add_decisions(&self, change: &mut SignedChange, changes: Vec<RobotChange>, reason: &str) {
-        for signed in self.sign_batches(&changes, change.plan.join_token, reason) {
+    fn add_decisions(&self, change: &mut SignedChange, decisions: Vec<SignedDecision>) {
+        for signed in decisions {
             let mut state = DecisionAttempts::default();
             if let Some(store) = &self.pending_store
                 && only_removes_trust(&signed)
@@ -220,11 +223,29 @@ impl Client {
         plan.changes.retain(|entry| {
             entry.action != RobotAction::Revoke || !sent_ids.contains(&entry.robot_id)
         });
-        let reason = change.decisions[0].decision.reason.clone();
-        self.add_decisions(change, plan.changes, &reason);
+        let corrections = self.sign_corrections(&change.decisions[0].decision, &plan.changes);
+        self.add_decisions(change, corrections);
         change.plan.not_applied.extend(plan.not_applied);
         change.plan.corrected_ids = plan.corrected_ids;
         change.plan.is_verified = true;
+    }
+
+    /// Signs `changes` with digests that depend only on the arguments. A console and a command
+    /// that both send `original` then revoke each corrected ID once.
+    fn sign_corrections(
+        &self,
+        original: &Decision,
+        changes: &[RobotChange],
+    ) -> Vec<SignedDecision> {
+        let batches = self.sign_batches(changes, None, &original.reason);
+        Vec::from_iter(batches.into_iter().map(|signed| {
+            let mut decision = signed.decision;
+            let input = (original.request_id, &decision.command);
+            let digest = Digest::compute("qlease/correction", &input);
+            decision.request_id = std::array::from_fn(|index| digest.0[index]);
+            decision.created_at = original.created_at;
+            decision.sign(&self.signing_key)
+        }))
     }
 }
 

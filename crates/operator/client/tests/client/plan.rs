@@ -236,3 +236,22 @@ async fn a_revocation_with_another_reason_does_not_delete_a_pending_one() {
     assert_eq!(list_active_ids(&cluster), "Twin north-03 twin");
     assert_eq!(client.load_pending_changes().len(), 1);
 }
+
+#[tokio::test]
+async fn two_senders_of_a_pending_revocation_revoke_a_corrected_id_once() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let directory = tempfile::tempdir().unwrap();
+    let client = connect_with_pending_directory(&cluster, directory.path());
+    let revocation = RobotChange {
+        robot_id: "NORTH-01".parse().unwrap(),
+        action: RobotAction::Revoke,
+    };
+    client.sign_change(client.plan_entries(vec![revocation]).await, "stolen key");
+
+    let mut reports = Vec::new();
+    for mut change in [(); 2].map(|()| client.load_pending_changes().remove(0).unwrap()) {
+        reports.push(client.submit_change(&mut change, |_, _| ()).await);
+    }
+    assert_eq!(list_active_ids(&cluster), "Twin north-02 north-03 twin");
+    assert_eq!(reports[0].decisions, reports[1].decisions);
+}
