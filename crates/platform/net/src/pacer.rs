@@ -86,10 +86,13 @@ impl Pacer {
     }
 }
 
-/// Returns `None` if the kernel does not report the state, which turns pacing off.
+/// Returns `None` if the kernel does not report the state, which turns pacing off, or if the
+/// connection has failed, after which its unsent bytes never decrease.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_INFO")]
 fn read_socket_state(socket: RawFd) -> Option<SocketState> {
+    /// From `include/net/tcp_states.h`.
+    const TCP_CLOSE: u8 = 7;
     // SAFETY: the structure has only integer fields, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -105,15 +108,45 @@ fn read_socket_state(socket: RawFd) -> Option<SocketState> {
     };
     let segment_size = info.tcpi_snd_mss as usize;
     let segment_count = info.tcpi_unacked.saturating_sub(info.tcpi_sacked) as usize;
-    (result == 0 && info.tcpi_bytes_acked > 0).then(|| SocketState {
-        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
-        segment_size,
-        acknowledged_size: info.tcpi_bytes_acked,
-        outstanding_size: segment_count * segment_size + info.tcpi_notsent_bytes as usize,
+    (result == 0 && info.tcpi_state != TCP_CLOSE && info.tcpi_bytes_acked > 0).then(|| {
+        SocketState {
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            segment_size,
+            acknowledged_size: info.tcpi_bytes_acked,
+            outstanding_size: segment_count * segment_size + info.tcpi_notsent_bytes as usize,
+        }
     })
 }
 
 #[cfg(not(target_os = "linux"))]
 fn read_socket_state(_: RawFd) -> Option<SocketState> {
     None
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsRawFd;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn wait_ends_when_the_connection_is_reset() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let receiver = listener.accept().unwrap();
+        sender.set_nonblocking(true).unwrap();
+        while sender.write(&[0; 1 << 16]).is_ok() {}
+        let mut pacer = Pacer::new(sender.as_raw_fd());
+        timeout(Duration::from_millis(20), pacer.wait_for_window())
+            .await
+            .expect_err("the socket holds more than one window");
+        drop(receiver);
+        timeout(Duration::from_secs(5), pacer.wait_for_window())
+            .await
+            .expect("the next write reports the reset");
+    }
 }
