@@ -11,10 +11,15 @@
 //!
 //! `journal/airtime-budget.md` has the measurements behind the constants.
 
+mod sources;
+
 use core::time::Duration;
 
 use qlease_core::MonotonicTime;
 use qlease_core::rate_limit::TokenBucket;
+
+use self::sources::RecentSources;
+pub(crate) use self::sources::SampleSource;
 
 /// A queueing delay per hop that the jitter of an idle Wi-Fi link rarely reaches twice in a row.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(8);
@@ -152,6 +157,9 @@ pub(crate) struct AirtimeBudget {
     base_delays: [Duration; 2],
     /// The latest queueing delays per hop.
     queue_delays: Samples,
+    sources: RecentSources,
+    /// `queue_delays` before `sources` limits them. A false one only saves a probe.
+    unfiltered_queue_delays: Samples,
     sampled_at: MonotonicTime,
     /// The latest queueing delay that no relaying gateway reported.
     independent_queue_delay: Duration,
@@ -190,6 +198,8 @@ impl AirtimeBudget {
             is_early_work_enabled,
             base_delays: [BASE_DELAY_MAX; 2],
             queue_delays: Samples::default(),
+            sources: RecentSources::default(),
+            unfiltered_queue_delays: Samples::default(),
             sampled_at: MonotonicTime::ZERO,
             independent_queue_delay: Duration::ZERO,
             early_work_start: None,
@@ -212,13 +222,22 @@ impl AirtimeBudget {
     }
 
     /// Records the time from a local transmission to its first reply.
-    pub(crate) fn record_round_trip(&mut self, now: MonotonicTime, path: Path, sample: Duration) {
+    pub(crate) fn record_round_trip(
+        &mut self,
+        now: MonotonicTime,
+        source: SampleSource,
+        sample: Duration,
+    ) {
+        let path = source.get_path();
         let hop_delay = (sample / path.get_hop_count()).min(HOP_DELAY_MAX);
         let base_delay = &mut self.base_delays[path as usize];
         *base_delay = (*base_delay + BASE_DELAY_DRIFT_PER_SAMPLE)
             .min(BASE_DELAY_MAX)
             .min(hop_delay);
-        self.queue_delays.push_sample(hop_delay - *base_delay);
+        self.queue_delays
+            .push_sample(self.sources.admit_sample(source, hop_delay - *base_delay));
+        self.unfiltered_queue_delays
+            .push_sample(hop_delay - *base_delay);
         self.update_pacing(now);
         let period = now.saturating_duration_since(self.sampled_at);
         self.sampled_at = now;
@@ -254,12 +273,21 @@ impl AirtimeBudget {
 
     /// Records a round trip that a relaying gateway has echoed. One gateway supplies most such samples,
     /// so they throttle requests only as far as other samples support them.
-    pub(crate) fn record_relay_round_trip(&mut self, now: MonotonicTime, sample: Duration) {
+    pub(crate) fn record_relay_round_trip(
+        &mut self,
+        now: MonotonicTime,
+        gateway_index: usize,
+        sample: Duration,
+    ) {
         let (path, independent) = (Path::Gateway, self.independent_queue_delay);
         let base_delay = self.base_delays[path as usize];
         let delay_max = base_delay + (2 * independent).max(RETRANSMISSION_QUEUE_DELAY);
         let hop_delay = (sample / path.get_hop_count()).clamp(base_delay, delay_max);
-        self.record_round_trip(now, path, hop_delay * path.get_hop_count());
+        self.record_round_trip(
+            now,
+            SampleSource::Gateway(gateway_index),
+            hop_delay * path.get_hop_count(),
+        );
         self.independent_queue_delay = independent;
     }
 
@@ -312,7 +340,7 @@ impl AirtimeBudget {
     pub(crate) fn requires_probe(&self, now: MonotonicTime) -> bool {
         (self.is_congested(now) || now < self.batching_until)
             && !self.is_overloaded(now)
-            && self.get_queue_delay() < PACING_QUEUE_DELAY * 3 / 2
+            && self.unfiltered_queue_delays.get_median() < PACING_QUEUE_DELAY * 3 / 2
     }
 
     /// Returns whether peer datagrams should share frames, at the cost of more bytes and delay.

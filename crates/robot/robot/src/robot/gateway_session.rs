@@ -147,10 +147,11 @@ impl Robot {
             }
             SessionReply::Relay(items, echo) => {
                 if let Some(round_trip) = echo.and_then(|echo| echo.compute_age(now)) {
-                    self.renewal
-                        .channel
-                        .budget
-                        .record_relay_round_trip(now, round_trip);
+                    self.renewal.channel.budget.record_relay_round_trip(
+                        now,
+                        gateway_index,
+                        round_trip,
+                    );
                 }
                 self.handle_relay_items(now, gateway_index, items)
             }

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::assembly::Assembly;
 use super::channel::{Channel, REPLY_TIMEOUT_MAX, REPLY_TIMEOUT_MIN};
 use super::{Object, Outcome};
-use crate::budget::Path;
+use crate::budget::{Path, SampleSource};
 use crate::event::Outbox;
 
 /// Requests whose replies are still accepted. They span more than a round trip through full queues.
@@ -268,9 +268,11 @@ impl Exchange {
                 .saturating_duration_since(request.sent_at)
                 .min(2 * REPLY_TIMEOUT_MAX);
             channel.links[self.gateway_index].record_round_trip(self.latest_round_trip);
-            channel
-                .budget
-                .record_round_trip(now, Path::Gateway, self.latest_round_trip);
+            channel.budget.record_round_trip(
+                now,
+                SampleSource::Gateway(self.gateway_index),
+                self.latest_round_trip,
+            );
         }
         channel.links[self.gateway_index].session.record_reply();
         self.timeout_count = 0;

@@ -4,8 +4,11 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
-use qlease_core::radio::{DATAGRAM_SIZE_MAX, Membership};
+use qlease_core::radio::{
+    DATAGRAM_SIZE_MAX, GatewayMessage, Membership, Query, Refusal, RefusalReason, RobotMessage,
+};
 use qlease_core::session::{
     RelayItem, SessionKey, SessionReply, SessionRequest, decode_unverified_reply,
     decode_unverified_request,
@@ -226,6 +229,61 @@ fn replies_to_a_flooding_robot_leave_the_relay_limit_of_its_target() {
         };
         pair_key.encode_session(&pair_key.owner_key_hash, message, None)
     });
+}
+
+#[test]
+fn late_replies_of_one_gateway_delay_no_contact() {
+    (1000..1500)
+        .step_by(50)
+        .for_each(check_contacts_after_late_replies);
+}
+
+fn check_contacts_after_late_replies(delay_ms: u64) {
+    let mut fleet = Fleet::boot(4);
+    fleet.run_for(3000);
+    // Gateway 0 claims a newer epoch. It withholds its replies to the requests for that epoch change.
+    let (mut withheld, mut start_time) = (Vec::new(), None);
+    while start_time.is_none_or(|start| fleet.now < start + Duration::from_millis(delay_ms)) {
+        fleet.run_for(2);
+        for datagram in std::mem::take(&mut fleet.in_flight) {
+            let request = match decode_unverified_request(&datagram.payload) {
+                Ok((_, SessionRequest::Object { request, .. })) => Ok(request),
+                _ => RobotMessage::decode(&datagram.payload)
+                    .map(|RobotMessage::Request(request)| request),
+            };
+            let (Ok(request), true) = (request, datagram.source == get_robot_address(0)) else {
+                fleet.in_flight.push_back(datagram);
+                continue;
+            };
+            if datagram.destination != get_gateway_address(0) {
+                fleet.in_flight.extend(start_time.and(Some(datagram)));
+                continue;
+            }
+            let refusal = Datagram {
+                source: datagram.destination,
+                destination: datagram.source,
+                payload: codec::encode(&GatewayMessage::Refusal(Refusal {
+                    request_id: request.request_id,
+                    reason: match request.query {
+                        Query::EpochChange => RefusalReason::Pending,
+                        _ => RefusalReason::NewerEpoch,
+                    },
+                })),
+            };
+            if request.query == Query::EpochChange {
+                let is_early = fleet.now
+                    < *start_time.get_or_insert(fleet.now) + Duration::from_millis(delay_ms - 400);
+                withheld.extend(is_early.then_some(refusal));
+            } else if start_time.is_none() {
+                fleet.in_flight.push_back(refusal);
+            }
+        }
+    }
+    fleet.in_flight.extend(withheld);
+    fleet.run_for(2);
+    let handles = [1, 2, 3].map(|target| fleet.begin_contact(0, target));
+    fleet.run_for(150);
+    assert!(handles.iter().all(|handle| fleet.is_trusted(0, *handle)));
 }
 
 #[test]

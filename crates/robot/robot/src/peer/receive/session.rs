@@ -4,7 +4,7 @@ use qlease_core::MonotonicTime;
 use qlease_core::radio::Membership;
 
 use super::authentication::VerifiedSender;
-use crate::budget::Path;
+use crate::budget::SampleSource;
 use crate::peer::PeerEventKind;
 use crate::peer::cache::EntryIndex;
 use crate::peer::contact::{Contact, KEY_PROOF_LIFETIME};
@@ -173,9 +173,11 @@ impl Endpoint {
                 && contact.get_zones(&self.cache, now).is_ok()
             {
                 let round_trip = now.saturating_duration_since(sent_at);
-                context
-                    .budget
-                    .record_round_trip(now, Path::Peer, round_trip);
+                context.budget.record_round_trip(
+                    now,
+                    SampleSource::Peer(contact.handle),
+                    round_trip,
+                );
             }
             return Some(sent_at);
         }
@@ -186,9 +188,11 @@ impl Endpoint {
         if contact.get_zones(&self.cache, now).is_ok() {
             if matches!(source, Route::Direct(_)) {
                 let round_trip = now.saturating_duration_since(sent_at);
-                context
-                    .budget
-                    .record_round_trip(now, Path::Peer, round_trip);
+                context.budget.record_round_trip(
+                    now,
+                    SampleSource::Peer(contact.handle),
+                    round_trip,
+                );
             }
             let silence = contact.state.get_attempts().compute_silence(sent_at);
             context.budget.record_reply(sent_at);

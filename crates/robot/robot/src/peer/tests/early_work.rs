@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::site::{Site, get_address, get_id};
 use crate::PeerHandle;
-use crate::budget::Path;
+use crate::budget::SampleSource;
 use crate::peer::CONTACT_COUNT_MAX;
 
 impl Site {
@@ -15,7 +15,7 @@ impl Site {
             let (_, context) = self.robots[0].borrow_peers(self.now.monotonic);
             context.budget.record_round_trip(
                 context.now,
-                Path::Gateway,
+                SampleSource::Gateway(0),
                 Duration::from_millis(duration_ms),
             );
         }

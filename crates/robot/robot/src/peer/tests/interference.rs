@@ -98,6 +98,31 @@ fn false_timestamps_of_an_admitted_peer_delay_no_contact() {
 }
 
 #[test]
+fn late_answers_of_an_admitted_peer_delay_no_contact() {
+    let mut site = Site::with_trusted_pair(6);
+    let pair_key = site.robots[1].export_pair_keys().next().unwrap();
+    site.is_lost = Box::new(|datagram| datagram.sender == 1);
+    let challenges = [(); 3].map(|()| {
+        let (_, challenge) = site.wait_for_opening();
+        site.advance_ms(750);
+        challenge
+    });
+    for challenge in challenges {
+        let answer = SessionMessage {
+            echo: Some(challenge.timestamp),
+            grant_version_byte: site.create_membership(1).grant.version as u8,
+            ..SessionMessage::default()
+        };
+        let payload =
+            pair_key.encode_session(&pair_key.owner_key_hash, answer, Some(&challenge.nonce));
+        site.inject_payload(1, 0, payload);
+    }
+    (2..6).for_each(|peer| _ = site.begin_contact(0, peer));
+    site.advance_ms(150);
+    (1..6).for_each(|peer| site.assert_trust(0, peer));
+}
+
+#[test]
 fn replayed_challenge_invalidates_no_application_message() {
     for source in [UNENROLLED_HOST, 0] {
         let mut site = Site::with_trusted_pair(2);
