@@ -5,8 +5,8 @@ import subprocess
 from ipaddress import IPv4Network
 
 # Gateways limit 127.0.0.0/8 by port, so hosts need other addresses.
-ALL_HOSTS, ROBOT_HOSTS = IPv4Network("10.76.0.0/15"), IPv4Network("10.77.0.0/16")
-SERVER_HOST, NAT_HOST = "10.76.0.1", "10.76.0.2"
+ALL_HOSTS, ROBOT_HOSTS = IPv4Network("10.20.0.0/15"), IPv4Network("10.21.0.0/16")
+SERVER_HOST, NAT_HOST = "10.20.0.1", "10.20.0.2"
 GATEWAY_ADDRESSES = [(SERVER_HOST, 7500), (SERVER_HOST, 7501)]
 # The values of the emulator's `warehouse` preset.
 FRAME_OVERHEAD_US, QUEUE_MS = 100, 250

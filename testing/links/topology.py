@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 SLOW_REPLICA = "replica-6"
-MAIN_HOST, SLOW_HOST = "10.77.0.2", "10.77.1.2"
+MAIN_HOST, SLOW_HOST = "10.21.0.2", "10.21.1.2"
 GATEWAY_ADDRESS = f"{MAIN_HOST}:7500"
 REPLICA_ADDRESSES = [f"{MAIN_HOST}:{7400 + index}" for index in range(6)] + [f"{SLOW_HOST}:7400"]
 
