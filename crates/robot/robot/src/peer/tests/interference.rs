@@ -24,6 +24,19 @@ impl Site {
         });
     }
 
+    /// Answers `challenge` of robot 0 in the name of robot 1.
+    fn inject_answer(&mut self, challenge: &Challenge, echo: Timestamp) {
+        let pair_key = self.robots[1].export_pair_keys().next().unwrap();
+        let answer = SessionMessage {
+            echo: Some(echo),
+            grant_version_byte: self.create_membership(1).grant.version as u8,
+            ..SessionMessage::default()
+        };
+        let payload =
+            pair_key.encode_session(&pair_key.owner_key_hash, answer, Some(&challenge.nonce));
+        self.inject_payload(1, 0, payload);
+    }
+
     /// Iterates over the messages from `sender` to `receiver`, newest first.
     fn iter_messages(&self, sender: usize, receiver: usize) -> impl Iterator<Item = PeerMessage> {
         self.sent
@@ -79,18 +92,13 @@ fn false_timestamps_of_a_host_without_a_key_delay_no_contact() {
 #[test]
 fn false_timestamps_of_an_admitted_peer_delay_no_contact() {
     let mut site = Site::with_trusted_pair(6);
-    let pair_key = site.robots[1].export_pair_keys().next().unwrap();
     site.is_lost = Box::new(|datagram| datagram.sender == 1);
     for _ in 0..3 {
         let (_, challenge) = site.wait_for_opening();
-        let answer = SessionMessage {
-            echo: Some(Timestamp::new(site.now.monotonic - Duration::from_secs(5))),
-            grant_version_byte: site.create_membership(1).grant.version as u8,
-            ..SessionMessage::default()
-        };
-        let payload =
-            pair_key.encode_session(&pair_key.owner_key_hash, answer, Some(&challenge.nonce));
-        site.inject_payload(1, 0, payload);
+        site.inject_answer(
+            &challenge,
+            Timestamp::new(site.now.monotonic - Duration::from_secs(5)),
+        );
     }
     (2..6).for_each(|peer| _ = site.begin_contact(0, peer));
     site.advance_ms(100);
@@ -100,7 +108,6 @@ fn false_timestamps_of_an_admitted_peer_delay_no_contact() {
 #[test]
 fn late_answers_of_an_admitted_peer_delay_no_contact() {
     let mut site = Site::with_trusted_pair(6);
-    let pair_key = site.robots[1].export_pair_keys().next().unwrap();
     site.is_lost = Box::new(|datagram| datagram.sender == 1);
     let challenges = [(); 3].map(|()| {
         let (_, challenge) = site.wait_for_opening();
@@ -108,14 +115,7 @@ fn late_answers_of_an_admitted_peer_delay_no_contact() {
         challenge
     });
     for challenge in challenges {
-        let answer = SessionMessage {
-            echo: Some(challenge.timestamp),
-            grant_version_byte: site.create_membership(1).grant.version as u8,
-            ..SessionMessage::default()
-        };
-        let payload =
-            pair_key.encode_session(&pair_key.owner_key_hash, answer, Some(&challenge.nonce));
-        site.inject_payload(1, 0, payload);
+        site.inject_answer(&challenge, challenge.timestamp);
     }
     (2..6).for_each(|peer| _ = site.begin_contact(0, peer));
     site.advance_ms(150);
