@@ -93,6 +93,8 @@ const INITIAL_QUEUE_ALLOWANCE: Duration = Duration::from_millis(25);
 /// The longest queue per hop that timeouts allow for unless it is present. It leaves three
 /// transmissions in a contact's first 500 ms.
 const QUEUE_ALLOWANCE_MAX: Duration = Duration::from_millis(45);
+/// The same while a queue is present. It leaves two transmissions.
+const PRESENT_QUEUE_ALLOWANCE_MAX: Duration = Duration::from_millis(75);
 /// The weight of the newest request in the loss rate.
 const LOSS_RATE_GAIN: f32 = 1.0 / 64.0;
 /// If more requests than this need a retransmission, silence is more likely loss than a queue.
@@ -421,10 +423,15 @@ impl AirtimeBudget {
         let latest =
             2 * self.queue_delays.get_latest() * u32::from(self.is_latest_sample_delayed());
         let present = self.get_queue_delay();
+        // On a slow radio a small retransmission costs little, and round trips are already long.
+        let present_max = if self.is_limited_by_bytes() {
+            QUEUE_ALLOWANCE_MAX
+        } else {
+            PRESENT_QUEUE_ALLOWANCE_MAX
+        };
         let allowance = expected
-            .max(latest)
-            .max(2 * present)
-            .min(QUEUE_ALLOWANCE_MAX);
+            .min(QUEUE_ALLOWANCE_MAX)
+            .max(latest.max(2 * present).min(present_max));
         path.get_hop_count() * allowance.max(present * 3 / 2)
     }
 

@@ -88,6 +88,8 @@ impl Transfer {
     pub(crate) fn begin_with_probe(&mut self) {
         for exchange in &mut self.exchanges {
             exchange.state = State::Standby;
+            // The download takes two round trips, so the backups wait twice as long.
+            exchange.deadline += exchange.deadline.saturating_duration_since(self.started_at);
         }
     }
 
