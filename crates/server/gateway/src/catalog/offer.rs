@@ -17,6 +17,9 @@ use super::Site;
 /// The most expiry that is given up to avoid a download: a third of the renewal budget.
 const EXPIRY_TOLERANCE: Duration = Duration::from_millis(100);
 
+/// An offer is stalled once its next chain value is this late: half of the renewal budget.
+const STALL_DELAY: Duration = Duration::from_millis(150);
+
 /// One replica's verified attestation with its latest extension.
 #[derive(Clone, Debug)]
 pub(crate) struct Candidate {
@@ -71,6 +74,20 @@ impl Offer {
             quorum_size,
             candidates,
         }
+    }
+
+    /// Returns how long ago `expiry` last advanced, if the offer is stalled.
+    pub(crate) fn get_stall_duration(&self, now: MonotonicTime) -> Option<Duration> {
+        let age = now.saturating_duration_since(self.refresh_time);
+        let excess = age.checked_sub(STALL_DELAY)?;
+        let chains = self
+            .candidates
+            .iter()
+            .filter_map(|candidate| candidate.attestation.chain.as_ref());
+        let step = chains
+            .map(|chain| chain.compute_extension_duration(1))
+            .min();
+        (Some(excess) >= step).then_some(age)
     }
 
     /// Chooses the fresh quorum that costs the sender of `query` the fewest downloads.

@@ -1,6 +1,7 @@
 //! The renewal path: sends the parts of a lease that a robot lacks.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::radio::{
@@ -13,6 +14,27 @@ use super::reply::Reply;
 use super::sources::SourceKey;
 use crate::Outbox;
 use crate::catalog::{Catalog, Offer, SignerSet, Site};
+
+/// A robot whose certificate expires sooner than this has no time for a failover.
+const FAILOVER_MARGIN_MIN: Duration = Duration::from_millis(700);
+
+/// Returns whether the robot should ask its other gateways before it gets a stalled offer. This
+/// gateway cannot tell a lost uplink from a stall of the replicas, in which that offer is the best.
+pub(super) fn should_fail_over(
+    now: MonotonicTime,
+    catalog: &Catalog,
+    query: &LeaseQuery,
+    selection: Selection,
+) -> bool {
+    let Ok(offer) = catalog.get_current_offer(now) else {
+        return false;
+    };
+    offer.get_stall_duration(now).is_some_and(|stall_duration| {
+        let wall_time = offer.expiry - catalog.timing.get_lease_duration() + stall_duration;
+        !matches!(selection, Selection::Missing { .. })
+            && (wall_time + FAILOVER_MARGIN_MIN..offer.expiry).contains(&query.expiry)
+    })
+}
 
 pub(super) fn serve_lease(
     now: MonotonicTime,

@@ -342,6 +342,12 @@ impl Responder {
                 self.time.serve_time(now, catalog, *nonce, reply, outbox)?;
                 Ok(Outcome::Object)
             }
+            Query::Lease(query)
+                if lease::should_fail_over(now, catalog, query, request.selection)
+                    && self.sources.request_failover(now, reply.source) =>
+            {
+                Err(RefusalReason::NotReady)
+            }
             Query::Lease(query) => {
                 lease::serve_lease(
                     now,

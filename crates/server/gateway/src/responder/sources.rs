@@ -28,6 +28,13 @@ const SOURCE_COUNT_MAX: usize = 1 << 20;
 /// The entries examined for eviction at each insertion. Two keep most entries active.
 const SWEEP_COUNT: usize = 2;
 
+/// How long a stalled gateway refuses a source. A robot polls three times at most in this period,
+/// and would treat a fourth refusal as an outage.
+const FAILOVER_DURATION: Duration = Duration::from_millis(80);
+
+/// A request this long after the first refusal belongs to another renewal.
+const FAILOVER_INTERVAL_MIN: Duration = Duration::from_millis(300);
+
 /// A robot with a session, or else a validated address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum SourceKey {
@@ -45,12 +52,14 @@ pub(super) struct Source {
     subscribed_until: MonotonicTime,
     /// The addresses of the last renewal.
     subscriber: Option<AddressPair>,
+    failover_started_at: MonotonicTime,
 }
 
 impl Source {
     /// Whether the entry is equivalent to a new one.
     fn is_idle(&self, now: MonotonicTime) -> bool {
         self.subscribed_until
+            .max(self.failover_started_at + FAILOVER_INTERVAL_MIN)
             .max(self.budget.get_ready_time(Duration::ZERO))
             .max(self.catch_up_budget.get_ready_time(Duration::ZERO))
             <= now
@@ -100,6 +109,16 @@ impl SourceTable {
     pub(super) fn record_closed_epoch(&mut self, now: MonotonicTime, key: SourceKey) {
         let index = self.find_or_insert_source(now, self.select_budget(key));
         self.sources[index].is_catching_up = true;
+    }
+
+    /// Starts a failover of `key` unless one is recent, and returns whether it is still in progress.
+    pub(super) fn request_failover(&mut self, now: MonotonicTime, key: SourceKey) -> bool {
+        let index = self.find_or_insert_source(now, key);
+        let started_at = &mut self.sources[index].failover_started_at;
+        if now >= *started_at + FAILOVER_INTERVAL_MIN {
+            *started_at = now;
+        }
+        now < *started_at + FAILOVER_DURATION
     }
 
     /// Subscribes `key` to hints at `address` for `duration`, and returns whether the subscription is new.

@@ -208,3 +208,32 @@ fn replies_and_hints_leave_from_the_local_address_of_the_last_renewal() {
         assert_eq!(destinations, [source]);
     }
 }
+
+#[test]
+fn stalled_gateway_refuses_for_one_failover_and_then_serves() {
+    // Each case has the age of the robot's lease, and the duration of the stall.
+    for (lease_age_ms, stall_ms, is_refused) in [
+        (2000, 150, false),
+        (2000, 200, true),
+        (2000, 1500, true),
+        (2400, 1500, false),
+    ] {
+        let (mut harness, mut robot) = (Harness::with_grants(), TestRobot::new(3));
+        harness.renew_lease(&mut robot).unwrap();
+        harness.advance_time(lease_age_ms - stall_ms);
+        harness.send_extensions(0..7);
+        let expected_expiry = harness.compute_expiry();
+        harness.advance_time(stall_ms);
+        if is_refused {
+            for _ in 0..2 {
+                assert_eq!(
+                    harness.renew_lease(&mut robot),
+                    Err(RefusalReason::NotReady)
+                );
+                harness.advance_time(40);
+            }
+        }
+        harness.renew_lease(&mut robot).unwrap();
+        assert_eq!(robot.query.expiry, expected_expiry);
+    }
+}
