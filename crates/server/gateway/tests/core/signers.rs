@@ -43,18 +43,14 @@ fn held_signers_are_kept_while_fresh_and_replaced_once() {
     }
 }
 
-#[test]
-fn replicas_that_sign_as_often_as_their_budget_allows_cause_no_downloads() {
+/// Renews at every step while `send_churn` sends the messages of replicas 0 and 1.
+fn assert_no_downloads(send_churn: impl Fn(&mut Harness, u32)) -> (Harness, TestRobot) {
     let (mut harness, mut robot) = (Harness::with_grants(), TestRobot::new(3));
     let mut downloads = Vec::new();
     for step in 0..40 {
         harness.advance_time(STEP_MS);
         // Together with the three fastest correct replicas, the churning ones are the freshest quorum.
-        if [0, 1, 21].contains(&step) {
-            harness.send_attestations(0..2);
-        } else {
-            harness.send_extensions(0..2);
-        }
+        send_churn(&mut harness, step);
         harness.send_extensions(2..5);
         if step > 0 {
             downloads.extend(renew_and_list_downloads(&mut harness, &mut robot));
@@ -66,6 +62,36 @@ fn replicas_that_sign_as_often_as_their_budget_allows_cause_no_downloads() {
         harness.send_extensions(5..7);
     }
     assert_eq!(downloads, [2, 3, 4, 5, 6]);
+    (harness, robot)
+}
+
+#[test]
+fn replicas_that_sign_at_every_step_cause_no_downloads() {
+    // The message that causes a suspension returns an error.
+    let (mut harness, mut robot) = assert_no_downloads(|harness, _| {
+        (0..2).for_each(|replica| drop(harness.send_attestation(replica)))
+    });
+
+    // Without a stable quorum, the suspensions end after 400 ms, and freshness outranks the download.
+    for _ in 0..400 / STEP_MS {
+        harness.advance_time(STEP_MS);
+        harness.send_extensions(2..5);
+    }
+    (0..2).for_each(|replica| harness.gateway.handle_connected(ReplicaId(replica)));
+    harness.send_attestations(0..2);
+    assert_eq!(renew_and_list_downloads(&mut harness, &mut robot), [0, 1]);
+    assert_eq!(robot.query.expiry, harness.compute_expiry());
+}
+
+#[test]
+fn replicas_that_sign_as_often_as_their_budget_allows_cause_no_downloads() {
+    let (mut harness, mut robot) = assert_no_downloads(|harness, step| {
+        if [0, 1, 21].contains(&step) {
+            harness.send_attestations(0..2);
+        } else {
+            harness.send_extensions(0..2);
+        }
+    });
 
     // Without a stable quorum, freshness outranks the download.
     harness.advance_time(3 * STEP_MS);
