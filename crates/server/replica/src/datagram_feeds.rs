@@ -22,6 +22,9 @@ use crate::LinkId;
 const FRAGMENTATION_COST: Duration = Duration::from_millis(1);
 const FRAGMENTATION_CAPACITY: Duration = Duration::from_millis(250);
 
+/// How long a standby feed defers an attestation. In a burst, the next version replaces it sooner.
+const STANDBY_DELAY: Duration = Duration::from_millis(400);
+
 /// The datagram side of a replica's feeds, without sockets or clocks.
 #[derive(Debug)]
 pub struct DatagramFeeds {
@@ -36,6 +39,8 @@ struct Feed {
     /// The chain of the last attestation, whichever transport carried it.
     chain: Option<ChainTag>,
     sequence: u16,
+    /// The frame of the last attestation if it is deferred, and when it is due.
+    deferred_attestation: Option<(Vec<u8>, MonotonicTime)>,
 }
 
 impl DatagramFeeds {
@@ -86,6 +91,7 @@ impl DatagramFeeds {
 
     /// Returns the datagrams that replace `frame`, and their destination, or `None` if the frame
     /// belongs on the connection. It must see the outgoing frames of an open `link` in order.
+    /// No datagram replaces a deferred attestation or the values of its chain.
     pub fn convert_frame(
         &mut self,
         now: MonotonicTime,
@@ -96,31 +102,42 @@ impl DatagramFeeds {
             return None;
         };
         let feed = self.feeds.entry(link).or_default();
+        let is_standby = feed.route.is_some_and(|route| route.is_standby);
+        let mut try_charge_fragmentation = || {
+            self.fragmentation_budget.try_charge_cost(
+                now,
+                FRAGMENTATION_COST,
+                FRAGMENTATION_CAPACITY,
+            )
+        };
         let bodies = match codec::decode(frame, FRAGMENTED_FRAME_SIZE_MAX).ok()? {
             FeedMessage::Extension(extension) if feed.route.is_some() => {
                 let chain = feed.chain?;
-                vec![feed.wrap_extension(chain, extension, false)]
+                let due = feed.deferred_attestation.take_if(|(_, due_time)| {
+                    (!is_standby || now >= *due_time) && try_charge_fragmentation()
+                });
+                let mut bodies =
+                    due.map_or_else(Vec::new, |(frame, _)| feed.wrap_fragments(&frame));
+                if feed.deferred_attestation.is_none() {
+                    bodies.push(feed.wrap_extension(chain, extension, false));
+                }
+                bodies
             }
+            FeedMessage::OverlapExtension(..) if is_standby => Vec::new(),
             FeedMessage::OverlapExtension(chain, extension) if feed.route.is_some() => {
                 vec![feed.wrap_extension(chain, extension, true)]
             }
             FeedMessage::Attestation { attestation, .. } => {
                 feed.chain = ChainTag::from_attestation(&attestation);
-                if !feed.route?.includes_attestations
-                    || !self.fragmentation_budget.try_charge_cost(
-                        now,
-                        FRAGMENTATION_COST,
-                        FRAGMENTATION_CAPACITY,
-                    )
-                {
+                feed.deferred_attestation =
+                    is_standby.then(|| (frame.to_vec(), now + STANDBY_DELAY));
+                if is_standby {
+                    Vec::new()
+                } else if feed.route?.includes_attestations && try_charge_fragmentation() {
+                    feed.wrap_fragments(frame)
+                } else {
                     return None;
                 }
-                Vec::from_iter(split_frame(frame).into_iter().map(|fragment| {
-                    DatagramBody::Fragment {
-                        sequence: feed.allocate_sequence(),
-                        fragment,
-                    }
-                }))
             }
             _ => return None,
         };
@@ -133,6 +150,17 @@ impl DatagramFeeds {
 }
 
 impl Feed {
+    fn wrap_fragments(&mut self, frame: &[u8]) -> Vec<DatagramBody> {
+        Vec::from_iter(
+            split_frame(frame)
+                .into_iter()
+                .map(|fragment| DatagramBody::Fragment {
+                    sequence: self.allocate_sequence(),
+                    fragment,
+                }),
+        )
+    }
+
     fn wrap_extension(
         &mut self,
         chain: ChainTag,

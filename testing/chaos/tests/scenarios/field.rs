@@ -138,6 +138,12 @@ fn thin_uplink_meets_its_targets() {
 }
 
 #[test]
+fn lossy_thin_uplink_carries_seven_correct_replicas() {
+    let overrides = format!("{NO_NEIGHBOURS}\nfaults = []\nnetwork.wan.loss_percent = 1");
+    assert_full_speed(&run_scenario("thin-uplink", &overrides));
+}
+
+#[test]
 fn intercontinental_links_meet_their_targets() {
     let report = run_scenario("intercontinental", NO_NEIGHBOURS);
     assert_limits(&report, P99, [200.0, 250.0]);

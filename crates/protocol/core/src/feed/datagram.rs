@@ -79,6 +79,8 @@ pub struct DatagramRoute {
     pub ticket: AddressTicket,
     /// Whether attestations follow the chain values. Their parity costs a third more bytes.
     pub includes_attestations: bool,
+    /// Whether the replica defers each attestation, and omits one that is replaced meanwhile.
+    pub is_standby: bool,
 }
 
 /// Distinguishes the recent chains of one replica.

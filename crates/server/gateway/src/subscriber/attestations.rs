@@ -103,6 +103,10 @@ impl AttestationLog {
             .map(|index| &self.entries[index].candidate)
     }
 
+    pub(super) fn get_latest_hash(&self) -> Option<Digest> {
+        Some(self.entries.back()?.verified.get_statement().header_hash)
+    }
+
     /// Removes the attestations that arrived before that of `header_hash`, if there is one.
     pub(super) fn remove_before(&mut self, header_hash: Digest) {
         self.entries

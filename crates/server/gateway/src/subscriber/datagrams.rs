@@ -32,6 +32,8 @@ const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(80);
 pub(super) struct DatagramPath {
     pub(super) token: FeedToken,
     pub(super) assembler: FrameAssembler,
+    /// Whether the next route requests a standby.
+    pub(super) is_standby: bool,
     next_probe_time: MonotonicTime,
     probe_interval: Duration,
     unanswered_probe_time: Option<MonotonicTime>,
@@ -89,6 +91,11 @@ impl DatagramPath {
         now < self.parity_end_time
     }
 
+    /// Returns whether the last requested route is a standby.
+    pub(super) fn has_standby_route(&self) -> bool {
+        self.requested_route.is_some_and(|route| route.is_standby)
+    }
+
     /// Returns a request if the replica must change the route.
     pub(super) fn poll_request(
         &mut self,
@@ -104,6 +111,7 @@ impl DatagramPath {
             includes_attestations: !self.has_short_round_trip
                 || is_uplink_lossy
                 || self.has_recent_loss(now),
+            is_standby: self.is_standby,
         });
         (std::mem::replace(&mut self.requested_route, route) != route)
             .then_some(FeedRequest::SetDatagramRoute(route))

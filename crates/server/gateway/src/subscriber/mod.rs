@@ -7,6 +7,7 @@ mod attestations;
 mod budget;
 mod datagrams;
 mod site_sync;
+mod standby;
 mod time_batcher;
 mod transport;
 
@@ -25,6 +26,7 @@ use self::attestations::AttestationLog;
 use self::budget::Budgets;
 use self::datagrams::DatagramPath;
 use self::site_sync::SiteSync;
+use self::standby::FeedDelays;
 use self::time_batcher::TimeBatcher;
 use crate::catalog::Publication;
 
@@ -94,8 +96,13 @@ struct Feed {
     /// The replica has sent the changes up to this epoch, of those before the configured bundle.
     history_epoch: Epoch,
     unanswered_count: u8,
+    /// When the replica is asked to sign the open time batch, if that still lacks a quorum.
+    time_request_at: Option<MonotonicTime>,
     next_resubscribe_time: MonotonicTime,
     path: DatagramPath,
+    delays: FeedDelays,
+    /// The last time at which the feed was on standby.
+    standby_time: Option<MonotonicTime>,
     /// Whether the last chain value in a datagram belongs to no known attestation.
     is_chain_unknown: bool,
     /// Whether an update or a subscription has come since the last attestation.
@@ -118,6 +125,9 @@ pub(crate) struct Subscriber {
     site_sync: SiteSync,
     time_batcher: TimeBatcher,
     budgets: Budgets,
+    next_standby_time: MonotonicTime,
+    /// Since when the active quorum of a standby lags.
+    lag_start_time: Option<MonotonicTime>,
     /// Secret. It advances with each token.
     token_seed: Digest,
     probes: VecDeque<(ReplicaId, Vec<u8>)>,
@@ -132,6 +142,8 @@ impl Subscriber {
             site,
             configured_epoch: bundle.epoch,
             budgets: Budgets::new(bundle.get_fault_count_max()),
+            next_standby_time: MonotonicTime::ZERO,
+            lag_start_time: None,
             token_seed: Digest(seed),
             probes: VecDeque::new(),
             bundle,
@@ -257,11 +269,15 @@ impl Subscriber {
             self.requests.push_back((replica, FeedRequest::GetSnapshot));
         }
 
-        let Some(nonce_root) = self.time_batcher.close_batch(now) else {
-            return;
-        };
+        if self.time_batcher.close_batch(now).is_some() {
+            self.schedule_time_requests(now);
+        }
         for (replica, feed) in self.bundle.iter_replica_ids().zip(&mut self.feeds) {
-            if feed.is_connected && feed.unanswered_count < UNANSWERED_COUNT_MAX {
+            if feed.time_request_at.take_if(|time| *time <= now).is_some()
+                && let Some(nonce_root) = self.time_batcher.get_open_root()
+                && feed.is_connected
+                && feed.unanswered_count < UNANSWERED_COUNT_MAX
+            {
                 feed.unanswered_count += 1;
                 self.requests
                     .push_back((replica, FeedRequest::GetTime { nonce_root }));
@@ -276,6 +292,7 @@ impl Subscriber {
             self.poll_transport_timeout(),
         ]
         .into_iter()
+        .chain(self.feeds.iter().map(|feed| feed.time_request_at))
         .flatten()
         .min()
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use qlease_core::codec::{self, DecodeError};
-use qlease_core::feed::FeedMessage;
 use qlease_core::feed::datagram::{ChainTag, DATA_FRAGMENT_COUNT, DatagramBody, FeedDatagram};
+use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{ChainExtension, MonotonicTime, ReplicaId};
 
 use super::{FeedError, Subscriber};
@@ -127,19 +127,36 @@ impl Subscriber {
     }
 
     fn update_routes(&mut self, now: MonotonicTime) {
+        self.update_standby(now);
         // At a low rate of loss, some feeds have not yet seen one.
         let lossy_feeds = self
             .feeds
             .iter()
             .filter(|feed| feed.path.has_recent_loss(now));
         let is_uplink_lossy = lossy_feeds.count() > self.bundle.get_fault_count_max();
-        for (replica, feed) in self.bundle.iter_replica_ids().zip(&mut self.feeds) {
-            self.requests.extend(
-                feed.path
-                    .poll_request(now, is_uplink_lossy)
-                    .map(|request| (replica, request)),
-            );
+        for replica in self.bundle.iter_replica_ids() {
+            let feed = &mut self.feeds[usize::from(replica.0)];
+            let was_standby = feed.path.has_standby_route();
+            let request = feed.path.poll_request(now, is_uplink_lossy);
+            self.requests
+                .extend(request.map(|request| (replica, request)));
+            if !was_standby {
+                continue;
+            }
+            feed.standby_time = Some(now);
+            // A standby feed is not idle, and its probes keep the NAT entry.
+            self.record_activity(now, replica);
+            // Without a route, the replica cannot send a deferred attestation.
+            if request == Some(FeedRequest::SetDatagramRoute(None)) {
+                self.repair_feed(now, replica);
+            }
         }
+    }
+
+    fn record_activity(&mut self, now: MonotonicTime, replica: ReplicaId) {
+        let probe = self.feeds[usize::from(replica.0)].path.record_message(now);
+        self.probes
+            .extend(probe.map(|probe| (replica, codec::encode(&probe))));
     }
 
     pub(super) fn poll_transport_timeout(&self) -> Option<MonotonicTime> {
@@ -212,7 +229,11 @@ impl Subscriber {
         let is_unknown = result == Err(FeedError::UnexpectedExtension);
         let was_unknown = std::mem::replace(&mut feed.is_chain_unknown, is_unknown);
         if !is_unknown {
-            return self.handle_attested_header(result?);
+            let header_hash = result?;
+            if let Some(candidate) = feed.attestations.find_candidate(header_hash) {
+                feed.delays.record_value(now, candidate.expiry);
+            }
+            return self.handle_attested_header(header_hash);
         }
         // One value can overtake its attestation. After two, the attestation is probably lost.
         if was_unknown {
@@ -242,15 +263,12 @@ impl Subscriber {
             && now < self.find_quorum_end_time(Some(replica))
         {
             self.handle_disconnected(replica);
+            self.update_routes(now);
             return Err(FeedError::BudgetExceeded(
                 self.budgets.start_suspension(now, replica),
             ));
         }
-        let path = &mut self.feeds[usize::from(replica.0)].path;
-        self.probes.extend(
-            path.record_message(now)
-                .map(|probe| (replica, codec::encode(&probe))),
-        );
+        self.record_activity(now, replica);
         self.update_routes(now);
         result
     }
@@ -274,12 +292,20 @@ impl Subscriber {
             candidates
                 .retain(|candidate| candidate.expiry + SUBSTITUTE_LAG_MAX >= reference.expiry);
         }
-        candidates.sort_unstable_by_key(|candidate| candidate.arrival_time);
-        let oldest = candidates
-            .iter()
-            .nth_back(self.bundle.get_quorum_size() - 1);
-        oldest.map_or(MonotonicTime::ZERO, |candidate| {
-            candidate.arrival_time + SUBSTITUTE_LAG_MAX
-        })
+        // A standby feed counts as fresh until it has had the time to resume.
+        let mut fresh_times = self
+            .feeds
+            .each_ref()
+            .map(|feed| feed.standby_time.filter(|_| feed.is_connected));
+        if let Some(excluded) = excluded {
+            fresh_times[usize::from(excluded.0)] = None;
+        }
+        for candidate in candidates {
+            let time = &mut fresh_times[usize::from(candidate.attestation.replica.0)];
+            *time = (*time).max(Some(candidate.arrival_time));
+        }
+        fresh_times.sort_unstable();
+        let oldest = fresh_times[fresh_times.len() - self.bundle.get_quorum_size()];
+        oldest.map_or(MonotonicTime::ZERO, |time| time + SUBSTITUTE_LAG_MAX)
     }
 }

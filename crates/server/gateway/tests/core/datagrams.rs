@@ -10,7 +10,7 @@ use qlease_replica::{ClientId, ConnectionId, DatagramFeeds, LinkId};
 use crate::harness::{Harness, STEP_MS, TestRobot};
 
 const REPLICA: ReplicaId = ReplicaId(0);
-const LINK: LinkId = LinkId::Gateway(ClientId {
+pub(crate) const LINK: LinkId = LinkId::Gateway(ClientId {
     connection: ConnectionId(0),
     key_hash: Digest::ZERO,
 });

@@ -7,4 +7,5 @@ mod epochs_and_time;
 mod harness;
 mod renewal;
 mod signers;
+mod standby;
 mod synchronization;

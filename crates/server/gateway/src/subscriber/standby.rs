@@ -1,0 +1,178 @@
+//! Defers the attestations of the feeds beyond a quorum on a thin uplink
+//! (`journal/standby-feeds.md`).
+//!
+//! A faulty replica can join the active quorum and then stop. All feeds then resume, and that
+//! replica is the first choice for the next standby.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use qlease_core::bundle::REPLICA_COUNT_MAX;
+use qlease_core::{Digest, MonotonicTime, WallTime};
+
+use super::{Feed, Subscriber};
+
+/// A chain value that is this much later than the fastest has met a queue. One version causes that
+/// on an uplink below about 5 Mbit/s.
+const QUEUE_DELAY_MIN: Duration = Duration::from_millis(60);
+
+/// How long a feed counts as queued after such a value.
+const QUEUED_DURATION: Duration = Duration::from_secs(60);
+
+/// How far the monotonic clock may drift from a replica's clock between two chain values.
+const OFFSET_DRIFT_PER_VALUE_US: i128 = 100;
+
+/// A feed lags if it is further than this behind f + 1 others. The lag compares signed expiries,
+/// so a queue that delays all feeds does not add to it.
+const ACTIVE_LAG_MAX: Duration = Duration::from_millis(100);
+
+/// All feeds resume when the active quorum lags for this long. A retransmission between replicas
+/// ends sooner, and resuming for it would only lengthen the queue.
+const LAG_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// How long all feeds stay active after one has lagged.
+const STANDBY_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// One replica's signed time for two gateways fills 2 Mbit/s for 20 ms, so this spacing builds no queue.
+const TIME_REQUEST_SPACING: Duration = Duration::from_millis(25);
+
+/// The further wait for the active quorum's signed time, before the standby feeds are asked.
+const STANDBY_TIME_REQUEST_DELAY: Duration = Duration::from_millis(100);
+
+/// What one feed's delays say about the uplink and the replica.
+#[derive(Debug, Default)]
+pub(super) struct FeedDelays {
+    /// The recent minimum of monotonic arrival time minus expiry.
+    offset_min_us: Option<i128>,
+    queued_until: MonotonicTime,
+    /// When the feed last ended a standby by lagging.
+    lagged_at: Option<MonotonicTime>,
+}
+
+impl FeedDelays {
+    pub(super) fn record_value(&mut self, now: MonotonicTime, expiry: WallTime) {
+        let offset_us = i128::from(now.0) - i128::from(expiry.0);
+        let offset_min_us = self.offset_min_us.map_or(offset_us, |minimum| {
+            offset_us.min(minimum + OFFSET_DRIFT_PER_VALUE_US)
+        });
+        self.offset_min_us = Some(offset_min_us);
+        if offset_us.abs_diff(offset_min_us) >= QUEUE_DELAY_MIN.as_micros() {
+            self.queued_until = now + QUEUED_DURATION;
+        }
+    }
+}
+
+impl Feed {
+    /// Returns zero if the feed is disconnected or has not attested `header_hash`.
+    fn get_expiry(&self, header_hash: Digest) -> WallTime {
+        let candidate = self.attestations.find_candidate(header_hash);
+        candidate
+            .filter(|_| self.is_connected)
+            .map_or(WallTime::ZERO, |candidate| candidate.expiry)
+    }
+
+    fn is_lagging(&self, header_hash: Digest, reference: WallTime) -> bool {
+        self.get_expiry(header_hash) + ACTIVE_LAG_MAX < reference
+    }
+}
+
+impl Subscriber {
+    /// Starts or ends the standby. The routes carry the result to the replicas.
+    pub(super) fn update_standby(&mut self, now: MonotonicTime) {
+        if !self.is_uplink_thin(now) || now < self.next_standby_time {
+            return self.end_standby();
+        }
+        let Some((reference, leading_hash)) = self.find_leading_header() else {
+            return self.end_standby();
+        };
+        let certified_hash = self.site_sync.get_header_hash();
+        if !self.feeds.iter().any(|feed| feed.path.is_standby) {
+            return self.start_standby(certified_hash, reference);
+        }
+        let is_active = |feed: &Feed| feed.is_connected && !feed.path.is_standby;
+        let fresh_feeds = self
+            .feeds
+            .iter()
+            .filter(|feed| is_active(feed) && !feed.is_lagging(certified_hash, reference));
+        if fresh_feeds.count() >= self.bundle.get_quorum_size() {
+            self.lag_start_time = None;
+        } else if now >= *self.lag_start_time.get_or_insert(now) + LAG_TIMEOUT {
+            for feed in &mut self.feeds {
+                if !feed.path.is_standby && feed.is_lagging(leading_hash, reference) {
+                    feed.delays.lagged_at = Some(now);
+                }
+            }
+            self.next_standby_time = now + STANDBY_RETRY_DELAY;
+            self.end_standby();
+        }
+    }
+
+    /// Sets when each replica is asked to sign a new time batch: at once, except on a thin uplink.
+    pub(super) fn schedule_time_requests(&mut self, now: MonotonicTime) {
+        let spacing = TIME_REQUEST_SPACING * u32::from(self.is_uplink_thin(now));
+        let mut feeds = Vec::from_iter(self.feeds.iter_mut().filter(|feed| feed.is_connected));
+        feeds.sort_by_key(|feed| (feed.path.is_standby, Reverse(feed.delays.offset_min_us)));
+        for (index, feed) in (0..).zip(feeds) {
+            feed.time_request_at = Some(
+                now + spacing * index
+                    + STANDBY_TIME_REQUEST_DELAY * u32::from(feed.path.is_standby),
+            );
+        }
+    }
+
+    fn is_uplink_thin(&self, now: MonotonicTime) -> bool {
+        let queued_feeds = self
+            .feeds
+            .iter()
+            .filter(|feed| now < feed.delays.queued_until);
+        queued_feeds.count() >= self.bundle.get_quorum_size()
+    }
+
+    /// Keeps the best quorum active, unless one of its feeds lags behind `reference`.
+    fn start_standby(&mut self, certified_hash: Digest, reference: WallTime) {
+        let mut feeds = Vec::from_iter(self.feeds.iter_mut().filter(|feed| feed.is_connected));
+        feeds.sort_by_key(|feed| {
+            (
+                feed.is_lagging(certified_hash, reference),
+                feed.delays.lagged_at,
+                feed.delays.offset_min_us,
+            )
+        });
+        if let Some((active, spare)) = feeds.split_at_mut_checked(self.bundle.get_quorum_size())
+            && !active
+                .iter()
+                .any(|feed| feed.is_lagging(certified_hash, reference))
+        {
+            for feed in spare {
+                feed.path.is_standby = true;
+            }
+        }
+    }
+
+    fn end_standby(&mut self) {
+        self.lag_start_time = None;
+        for feed in &mut self.feeds {
+            feed.path.is_standby = false;
+        }
+    }
+
+    /// Finds the latest expiry that f + 1 replicas attest for one header, and that header's hash.
+    fn find_leading_header(&self) -> Option<(WallTime, Digest)> {
+        let latest_hashes = self
+            .feeds
+            .iter()
+            .filter_map(|feed| feed.attestations.get_latest_hash());
+        latest_hashes
+            .chain([self.site_sync.get_header_hash()])
+            .map(|hash| {
+                let mut expiries = self.feeds.each_ref().map(|feed| feed.get_expiry(hash));
+                expiries.sort_unstable();
+                (
+                    expiries[REPLICA_COUNT_MAX - 1 - self.bundle.get_fault_count_max()],
+                    hash,
+                )
+            })
+            .filter(|(expiry, _)| *expiry > WallTime::ZERO)
+            .max()
+    }
+}
