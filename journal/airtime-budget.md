@@ -50,6 +50,12 @@ Each row adds to those above. A row with several changes was measured only as a 
 | Fragment repair after 25 ms, whatever the queue | The same p99 | 248, 332, 311 | 239, 289, 242 |
 | Backoff and a round trip for each contact; no duplicate replies in an overload | `cold-keys`, seeds 2 and 3 | 45, 35 | 0.15, 0.04 |
 | 20 ms probes in a gap, and 45 ms timeouts after one | `roaming`, seed 2 | 0.94, 0.47 | 0.79, 0.49 |
+| A probe before each download on any congested radio | `dense`, direct, 500 robots | Often collapsed | 3 of 14 runs collapsed |
+| Backups wait for both round trips; timeouts up to 310 ms behind a queue | The worse window of those three seeds | 17, 20, 1.9 | 4.6, 0.015, 0.06 |
+| Paced requests take the direct path | `overload`, useful airtime | 62% | 71% |
+| Pacing aims at a 35 ms queue, with the later changes above | The same | 71% | 87% |
+
+The last four rows also used seeds from 4 to 26 and 102, because seeds 1 to 3 rarely showed the collapse.
 
 ## Wrong guesses
 
@@ -74,12 +80,13 @@ Each row adds to those above. A row with several changes was measured only as a 
 | `slow-radio`, steady | 7,849 | 8,189 |
 
 Direct `dense` met its targets in some runs and was 28 to 39% degraded in others. The relay loads the gateway, delays first trust, and
-saves nothing where bytes dominate or requests are paced. So the default is direct, and the relay takes over on a congested fast radio or
-when a peer does not answer.
+saves nothing where bytes dominate or requests are paced. So the default is direct, and the relay takes over for many contacts on a congested fast radio, or
+when a peer does not answer. Batching with ten contacts too collapsed `dense` in 1 of 6 runs instead of 3, but in 5 instead of 3 with a withholding gateway.
 
 ## Not solved
 
 - At twice the capacity of `overload`, one wave alone needs over 80% of what remains, and some leases lapse during it.
-- 400 robots with FN-DSA-512 are near full speed when steady, but not in the burst.
+- 400 robots with FN-DSA-512 exceed the direct roofline, and are about 35% degraded.
+- `dense` has almost no headroom, so several seconds of new site versions can still overload one access point.
 - The key exchange responder keeps state. A stateless one needs new messages, and released agents would need the old exchange beside it.
   Separate limits for each source and reply kind withstand 100 forged requests a second, but not any rate.

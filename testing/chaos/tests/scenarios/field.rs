@@ -39,13 +39,11 @@ fn assert_full_speed(report: &Report) {
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn dense_access_point_keeps_full_speed() {
     assert_full_speed(&run_incident("dense", 250, 75));
 }
 
 #[test]
-#[ignore = "misses its target"]
 fn slow_radio_keeps_full_speed() {
     assert_full_speed(&run_incident("slow-radio", 120, 40));
 }
