@@ -61,6 +61,8 @@ const SUSPENSION_FACTOR: u32 = 30;
 const GAP_SUSPENSION_FACTOR: u32 = 8;
 /// Suspension that has no effect after a long time without a queue, so that jitter stops nothing.
 const SUSPENSION_CREDIT: Duration = Duration::from_secs(4);
+/// Covers the downloads after an outage.
+const RECOVERY_SUSPENSION: Duration = Duration::from_secs(2);
 /// The time that one sample stands for, at most.
 const SAMPLE_PERIOD_MAX: Duration = Duration::from_millis(250);
 /// Early work resumes this long after the last queue at the latest.
@@ -433,6 +435,14 @@ impl AirtimeBudget {
             .min(QUEUE_ALLOWANCE_MAX)
             .max(latest.max(2 * present).min(present_max));
         path.get_hop_count() * allowance.max(present * 3 / 2)
+    }
+
+    /// Records the end of an outage. Every robot now needs a certificate, so early work stops and
+    /// timeouts grow before any sample shows the queue.
+    pub(crate) fn record_outage_end(&mut self, now: MonotonicTime) {
+        self.early_work_start = self.early_work_start.max(Some(now + RECOVERY_SUSPENSION));
+        self.expected_queue_delay = self.expected_queue_delay.max(QUEUE_ALLOWANCE_MAX);
+        self.idle_certificate_count = 0;
     }
 
     /// Returns the estimated queueing delay of one hop.

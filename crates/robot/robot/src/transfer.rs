@@ -208,6 +208,7 @@ impl Transfer {
     /// Defers the first download after an outage to a random time. Returns whether that is after `now`.
     fn defer_recovery(&mut self, now: MonotonicTime, channel: &mut Channel, index: usize) -> bool {
         let start = *self.recovery_at.get_or_insert_with(|| {
+            channel.budget.record_outage_end(now);
             if self.next_scheduled_at <= now + RECOVERY_SPREAD {
                 self.next_scheduled_at
             } else {
