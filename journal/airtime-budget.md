@@ -57,6 +57,8 @@ Each row adds to those above. A row with several changes was measured only as a 
 
 The last four rows also used seeds from 4 to 26 and 102, because seeds 1 to 3 rarely showed the collapse.
 
+In real time, `stall` with seed 2 was 1.3, 0.89 and 0.15% degraded with downloads spread over 380, 500 and 620 ms. The spread is 650 ms.
+
 ## Wrong guesses
 
 - **Spare airtime permits fast retransmission.** A wave builds its queue before the first delayed reply arrives. Challenges

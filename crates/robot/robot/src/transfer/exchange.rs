@@ -30,8 +30,8 @@ const POLL_DELAY_INITIAL: Duration = Duration::from_millis(25);
 const OUTAGE_POLL_DELAY_MAX: Duration = Duration::from_millis(300);
 /// Refusals, about 300 ms, after which every robot of the site is waiting for the same certificate.
 const OUTAGE_FAILURE_COUNT: u32 = 4;
-/// Spreads their downloads at the end of the outage. It is the airtime of 150 certificates.
-pub(super) const RECOVERY_SPREAD: Duration = Duration::from_millis(500);
+/// Spreads their downloads at the end of the outage. It is the airtime of 185 certificates.
+pub(super) const RECOVERY_SPREAD: Duration = Duration::from_millis(650);
 /// Makes the first delay after a denial of the grant 800 ms.
 const DENIED_FAILURE_COUNT_MIN: u32 = 5;
 /// The longest delay between polls that only an operator's action can make succeed.
