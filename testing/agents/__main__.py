@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from agents import network, phases
+from agents import network, phases, upgrade
 from agents.deployment import Deployment
 from agents.fleet import NEIGHBOUR_COUNT, POOL_SIZE, Robot, run_contacts
 from agents.phases import Figures
@@ -40,9 +40,9 @@ def parse_arguments() -> argparse.Namespace:
         "--upgrade-to",
         type=resolve_path,
         metavar="BINARY",
-        help="first replace every process, one at a time",
+        help="carry out the upgrade procedure of CHANGELOG.md",
     )
-    parser.add_argument("--agents-first", action="store_true", help="upgrade agents before servers")
+    parser.add_argument("--servers-first", action="store_true", help="upgrade the agents last")
     arguments = parser.parse_args()
     if arguments.agents <= POOL_SIZE:
         parser.error(f"--agents is {arguments.agents}, expected more than {POOL_SIZE}")
@@ -83,23 +83,12 @@ async def run_phases(
     await asyncio.sleep(phases.WARM_UP_S)
     await run_phase("steady", asyncio.sleep(phases.STEADY_S))
     if binary := arguments.upgrade_to:
-        # Every second agent first, so that half of all contacts are between the two builds.
-        halves = [robots[::2], robots[1::2]]
-        if not arguments.agents_first:
-            await run_phase("server upgrade", phases.upgrade_servers(deployment, binary))
-        upgrade = phases.start_agents(
-            deployment, halves[0], binary, phases.AGENT_UPGRADE_INTERVAL_S
-        )
-        await run_phase("first agent upgrade", upgrade)
-    await run_phase("incident", phases.run_incident(deployment, robots))
-    if binary:
-        upgrade = phases.start_agents(
-            deployment, halves[1], binary, phases.AGENT_UPGRADE_INTERVAL_S
-        )
-        await run_phase("second agent upgrade", upgrade)
-        if arguments.agents_first:
-            await run_phase("server upgrade", phases.upgrade_servers(deployment, binary))
-        await run_phase("upgraded", asyncio.sleep(phases.STEADY_S))
+        for name, start_phase in upgrade.plan_phases(
+            deployment, robots, binary, arguments.servers_first
+        ):
+            await run_phase(name, start_phase())
+    else:
+        await run_phase("incident", phases.run_incident(deployment, robots))
     contacts.cancel()
     await asyncio.gather(*(robot.disconnect() for robot in robots))
     return results

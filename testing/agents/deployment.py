@@ -57,11 +57,9 @@ class Deployment:
                 "listen_address": format_address(gateway),
                 "udp.segmentation_offload": False,
             }
-            if has_gateway_keys:
-                self.run_qlease(f"keygen gateway --site {SITE} --name {name} --out-dir {name}")
-                settings["key_file"] = "gateway.key"
-                options += f" --gateway {name}/gateway.pub"
             self._write_config(name, settings)
+            if has_gateway_keys:
+                options += f" --gateway {self.create_gateway_key(name)}"
         self.run_qlease(f"init cluster {options}")
         for name in REPLICAS:
             self.run_qlease(f"init replica --config {name}/config.toml --genesis genesis.bin")
@@ -69,6 +67,13 @@ class Deployment:
         self.run_qlease(f"site create {SITE} --zone dock")
         for name in GATEWAYS:
             self.start_server(name, self.binary)
+
+    def create_gateway_key(self, name: str) -> str:
+        """Generate and configure the key of the gateway `name`, and return its public key file."""
+        self.run_qlease(f"keygen gateway --site {SITE} --name {name} --out-dir {name}")
+        with (self.directory / name / "config.toml").open("a") as config:
+            config.write('key_file = "gateway.key"\n')
+        return f"{name}/gateway.pub"
 
     def enrol_agents(self, agents: dict[str, tuple[Address, list[Address]]]) -> None:
         """`agents` maps each robot ID to its listen address and its gateways."""

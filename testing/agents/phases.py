@@ -6,10 +6,8 @@ from collections import Counter
 from collections.abc import Awaitable
 from pathlib import Path
 
-from audit.recorder.deployment import REPLICAS
-
 from agents import network
-from agents.deployment import GATEWAYS, SITE, Deployment
+from agents.deployment import SITE, Deployment
 from agents.fleet import (
     MEAN_CONTACT_S,
     NEIGHBOUR_COUNT,
@@ -22,8 +20,6 @@ from agents.fleet import (
 Figures = dict[str, float]
 WARM_UP_S, STEADY_S, BURST_S, INCIDENT_S = 10, 6, 5, 12
 REVOKED_SHARE = 0.2
-# Longer than a lease, so that the robots depend on a restarted server before the next one stops.
-SERVER_UPGRADE_INTERVAL_S, AGENT_UPGRADE_INTERVAL_S = 4, 0.4
 
 
 async def measure_phase(robots: list[Robot], phase: Awaitable[Figures | None]) -> Figures:
@@ -62,12 +58,6 @@ async def run_incident(deployment: Deployment, robots: list[Robot]) -> Figures:
         for target, time_s in acknowledged_at_s.items()
     )
     return {"verdict_validity_after_ack_max_ms": 1e3 * max(0, trust_s)}
-
-
-async def upgrade_servers(deployment: Deployment, binary: Path) -> None:
-    for name in [*REPLICAS, *GATEWAYS]:
-        await asyncio.to_thread(deployment.start_server, name, binary)
-        await asyncio.sleep(SERVER_UPGRADE_INTERVAL_S)
 
 
 async def start_agents(
