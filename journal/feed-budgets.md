@@ -29,6 +29,9 @@ in real time on `warehouse`, with 20 decisions a minute. The first row changes n
 | `intermittent_signatures`, `invalid_signatures` | 411, 389 |
 | `sign_stale_state`, `sign_future_expiry`, `withhold_signatures`, `equivocate` | 348 to 377 |
 
+A later series had a baseline of 478: `forge_decisions` 478, `replay_decisions` 484, `censor_revocations` 497 and
+`censor_recovery` 479. No replica recovered in those runs.
+
 ## The first half second
 
 With datagrams, [fewer versions](site-versions.md) and budgets, `thin-uplink` went from 54% and 100% of degraded time to
@@ -44,4 +47,4 @@ second. In virtual time both always coincide. Steady p99 in ms, seeds 1 to 3:
 
 Suspending at the first signature of an unknown header gained as much, but hit correct replicas that skip versions.
 An attacker that attaches chains still gets three signatures. The margin is small, because each version alone fills the
-link for 110 ms.
+link for 110 ms. [Spaced time requests](standby-feeds.md) later widened it.

@@ -15,7 +15,8 @@ The first has no overlap ([site-versions.md](site-versions.md)), because a gatew
 | Design | 0.1%, steady | 0.1%, burst | 1%, steady | 1%, burst |
 |---|---|---|---|---|
 | TCP only (UDP blocked) | 473, 418, 424 | 457, 504, 440 | 586, 569, 573 | 586, 594, 590 |
-| TCP with ideal sharing (`experiments/gateway-sharing`) | 170, 173, 172 | 172, 177, 175 | 403, 385, 375 | 807, 477, 590 |
+| TCP with ideal sharing, in the simulator | 170, 173, 172 | 172, 177, 175 | 403, 385, 375 | 807, 477, 590 |
+| TCP with sharing in the gateway core (`experiments/gateway-sharing`) | 170, 172, 168 | 175, 175, 244 | 442, 377, 305 | 786, 565, 778 |
 | Datagrams (chosen) | 171, 170, 170 | 175, 174, 174 | 171, 171, 172 | 177, 178, 186 |
 
 The last row's 1% runs preceded the round-trip rule below. I did not find out why sharing's worst burst exceeds that of
@@ -42,9 +43,4 @@ An attestation as four datagrams costs 40% more than on TCP. Sending it both way
 | Also from a round trip of 80 ms (chosen) | 175, 174, 174 |
 
 The cost: with seven correct replicas, 1% loss and 2 Mbit/s, the burst of `thin-uplink` fills the link. Its p99 was 696 ms,
-and no robot slowed.
-
-## Not solved
-
-A gateway that loses its uplink serves its ageing certificate for 3 s. No robot slows in `lost-uplink`, but the run's p99
-is 1.7 s, because lease age counts as latency.
+and no robot slowed. [Standby feeds](standby-feeds.md) solve that.

@@ -68,7 +68,8 @@ Seconds for 100,000 robots at 10 Gbit/s, with release builds that ran alternatel
 | Shortly before them, one run | 5.8 | 1.3 | 2.4 |
 
 The import's loss seems to predate this work; block pacing and smaller blocks are candidates. About 0.4 s of each
-catch-up is probably due to the segments. Neither was profiled.
+catch-up is probably due to the segments. Neither was profiled. Without block pacing, a development build on a
+busy host took 5.0, 4.6 and 7.4 s against 4.5, 4.7 and 5.0 s with it, so pacing is probably not the cause.
 
 ## Robots many epochs behind
 
