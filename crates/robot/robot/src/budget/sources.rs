@@ -5,7 +5,9 @@
 
 use core::time::Duration;
 
-use super::{BUSY_QUEUE_DELAY, PACING_QUEUE_DELAY, Path};
+use super::Path;
+use super::pacing::PACING_QUEUE_DELAY;
+use super::queue::BUSY_QUEUE_DELAY;
 use crate::PeerHandle;
 
 /// The gateway, by index, or the contact that answered.
