@@ -63,10 +63,12 @@ class Batches:
         request = {"action": "revoke", "ids": ids, "targets": [*robots, *ids]}
         return self._repeat_until_decided(timeout_s, request, "revoke", *ids)
 
-    def revoke_probe(self) -> None:
+    def cycle_probe(self) -> None:
         """Use the shortest timeout, so that an outage leaves signed decisions unsent."""
         request = {"action": "revoke", "ids": [PROBE_ID], "targets": [PROBE_ID]}
         self._submit_batch(request, "revoke", PROBE_ID, "--timeout=1")
+        request["action"] = "reinstate"
+        self._submit_batch(request, "reinstate", PROBE_ID, "--all-revocations", "--timeout=1")
 
     def cycle_revocations(self, group: list[str], generator: random.Random) -> None:
         """Make two overlapping revocations, and lift one of them while a third is submitted."""

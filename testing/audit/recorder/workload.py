@@ -68,7 +68,7 @@ class Workload:
         for group in GROUPS:
             self._start_seeded_loop(group[0], partial(self.batches.cycle_revocations, group), 0.1)
         self._start_seeded_loop("tokens", self.batches.cycle_token, 0.1)
-        self.loops.start_loop(self.batches.revoke_probe, 0.1)
+        self.loops.start_loop(self.batches.cycle_probe, 0.1)
         for agent in self.agents[STEADY_AGENT_COUNT:]:
             self._start_seeded_loop(agent.robot, partial(self._cycle_trust, agent), 0)
         for index in range(4):
