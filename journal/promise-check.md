@@ -196,8 +196,77 @@ Two cases did not occur. No decision failed before submission, so the 39th check
 observations, as in run 14. None of the 47 audited enrolments and key rotations in the log reused a key, so this run
 does not test that rejection.
 
+## The promises of the second release
+
+A model that wrote none of this release's code added nine checks, from the documents and the output of the commands.
+It read the client's source only after a check had failed, and then wrote the one fix below.
+
+| Question | Choice | Alternative, not built |
+|---|---|---|
+| How to model a change of several robots | Separate robots, and a model of the revocations that cover each | Generalizing the model of single changes, which every older check uses |
+| How to get "not sent" | Timeouts of 1 s and 3 s, so that short outages suffice | Outages longer than the default timeouts, which would lengthen CI |
+| Who resends a kept revocation | The console has a copy of the key, so it never sees those of the command line | Exempting every kept revocation, which leaves few signed decisions to check |
+
+The local runs had four cores of a machine with a load average of 40 to 120. The minimum counts were set before run 18.
+
+| # | Seed | Set-up | Product | Longest trust after ack | Result |
+|--:|--:|---|---|--:|---|
+| 18 | 9301 | Small | 46d67a3 | 2,009 ms | **Failed** `id_applied_or_named`, `no_forged_decision` |
+| 19 | 9302 | Full, local | 46d67a3 | 1,855 ms | **Failed** `applied_at_most_once`, `outcome_durable`, `id_applied_or_named`, `renewal_latency`, `enough_work` |
+| 20 | 1 | Small | 46d67a3 | 1,928 ms | Passed |
+| 21 | 9304 | Small, five Byzantine replicas | 46d67a3 | 2,560 ms | Failed 14 checks, as intended. Three are new: `full_speed_needs_trust`, `untrusted_list_is_complete`, `id_applied_or_named`. |
+| 22 | 9303 | Full, ten hosts, 270 s | 833af1c | 2,031 ms | **Failed** `renewal_latency`; passed the other 48 |
+| 23 | 1 | Small, with the final recorder | 833af1c | 2,001 ms | Passed |
+
+- **A product fault (run 19).** Three commands revoked a robot twice. Each had no quorum for its read, and an ID in the
+  wrong letter case, which the client corrects in a second decision. The running console found the first decision on disk
+  and signed a correction of its own. Lifting the printed digests then left the robot revoked. Commit 0d3c73a derives
+  the correction from the first decision, so both processes send the same one. A unit test covers it; the audit no longer
+  does, because its console now has a separate directory.
+- **Two errors in the manual (run 18, and reading).** It said that `not_applied` has every ID that a change misses. An
+  entry that the cluster rejects is named after `rejected:` and in `entries` instead; the check now accepts either pair.
+  A second model read that change and found it as strict as the promise.
+  It also said that a console sends kept revocations when it starts, but a running one does so every 2 s.
+- **Two errors in the new checks.** They took a token's site for an audited robot (run 18), and assumed one decision for
+  each command (run 19). Corrected, they find no violation in the decisions of run 18, and only the product fault in run 19.
+  No second model has read these two corrections, or the console's separate directory.
+- **Load (run 19).** The generator was late for 95% of the time, so it failed `renewal_latency` and made too few peer checks.
+
+The same model read every test that docs/promises.md names. One name did not exist. About a dozen rows claimed more than their
+tests assert, and were narrowed or given another test.
+
+### Run 22
+
+The hosts were AMD EPYC virtual machines with a 1,500 B MTU: 3 cores for a replica, 6 for six gateways, and 8 for the client.
+Replicas were at three locations, with round trips of 10 to 70 ms and 0.5% loss in each direction on every wide-area link.
+The twelve gateways shared 10 Mbit/s, split as 4, 3 and 3 among those locations. The two Byzantine replicas had the nearest
+location and its 3 Mbit/s to themselves, and were correct from 174 to 192 s. Disks were capped at 1,000 operations a second.
+Clocks measured within 14 ms of the client's at the end.
+
+| At (s) | Fault | Length (s) | Recovery (ms) |
+|--:|---|--:|--:|
+| 10 | Pause of both Byzantine replicas | 8 | 1,154 |
+| 38, 110, 192 | Power loss on all replicas, the first in the burst | 6, 14, 5 | At most 6,230 |
+| 65 | Partition in which the Byzantine replicas reach both sides | 8 | 1,443 |
+| 88 | Pause of three correct replicas | 7 | 1,177 |
+| 140 | Three correct replicas cut off from all other hosts | 10 | 2,458 |
+| 168 | A replica is down for 3 s and returns empty | 6 | 5,784 |
+| 214 | Power loss on one gateway of each site | 6 | 951 |
+| 236 | Partition of three replicas from four | 7 | 2,093 |
+
+The history has 53,863 results of `check_surroundings`, of which 10,590 gave full speed and 11,755 listed a removed grant.
+It has 347 IDs that were named instead of applied, 119 selective lifts, 128 joining robots with 45 enrolments, and 38 changes
+that were not sent, 16 of them signed.
+
+**P5 failed, and the cause is not known.** The renewal p99 was 1,540 ms with two Byzantine replicas, and 180 ms with both
+paused. The generator was late for 0.4% of that window. The slow renewals fall between 1.4 and 7 s, and slowed up to 1.5% of
+the robots. A gateway suspended both Byzantine feeds 3 s before the load began and again at 3.7 s, so a suspension had ended
+early, as it does when the other feeds are no quorum. One guess is that the correct replicas' feeds filled their 7 Mbit/s;
+the manual asks for 3 Mbit/s for each site in an incident with loss. Link traffic was not recorded, and the run was not repeated.
+The slowest recovery from a power loss is also unexplained: run 16, without loss or a cap, took 2.2 s.
+
 ## Not done
 
-- There are three runs on separate machines. None had an old disk, a replacement or a clock fault.
+- There are four runs on separate machines. None had an old disk, a replacement or a clock fault.
 - Nothing shows how many unsynced writes each power loss dropped.
 - The changes for separate machines add or tighten checks. A second model has read only 7fdaeec and 635d59b.
