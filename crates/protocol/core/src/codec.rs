@@ -11,6 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 /// The version that this build writes and reads.
 pub const FORMAT_VERSION: u8 = 1;
 
+/// The most bytes that are allocated for a list on the evidence of its length prefix alone.
+const PREALLOCATED_SIZE_MAX: usize = 1024;
+
 /// Why bytes could not be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -70,9 +73,12 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8], size_max: usize) -> Result<T, D
 pub fn read_bounded_vec<R: io::Read, T: BorshDeserialize, const COUNT_MAX: usize>(
     reader: &mut R,
 ) -> io::Result<Vec<T>> {
-    (0..read_element_count(reader, COUNT_MAX)?)
-        .map(|_| T::deserialize_reader(reader))
-        .collect()
+    let count = read_element_count(reader, COUNT_MAX)?;
+    let mut elements = Vec::with_capacity(count.min(PREALLOCATED_SIZE_MAX / size_of::<T>().max(1)));
+    for _ in 0..count {
+        elements.push(T::deserialize_reader(reader)?);
+    }
+    Ok(elements)
 }
 
 /// Reads the length prefix of a `Vec`.
