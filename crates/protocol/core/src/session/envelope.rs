@@ -45,6 +45,13 @@ pub fn decode_unverified_reply(datagram: &[u8]) -> Result<SessionReply, DecodeEr
 pub struct SessionId(pub u64);
 
 impl SessionId {
+    /// Reads only the session ID of `datagram`, or returns `None` if it is no session request.
+    #[inline]
+    pub fn from_request(datagram: &[u8]) -> Option<Self> {
+        let header = datagram.strip_prefix(&[codec::FORMAT_VERSION, REQUEST_TYPE])?;
+        Some(Self(u64::from_le_bytes(*header.first_chunk()?)))
+    }
+
     /// Returns the request ID of the plain replies that concern the whole session.
     pub fn to_request_id(self) -> u32 {
         self.0 as u32
@@ -148,4 +155,30 @@ fn decode_body<T: BorshDeserialize>(expected_type: u8, datagram: &[u8]) -> Resul
         )));
     }
     Ok(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn session_id_is_read_only_from_a_request() {
+        let key = SessionKey::new(&[1; 32]);
+        let header = SessionHeader {
+            session_id: key.get_id(),
+            instance_id: 2,
+            sequence: 3,
+            cookie: Cookie::default(),
+            destination_hash: 4,
+        };
+        let body = SessionRequest::KeepAlive {
+            needs_confirmation: true,
+        };
+        let (request, mut reply) = (key.encode_request(header, &body), Vec::new());
+        key.encode_reply(&SessionReply::Confirmation, &mut reply);
+        assert_eq!(
+            [&request[..], &request[..9], &reply].map(SessionId::from_request),
+            [Some(key.get_id()), None, None]
+        );
+    }
 }

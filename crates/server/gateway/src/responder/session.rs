@@ -1,9 +1,11 @@
 //! Answers the authenticated datagrams of robots, each within that robot's own rate limit.
 
+use std::hint::black_box;
+
 use qlease_core::MonotonicTime;
 use qlease_core::radio::Selection;
 use qlease_core::session::{
-    SessionHeader, SessionReply, SessionRequest, decode_unverified_request,
+    SessionHeader, SessionId, SessionReply, SessionRequest, decode_unverified_request,
 };
 use qlease_core::status::StatusReply;
 
@@ -16,6 +18,22 @@ use crate::sessions::{AuthenticationError, Sender};
 use crate::{AddressPair, Outbox};
 
 impl Responder {
+    /// Loads the state that a batch of `datagrams` will need into the CPU cache, and changes nothing.
+    ///
+    /// The CPU overlaps the cache misses of these short loops. It cannot overlap those of whole
+    /// requests. See `journal/gateway-session-cost.md`.
+    pub(crate) fn prefetch_sessions<'a>(
+        &self,
+        now: MonotonicTime,
+        datagrams: impl Iterator<Item = &'a [u8]> + Clone,
+    ) {
+        let session_ids = datagrams.filter_map(SessionId::from_request);
+        self.sessions.lock().prefetch_sessions(session_ids.clone());
+        for source in session_ids.map(SourceKey::Session) {
+            black_box(self.sources.is_within_limit(now, source));
+        }
+    }
+
     pub(super) fn handle_session_datagram(
         &mut self,
         now: MonotonicTime,

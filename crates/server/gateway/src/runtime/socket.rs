@@ -108,7 +108,9 @@ impl BatchSocket {
     }
 
     /// Receives up to one batch of the waiting datagrams, with their sources.
-    pub fn receive_batch(&mut self) -> io::Result<impl Iterator<Item = (AddressPair, &[u8])>> {
+    pub fn receive_batch(
+        &mut self,
+    ) -> io::Result<impl Iterator<Item = (AddressPair, &[u8])> + Clone> {
         self.received.clear();
         let mut slices: Vec<_> = self
             .receive_buffers

@@ -102,6 +102,8 @@ impl Worker {
         let mut counts = OutcomeCounts::default();
         let catalog = self.shared.catalog.read();
         let now = read_monotonic_time();
+        self.responder
+            .prefetch_sessions(now, datagrams.clone().map(|(_, datagram)| datagram));
         for (source, datagram) in datagrams {
             let (names, outbox) = (&self.shared.zone_names, &mut self.outbox);
             let outcome = if ZoneDatagram::matches_type(datagram) {

@@ -7,6 +7,7 @@ mod relay;
 mod replay;
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -144,6 +145,20 @@ impl SessionTable {
             ciphertext: session.ciphertext.clone(),
             tag: session.report_key.compute_tag(&welcome),
         })
+    }
+
+    /// Loads the fields that [`Self::authenticate_datagram`] uses into the CPU cache.
+    pub(crate) fn prefetch_sessions(&self, session_ids: impl Iterator<Item = SessionId>) {
+        for session in session_ids.filter_map(|session_id| self.sessions.get(&session_id)) {
+            black_box((
+                session.granted_version,
+                session.key.clone(),
+                session.replay_filter.get_highest_sequence(),
+                session.clone_detector.is_key_cloned(session.last_use_time),
+                session.last_datagram,
+                session.robot.as_str().len(),
+            ));
+        }
     }
 
     /// Verifies `datagram`, which starts with `header` and has a valid cookie for `address`.
