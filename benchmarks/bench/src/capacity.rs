@@ -11,6 +11,8 @@ use crate::generator::{Pacing, create_generators, run_generators};
 use crate::measurement::CapacitySearch;
 use crate::sample::RobotSample;
 
+const GRANT_COUNT_PER_SITE: u32 = 10_000;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -25,7 +27,12 @@ pub struct Arguments {
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let cores = reserve_cores(arguments.search.core_count)?;
     let site_count = cores.len();
-    let deployment = Deployment::start(&arguments.deployment, site_count, UdpConfig::default())?;
+    let deployment = Deployment::start(
+        &arguments.deployment,
+        site_count,
+        GRANT_COUNT_PER_SITE,
+        UdpConfig::default(),
+    )?;
     let sample = RobotSample::start(&deployment)?;
     let pids = deployment
         .cluster

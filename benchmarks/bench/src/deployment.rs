@@ -50,9 +50,10 @@ pub enum Workload {
 pub struct DeploymentArguments {
     #[arg(long, value_enum)]
     pub workload: Workload,
-    /// Enrolled robots in each site. Generated robots beyond that number share grants
-    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(100..))]
-    pub grant_count: u32,
+    /// Enrolled robots in each site. Generated robots beyond that number share grants and sessions
+    /// [default: 10,000 for capacity, 50,000 for each gateway thread for throughput]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(100..))]
+    grant_count: Option<u32>,
     #[arg(long, default_value_t)]
     suite: SignatureSuite,
     /// The qlease executable [default: the one next to this program]
@@ -74,8 +75,10 @@ impl Deployment {
     pub fn start(
         arguments: &DeploymentArguments,
         site_count: usize,
+        default_grant_count: u32,
         udp: UdpConfig,
     ) -> Result<Self> {
+        let grant_count = arguments.grant_count.unwrap_or(default_grant_count);
         let program = arguments
             .program
             .clone()
@@ -105,17 +108,17 @@ impl Deployment {
                 Client::connect(ClientOptions::from_config(&cluster.get_operator_config())?)?
                     .with_timeout(SETUP_TIMEOUT);
             futures::future::try_join_all(
-                (0..site_count).map(|site| populate_site(&client, site, arguments.grant_count)),
+                (0..site_count).map(|site| populate_site(&client, site, grant_count)),
             )
             .await?;
             if arguments.workload == Workload::Changing {
-                tokio::spawn(change_sites(client, site_count, arguments.grant_count));
+                tokio::spawn(change_sites(client, site_count, grant_count));
             }
             anyhow::Ok(())
         })?;
         let open_sessions = |site| {
             let gateway = cluster.get_gateway_addresses(site)[0];
-            (SAMPLE_ROBOT_COUNT + 1..arguments.grant_count)
+            (SAMPLE_ROBOT_COUNT + 1..grant_count)
                 .into_par_iter()
                 .map(|index| RobotSession::open(gateway, create_robot_id(site, index)))
                 .collect()

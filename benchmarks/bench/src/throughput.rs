@@ -13,6 +13,10 @@ use crate::deployment::{Deployment, DeploymentArguments, Workload};
 use crate::generator::{Pacing, Target, create_generators, run_generators};
 use crate::sample::RobotSample;
 
+/// Robots for each gateway thread, each with one session and one address: enough that none reaches
+/// its rate limit.
+const GRANT_COUNT_PER_THREAD: u32 = 50_000;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -48,7 +52,8 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         segmentation_offload: !arguments.no_offload,
         ..UdpConfig::default()
     };
-    let deployment = Deployment::start(&arguments.deployment, 1, udp)?;
+    let grant_count = GRANT_COUNT_PER_THREAD * cores.len() as u32;
+    let deployment = Deployment::start(&arguments.deployment, 1, grant_count, udp)?;
     let sample = RobotSample::start(&deployment)?;
     let pid = deployment.get_pid(Node::Gateway { site: 0, index: 0 })?;
     pin_process(pid, &cores)?;
