@@ -11,6 +11,7 @@ use qlease_core::{Epoch, WallTime, codec};
 use qlease_robot::{ConservativeReason, Event, MotionMode};
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
+use crate::site::get_gateway_address;
 
 const STRANGER_INDEX: usize = 9000;
 
@@ -138,6 +139,59 @@ fn rebooted_robot_and_its_clone_continue_the_session() {
         flood_gateways(fleet);
         assert_eq!(fleet.count_slow_robots(), 0);
     });
+}
+
+#[test]
+fn delayed_welcome_does_not_rewind_the_sequence() {
+    let (mut fleet, gateway) = (Fleet::boot(1), get_gateway_address(0));
+    let (mut first_welcome, mut headers) = (None, Vec::new());
+    let find_headers = |fleet: &Fleet| {
+        let requests = fleet
+            .in_flight
+            .iter()
+            .filter(|datagram| datagram.destination == gateway);
+        Vec::from_iter(
+            requests
+                .filter_map(|datagram| Some(decode_unverified_request(&datagram.payload).ok()?.0)),
+        )
+    };
+    let is_welcome = move |datagram: &Datagram| {
+        let reply = StatusReply::decode(&datagram.payload);
+        datagram.source == gateway && matches!(reply, Ok(StatusReply::Welcome { .. }))
+    };
+    fleet.run_steps(10_000, |fleet| {
+        headers.extend(find_headers(fleet));
+        if let Some(welcome) = fleet.in_flight.iter().find(|datagram| is_welcome(datagram)) {
+            first_welcome.get_or_insert_with(|| welcome.clone());
+        }
+    });
+
+    // `UnknownKey` makes the robot send a hello, whose reply becomes a copy of the first welcome.
+    let (first_welcome, initial_count) = (first_welcome.unwrap(), headers.len());
+    let request_id = headers[0].session_id.to_request_id();
+    fleet.in_flight.push_back(Datagram {
+        payload: codec::encode(&StatusReply::UnknownKey { request_id }),
+        ..first_welcome.clone()
+    });
+    let mut replaced_count = 0;
+    fleet.run_steps(10_000, |fleet| {
+        headers.extend(find_headers(fleet));
+        for welcome in fleet
+            .in_flight
+            .iter_mut()
+            .filter(|datagram| is_welcome(datagram))
+        {
+            welcome.clone_from(&first_welcome);
+            replaced_count += 1;
+        }
+    });
+    assert_eq!(replaced_count, 1);
+    assert!(headers.len() > initial_count);
+    let sequences = Vec::from_iter(headers.iter().map(|header| header.sequence));
+    assert!(
+        sequences.is_sorted_by(|earlier, later| earlier < later),
+        "{sequences:?}"
+    );
 }
 
 #[test]
