@@ -30,7 +30,7 @@ use crate::session::RobotSession;
 pub const REQUEST_ID_RANGE: std::ops::Range<usize> = 2..6;
 
 /// The position of the request ID in a request, after the session header.
-pub const SESSION_REQUEST_ID_RANGE: std::ops::Range<usize> = 31..35;
+pub const SESSION_REQUEST_ID_RANGE: std::ops::Range<usize> = 33..37;
 
 /// The neighbours whose grants each renewal names, as in the reference workload.
 const CONTACT_COUNT: u32 = 10;
@@ -78,7 +78,9 @@ impl Target {
             declines_hints: false,
             contact_grants: (0..CONTACT_COUNT).map(GrantIndex).collect(),
         };
-        session.encode_request(cookie, &SessionRequest::Object { request, options })
+        let datagram = session.encode_request(cookie, &SessionRequest::Object { request, options });
+        assert_eq!(datagram[SESSION_REQUEST_ID_RANGE], request_id.to_le_bytes());
+        datagram
     }
 
     fn get_session(&self, robot_number: usize) -> &RobotSession {
