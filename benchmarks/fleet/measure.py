@@ -15,14 +15,15 @@ from pathlib import Path
 from typing import Any
 
 CASES_FILE = Path(__file__).with_name("cases.toml")
-SCENARIO_FILE = Path(__file__).parents[2] / "scenarios" / "reference.toml"
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 
 
 @dataclass
 class Case:
-    """Overrides of the reference scenario, and the upper limit of each reported key."""
+    """A scenario with its overrides, and the upper limit of each reported key."""
 
     name: str
+    scenario_file: str = "reference.toml"
     overrides: list[str] = field(default_factory=list)
     limits: dict[str, float] = field(default_factory=dict)
 
@@ -38,6 +39,7 @@ def resolve_case(name: str, definitions: dict[str, Any]) -> Case:
             base = resolve_case(definition["extends"], definitions)
             case.overrides += base.overrides
             case.limits |= base.limits
+        case.scenario_file = definition.get("scenario", case.scenario_file)
         case.overrides += definition.get("set", [])
         case.limits |= definition.get("limits", {})
     return case
@@ -55,7 +57,8 @@ def run_case(case: Case, seed: int, program: Path, output_directory: Path) -> bo
     """Run `case` once, print its figures, and return whether it met every limit."""
     report_file = output_directory / f"{case.name}-{seed}.json"
     report_file.unlink(missing_ok=True)
-    command = [str(program), "sim", "run", str(SCENARIO_FILE), f"--report={report_file}"]
+    scenario_path = SCENARIO_DIRECTORY / case.scenario_file
+    command = [str(program), "sim", "run", str(scenario_path), f"--report={report_file}"]
     command += [f"--set={line}" for line in [*case.overrides, f"seed={seed}"]]
     process = subprocess.run(command, capture_output=True, text=True, check=False)
     if process.returncode != 0:
@@ -74,12 +77,14 @@ def run_case(case: Case, seed: int, program: Path, output_directory: Path) -> bo
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", help="names joined by +; default: every target")
+    parser.add_argument("--field", action="store_true", help="default to the field scenarios")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--program", type=Path, default=Path("target/release/qlease-chaos"))
     parser.add_argument("--output-directory", type=Path, default=Path("target/fleet-reports"))
     arguments = parser.parse_args()
     definitions = tomllib.loads(CASES_FILE.read_text())
-    default_names = definitions.pop("targets")
+    reference_names, field_names = definitions.pop("targets"), definitions.pop("field_targets")
+    default_names = field_names if arguments.field else reference_names
     cases = [resolve_case(name, definitions) for name in arguments.cases or default_names]
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     results = [
