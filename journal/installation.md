@@ -34,3 +34,19 @@ That ended the first two runs, whose script waited for it.
 CI took 1,172 s on 32 cores with all steps in turn, and most steps wait for real clusters. Running all of them at
 once would let a compiler starve a fault test, so four groups each get a quarter of the cores, and the steps without
 real-time checks run at idle priority. Below 24 cores the steps still run in turn.
+
+Six fault scenarios at once left too little of eight cores: they used 4.4 to 5.4 while competing with other work. Since
+`recovery_ms` counts peer distrust and relapses, the 60 s stall fails its limit of 4,000 ms when the load generator is late.
+CI now runs three at once; no limit, workload or seed changed.
+
+| Generator lag p99, ms | Runs | `recovery_ms` |
+|---|--:|---|
+| Virtual time | 1 | 760 |
+| 2 to 6 | 7 | 810 to 860 |
+| 63 to 86 | 3 | 3,980 to 4,190 |
+| 390 to 1,180 | 6 | 6,590 or more |
+
+## Size of the agent
+
+The packaged program had 6.92 MB, less than the 7.78 MB measured earlier, probably in a workspace build that unifies
+its dependencies' features. Full link-time optimization with one codegen unit gives 5.72 MB.
