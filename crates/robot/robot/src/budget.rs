@@ -14,6 +14,7 @@
 mod early_work;
 mod gap;
 mod pacing;
+mod phase;
 mod queue;
 mod sources;
 mod timeout;
@@ -73,6 +74,8 @@ pub(crate) struct AirtimeBudget {
     pacer: Pacer,
     timeouts: TimeoutPolicy,
     batching_until: MonotonicTime,
+    /// Whether fragments have arrived since the latest lease.
+    has_downloaded: bool,
 }
 
 impl AirtimeBudget {
@@ -84,6 +87,7 @@ impl AirtimeBudget {
             pacer: Pacer::default(),
             timeouts: TimeoutPolicy::default(),
             batching_until: MonotonicTime::ZERO,
+            has_downloaded: false,
         }
     }
 
@@ -175,6 +179,7 @@ impl AirtimeBudget {
 
     pub(crate) fn record_download(&mut self, fragment_count: u8, duration: Duration) {
         self.queue.record_download(fragment_count, duration);
+        self.has_downloaded = true;
     }
 
     pub(crate) fn is_limited_by_bytes(&self) -> bool {

@@ -1,7 +1,7 @@
-//! When a robot renews: on a fixed phase, before a short lease ends, after a hint, and halfway
+//! When a robot renews: on its phase, before a short lease ends, after a hint, and halfway
 //! between two scheduled renewals if it expects gaps and has spare airtime.
 //!
-//! Nothing moves the phase, so neither an outage nor a hint synchronizes the fleet.
+//! Only a prompt download on a slow radio moves the phase, so neither an outage nor a hint synchronizes the fleet.
 
 use core::time::Duration;
 
@@ -150,6 +150,12 @@ impl Schedule {
             .take_if(|(_, hinted_version)| *hinted_version <= version);
         // If this lease predates the hinted version, the hint's second copy must count.
         self.last_hint_version.take_if(|hinted| *hinted > version);
+        let latency = self
+            .pending_scheduled_at
+            .filter(|_| valid_until.is_some())
+            .map(|scheduled_at| now.saturating_duration_since(scheduled_at));
+        self.next_scheduled_at =
+            self.next_scheduled_at - channel.budget.take_phase_advance(latency, self.interval);
         let halfway = self.next_scheduled_at - self.interval / 2;
         let is_probe_useful =
             now + RENEWAL_BUDGET < halfway && self.is_probe_permitted(halfway, &channel.budget);
