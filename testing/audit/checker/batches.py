@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from audit.checker.model import Model
+from audit.checker.model import REQUIRED_STATUSES, Model
 from audit.checker.report import Report
 from audit.history import Event, Json
 
@@ -29,14 +29,21 @@ def get_named_ids(batch: Event) -> set[str]:
     return {robot for robot, note in notes.items() if f"{note} {robot}:" in stderr}
 
 
+def is_resent_by_console(event: Event) -> bool:
+    """The console resends its own removals, and those of commands that use its key file."""
+    if event.response.get("outcome") == "resending":
+        return event.request["change"]["action"] not in REQUIRED_STATUSES
+    return bool(event.request.get("shares_console_key"))
+
+
 def check_unsent_changes(model: Model, report: Report) -> None:
     reasons = {record["reason"] for record in model.log}
     history = model.history
     for event in history["decision"] + history["repeated_decision"] + history["batch"]:
-        if event.response.get("outcome") == "resending":  # The console says that it keeps sending.
-            continue
         reason = event.request["reason"]
         is_signed = (event.response.get("output") or {}).get("state") == "not_sent"
+        if is_signed and is_resent_by_console(event):
+            continue
         if is_signed or event.response.get("code") == NOT_SENT_EXIT_CODE:
             report.check_condition("not_sent_never_commits", reason not in reasons, event)
             report.add_count("signed_not_sent_count", is_signed)

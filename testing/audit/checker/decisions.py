@@ -67,12 +67,13 @@ def check_log(model: Model, report: Report) -> None:
         decision = model.decisions.get(record["reason"])
         batch = model.batches.get(record["reason"])
         count = digest_counts[record["digest"]]
-        if decision:
-            count = reason_counts[record["reason"]]
-        elif batch:  # It may have several decisions, but only one entry for each target.
+        if batch and batch.request["action"] == "revoke":
+            # Corrected IDs follow in another decision, but each target has only one entry.
             count = max(
                 entry_counts[record["reason"], item["target"]] for item in record["entries"]
             )
+        elif decision or batch:
+            count = reason_counts[record["reason"]]
         report.check_condition("applied_at_most_once", count == 1, record)
         logged_targets = [entry["target"] for entry in record["entries"]]
         if decision:
@@ -82,7 +83,11 @@ def check_log(model: Model, report: Report) -> None:
             is_requested = set(logged_targets) <= set(batch.request["targets"])
             is_authentic = record["author"] == "auditor" and is_requested
         else:  # The simulated operator, whose decisions the fleet's own checker covers.
-            is_authentic = record["author"] == "fleet" and targets.isdisjoint(logged_targets)
+            is_authentic = (
+                record["author"] == "fleet"
+                and targets.isdisjoint(logged_targets)
+                and not any(entry["action"].endswith("join_token") for entry in record["entries"])
+            )
         report.check_condition("no_forged_decision", is_authentic, record)
     archive = model.get_final_output("archive")
     is_complete = archive and archive["decision_count"] == len(model.log)

@@ -34,7 +34,9 @@ class Batches:
         """Run `qlease robot ARGUMENTS`. `request["targets"]` lists what it may change."""
         request = {**request, "reason": f"batch-{next(self._counter)}"}
         start_us = read_clock_us()
-        response = self._cli.run_command("robot", *arguments, "--reason", request["reason"], "-y")
+        operator = "console" if request.get("shares_console_key") else "auditor"
+        options = ["--reason", request["reason"], "-y"]
+        response = self._cli.run_command("robot", *arguments, *options, operator=operator)
         self._writer.record_event("batch", start_us, request, response)
         return response
 
@@ -60,7 +62,8 @@ class Batches:
         ids = robots
         if has_typos:
             ids = [robots[0].upper(), *robots[1:], f"{robots[0]}x", "invalid@id"]
-        request = {"action": "revoke", "ids": ids, "targets": [*robots, *ids]}
+        targets = [*robots, *ids]
+        request = {"action": "revoke", "ids": ids, "targets": targets, "shares_console_key": True}
         return self._repeat_until_decided(timeout_s, request, "revoke", *ids)
 
     def cycle_probe(self) -> None:

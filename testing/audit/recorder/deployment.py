@@ -121,7 +121,8 @@ def create_deployment(deployment: Deployment) -> None:
             for site in SITES
         }
         write_config(deployment, operator, {"key_file": "operator.key", **gateways})
-    # With a shared key file, the console would send what the command line reports as not sent.
+    # The console resends the removals that are saved beside its key file. Only overlapping
+    # revocations share that file, so that any other unsent decision must never commit.
     shutil.copytree(directory / "auditor", directory / "console")
     for gateway in GATEWAYS:
         site = gateway.split("-")[0]

@@ -246,6 +246,8 @@ DEFECTS: list[tuple[str, Callable[[Example], object]]] = [
         lambda run: run.rotation.response["output"].update(state="not_sent"),
     ),
     ("applied_at_most_once", lambda run: run.log.append({**run.log[-1], "digest": "other"})),
+    ("applied_at_most_once", lambda run: run.log[-2].update(reason=run.log[-1]["reason"])),
+    ("no_forged_decision", lambda run: run.log[-2].update(author="fleet", reason="token")),
     ("outcome_durable", lambda run: run.lift_entries.pop()),
     ("no_forged_decision", lambda run: run.lift.request.update(targets=["x"])),
     ("no_answer_without_quorum", lambda run: move_event(run.token_creation, 31)),
@@ -285,6 +287,26 @@ def test_defect_fails_its_check(check: str, add_defect: Callable[[Example], obje
     example = Example()
     add_defect(example)
     assert check in example.run_checks().violations
+
+
+@pytest.mark.parametrize("action", ["revoke", "reinstate"])
+def test_console_may_resend_only_an_unsent_removal(action: str) -> None:
+    example = Example()
+    example.history["repeated_decision"].clear()
+    event = example.revocation if action == "revoke" else example.reinstatement
+    event.response["outcome"] = "resending"
+    event.response["output"]["state"] = "not_sent"
+    has_violation = "not_sent_never_commits" in example.run_checks().violations
+    assert has_violation == (action == "reinstate")
+
+
+@pytest.mark.parametrize("shares_console_key", [False, True])
+def test_unsent_command_may_commit_only_through_the_console(shares_console_key: bool) -> None:
+    example = Example()
+    example.bulk_revocation.request["shares_console_key"] = shares_console_key
+    example.bulk_revocation.response["output"]["state"] = "not_sent"
+    has_violation = "not_sent_never_commits" in example.run_checks().violations
+    assert has_violation != shares_console_key
 
 
 @pytest.mark.parametrize("is_key_used", [False, True])
