@@ -28,6 +28,11 @@ const PARITY_DURATION: Duration = Duration::from_secs(300);
 /// for a first loss.
 const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(80);
 
+/// The first timeout of a repair, below and from [`PARITY_ROUND_TRIP_MIN`]. A full queue drops
+/// several fragments of one attestation, which parity cannot restore (`journal/feed-repair.md`).
+const SHORT_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(100);
+const LONG_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(300);
+
 #[derive(Debug, Default)]
 pub(super) struct DatagramPath {
     pub(super) token: FeedToken,
@@ -85,6 +90,14 @@ impl DatagramPath {
 
     pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
         self.ticket.map(|_| self.last_message_time + IDLE_TIMEOUT)
+    }
+
+    pub(super) fn get_repair_timeout_min(&self) -> Duration {
+        if self.has_short_round_trip {
+            SHORT_PATH_REPAIR_TIMEOUT
+        } else {
+            LONG_PATH_REPAIR_TIMEOUT
+        }
     }
 
     pub(super) fn has_recent_loss(&self, now: MonotonicTime) -> bool {

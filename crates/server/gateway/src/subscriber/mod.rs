@@ -30,8 +30,8 @@ use self::standby::FeedDelays;
 use self::time_batcher::TimeBatcher;
 use crate::catalog::Publication;
 
-/// The shortest interval between the subscriptions that repair one replica's feed.
-const RESUBSCRIBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The timeout of a subscription that repairs a feed doubles to this value.
+const REPAIR_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
 /// The most time requests to a replica that has sent nothing since. Without this limit, a replica
 /// that resumes from a long pause would first sign a backlog of useless batches.
@@ -99,6 +99,8 @@ struct Feed {
     /// When the replica is asked to sign the open time batch, if that still lacks a quorum.
     time_request_at: Option<MonotonicTime>,
     next_resubscribe_time: MonotonicTime,
+    /// The timeout of the last repair, or zero after a valid chain value in a datagram.
+    repair_timeout: Duration,
     path: DatagramPath,
     delays: FeedDelays,
     /// The last time at which the feed was on standby.
@@ -393,7 +395,9 @@ impl Subscriber {
     fn repair_feed(&mut self, now: MonotonicTime, replica: ReplicaId) {
         let feed = &mut self.feeds[usize::from(replica.0)];
         if now >= feed.next_resubscribe_time {
-            feed.next_resubscribe_time = now + RESUBSCRIBE_INTERVAL;
+            feed.repair_timeout = (2 * feed.repair_timeout)
+                .clamp(feed.path.get_repair_timeout_min(), REPAIR_TIMEOUT_MAX);
+            feed.next_resubscribe_time = now + feed.repair_timeout;
             self.send_subscription(replica);
             // A replica can cause a repair, so it earns no exemption from its budget.
             self.feeds[usize::from(replica.0)].subscription_count -= 1;

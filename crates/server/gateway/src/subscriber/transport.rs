@@ -230,6 +230,7 @@ impl Subscriber {
         let was_unknown = std::mem::replace(&mut feed.is_chain_unknown, is_unknown);
         if !is_unknown {
             let header_hash = result?;
+            feed.repair_timeout = Duration::ZERO;
             if let Some(candidate) = feed.attestations.find_candidate(header_hash) {
                 feed.delays.record_value(now, candidate.expiry);
             }

@@ -76,6 +76,18 @@ impl Feed {
         self.send_message(self.harness.create_extension(0), lost_indexes)
     }
 
+    /// Runs `step_count` steps, and returns the times of the subscriptions since the start.
+    fn list_repair_times_ms(&mut self, step_count: u64) -> Vec<u64> {
+        let steps = (1..=step_count).filter(|_| {
+            self.run_step(&[]);
+            let requests = self.harness.take_feed_requests();
+            requests
+                .iter()
+                .any(|request| matches!(request, (0, FeedRequest::Subscribe { .. })))
+        });
+        steps.map(|step| step * STEP_MS).collect()
+    }
+
     fn measure_lease_age_ms(&mut self) -> u64 {
         let mut robot = TestRobot::new(3);
         self.harness.renew_lease(&mut robot).unwrap();
@@ -119,6 +131,28 @@ fn attestation_without_two_fragments_is_requested_again() {
         feed.harness.take_feed_requests()[..],
         [(0, FeedRequest::Subscribe { .. })]
     ));
+}
+
+#[test]
+fn repair_timeout_doubles_until_an_attestation_arrives() {
+    for (round_trip_ms, expected_times_ms) in [
+        (0, &[100, 200, 400, 800, 1600, 2600][..]),
+        (100, &[100, 400, 1000, 2000]),
+    ] {
+        let mut feed = Feed::open(round_trip_ms);
+        if let FeedRequest::SetDatagramRoute(Some(route)) = &mut feed.route_request {
+            route.includes_attestations = true;
+        }
+        feed.sender
+            .handle_frame(LINK, &codec::encode(&feed.route_request));
+        for _ in 0..2 {
+            feed.publish_version(&[2, 3]);
+            assert_eq!(feed.list_repair_times_ms(56), expected_times_ms);
+            feed.publish_version(&[]);
+            assert_eq!(feed.list_repair_times_ms(20), [0_u64; 0]);
+            assert_eq!(feed.measure_lease_age_ms(), 0);
+        }
+    }
 }
 
 #[test]
