@@ -205,7 +205,7 @@ It read the client's source only after a check had failed, and then wrote the on
 |---|---|---|
 | How to model a change of several robots | Separate robots, and a model of the revocations that cover each | Generalizing the model of single changes, which every older check uses |
 | How to get "not sent" | Timeouts of 1 s and 3 s, so that short outages suffice | Outages longer than the default timeouts, which would lengthen CI |
-| Who resends a kept revocation | The console has a copy of the key, so it never sees those of the command line | Exempting every kept revocation, which leaves few signed decisions to check |
+| Who resends a kept revocation | The console has a copy of the key, and shares it only with the overlapping revocations | Exempting every kept revocation, which leaves few signed decisions to check |
 
 The local runs had four cores of a machine with a load average of 40 to 120. The minimum counts were set before run 18.
 
@@ -221,15 +221,19 @@ The local runs had four cores of a machine with a load average of 40 to 120. The
 - **A product fault (run 19).** Three commands revoked a robot twice. Each had no quorum for its read, and an ID in the
   wrong letter case, which the client corrects in a second decision. The running console found the first decision on disk
   and signed a correction of its own. Lifting the printed digests then left the robot revoked. Commit 0d3c73a derives
-  the correction from the first decision, so both processes send the same one. A unit test covers it; the audit no longer
-  does, because its console now has a separate directory.
+  the correction from the first decision, so both processes send the same one. A unit test covers it.
 - **Two errors in the manual (run 18, and reading).** It said that `not_applied` has every ID that a change misses. An
   entry that the cluster rejects is named after `rejected:` and in `entries` instead; the check now accepts either pair.
   A second model read that change and found it as strict as the promise.
   It also said that a console sends kept revocations when it starts, but a running one does so every 2 s.
 - **Two errors in the new checks.** They took a token's site for an audited robot (run 18), and assumed one decision for
   each command (run 19). Corrected, they find no violation in the decisions of run 18, and only the product fault in run 19.
-  No second model has read these two corrections, or the console's separate directory.
+  A second model read these corrections and the exemption of results that the console resends. All three were needed, but too
+  wide. Now only a revocation may have several decisions, the simulated operator may log no token, and only a removal may be resent.
+  Not repeating an unsent preview is right, because the promise lets a repetition commit.
+- **A lost workload.** The console's separate directory had removed the race of run 19. The overlapping revocations share it again.
+  Other commands do not: the manual lets a console send their saved removals, so `not_sent_never_commits` could not check those.
+  A small run with seed 1 passed with these changes. It had no signed decision that was checked as unsent; only a run on separate hosts requires one.
 - **Load (run 19).** The generator was late for 95% of the time, so it failed `renewal_latency` and made too few peer checks.
 
 The same model read every test that docs/promises.md names. One name did not exist. About a dozen rows claimed more than their
@@ -258,12 +262,22 @@ The history has 53,863 results of `check_surroundings`, of which 10,590 gave ful
 It has 347 IDs that were named instead of applied, 119 selective lifts, 128 joining robots with 45 enrolments, and 38 changes
 that were not sent, 16 of them signed.
 
-**P5 failed, and the cause is not known.** The renewal p99 was 1,540 ms with two Byzantine replicas, and 180 ms with both
-paused. The generator was late for 0.4% of that window. The slow renewals fall between 1.4 and 7 s, and slowed up to 1.5% of
-the robots. A gateway suspended both Byzantine feeds 3 s before the load began and again at 3.7 s, so a suspension had ended
-early, as it does when the other feeds are no quorum. One guess is that the correct replicas' feeds filled their 7 Mbit/s;
-the manual asks for 3 Mbit/s for each site in an incident with loss. Link traffic was not recorded, and the run was not repeated.
-The slowest recovery from a power loss is also unexplained: run 16, without loss or a cap, took 2.2 s.
+**P5 failed.** The renewal p99 was 1,540 ms with two Byzantine replicas, and 180 ms with both paused. The generator was late
+for 0.4% of that window. The slow renewals fall between 1.4 and 7 s, and slowed up to 1.5% of the robots. Our first guess, a
+saturated link, was wrong. [Feed repair](feed-repair.md) has the evidence, a reproduction and the fix. The run was not repeated.
+
+**Key rotations slowed the fleet, and no check covers that.** Both recoveries over 2.5 s included a change of epoch. After the
+other two power losses, all robots were at full speed within 3 s. The four later rotations each slowed 72 to 100% of the robots
+for about 3 s. Every replica sends the 31 kB change to every gateway: for twelve, that takes 2.2 s of a replica's 1.33 Mbit/s.
+One site's uplink has the same fault. With 60 robots and seven correct replicas, one run each in real time:
+
+| Uplink, Mbit/s | 2 | 3 | 5 | 10 |
+|---|--:|--:|--:|--:|
+| Slowdowns after one rotation | 34 | 19 | 3 | 0 |
+| Slowest renewal, ms | Missing | 1,854 | 1,162 | 442 |
+
+This is not fixed. A gateway needs only one copy, but requesting it from one replica changes the feed protocol. The return of
+six gateways also slowed 72% of the robots, perhaps through their snapshots; that was not examined.
 
 ## Not done
 
