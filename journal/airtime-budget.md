@@ -88,7 +88,7 @@ when a peer does not answer. Batching with ten contacts too collapsed `dense` in
 ## Not solved
 
 - At twice the capacity of `overload`, one wave alone needs over 80% of what remains, and some leases lapse during it.
-- 400 robots with FN-DSA-512 exceed the direct roofline, and are about 35% degraded.
+- 400 robots with FN-DSA-512 exceed the direct roofline. [Batching](renewal-phases.md#small-certificates) carries them on some seeds only.
 - `dense` has almost no headroom, so several seconds of new site versions can still overload one access point.
 - The key exchange responder keeps state. A stateless one needs new messages, and released agents would need the old exchange beside it.
   Separate limits for each source and reply kind withstand 100 forged requests a second, but not any rate.

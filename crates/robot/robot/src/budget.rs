@@ -32,6 +32,8 @@ use self::timeout::{INITIAL_QUEUE_ALLOWANCE, QUEUE_ALLOWANCE_MAX, TimeoutPolicy}
 
 /// Batching removes the queue that caused it, so it continues for this long without one.
 const BATCHING_DURATION_MIN: Duration = Duration::from_secs(30);
+/// With small certificates, a longer queue per hop consists mostly of key proofs.
+const SATURATION_QUEUE_DELAY: Duration = Duration::from_millis(35);
 
 /// Why a robot sends a datagram, from the highest priority to the lowest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,6 +76,7 @@ pub(crate) struct AirtimeBudget {
     pacer: Pacer,
     timeouts: TimeoutPolicy,
     batching_until: MonotonicTime,
+    saturated_until: MonotonicTime,
     /// Whether fragments have arrived since the latest lease.
     has_downloaded: bool,
 }
@@ -87,6 +90,7 @@ impl AirtimeBudget {
             pacer: Pacer::default(),
             timeouts: TimeoutPolicy::default(),
             batching_until: MonotonicTime::ZERO,
+            saturated_until: MonotonicTime::ZERO,
             has_downloaded: false,
         }
     }
@@ -136,6 +140,9 @@ impl AirtimeBudget {
             self.early_work.record_queue(now, period, has_observed_gap);
             if self.early_work.is_suspended(now) && !has_observed_gap {
                 self.batching_until = now + BATCHING_DURATION_MIN;
+                if queue_delay > SATURATION_QUEUE_DELAY || self.is_saturated(now) {
+                    self.saturated_until = self.batching_until;
+                }
             }
         }
     }
@@ -174,7 +181,12 @@ impl AirtimeBudget {
     pub(crate) fn prefers_batching(&self, now: MonotonicTime) -> bool {
         (self.is_congested(now) || now < self.batching_until)
             && !self.is_limited_by_bytes()
-            && !self.pacer.is_pacing_recent(now)
+            && (self.is_saturated(now) || !self.pacer.is_pacing_recent(now))
+    }
+
+    /// Returns whether the access point has recently been too full for direct key proofs.
+    pub(crate) fn is_saturated(&self, now: MonotonicTime) -> bool {
+        now < self.saturated_until && !self.queue.has_large_certificates()
     }
 
     pub(crate) fn record_download(&mut self, fragment_count: u8, duration: Duration) {

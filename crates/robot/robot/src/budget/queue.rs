@@ -116,6 +116,11 @@ impl QueueEstimate {
         }
     }
 
+    /// Returns whether a download has had [`MEASURABLE_FRAGMENT_COUNT_MIN`] fragments.
+    pub(super) fn has_large_certificates(&self) -> bool {
+        self.fragment_intervals.is_some()
+    }
+
     /// Returns whether the radio is so slow that saving frames saves little airtime.
     pub(super) fn is_limited_by_bytes(&self) -> bool {
         self.fragment_intervals

@@ -406,6 +406,7 @@ impl Endpoint {
         self.router.routing == PeerRouting::Relay
             || context.budget.prefers_batching(context.now)
                 && (self.contact_count >= BATCHING_CONTACT_COUNT_MIN
+                    || context.budget.is_saturated(context.now)
                     || self.router.paths.is_demoted(context.now, PeerPath::Direct))
     }
 
@@ -415,11 +416,13 @@ impl Endpoint {
             && self.router.paths.check_relay_reliability(context.now) == Some(true)
     }
 
-    /// A gateway that withholds wastes the airtime of a trial, so none runs behind a queue.
+    /// A gateway that withholds wastes the airtime of a trial, so none runs behind a queue that
+    /// would drain without batching.
     fn is_trial_due(&self, context: &PeerContext<'_>) -> bool {
         self.router.next_trial_time <= context.now
             && self.prefers_relay(context)
-            && context.budget.get_queue_delay() < TRIAL_QUEUE_DELAY_MAX
+            && (context.budget.get_queue_delay() < TRIAL_QUEUE_DELAY_MAX
+                || context.budget.is_saturated(context.now))
             && self.router.paths.check_relay_reliability(context.now) == Some(false)
     }
 
