@@ -83,6 +83,12 @@ impl EarlyWork {
         Some(now) < self.ramp_start
     }
 
+    /// Returns whether a site version or the whole ramp of early work has passed without a queue.
+    fn has_carried_load(&self, now: MonotonicTime) -> bool {
+        self.idle_certificate_count > 1
+            || self.idle_certificate_count > 0 && !self.is_suspended(now - EARLY_WORK_RAMP)
+    }
+
     pub(super) fn has_headroom(&self) -> bool {
         self.idle_certificate_count >= HEADROOM_CERTIFICATE_COUNT
     }
@@ -107,11 +113,11 @@ impl AirtimeBudget {
     }
 
     /// Returns whether a probe that has just found a new certificate may download it early. That
-    /// doubles the rate of downloads, so it needs one site version without a queue, or a real gap.
+    /// doubles the rate of downloads, so it needs an observed gap, or else no sign of a queue.
     pub(crate) fn permits_early_download(&self, now: MonotonicTime) -> bool {
-        self.permits_early_work(now)
-            && !self.queue.is_latest_sample_delayed()
-            && (self.early_work.idle_certificate_count > 1 || self.gaps.has_observed_gap())
+        let is_idle =
+            self.early_work.has_carried_load(now) && !self.queue.is_latest_sample_delayed();
+        self.permits_early_work(now) && (is_idle || self.gaps.has_observed_gap())
     }
 
     /// Returns how much of `margin_max` a credential is renewed early, to outlast the next gap.
@@ -129,5 +135,55 @@ impl AirtimeBudget {
         };
         let elapsed = now.saturating_duration_since(start).min(EARLY_WORK_RAMP);
         margin_max * elapsed.as_millis() as u32 / EARLY_WORK_RAMP.as_millis() as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::budget::SampleSource;
+
+    fn record_sample(budget: &mut AirtimeBudget, time_s: u64, round_trip_ms: u64) -> MonotonicTime {
+        let now = MonotonicTime::from_millis(time_s * 1000);
+        budget.record_round_trip(
+            now,
+            SampleSource::Gateway(0),
+            Duration::from_millis(round_trip_ms),
+        );
+        now
+    }
+
+    /// Creates the budget of a robot that has downloaded its first certificate at 100 s.
+    fn create_budget() -> AirtimeBudget {
+        let mut budget = AirtimeBudget::new(true);
+        record_sample(&mut budget, 100, 5);
+        budget.record_certificate();
+        budget
+    }
+
+    #[test]
+    fn first_site_change_is_downloaded_early_after_the_ramp() {
+        let mut budget = create_budget();
+        for (time_s, round_trip_ms, expected) in [(102, 5, false), (105, 5, true), (106, 40, false)]
+        {
+            let now = record_sample(&mut budget, time_s, round_trip_ms);
+            assert_eq!(
+                budget.permits_early_download(now),
+                expected,
+                "at {time_s} s"
+            );
+        }
+    }
+
+    #[test]
+    fn only_a_standing_queue_stops_early_downloads_after_a_gap() {
+        let mut budget = create_budget();
+        let now = record_sample(&mut budget, 110, 5);
+        budget.record_silence(now, Duration::from_millis(500));
+        let now = record_sample(&mut budget, 111, 40);
+        assert!(budget.permits_early_download(now));
+        (112..130).for_each(|time_s| _ = record_sample(&mut budget, time_s, 40));
+        let now = record_sample(&mut budget, 130, 40);
+        assert!(!budget.permits_early_download(now));
     }
 }
