@@ -30,5 +30,7 @@ In `early-contacts`, trust ends when the gaps of two neighbours follow each othe
 | Shared by all contacts | 0.006 | 0.013 | 9,336 |
 | The same, with the chosen early download | 0.014 | 0.023 | 9,346 |
 | 2 s for all contacts | 0.015 | 0.049 | 12,301 |
+| **2 s for near robots, about 1.2 s for approaching ones** | 0.009 | 0.011 | 9,842 |
 
 With 2 s for all, queues suspend the early work, which loses more than the margin gains.
+The last row adds to the second, and its gain is within the noise. Seven of its 16 windows still exceed the target of 0.01%.

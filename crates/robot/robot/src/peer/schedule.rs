@@ -19,6 +19,8 @@ const REFRESH_MARGIN: Duration = Duration::from_millis(500);
 const SLOW_REFRESH_MARGIN: Duration = Duration::from_millis(750);
 /// Spare airtime adds up to this much to the margin, which gives a key proof every second.
 const EARLY_MARGIN_MAX: Duration = Duration::from_millis(1500);
+/// The same for an approaching robot, which need not be trusted until 500 ms after it comes near.
+const APPROACHING_MARGIN_MAX: Duration = Duration::from_millis(1000);
 /// Each contact beyond this count shortens the early margin, so that a crowd does not multiply it.
 const EARLY_CONTACT_COUNT_MAX: u32 = 20;
 /// A key proof that is renewed with more time left than this counts as early work.
@@ -148,8 +150,13 @@ impl Endpoint {
 
     fn compute_refresh_time(&self, context: &PeerContext<'_>, contact: &Contact) -> MonotonicTime {
         let has_grant = contact.get_grant(&self.cache).get_index().is_some();
-        let margin_max = EARLY_MARGIN_MAX * u32::from(has_grant) * EARLY_CONTACT_COUNT_MAX
-            / self.contact_count.max(EARLY_CONTACT_COUNT_MAX);
+        let (full_margin, contact_count) = if contact.is_approaching {
+            (APPROACHING_MARGIN_MAX, self.contact_count)
+        } else {
+            (EARLY_MARGIN_MAX, self.near_contact_count)
+        };
+        let margin_max = full_margin * u32::from(has_grant) * EARLY_CONTACT_COUNT_MAX
+            / contact_count.max(EARLY_CONTACT_COUNT_MAX);
         let margin = if context.budget.is_limited_by_bytes() {
             SLOW_REFRESH_MARGIN
         } else {

@@ -61,6 +61,8 @@ pub(super) struct Endpoint {
     pub(super) router: Router,
     pub(super) grant_requests: GrantRequests,
     pub(super) contact_count: u32,
+    /// `contact_count` without the contacts with approaching robots.
+    pub(super) near_contact_count: u32,
     pub(super) last_message_sequence: u64,
     /// The low byte of the robot's own grant version.
     pub(super) grant_version_byte: u8,
@@ -129,6 +131,7 @@ impl PeerSet {
             router: Router::default(),
             grant_requests: GrantRequests::default(),
             contact_count: 0,
+            near_contact_count: 0,
             last_message_sequence: 0,
             grant_version_byte: 0,
             hinted_removals: HintedRemovals::default(),
@@ -228,6 +231,7 @@ impl PeerSet {
         endpoint.contact_count += u32::from(existing.is_none());
         let has_new_address = existing.is_none() || contact.session.address != address;
         let has_arrived = contact.is_approaching && !is_approaching;
+        endpoint.near_contact_count += u32::from(has_arrived);
         contact.is_approaching &= is_approaching;
         if has_new_address {
             let entry = endpoint.cache.find_by_robot_id(robot_id);
@@ -247,6 +251,7 @@ impl PeerSet {
         if let Some(mut contact) = self.contacts.remove(handle) {
             contact.adopt_key(&mut self.endpoint.cache, None);
             self.endpoint.contact_count -= 1;
+            self.endpoint.near_contact_count -= u32::from(!contact.is_approaching);
         }
     }
 
