@@ -34,3 +34,4 @@ In `early-contacts`, trust ends when the gaps of two neighbours follow each othe
 
 With 2 s for all, queues suspend the early work, which loses more than the margin gains.
 The last row adds to the second, and its gain is within the noise. Seven of its 16 windows still exceed the target of 0.01%.
+Letting the follower start 400 ms after the leader, instead of at half the margin, gained nothing: 0.007 and 0.016.
