@@ -30,6 +30,9 @@ earlier by the constant less the renewal's latency.
 The gain in the burst is clear. The steady window still misses on some seeds, probably because its first site version
 meets random phases. A larger constant was expected to spread phases faster, but made the steady window worse.
 
+In real time, seeds 1 to 3 gave 0, 0.0014 and 0.0028% steady and at most 0.0045% in the burst, with a steady p99 of 239, 246
+and 264 ms and a burst p99 of 213, 276 and 200 ms. These runs were not alternated with fixed phases.
+
 ## Small certificates
 
 With `fn-dsa-512` and 400 robots on one access point, degraded time in percent, steady and burst:
