@@ -26,9 +26,22 @@ hosts was at 85 to 88%, so some of 992 will saturate, and the limits apply to th
 A starved host sent 4,000 to 6,500 packets a second where the others sent 11,000. With two Byzantine replicas, every lease
 needs it. The second run was meant to separate that from a limit of the protocol, on the guess that new hosts would be
 healthy. They showed under 1% of stolen time during the enrolment, and lost their share only under the gateways' packet
-load. So the cause is still open. The other suspect is block throughput: 512 decisions at most four times a second, less with
+load. The other suspect is block throughput: 512 decisions at most four times a second, less with
 wide-area rounds, against 1,208 decisions a second. A backlog of 3 s stops sites under R8, and robots did slow down only
 after the burst's end.
 
-Before the large run: reproduce the burst on dedicated cores, choose replica hosts by their stolen time under packet load,
+A third pair of runs had no gateways, so it isolates agreement. Both used the same four-core hosts and round trips, one run each.
+
+| In the burst | 4a2836b | 833af1c |
+|---|--:|--:|
+| Blocks a second | 5.5 | 2.3 |
+| Decisions pending after 4 s, on correct replicas | 118 to 298 | 1,073 to 1,421 |
+| Acknowledgement p50, ms | 1,155 | 1,835 |
+| Acknowledgement p99, ms | 1,483 | 2,900 |
+
+So blaming the hosts alone was wrong. At 2.3 blocks a second, the limit of 512 decisions is about the offered load, although
+the ledger threads were only 38 to 68% busy. The gateways' load then adds to a cluster without headroom. Why a block takes 430 ms
+when pacing allows 250 is not known.
+
+Before the large run: restore the burst's block throughput, choose replica hosts by their stolen time under packet load,
 and make a simulated robot cheaper.
