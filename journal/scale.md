@@ -178,3 +178,31 @@ power loss still fell inside the burst.
 
 One 100,000-robot run started no robot, because I chose a start time that was too early. It became the control for
 replica CPU: 0.174, 0.223, 0.227, 0.195 and 0.198 cores, against 0.181, 0.251, 0.252, 0.213 and 0.219 with robots.
+
+## A slow burst with wide-area delay: cause not established
+
+A rehearsal of commit `46d67a3` on 30 hosts had about 1,300 gateways, two Byzantine replicas, and round trips of 40 and 70 ms.
+At 1,208 decisions a second, the acknowledgement p99 was 6.6 s. This section is from its logs and from the source. I ran no
+local reproduction and no comparison with the released build, and changed no code.
+
+| During the 5 s of the burst | Replica 5 | Other correct replicas |
+|---|--:|--:|
+| Host CPU time stolen (%) | 40 | 1 to 4 |
+| Host CPU time idle (%) | 36 | 70 to 75 |
+| Packets sent a second | 4,100 | 11,200 to 12,000 |
+
+Every lease needed replica 5. But its feeds are not the whole explanation, because consensus slowed too. Heights in the logs
+show 54 blocks in 13.8 s before the burst, and 53 in the 18.8 s around it, where pacing allows 75. If the deficit fell within
+the 12 s from the start of the burst to the last missed renewal, that is 2.2 blocks a second. A block holds 512 decisions, so
+the load needs 2.4. Any block period above 424 ms builds a backlog, and R8 stops a site whose revocation has waited for 3 s.
+The logs do not say whether the slow host or the product lengthened the period, or whether R8 applied.
+
+Virtual time charges no CPU, so a run of this load in it would separate the protocol from the hosts. A distributed run should
+sample `height`, `round`, `pending_decisions`, `overdue_sites` and `busy_seconds_total` each second.
+
+### Closed feeds when all gateways start at once
+
+Replicas logged hundreds of full send queues within 30 ms, and recovered within seconds. The probable cause is the budget of
+128 MiB for all gateways' queues, which holds snapshots of about 2,000,000 grants. Two gateways for each site of this fleet
+already request as much. Once the budget is used, the router closes any connection that needs another frame, however small.
+Not built: deferring snapshot requests until the budget has room, with a reserve for small frames.
