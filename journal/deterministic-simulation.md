@@ -71,3 +71,15 @@ answer that followed. The feature is now on for the whole workspace.
 `frames` then ran 8.6 million inputs in ten minutes, the failing one included, without a finding. A second sweep of
 100,000 new simulation seeds (200,000 to 299,999) passed at commit `48e618d`, with trust ending at most 2,318 ms after
 an acknowledgement.
+
+## Three liveness failures that were the simulation's own
+
+Seeds 500,000 to 502,499 at commit 0f9ce18 had no safety violation, but three did not recover within 20 s.
+
+| Seeds | Cause | Correction |
+|---|---|---|
+| 500,522 and 502,288 | While two emptied replicas rejoined, the Byzantine ones were meant to cooperate, but kept voting for a block that they had altered earlier. | They forget altered blocks when cooperation begins. |
+| 501,636 | A gateway ended two suspensions in time. Their simulated connections had stayed open, so the replicas kept sending datagrams with the old token. The real gateway opens new connections. | The simulated reconnection clears the route. |
+
+No limit or random draw changed. In the last seed both suspended feeds were correct ones, after a period in which the
+network altered a fifth of all datagrams. That is the on-path limit in the threat model.

@@ -72,6 +72,15 @@ impl Adversary {
         }
     }
 
+    /// Makes the Byzantine replicas follow the protocol, and returns their previous behaviour. They
+    /// forget the blocks that they altered, for which they would otherwise keep voting.
+    pub(crate) fn take_behaviour(&mut self) -> Behaviour {
+        for replica in self.replicas.values_mut() {
+            replica.consensus = ConsensusTraffic::default();
+        }
+        std::mem::take(&mut self.behaviour)
+    }
+
     /// Returns the frames that `receiver` gets instead of `frame`.
     pub(crate) fn rewrite_frame(
         &mut self,

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use bytes::Bytes;
+use qlease_core::feed::FeedRequest;
 use qlease_core::{MonotonicTime, SiteId, TrustBundle};
 use qlease_gateway::{Gateway, Outbox};
 
@@ -73,6 +74,9 @@ impl Process for GatewayProcess {
             if self.core.is_feed_suspended(peer.replica_id) {
                 self.suspended_replicas.push(*peer);
             } else if previously_suspended.contains(peer) {
+                // A replica has no datagram route for a new connection.
+                let request = encode_frame(&FeedRequest::SetDatagramRoute(None));
+                context.messages.push((peer.node, request));
                 self.core.handle_connected(peer.replica_id);
             }
         }

@@ -138,7 +138,7 @@ impl Simulation {
         }
         if self.has_lost_votes {
             // A replica that cannot vote yet is a fault too, which can make three in all.
-            let behaviour: Behaviour = std::mem::take(&mut self.adversary.behaviour);
+            let behaviour: Behaviour = self.adversary.take_behaviour();
             self.wait_until_acknowledged()?;
             self.wait_until(Self::check_replicas)?;
             self.inject_fault(Fault::SetBehaviour(behaviour))?;
