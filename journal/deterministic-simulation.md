@@ -83,3 +83,8 @@ Seeds 500,000 to 502,499 at commit 0f9ce18 had no safety violation, but three di
 
 No limit or random draw changed. In the last seed both suspended feeds were correct ones, after a period in which the
 network altered a fifth of all datagrams. That is the on-path limit in the threat model.
+
+A second reading (a model's) accepted both corrections, but showed that the real gateway did not always open a new
+connection. A suspension could end before the runtime had seen it, and a closed link's queued events could count for its
+replacement. The runtime now updates its links after each event and numbers them. Both races were found by reading; neither
+was reproduced, and neither has a test.

@@ -31,6 +31,13 @@ const PROCESSING_CAPACITY: Duration = Duration::from_secs(5);
 /// The most time charged for one message, so that a pause of the gateway throttles no replica.
 const PROCESSING_DURATION_MAX: Duration = Duration::from_millis(50);
 
+/// Identifies a link, so that the queued events of a closed one do not count for its replacement.
+#[derive(Clone, Copy)]
+pub(super) struct FeedLinkId {
+    pub(super) replica: ReplicaId,
+    pub(super) generation: u64,
+}
+
 pub(super) enum FeedEvent {
     /// With a socket that is connected to the replica's UDP port.
     Connected(Option<Arc<UdpSocket>>),
@@ -48,9 +55,9 @@ pub(super) struct FeedLink {
 
 impl FeedLink {
     pub(super) fn spawn(
-        replica: ReplicaId,
+        id: FeedLinkId,
         endpoint: Endpoint,
-        events: mpsc::Sender<(ReplicaId, FeedEvent)>,
+        events: mpsc::Sender<(FeedLinkId, FeedEvent)>,
     ) -> Self {
         let config = LinkConfig {
             endpoint,
@@ -60,7 +67,7 @@ impl FeedLink {
         let (link_sender, link_events) = mpsc::channel(1);
         let processing_budget = watch::Sender::default();
         tokio::spawn(forward_events(
-            replica,
+            id,
             link_events,
             processing_budget.subscribe(),
             events,
@@ -87,10 +94,10 @@ impl FeedLink {
 
 /// Forwards the frames and datagrams of one link, within its `budget`, until either channel closes.
 async fn forward_events(
-    replica: ReplicaId,
+    id: FeedLinkId,
     mut link_events: mpsc::Receiver<((), LinkEvent)>,
     budget: watch::Receiver<TokenBucket>,
-    events: mpsc::Sender<(ReplicaId, FeedEvent)>,
+    events: mpsc::Sender<(FeedLinkId, FeedEvent)>,
 ) -> Option<()> {
     let mut socket = None;
     loop {
@@ -108,7 +115,7 @@ async fn forward_events(
         if let FeedEvent::Connected(connected) = &event {
             socket.clone_from(connected);
         }
-        events.send((replica, event)).await.ok()?;
+        events.send((id, event)).await.ok()?;
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 
 use super::Shared;
-use super::feed_link::{FeedEvent, FeedLink};
+use super::feed_link::{FeedEvent, FeedLink, FeedLinkId};
 use super::worker::WorkerHandle;
 use crate::FeedError;
 use crate::catalog::Publication;
@@ -28,6 +28,8 @@ struct ReplicaFeed {
     endpoint: Endpoint,
     /// `None` while the feed is suspended.
     link: Option<FeedLink>,
+    /// The number of links that suspensions have closed.
+    generation: u64,
     socket: Option<Arc<UdpSocket>>,
     next_warning_time: MonotonicTime,
 }
@@ -35,7 +37,7 @@ struct ReplicaFeed {
 struct FeedDriver {
     subscriber: Subscriber,
     replicas: Vec<ReplicaFeed>,
-    event_sender: mpsc::Sender<(ReplicaId, FeedEvent)>,
+    event_sender: mpsc::Sender<(FeedLinkId, FeedEvent)>,
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
 }
@@ -52,6 +54,7 @@ pub(super) async fn run_feeds(
     let replicas = endpoints.into_iter().map(|endpoint| ReplicaFeed {
         endpoint,
         link: None,
+        generation: 0,
         socket: None,
         next_warning_time: MonotonicTime::ZERO,
     });
@@ -71,7 +74,11 @@ pub(super) async fn run_feeds(
             .poll_timeout()
             .map(|deadline| deadline.saturating_duration_since(now));
         tokio::select! {
-            Some((replica, event)) = events.recv() => driver.handle_event(read_monotonic_time(), replica, event),
+            Some((link_id, event)) = events.recv() => {
+                driver.handle_event(read_monotonic_time(), link_id, event);
+                // `handle_timeout` can end a new suspension at once, and its link must still close.
+                driver.update_links();
+            }
             Some(nonce) = nonces.recv() => driver.subscriber.queue_nonce(nonce),
             () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {}
         }
@@ -79,9 +86,13 @@ pub(super) async fn run_feeds(
 }
 
 impl FeedDriver {
-    fn handle_event(&mut self, now: MonotonicTime, replica: ReplicaId, event: FeedEvent) {
+    fn handle_event(&mut self, now: MonotonicTime, link_id: FeedLinkId, event: FeedEvent) {
+        let FeedLinkId {
+            replica,
+            generation,
+        } = link_id;
         let feed = &mut self.replicas[usize::from(replica.0)];
-        let Some(link) = &feed.link else {
+        let Some(link) = feed.link.as_ref().filter(|_| generation == feed.generation) else {
             return;
         };
         let result = match event {
@@ -125,9 +136,14 @@ impl FeedDriver {
         for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             if !self.subscriber.is_suspended(replica) {
                 feed.link.get_or_insert_with(|| {
-                    FeedLink::spawn(replica, feed.endpoint.clone(), self.event_sender.clone())
+                    let id = FeedLinkId {
+                        replica,
+                        generation: feed.generation,
+                    };
+                    FeedLink::spawn(id, feed.endpoint.clone(), self.event_sender.clone())
                 });
             } else if feed.link.take().is_some() {
+                feed.generation += 1;
                 feed.socket = None;
                 self.shared.metrics.record_connection_state(replica, false);
             }
