@@ -1,0 +1,79 @@
+# Comparison with the first release
+
+Commits `4a2836b` and `0f9ce18` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine.
+Cells list seeds 701, 702 and 703, on which nothing was tuned. No run had a violation, and the load generator was at most 0.74%
+late. Each commit used its own simulator. `6a42b68` was not run again; [baseline.md](baseline.md) has its figures.
+
+## What improved
+
+| Degraded time, % | `4a2836b` | `0f9ce18` |
+|---|--:|--:|
+| `dense`, steady | 54, 87, 78 | 0.0058, 3.9, 0.092 |
+| `dense`, burst | 99, 95, 99 | 0.022, 0.061, 0.012 |
+| `slow-radio`, steady | 47, 48, 35 | 0.0042, 0.0097, 0.031 |
+| `slow-radio`, burst | 75, 74, 70 | 0, 0, 0.018 |
+| `crowded`, steady | 30, 0.06, 28 | 0, 0, 0 |
+| `crowded`, burst | 54, 54, 62 | 0, 0, 0.0022 |
+| `roaming`, steady | 2.9, 2.8, 2.9 | 0.59, 0.78, 0.82 |
+| `lossy-radio`, steady | 1.1, 1.4, 1.5 | 0.011, 0.013, 0.0028 |
+| `zone-closure` | 16, 15, 17 | 0, 0, 0 |
+| `cold-keys` | 70, 67, 64 | 0.098, 0.087, 0.11 |
+| `stall` | 97, 96, 97 | 0, 0, 0 |
+| `thin-uplink`, steady | 52, 56, 52 | 0, 0, 0 |
+| `thin-uplink`, burst | 100, 100, 100 | 0, 0, 0 |
+| Reference workload | 0.0008, 0.0008, 0.0012 | 0, 0, 0 |
+
+| Figure | `4a2836b` | `0f9ce18` |
+|---|--:|--:|
+| `intercontinental` p99, steady, ms | 451, 371, 395 | 167, 172, 169 |
+| The same in the burst | 362, 319, 504 | 188, 190, 178 |
+| Reference p99, ms | 89, 90, 91 | 88, 87, 88 |
+| The same in the burst | 118, 119, 119 | 104, 101, 102 |
+
+## What it cost
+
+The reference workload, with two Byzantine replicas except in the stall.
+
+| Figure | `4a2836b` | `0f9ce18` | `0f9ce18` without early work |
+|---|--:|--:|--:|
+| Radio, kB/s | 4.18, 4.19, 4.16 | 5.15, 5.15, 5.06 | 4.26, 4.23, 4.13 |
+| The same in the burst | 10.4, 10.1, 10.1 | 17.3, 16.6, 16.9 | 9.1, 9.0, 8.9 |
+| Robot CPU, µs/s | 111, 114, 101 | 183, 196, 191 | 156, 160, 156 |
+| Contact to trust p99, ms | 72, 73, 72 | 139, 140, 139 | 140, 139, 139 |
+| The same in the burst | 78, 79, 76 | 152, 153, 150 | 146, 150, 148 |
+| The same on `lan` | 34, 34, 33 | 154, 154, 154 | |
+| Longest trust after a submission, steady, ms | 280; 241; 249 | 266; 1,199; 768 | 2,067; 2,100; 2,085 |
+| Its p99 in the burst | 2,900; 2,933; 2,884 | 2,998; 3,047; 3,031 | 3,015; 3,031; 3,080 |
+| Burst acknowledgement p99, ms | 934; 938; 934 | 1,130; 1,130; 1,130 | 1,122; 1,122; 1,122 |
+| The same on `lan` | 807, 811, 807 | 983, 991, 991 | |
+| Recovery from a 3 s stall, ms | 480, 400, 460 | 920, 950, 920 | |
+| Degraded time of that 14 s run, % | 4.1, 4.0, 3.9 | 5.7, 5.7, 5.5 | |
+| Renewal p99 of that run, ms | 1,909; 1,909; 1,917 | Infinite | |
+
+The recovery times are not comparable, because the newer one also waits for trust in neighbours. The degraded time shows that
+recovery on a free channel did get slower. We isolated none of these causes beyond the last column.
+
+## Gateway
+
+| Figure | `4a2836b` | `78c4f68` |
+|---|--:|--:|
+| One core, unchanged site, thousand renewals/s in nine rounds | 111 to 133 | 99 to 112 |
+| The same, changing site | 24 to 33 | 26 to 43 |
+| Cores of each of two gateways with 10,000 robots | 0.26 to 0.29 | 0.23 to 0.27 |
+| Peak memory of each, MiB | 29 to 31 | 46 to 48 |
+| Runs of three that served 400,000 robots on seven cores | 1 | 1 |
+
+These runs alternated too, but the host withheld 25 to 175 core-seconds from each, and the generator of the 10,000 robots was 4 to
+25% late. They support only the comparison: sessions cost about 15% for an unchanged site, before the gateway prefetched them.
+[The manual's figures](../docs/performance/gateway.md) are from quiet hosts. The ratio to the bare server came out as 35,000,
+because the bare server read the request ID at an outdated offset; `338364d` corrects it.
+
+## New seeds changed the verdict
+
+On seeds 1 to 3, the earlier commit `0d3c73a` met every target of `dense`, with at most 0.004% degraded time. It missed `stall`
+three times (1.1, 2.7, 1.3%), and `slow-radio` and `roaming` twice each. The changes after it fixed `stall`, and we expected `dense` to
+stay met. It missed on two of three new seeds. We do not know whether the seeds or those changes are the cause: running both
+commits on seed 702 would tell.
+
+The time from a submission to distrust went unnoticed in the same way. Steady runs of 30 s at `338364d` gave at most 266 ms, and only the
+case with 25 revocations showed the miss in every run.
