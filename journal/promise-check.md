@@ -279,6 +279,11 @@ One site's uplink has the same fault. With 60 robots and seven correct replicas,
 This is not fixed. A gateway needs only one copy, but requesting it from one replica changes the feed protocol. The return of
 six gateways also slowed 72% of the robots, perhaps through their snapshots; that was not examined.
 
+## After the last fix
+
+Seed 9401 on one machine, with 4,000 robots at commit 4dcd785, passed all 49 checks. It had 48 faults and 310,095 renewals,
+and the slowest recovery took 2,704 ms. The run on separate machines was not repeated.
+
 ## Not done
 
 - There are four runs on separate machines. None had an old disk, a replacement or a clock fault.
