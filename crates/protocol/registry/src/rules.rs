@@ -47,11 +47,13 @@ pub enum RulesVersion {
     /// Rejects removals from unknown IDs and the bulk retirement of active robots, records
     /// revocations, and limits growth by site and by operator.
     V2 = 2,
+    /// The rules of release 0.3.
+    V3 = 3,
 }
 
 impl RulesVersion {
     /// The newest version of this build. A new cluster starts with it.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 }
 
 impl From<RulesVersion> for u8 {

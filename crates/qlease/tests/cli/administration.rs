@@ -89,7 +89,7 @@ fn a_restore_does_not_reinstate_a_robot_that_was_revoked_after_the_backup() {
 #[test]
 fn an_administrator_sees_and_resets_the_usage_of_a_limit() {
     let cluster = TestCluster::start();
-    assert_eq!(cluster.run_for_json("rules status")["active_version"], 2);
+    assert_eq!(cluster.run_for_json("rules status")["active_version"], 3);
     cluster.import_robots();
     cluster.create_operator_files("eva");
     cluster.run_for_json(

@@ -37,19 +37,22 @@ fn new_rules_apply_only_after_their_activation_in_a_replica_and_in_a_replay() {
     fixture.registry = fixture.restore_registry();
     assert_eq!(
         fixture.run_query(&query),
-        QueryResult::RulesVersion(RulesVersion::V2)
+        QueryResult::RulesVersion(RulesVersion::LATEST)
     );
     assert_eq!(
         fixture.apply_decision(&blocking),
         [Err(EntryError::NotEnrolled), Ok(1)]
     );
-    assert_eq!(fixture.replay_log().get_rules_version(), RulesVersion::V2);
+    assert_eq!(
+        fixture.replay_log().get_rules_version(),
+        RulesVersion::LATEST
+    );
 }
 
 #[test]
 fn an_activation_that_would_fail_enters_no_block_and_leaves_no_record() {
     let mut fixture = Fixture::with_rules_version(RulesVersion::V1);
-    let change = ConfigurationChange::ActivateRules(RulesVersion::V2);
+    let change = ConfigurationChange::ActivateRules(RulesVersion::LATEST);
     let outdated = fixture.sign_configuration_change(change.clone());
     fixture
         .apply_configuration_change(ConfigurationChange::SetApprovalThreshold(2))

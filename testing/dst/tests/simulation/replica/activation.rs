@@ -14,7 +14,7 @@ use super::{create_enrolment, create_revocation};
 
 const ACTIVATION: Command = Command::Configure {
     expected_version: 0,
-    change: ConfigurationChange::ActivateRules(RulesVersion::V2),
+    change: ConfigurationChange::ActivateRules(RulesVersion::LATEST),
 };
 
 /// Starts a cluster of rules version 1 in which `old_indexes` report no later version.
@@ -68,7 +68,9 @@ fn replicas_activate_new_rules_once_the_last_one_supports_them() {
         RulesVersion::V1
     );
     cluster.remove_filter();
-    cluster.wait_until(|cluster| read_registry(cluster, 6).get_rules_version() == RulesVersion::V2);
+    cluster.wait_until(|cluster| {
+        read_registry(cluster, 6).get_rules_version() == RulesVersion::LATEST
+    });
     cluster.decide_command(create_revocation(0));
 }
 
