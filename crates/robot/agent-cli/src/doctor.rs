@@ -4,7 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use qlease_agent::protocol::{MotionReason, Status};
-use qlease_agent::{AgentClient, AgentConfig, Connection, check_startup, probe_gateways};
+use qlease_agent::{
+    AgentClient, AgentConfig, Connection, JoinState, check_startup, probe_gateways,
+};
 use qlease_config::ConfigFile;
 use qlease_terminal::diagnosis::{Diagnosis, Severity};
 
@@ -88,12 +90,16 @@ fn check_status(status: &Status, diagnosis: &mut Diagnosis) {
             "The agent still uses its previous settings.",
         );
     }
-    if status.setup.is_waiting_for_approval {
+    if let Some(problem) = status
+        .setup
+        .join_state
+        .and_then(JoinState::describe_problem)
+    {
         diagnosis.add_check(
             "enrolment",
-            Err("the robot waits for approval".into()),
+            Err(problem.into()),
             Severity::Failure,
-            "Ask an operator to run `qlease robot approve`.",
+            "The robot gets no lease until its key is enrolled.",
         );
     }
     let outcome = match status.motion.reason {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use qlease_agent::{AgentConfig, JoinState, StateDirectory, request_enrolment};
+use qlease_agent::{AgentConfig, StateDirectory, request_enrolment};
 use qlease_config::{ConfigFile, JoinTokenFile, read_toml};
 use qlease_core::RobotId;
 use qlease_terminal::OutputFormat;
@@ -53,17 +53,12 @@ pub(crate) fn join_cluster(arguments: &JoinArguments, output: OutputFormat) -> a
     let key_hash = StateDirectory::read_key(&config.state_directory)?.get_key_hash();
     let record = serde_json::json!({ "id": config.robot_id, "site": config.site, "key_hash": key_hash, "state": state });
     output.print_outcome(&record, || {
-        let description = match state {
-            JoinState::GatewayUnreachable => "No gateway answers yet; the running agent repeats the request.",
-            JoinState::Waiting => "It waits for an operator to run `qlease robot approve`.",
-            JoinState::IdInUse => "A gateway says that this ID is enrolled with another key; if this robot replaces that one, an operator runs `qlease robot rotate-key`.",
-            JoinState::Enrolled => "It is already enrolled.",
-        };
+        let description = state.describe_problem().unwrap_or("already enrolled");
         let start_command = match arguments.directory {
             Some(_) => format!("qlease-agent run --config {}", config_path.display()),
             None => "systemctl enable --now qlease-agent".into(),
         };
-        format!("Robot {} has the key hash {key_hash}.\n{description}\nStart the agent with: {start_command}", config.robot_id)
+        format!("Robot {} has the key hash {key_hash}.\nEnrolment: {description}.\nStart the agent with: {start_command}", config.robot_id)
     });
     Ok(())
 }

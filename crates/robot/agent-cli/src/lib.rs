@@ -241,12 +241,14 @@ fn format_status(status: &Status) -> String {
         None => "normal".to_owned(),
     };
     let lease = match status.motion.reason {
-        _ if status.setup.is_waiting_for_approval => {
-            "none: waiting for `qlease robot approve`".to_owned()
-        }
         Some(MotionReason::Renewal(reason)) => format!("none: {reason}"),
         _ => format!("valid for zones {}", format_zones(&status.zones)),
     };
+    let join_problem = status
+        .setup
+        .join_state
+        .and_then(qlease_agent::JoinState::describe_problem);
+    let lease = join_problem.map_or(lease, |problem| format!("none: {problem}"));
     let gateways = Vec::from_iter(status.setup.gateways.iter().map(HostAddress::as_str));
     let rows = [
         ("motion mode", mode),

@@ -1,11 +1,13 @@
 //! The robot's join request, which the agent repeats until it has a lease. The token is not stored.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use qlease_config::file::FormatVersion;
 use qlease_config::{ConfigError, FileAccess, read_toml, write_toml};
-use qlease_core::discovery::DiscoveryQuery;
+use qlease_core::Digest;
+use qlease_core::discovery::{DiscoveryQuery, LookupResult};
 use qlease_core::join::{JoinRequest, JoinSecret};
 use serde::{Deserialize, Serialize};
 
@@ -14,11 +16,12 @@ use crate::{AgentConfig, GatewayResolver, StateDirectory};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What the gateways say about a new join request. It is unauthenticated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+/// What the gateways say about a join request. It is unauthenticated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum JoinState {
     /// No gateway answered. The running agent sends the request again.
+    #[default]
     GatewayUnreachable,
     /// The request waits for an operator.
     Waiting,
@@ -26,6 +29,31 @@ pub enum JoinState {
     IdInUse,
     /// The robot is already enrolled with its key.
     Enrolled,
+}
+
+impl JoinState {
+    pub(crate) fn from_results(results: &[(SocketAddr, LookupResult)], key_hash: Digest) -> Self {
+        let states = results.iter().map(|(_, result)| match result.key_hash {
+            None => Self::Waiting,
+            Some(enrolled) if enrolled == key_hash => Self::Enrolled,
+            Some(_) => Self::IdInUse,
+        });
+        states.max().unwrap_or(Self::GatewayUnreachable)
+    }
+
+    /// Describes why the robot is not enrolled, or returns `None` if it is.
+    pub fn describe_problem(self) -> Option<&'static str> {
+        match self {
+            Self::GatewayUnreachable => {
+                Some("no gateway answers the join request, which the running agent repeats")
+            }
+            Self::Waiting => Some("waiting for an operator to run `qlease robot approve`"),
+            Self::IdInUse => Some(
+                "a gateway says that this ID is enrolled with another key; if this robot replaces that one, an operator runs `qlease robot rotate-key`",
+            ),
+            Self::Enrolled => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,12 +86,7 @@ pub async fn request_enrolment(
     let results = client
         .look_up_robot(&gateways, &DiscoveryQuery::Join(file.request))
         .await;
-    let states = results.iter().map(|(_, result)| match result.key_hash {
-        None => JoinState::Waiting,
-        Some(enrolled) if enrolled == key_hash => JoinState::Enrolled,
-        Some(_) => JoinState::IdInUse,
-    });
-    Ok(states.max().unwrap_or(JoinState::GatewayUnreachable))
+    Ok(JoinState::from_results(&results, key_hash))
 }
 
 /// Returns the stored request, unless it is absent or unreadable.

@@ -285,7 +285,9 @@ pub struct SetupStatus {
     pub gateways: Vec<qlease_config::HostAddress>,
     /// The version of the gateway directory, or 0 before the first.
     pub directory_version: u64,
-    /// Whether the robot has a join request and no grant yet.
+    /// The result of the latest join request, until the robot has its grant.
+    pub join_state: Option<crate::JoinState>,
+    /// Whether `join_state` is `Waiting`.
     pub is_waiting_for_approval: bool,
     /// Why the changed configuration or trust bundle is not in use.
     pub reload_error: Option<String>,

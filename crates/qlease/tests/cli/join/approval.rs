@@ -51,6 +51,12 @@ fn check_approval_after_gateway_restart(cluster: &TestCluster) {
 
     let gateways = [0, 1].map(|index| Node::Gateway { site: 0, index });
     cluster.nodes.kill_nodes(&gateways);
+    agent.wait_for_status(|status| !status.setup.is_waiting_for_approval);
+    let status = cluster.run_command("agent status --config amr/agent.toml");
+    crate::environment::assert_contains(
+        &status.stdout,
+        "none: no gateway answers the join request",
+    );
     cluster
         .run_command("robot approve --token-file first --yes")
         .assert_failure(1, "no gateway lists");

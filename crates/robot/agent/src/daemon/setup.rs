@@ -19,7 +19,7 @@ use crate::discovery::DiscoveryClient;
 use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
 use crate::site_state::SiteState;
 use crate::store::generate_seed;
-use crate::{AgentConfig, GatewayResolver, join};
+use crate::{AgentConfig, GatewayResolver, JoinState, join};
 
 /// How often the files and the motion mode are examined.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -43,7 +43,7 @@ impl SetupTask<'_> {
         let (mut search, mut stored_state) = (SiteSearch::new(), self.site_state.clone());
         loop {
             let request = self.access_state(join::read_request).await;
-            self.publish_status(request.is_some());
+            self.publish_status(request.is_some().then_some(search.join_state));
             search.advance_search(&mut self, request).await;
             if stored_state != self.site_state {
                 let state = self.site_state.clone();
@@ -122,9 +122,10 @@ impl SetupTask<'_> {
         Arc::clone(self.agent.lock().robot.get_trust_bundle())
     }
 
-    fn publish_status(&self, has_join_request: bool) {
+    fn publish_status(&self, join_state: Option<JoinState>) {
         let agent = &mut *self.agent.lock();
-        agent.setup.is_waiting_for_approval = has_join_request && agent.robot.get_grant().is_none();
+        agent.setup.join_state = join_state.filter(|_| agent.robot.get_grant().is_none());
+        agent.setup.is_waiting_for_approval = agent.setup.join_state == Some(JoinState::Waiting);
         agent.setup.directory_version = self.site_state.get_directory().version;
     }
 }

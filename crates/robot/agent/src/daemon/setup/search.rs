@@ -21,7 +21,7 @@ use super::SetupTask;
 use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
 use crate::probe::fetch_own_lease;
 use crate::store::generate_integer;
-use crate::{GatewayResolver, join};
+use crate::{GatewayResolver, JoinState, join};
 
 /// The mean interval between lookups with a lease. Each costs two small frames for each gateway.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(20);
@@ -43,6 +43,8 @@ pub(super) struct SiteSearch {
     retry: Backoff,
     search: Backoff,
     request: Option<JoinRequest>,
+    /// The result of the latest attempt to send `request`.
+    pub(super) join_state: JoinState,
     next_site_index: usize,
     /// The newest version of the robot's grant. It increases with each move (R5).
     grant_versions: HashMap<ClusterId, u64>,
@@ -150,6 +152,9 @@ impl SiteSearch {
         query: &DiscoveryQuery,
     ) -> Vec<SocketAddr> {
         let results = task.client.look_up_robot(gateways, query).await;
+        if let DiscoveryQuery::Join(_) = query {
+            self.join_state = JoinState::from_results(&results, task.key.get_key_hash());
+        }
         let version = task.site_state.get_directory().version;
         // A random choice keeps a faulty gateway from being the source every time.
         let source = results
