@@ -37,7 +37,19 @@ tests:
           - { labels: '{alertname="QleaseReplicaClock"}', value: 1 }
           - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
 
-  - name: a report is critical once three replicas make it, and missing metrics count as no quorum
+  - name: Prometheus starts, and scrapes the targets one after another
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qlease-replica", instance="0"}', values: 1 1 }
+      - { series: 'qlease_replica_attesting{job="qlease-replica", instance="0"}', values: 1 1 }
+      - { series: 'qlease_replica_attesting{job="qlease-replica", instance="1 to 6"}', values: _ 6 }
+      - { series: 'up{job="qlease-gateway", instance="a", site="north"}', values: 0 0 }
+      - { series: 'qlease_gateway_certificate_expiry_timestamp_seconds{instance="b", site="north"}', values: _ 9999 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 30s, exp_samples: [] }
+      - { expr: *firing, eval_time: 1m, exp_samples: [] }
+
+  - name: a report is critical once three replicas make it
     interval: 1m
     input_series:
       - { series: 'qlease_replica_misbehaviour_total{instance="0", replica="6", kind="equivocation"}', values: 1 1 }
@@ -51,16 +63,14 @@ tests:
       - expr: *firing
         eval_time: 0m
         exp_samples:
-          - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
           - { labels: '{alertname="QleaseUnconfirmedMisbehaviour"}', value: 1 }
       - expr: *firing
         eval_time: 1m
         exp_samples:
-          - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
           - { labels: '{alertname="QleaseReplicaMisbehaviour"}', value: 1 }
           - { labels: '{alertname="QleaseRevocationOverdue"}', value: 1 }
 
-  - name: one gateway is down, then the certificate of the other expires
+  - name: no replica is scraped and one gateway is down, then the certificate of the other expires
     interval: 1m
     input_series:
       - { series: 'up{job="qlease-gateway", instance="a", site="north"}', values: 0x5 }
@@ -71,12 +81,12 @@ tests:
       - expr: *firing
         eval_time: 3m30s
         exp_samples:
-          - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
+          - { labels: '{alertname="QleaseReplicasUnmonitored"}', value: 1 }
           - { labels: '{alertname="QleaseGatewayDown"}', value: 1 }
       - expr: *firing
         eval_time: 4m
         exp_samples:
-          - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
+          - { labels: '{alertname="QleaseReplicasUnmonitored"}', value: 1 }
           - { labels: '{alertname="QleaseGatewayDown"}', value: 1 }
           - { labels: '{alertname="QleaseSiteWithoutLeases"}', value: 1 }
 
@@ -97,7 +107,13 @@ tests:
   - name: each robot counts once, and only lasting problems of robots with a grant alert
     interval: 1m
     input_series:
-      - { series: 'qlease_replica_attesting', values: 7x25 }
+      - { series: 'qlease_replica_attesting{instance="0"}', values: 1x25 }
+      - { series: 'qlease_replica_attesting{instance="1"}', values: 1x25 }
+      - { series: 'qlease_replica_attesting{instance="2"}', values: 1x25 }
+      - { series: 'qlease_replica_attesting{instance="3"}', values: 1x25 }
+      - { series: 'qlease_replica_attesting{instance="4"}', values: 1x25 }
+      - { series: 'qlease_replica_attesting{instance="5"}', values: 1x25 }
+      - { series: 'qlease_replica_attesting{instance="6"}', values: 1x25 }
       - { series: 'qlease_gateway_certificate_expiry_timestamp_seconds{instance="a", site="north"}', values: 9999x25 }
       - { series: 'qlease_gateway_certificate_expiry_timestamp_seconds{instance="b", site="north"}', values: 9999x25 }
       # Gateway a cannot read gateway b, which stops exporting its counts after 10 minutes.

@@ -5,8 +5,15 @@ groups:
     rules:
       - record: qlease:attesting_replicas
         expr: sum(qlease_replica_attesting) or vector(0)
+      - alert: QleaseReplicasUnmonitored
+        expr: (count(up{job="qlease-replica"} or qlease_replica_attesting) or vector(0)) < 7
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The scrape job qlease-replica has fewer than seven targets, so the other alerts may be wrong.
+      # After Prometheus starts, every target has a sample by the time that one target has two.
       - alert: QleaseQuorumLost
-        expr: qlease:attesting_replicas < 5
+        expr: qlease:attesting_replicas < 5 and on () count_over_time(up{job="qlease-replica"}[5m]) > 1
         labels: { severity: critical }
         annotations:
           summary: Fewer than five replicas attest. Robots slow down and revocations may not commit.
@@ -55,7 +62,7 @@ groups:
             > bool timestamp(qlease_gateway_certificate_expiry_timestamp_seconds)
           or up{job="qlease-gateway"} * 0
       - alert: QleaseSiteWithoutLeases
-        expr: sum by (site) (qlease:gateway_serving) == 0
+        expr: sum by (site) (qlease:gateway_serving) == 0 and on (site) count_over_time(up{job="qlease-gateway"}[5m]) > 1
         labels: { severity: critical }
         annotations:
           summary: No gateway of this site has a fresh certificate, so its robots slow down.
