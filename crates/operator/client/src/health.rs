@@ -74,6 +74,8 @@ pub struct ClusterHealth {
     pub quorum_size: usize,
     /// Whether enough replicas are ready to renew leases and commit decisions.
     pub has_quorum: bool,
+    /// Why the cluster cannot regain a quorum by itself, if more than f replicas report a lost disk.
+    pub data_loss: Option<String>,
     /// How many more replicas may fail. One that more than f others accuse counts as failed.
     pub tolerable_failure_count: usize,
     /// Each replica, in ID order.
@@ -319,7 +321,17 @@ impl ClusterHealth {
         let correct_count = ready
             .filter(|replica| replica.accused_by.len() <= bundle.get_fault_count_max())
             .count();
+        let lost_count = replicas
+            .iter()
+            .filter_map(|replica| replica.problem.as_deref())
+            .filter(|problem| problem.starts_with(ReplicaStatus::LOST_DISK_PREFIX))
+            .count();
+        let fault_count_max = bundle.get_fault_count_max();
+        let data_loss = (lost_count > fault_count_max).then(|| {
+            format!("{lost_count} replicas report an empty or rolled-back data directory, and at most {fault_count_max} can rejoin, so the cluster does not recover by itself; put the current directories back, or restore a backup into a new cluster")
+        });
         Self {
+            data_loss,
             cluster_id: bundle.cluster,
             epoch: bundle.epoch,
             height,

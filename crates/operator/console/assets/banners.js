@@ -46,6 +46,7 @@ function createClusterAlerts({ health, read_error: readError }) {
     return [
       createAlert("error", "The cluster's state is unknown: replicas refuse this operator's key. ", link),
     ];
+  if (health.data_loss) return [createAlert("error", `No quorum: ${health.data_loss}. `, link)];
   if (!health.has_quorum) {
     const cause = `No quorum: this console finds ${health.ready_count} replicas ready, and ${health.quorum_size} are needed.`;
     return [

@@ -367,6 +367,7 @@ components:
         ready_count: { type: integer }
         quorum_size: { type: integer }
         has_quorum: { type: boolean }
+        data_loss: { type: [string, "null"], description: Why the cluster cannot regain a quorum by itself. }
         tolerable_failure_count: { type: integer }
         replicas: { type: array, items: { $ref: "#/components/schemas/Replica" } }
     Replica:

@@ -123,6 +123,12 @@ pub struct ReplicaStatus {
     pub evidence: Vec<Evidence>,
 }
 
+impl ReplicaStatus {
+    /// Starts the `attestation_stop_reason` of a replica that has lost its votes, and so cannot vote
+    /// until a quorum of the others commits a block (R6).
+    pub const LOST_DISK_PREFIX: &str = "the disk was empty or rolled back";
+}
+
 /// One replica's view of another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct PeerStatus {

@@ -139,3 +139,37 @@ fn every_server_is_ready_after_a_key_rotation_despite_a_local_fault() {
         stream.read_to_end(&mut Vec::new()).unwrap();
     }
 }
+
+#[test]
+fn status_names_lost_disks_until_the_data_directories_return() {
+    let cluster = TestCluster::start();
+    let nodes = [0, 1, 2, 3].map(Node::Replica);
+    let list_paths = |name| {
+        [0, 1, 2, 3].map(|index| {
+            cluster
+                .directory
+                .path()
+                .join(format!("replica-{index}/{name}"))
+        })
+    };
+    cluster.nodes.kill_nodes(&nodes);
+    for (data_path, saved_path) in list_paths("data").iter().zip(list_paths("saved")) {
+        fs::rename(data_path, saved_path).unwrap();
+    }
+    cluster.nodes.start_nodes(&nodes).unwrap();
+    for node in nodes {
+        wait_for_readiness(&cluster, node, "503");
+    }
+    cluster.run_command("status").assert_failure(
+        5,
+        "4 replicas report an empty or rolled-back data directory",
+    );
+
+    cluster.nodes.kill_nodes(&nodes);
+    for (data_path, saved_path) in list_paths("data").iter().zip(list_paths("saved")) {
+        fs::remove_dir_all(data_path).unwrap();
+        fs::rename(saved_path, data_path).unwrap();
+    }
+    cluster.nodes.start_nodes(&nodes).unwrap();
+    cluster.wait_until_success("status");
+}

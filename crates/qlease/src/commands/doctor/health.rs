@@ -30,6 +30,9 @@ pub async fn list_feed_warnings(client: &Client, health: &ClusterHealth) -> Vec<
 
 /// Fails unless a quorum is known to attest every site.
 pub fn check_availability(health: &ClusterHealth) -> Result<(), String> {
+    if let Some(cause) = &health.data_loss {
+        return Err(format!("no quorum: {cause}"));
+    }
     if !health.has_quorum {
         let replicas = health.replicas.iter();
         let unknown_count = replicas.filter(|replica| replica.status.is_none()).count();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qlease_registry::Registry;
+use qlease_registry::{Registry, ReplicaStatus};
 
 use super::context::Context;
 use super::phase::Phase;
@@ -15,8 +15,11 @@ use crate::event::LedgerEvent;
 pub(super) enum Inactivity {
     #[error("the replica has no state and waits for a snapshot from its peers")]
     NoState,
+    #[error("{}, and {}", ReplicaStatus::LOST_DISK_PREFIX, Self::NoState)]
+    RejoiningWithoutState,
     #[error(
-        "the disk was empty or rolled back, and the replica waits for a block with its recovery nonce"
+        "{}, and the replica waits for a block with its recovery nonce",
+        ReplicaStatus::LOST_DISK_PREFIX
     )]
     Rejoining,
     #[error("the replica is catching up with its peers")]
@@ -101,7 +104,10 @@ pub(super) fn find_inactivity(
         return Some(Inactivity::Replaced);
     }
     let Some(log) = phase.get_log() else {
-        return Some(Inactivity::NoState);
+        return Some(match recovery.get_stage() {
+            Stage::Rejoining => Inactivity::RejoiningWithoutState,
+            _ => Inactivity::NoState,
+        });
     };
     let log_epoch = log.state.registry.get_trust_bundle().epoch;
     let is_behind =
