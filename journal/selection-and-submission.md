@@ -35,6 +35,24 @@ Whole commands, development build, a shared host, one run each:
 A revocation of 12,000 robots is two decisions, which the check for mixed revocations would refuse to reinstate
 together. The decisions of one change therefore share their time, and count as one if author and reason match too.
 
+## Text that only mentions a robot
+
+The parser split unknown text into words, so `# amr-2` reinstated amr-2 and a note `collided with amr-3` revoked amr-3.
+In the other direction, it took `Robot, north-0160, north-0161` for a header and silently dropped two columns of IDs.
+
+| Option | Result |
+|---|---|
+| Accept only one ID per line | Refuses the lists that people paste in an incident |
+| Select every word that is enrolled | The fault itself |
+| **An ordinary word ends a list, and the rest of the line is reported whole** | `Please revoke amr-1` now selects nothing and is named. It cannot be told from `Seen by amr-1`. |
+
+A word without a digit or hyphen counts as ordinary unless the registry has it, which costs one more read for such text.
+Command-line arguments never start a note, because scripts pass IDs of any form there.
+
+Labels were compared byte by byte, so a no-break space hid a robot from a revocation. Cleaning new labels would have left
+stored ones, so the comparison folds spaces, dashes and quotes. Letter case can be significant, as in a serial number.
+Replicas therefore return those robots too, and the planner names them without changing them.
+
 ## What "submitted" means
 
 | Evidence | Result |

@@ -12,7 +12,9 @@ use qlease_registry::{Labels, RobotAction, RobotChange, RobotStatus};
 use serde::Serialize;
 
 pub use self::csv_reader::{CSV_SIZE_MAX, CsvError, decode_text, parse_inventory};
-pub(crate) use self::csv_reader::{PREAMBLE_ROW_COUNT_MAX, read_id_column};
+pub(crate) use self::csv_reader::{
+    DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name, read_records,
+};
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
 pub use self::restore::{ActiveRobots, RestorePlan, plan_restore_commands, plan_robot_restore};

@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use qlease_core::RobotId;
 use qlease_registry::{
-    JoinTokenKey, RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion,
+    JoinTokenKey, Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion,
 };
 use serde::Serialize;
 
 use self::identification::Lookup;
 pub use self::reinstatement::RevocationSummary;
+use crate::input::EnrolledWords;
 use crate::{
     Client, ClientError, InputError, RobotOperation, RobotView, Selection, Selector, SiteDirectory,
 };
@@ -140,7 +141,7 @@ impl Client {
             .await
         {
             Err(ClientError::NoQuorum(_)) => {
-                let (robot_ids, not_applied) = selector.parse_ids()?;
+                let (robot_ids, not_applied) = selector.parse_ids(&EnrolledWords::default())?;
                 let changes = robot_ids.into_iter().map(|robot_id| RobotChange {
                     robot_id,
                     action: RobotAction::Revoke,
@@ -182,6 +183,7 @@ impl Client {
             self.select_targets(selector, operation, &mut plan),
             self.get_preview_role(operation)
         )?;
+        plan.exclude_label_case_variants(&mut robots, &selector.labels);
         match operation {
             RobotOperation::Reinstate => {
                 if selector.ids.is_empty() {
@@ -277,6 +279,25 @@ impl Client {
 }
 
 impl ChangePlan {
+    /// Reports the `robots` that have `labels` only in another letter case, which may be significant.
+    fn exclude_label_case_variants(
+        &mut self,
+        robots: &mut Vec<(RobotId, RobotRecord)>,
+        labels: &Labels,
+    ) {
+        robots.retain(|(robot_id, record)| match &record.enrolment {
+            Some(enrolment) if !labels.is_subset(&enrolment.labels) => {
+                let message = format!(
+                    "its labels {} differ from {labels} in letter case",
+                    enrolment.labels
+                );
+                self.add_unapplied_id(robot_id, UnappliedCause::Excluded, message);
+                false
+            }
+            _ => true,
+        });
+    }
+
     fn add_changes(
         &mut self,
         sites: &SiteDirectory,

@@ -6,17 +6,16 @@ use qlease_core::{Digest, RobotId, ZoneSet};
 use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus};
 use serde::{Deserialize, Serialize};
 
-use crate::input::deserialize_labels;
+use crate::input::{EnrolledWords, deserialize_labels, find_digitless_words, split_id_text};
 use crate::{
     Client, ClientError, InputError, RobotView, SiteDirectory, UnappliedCause, UnappliedId,
-    split_robot_ids,
 };
 
 /// Conditions that a robot must meet, all of them. The default value selects every robot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Selector {
-    /// IDs, of which the robot has one. Each element is text that [`split_robot_ids`] splits.
+    /// IDs, of which the robot has one. Each element is text that [`crate::split_robot_ids`] splits.
     pub ids: Vec<String>,
     /// The name of the robot's site.
     pub site: Option<String>,
@@ -118,7 +117,7 @@ impl Client {
             let page = self.get_robot_page(&filter, cursor, limit).await?;
             (page.robots, page.next_cursor)
         } else {
-            let (mut robot_ids, invalid_ids) = selector.parse_ids()?;
+            let (mut robot_ids, invalid_ids) = self.parse_ids(selector).await?;
             if let Some(invalid) = invalid_ids.into_iter().next() {
                 return Err(InputError::InvalidId(invalid.message).into());
             }
@@ -134,6 +133,22 @@ impl Client {
             .filter_by_revocation(robots, &selector.revoked_by)
             .await?;
         Ok((Selection { sites, robots }, next_cursor))
+    }
+
+    /// Does [`Selector::parse_ids`], after reading which of the ordinary words are IDs of robots.
+    pub(crate) async fn parse_ids(
+        &self,
+        selector: &Selector,
+    ) -> Result<(Vec<RobotId>, Vec<UnappliedId>), ClientError> {
+        let texts = selector
+            .ids
+            .iter()
+            .filter(|text| RobotId::new(text).is_err());
+        let words = BTreeSet::from_iter(texts.flat_map(|text| find_digitless_words(text)));
+        let mut robots = self.get_robots_with_ids(Vec::from_iter(words)).await?;
+        robots.retain(|(_, record)| record.status != RobotStatus::Unenrolled);
+        let enrolled = EnrolledWords(robots.into_iter().map(|(id, _)| id).collect());
+        Ok(selector.parse_ids(&enrolled)?)
     }
 
     /// Pairs each of `robot_ids` with its record, which is the default value for an unknown ID.
@@ -172,8 +187,8 @@ impl Client {
     }
 }
 
-const AMBIGUOUS_ROW_MESSAGE: &str = "this row may be a title or may hold robot IDs; \
-    delete a title, and put each ID in a row of its own below the header";
+const AMBIGUOUS_ROW_MESSAGE: &str = "this row may be a title, a note or another column, so it \
+    selects no robot; put each ID in a row of its own, or in a column named \"id\"";
 
 impl Selector {
     /// Returns whether there is no condition, so that every robot matches.
@@ -191,11 +206,14 @@ impl Selector {
 
     /// Returns the valid IDs in order and without duplicates, and the invalid ones. Text without any
     /// ID is an error, because ignoring it would widen the selection.
-    pub(crate) fn parse_ids(&self) -> Result<(Vec<RobotId>, Vec<UnappliedId>), InputError> {
+    pub(crate) fn parse_ids(
+        &self,
+        enrolled: &EnrolledWords,
+    ) -> Result<(Vec<RobotId>, Vec<UnappliedId>), InputError> {
         let words: BTreeSet<_> = self
             .ids
             .iter()
-            .flat_map(|text| split_robot_ids(text))
+            .flat_map(|text| split_id_text(text, enrolled))
             .collect();
         if words.is_empty() {
             return Err(InputError::NoIds);

@@ -1,5 +1,6 @@
 //! Key-value labels by which operators select robots. Labels are not part of a lease.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
@@ -8,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 use qlease_core::codec::create_data_error;
 
 use crate::limits::LABELS_SIZE_MAX;
+use crate::typography::fold_typography;
 
 /// A set of labels, held in its canonical text form: `key=value;key=value`, sorted by key.
 ///
@@ -80,11 +82,39 @@ impl Labels {
         self.0.is_empty()
     }
 
-    /// Returns whether every pair of `self` is in `other`.
+    /// Returns whether every pair of `self` is in `other`. Values that differ only in spacing or
+    /// [typography](fold_typography) are equal.
     pub fn is_subset(&self, other: &Self) -> bool {
-        self.iter()
-            .all(|pair| other.iter().any(|other_pair| other_pair == pair))
+        self.is_subset_by(other, str::eq)
     }
+
+    /// Does [`Self::is_subset`] without regard to letter case.
+    pub fn is_subset_ignoring_case(&self, other: &Self) -> bool {
+        self.is_subset_by(other, |left, right| {
+            let [left, right] = [left, right].map(|text| text.chars().flat_map(char::to_lowercase));
+            left.eq(right)
+        })
+    }
+
+    fn is_subset_by(&self, other: &Self, is_equal: impl Fn(&str, &str) -> bool) -> bool {
+        self.iter().all(|(key, value)| {
+            other.iter().any(|(other_key, other_value)| {
+                is_equal(key, other_key) && is_equal(&fold_value(value), &fold_value(other_value))
+            })
+        })
+    }
+}
+
+fn fold_value(value: &str) -> Cow<'_, str> {
+    if value.is_ascii() && !value.contains("  ") {
+        return value.into();
+    }
+    let value = String::from_iter(fold_typography(value));
+    Vec::from_iter(value.split_whitespace())
+        .join(" ")
+        .replace(['‘', '’'], "'")
+        .replace(['“', '”'], "\"")
+        .into()
 }
 
 impl FromStr for Labels {

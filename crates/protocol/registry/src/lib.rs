@@ -37,6 +37,7 @@ mod robot_change;
 mod rules;
 mod search;
 mod site;
+mod typography;
 mod validation;
 
 pub use audit::{AuditError, LogEntry, LogVerifier};
@@ -75,4 +76,5 @@ pub use robot::{Enrolment, RobotRecord, RobotStatus, UnknownStatusError};
 pub use rules::RulesVersion;
 pub use search::{LogFilter, LogMatches, LogSearch, SearchRow};
 pub use site::Site;
+pub use typography::{fold_typography, is_invisible_character};
 pub use validation::{ValidationError, validate_name};

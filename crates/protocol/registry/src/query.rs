@@ -209,7 +209,7 @@ impl RobotFilter {
                             || zone_ids
                                 .iter()
                                 .any(|&zone_id| enrolment.zones.contains(zone_id)))
-                        && self.labels.is_subset(&enrolment.labels)
+                        && self.labels.is_subset_ignoring_case(&enrolment.labels)
                 }
                 None => self.site_id.is_none() && zone_ids.is_empty() && self.labels.is_empty(),
             };

@@ -7,6 +7,9 @@ use serde_json::Value;
 use super::{QUOTES, remove_invisible_characters};
 use crate::InputError;
 
+/// The separators that can also be part of a value.
+const PUNCTUATION: [char; 5] = [',', '|', '，', '；', '、'];
+
 /// Parses `KEY=VALUE` pairs.
 ///
 /// A semicolon or a line break always ends a pair. A comma, a bar or white space ends it if another
@@ -86,8 +89,9 @@ fn split_plain_value(text: &str) -> Option<(String, &str)> {
             .and_then(|part| part.trim_end().rfind(is_separator))
         {
             let (value, rest) = text.split_at(offset + index);
-            let has_punctuation =
-                value.trim_end().ends_with([',', '|']) || rest.starts_with([',', '|', '\t']);
+            let has_punctuation = value.trim_end().ends_with(PUNCTUATION)
+                || rest.starts_with(PUNCTUATION)
+                || rest.starts_with('\t');
             let value = clean_text(value);
             let is_ambiguous =
                 value.contains('=') || !has_punctuation && value.contains(char::is_whitespace);
@@ -99,11 +103,10 @@ fn split_plain_value(text: &str) -> Option<(String, &str)> {
 }
 
 fn clean_text(text: &str) -> String {
-    remove_invisible_characters(text)
-        .trim_matches(is_separator)
-        .into()
+    let text = remove_invisible_characters(text);
+    Vec::from_iter(text.trim_matches(is_separator).split_whitespace()).join(" ")
 }
 
 fn is_separator(character: char) -> bool {
-    character.is_whitespace() || matches!(character, ',' | '|')
+    character.is_whitespace() || PUNCTUATION.contains(&character)
 }

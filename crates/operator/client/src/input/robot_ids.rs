@@ -3,62 +3,47 @@
 use qlease_core::{Digest, RobotId};
 use qlease_registry::RobotStatus;
 use serde_json::Value;
-use unicode_normalization::UnicodeNormalization;
 
-use super::{QUOTES, remove_invisible_characters};
-use crate::inventory::{PREAMBLE_ROW_COUNT_MAX, read_id_column};
+use super::comments::{is_comment, remove_block_comments, split_comment};
+use super::id_table::{classify_column_name, read_id_column};
+use super::words::{EnrolledWords, format_ambiguous_text, is_number, normalize_text, split_words};
+use crate::inventory::PREAMBLE_ROW_COUNT_MAX;
 
-/// Separators, brackets and bullets. No robot ID contains one.
-const PUNCTUATION: &str = ",;|、()[]<>•◦‣⁃▪■●○·";
-/// The names of a single column, in lower case and without punctuation.
-const HEADER_NAMES: [&str; 4] = ["id", "ids", "robotid", "robotids"];
+const CONJUNCTIONS: [&str; 4] = ["and", "&", "+", "/"];
 
 /// Splits `text` into the words that the operator meant as robot IDs.
 ///
-/// Only list syntax, table headers and a table's other columns are dropped. Any other word is
-/// returned even if it is not a valid ID, so that the caller can report it.
+/// Only list syntax, comments, table headers and a table's other columns are dropped. Any other word
+/// is returned even if it is not a valid ID, so that the caller can report it. Text that may only
+/// mention a robot, such as a title or a note, is returned whole and is never a valid ID.
 pub fn split_robot_ids(text: &str) -> Vec<String> {
+    split_id_text(text, &EnrolledWords::default())
+}
+
+/// Joins command-line `arguments` into text for [`split_robot_ids`], in which none starts a note.
+pub fn join_id_arguments(arguments: &[String]) -> String {
+    let items = arguments.iter().map(|argument| {
+        let word = argument.trim_end_matches(',');
+        if RobotId::new(word).is_ok() && EnrolledWords::default().is_prose(word) {
+            format!(",{word},")
+        } else {
+            argument.clone()
+        }
+    });
+    Vec::from_iter(items).join(" ").trim_matches(',').into()
+}
+
+/// Does [`split_robot_ids`], and takes no word in `enrolled` for prose or a column name.
+pub(crate) fn split_id_text(text: &str, enrolled: &EnrolledWords) -> Vec<String> {
     if RobotId::new(text).is_ok() {
         return vec![text.into()];
     }
-    let text: String = remove_invisible_characters(text)
-        .nfkc()
-        .map(|character| match character {
-            '\u{2010}'..='\u{2015}' | '\u{2212}' => '-',
-            '\r' | '\u{2028}' | '\u{2029}' => '\n',
-            _ => character,
-        })
-        .collect();
+    let text = normalize_text(text);
     let text = remove_code_fence(&text).unwrap_or(&text);
-    if let Some(robot_ids) = serde_json::from_str(text)
-        .ok()
-        .and_then(|value| read_json_ids(&value))
-    {
-        return robot_ids;
-    }
-    if let Some(robot_ids) = read_id_column(text) {
-        return robot_ids;
-    }
-    let is_header = |line: &str| {
-        let name = line.replace(|character: char| !character.is_alphanumeric(), "");
-        HEADER_NAMES.contains(&name.to_lowercase().as_str())
-    };
-    let lines = Vec::from_iter(text.lines().map(str::trim).filter(|line| !line.is_empty()));
-    let header_index = lines
-        .windows(2)
-        .take(PREAMBLE_ROW_COUNT_MAX)
-        .position(|pair| is_header(pair[0]));
-    // A row above the header stays whole, so that no word of a title selects a robot.
-    let (preamble, list) = match header_index {
-        Some(index) => (&lines[..index], &lines[index + 1..]),
-        None => lines.split_at(0),
-    };
-    preamble
-        .iter()
-        .copied()
-        .chain(list.iter().copied().flat_map(split_line))
-        .map(String::from)
-        .collect()
+    read_json_ids(text).unwrap_or_else(|| {
+        let text = remove_block_comments(text);
+        read_id_column(&text, enrolled).unwrap_or_else(|| read_list(&text, enrolled))
+    })
 }
 
 fn remove_code_fence(text: &str) -> Option<&str> {
@@ -73,52 +58,95 @@ fn remove_code_fence(text: &str) -> Option<&str> {
 }
 
 /// Reads an array of IDs or robots, a page of robots, or the report of a change.
-fn read_json_ids(value: &Value) -> Option<Vec<String>> {
+fn read_json_ids(text: &str) -> Option<Vec<String>> {
+    let value: Value = serde_json::from_str(text).ok()?;
     let items = value
         .get("robots")
         .or(value.get("entries"))
-        .unwrap_or(value);
+        .unwrap_or(&value);
     let read_id = |item: &Value| Some(item.get("id").unwrap_or(item).as_str()?.to_owned());
     items.as_array()?.iter().map(read_id).collect()
 }
 
-fn split_line(line: &str) -> Vec<&str> {
-    let line = line.trim();
+fn read_list(text: &str, enrolled: &EnrolledWords) -> Vec<String> {
+    let is_single_line = !text.contains('\n');
+    let mut comments = Vec::new();
+    let mut lines = Vec::new();
+    for line in text.lines() {
+        let (content, comment) = split_comment(line.trim());
+        let is_certain =
+            content.is_empty() || comment.trim_start_matches(['#', '/']).starts_with(' ');
+        // A shell may have joined several lines, of which only the first was a comment.
+        let is_dropped = is_comment(comment) && is_certain && !is_single_line;
+        if !is_dropped && comment.contains(char::is_alphanumeric) {
+            comments.push(format_ambiguous_text(comment.trim()));
+        }
+        if !content.is_empty() {
+            lines.push(content.trim_end());
+        }
+    }
+    let header_index = lines
+        .windows(2)
+        .take(PREAMBLE_ROW_COUNT_MAX)
+        .position(|pair| classify_column_name(pair[0]).is_some() && !enrolled.0.contains(pair[0]));
+    // A row above the header stays whole, so that no word of a title selects a robot.
+    let (preamble, list) = match header_index {
+        Some(index) => (&lines[..index], &lines[index + 1..]),
+        None => lines.split_at(0),
+    };
+    let items = list
+        .iter()
+        .flat_map(|line| split_line(line, is_single_line, enrolled));
+    let items = preamble.iter().copied().chain(items).map(String::from);
+    items.chain(comments).collect()
+}
+
+fn split_line<'a>(line: &'a str, is_single_line: bool, enrolled: &EnrolledWords) -> Vec<&'a str> {
     // The last line of a truncated preview, such as "... and 12 more", does not name robot 12.
     if line.starts_with("...") {
         return vec![line];
     }
-    let is_separator = |character: char| {
-        character.is_whitespace() || PUNCTUATION.contains(character) || QUOTES.contains(&character)
-    };
-    let mut words: Vec<_> = remove_list_markers(line)
-        .split(is_separator)
-        .map(remove_emphasis)
-        .filter(|word| !word.is_empty())
-        .collect();
-    // Each row of `robot list` has a status before a version, and each of `robot export` a key hash.
-    let is_status = |pair: &[&str]| pair[0].parse::<RobotStatus>().is_ok() && is_number(pair[1]);
-    let is_key_hash = |word: &str| word.parse::<Digest>().is_ok();
-    let pairs = words.windows(2).skip(1);
-    let row_count = pairs
-        .filter(|pair| is_status(pair) || is_key_hash(pair[1]) && !is_key_hash(words[0]))
-        .count();
-    match (row_count, &words[..]) {
-        (0, ["ID", "STATUS", "VERSION", ..]) => words.clear(),
+    let line = remove_list_markers(line);
+    let mut words = Vec::from_iter(split_words(line));
+    match (count_robot_rows(&words), &words[..]) {
+        (0, [(_, "ID"), (_, "STATUS"), (_, "VERSION"), ..]) => return Vec::new(),
         (0, [] | [_]) => {}
-        (0, _) => words.retain(|word| {
-            !["and", "&", "+", "/"]
+        (0, _) => words.retain(|(_, word)| {
+            !CONJUNCTIONS
                 .iter()
                 .any(|other| word.eq_ignore_ascii_case(other))
         }),
-        (1, [first, ..]) if *first != "ID" => words.truncate(1),
+        (1, [(_, first), ..]) if *first != "ID" => return vec![first],
         // A shell has joined the rows, so their first columns cannot be found.
         _ => return vec![line],
     }
-    words
+    // One word between commas is a mistyped ID, unless it can be a later column of a table.
+    let starts_note = |&(offset, word): &(usize, &str)| {
+        let item_start = line[..offset].trim_end();
+        let is_item = (item_start.is_empty() || is_single_line && item_start.ends_with(','))
+            && line[offset + word.len()..].trim_start().starts_with(',');
+        enrolled.is_prose(word) && !is_item
+    };
+    let has_id = words.iter().any(|(_, word)| !enrolled.is_prose(word));
+    let note_index = words.iter().position(starts_note).filter(|_| has_id);
+    let note = note_index.map(|index| match words.split_off(index)[..] {
+        [(_, word)] => word,
+        ref note_words => &line[note_words[0].0..],
+    });
+    words.iter().map(|&(_, word)| word).chain(note).collect()
 }
 
-/// Removes leading bullets, check boxes and item numbers.
+/// Each row of `robot list` has a status before a version, and each of `robot export` a key hash.
+fn count_robot_rows(words: &[(usize, &str)]) -> usize {
+    let is_key_hash = |word: &str| word.parse::<Digest>().is_ok();
+    let is_row = |pair: &&[(usize, &str)]| {
+        pair[0].1.parse::<RobotStatus>().is_ok() && is_number(pair[1].1)
+            || is_key_hash(pair[1].1) && !is_key_hash(words[0].1)
+    };
+    words.windows(2).skip(1).filter(is_row).count()
+}
+
+/// Removes leading bullets, check boxes, item numbers and a caption such as `Robots:`.
 fn remove_list_markers(mut line: &str) -> &str {
     while let Some((marker, rest)) = line.split_once(char::is_whitespace)
         && (matches!(marker, "-" | "*" | "[x]" | "[X]")
@@ -129,19 +157,8 @@ fn remove_list_markers(mut line: &str) -> &str {
     {
         line = rest.trim_start();
     }
-    line
-}
-
-/// An asterisk on one side only may be meant as a wildcard, so it stays and is reported.
-fn remove_emphasis(word: &str) -> &str {
-    let content = word.trim_matches('*');
-    if word.starts_with('*') && word.ends_with('*') && !content.is_empty() {
-        content
-    } else {
-        word
+    match line.split_once(": ") {
+        Some((caption, rest)) if classify_column_name(caption).is_some() => rest,
+        _ => line,
     }
-}
-
-fn is_number(text: &str) -> bool {
-    text.parse::<u64>().is_ok()
 }

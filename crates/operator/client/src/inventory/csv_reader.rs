@@ -8,13 +8,13 @@ use qlease_registry::RobotStatus;
 use unicode_normalization::UnicodeNormalization;
 
 use super::{Inventory, InventoryRow, NamedEnrolment, RowError};
-use crate::input::{parse_labels, remove_invisible_characters};
+use crate::input::{is_comment, is_numbered_reference, parse_labels, remove_invisible_characters};
 
 /// Largest file in bytes: 1,000,000 rows of about 250 bytes.
 pub const CSV_SIZE_MAX: u64 = 256 << 20;
 /// Most rows above the header, such as a title or Excel's `sep=` line.
 pub(crate) const PREAMBLE_ROW_COUNT_MAX: usize = 20;
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub(crate) const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Separators within the `zones` cell. No zone name contains one.
 const ZONE_SEPARATORS: [char; 4] = [';', ',', '|', '\n'];
 
@@ -43,9 +43,23 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
     let (header, records) = find_header(&text)?;
     let mut inventory = Inventory::default();
     let mut duplicates = DuplicateDetector::default();
+    // A comment marker makes a cell of any other column invalid.
+    let can_hide_comment = Column::from_name(&header.names[0]).is_none()
+        && !find_header(&text)?
+            .1
+            .flatten()
+            .all(|(_, record)| record[0].is_empty() || is_numbered_reference(&record[0]));
     for record in records {
         let (line, record) = record?;
         if record.iter().all(str::is_empty) || record == header.names {
+            continue;
+        }
+        if can_hide_comment && is_comment(&record[0]) {
+            let message = format!(
+                "row starts with {:?} and may be a comment; delete the row or its marker",
+                &record[0]
+            );
+            inventory.errors.push(RowError { line, message });
             continue;
         }
         match header
@@ -62,64 +76,6 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
         .filter(|name| !name.is_empty() && Column::from_name(name).is_none());
     inventory.ignored_columns = ignored_names.map(String::from).collect();
     Ok(inventory)
-}
-
-/// Returns the ID column of a table, or `None` if `text` is not such a table.
-///
-/// A row above the header, without an ID or of another width is returned whole: it may hold IDs too.
-pub(crate) fn read_id_column(text: &str) -> Option<Vec<String>> {
-    let is_id_name = |name: &str| {
-        Column::from_name(name) == Some(Column::Id)
-            || ["robot", "target"]
-                .iter()
-                .any(|other| name.eq_ignore_ascii_case(other))
-    };
-    DELIMITERS.into_iter().find_map(|delimiter| {
-        let read_rows = || {
-            read_records(text, delimiter)
-                .flatten()
-                .map(|(_, record)| record)
-        };
-        let (header_index, header) = read_rows()
-            .take(PREAMBLE_ROW_COUNT_MAX)
-            .enumerate()
-            .find(|(_, record)| record.len() > 1 && record.iter().any(is_id_name))?;
-        let id_indexes: Vec<_> = (0..header.len())
-            .filter(|&index| is_id_name(&header[index]))
-            .collect();
-        let join_cells = |record: &StringRecord| {
-            record
-                .iter()
-                .collect::<Vec<_>>()
-                .join(" ")
-                .trim()
-                .to_owned()
-        };
-        let [id_index] = id_indexes[..] else {
-            return Some(vec![join_cells(&header)]);
-        };
-        if !header.iter().all(|name| Column::from_name(name).is_some()) {
-            read_rows().nth(header_index + 1)?;
-        }
-        let is_table_row = |record: &StringRecord| {
-            record.len() == header.len() || record.iter().any(|cell| cell.parse::<Digest>().is_ok())
-        };
-        let is_content = |record: &StringRecord| {
-            *record != header
-                && record.as_slice().contains(char::is_alphanumeric)
-                && !record.as_slice().starts_with("sep=")
-        };
-        let rows = read_rows()
-            .enumerate()
-            .filter(|(_, record)| is_content(record));
-        let cells = rows.map(|(row_index, record)| match record.get(id_index) {
-            Some(cell) if row_index > header_index && !cell.is_empty() && is_table_row(&record) => {
-                cell.trim_matches(['\'', '"', '`']).into()
-            }
-            _ => join_cells(&record),
-        });
-        Some(cells.collect())
-    })
 }
 
 /// Returns the text in composed Unicode form, with line feeds as the only line ending.
@@ -152,7 +108,7 @@ fn find_header(text: &str) -> Result<(Header, impl Iterator<Item = NumberedRecor
     Err(CsvError::MissingHeader)
 }
 
-fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = NumberedRecord> {
+pub(crate) fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = NumberedRecord> {
     let mut builder = csv::ReaderBuilder::new();
     builder
         .delimiter(delimiter)
@@ -173,6 +129,12 @@ fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = NumberedRecor
         })
 }
 
+/// Removes letter case, spaces and punctuation.
+pub(crate) fn normalize_column_name(name: &str) -> String {
+    name.replace(|character: char| !character.is_alphanumeric(), "")
+        .to_lowercase()
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Column {
     Id,
@@ -186,13 +148,8 @@ enum Column {
 impl Column {
     const REQUIRED: [Self; 4] = [Self::Id, Self::Site, Self::Zones, Self::KeyHash];
 
-    /// Ignores letter case, spaces and punctuation.
     fn from_name(name: &str) -> Option<Self> {
-        let letters: String = name
-            .chars()
-            .filter(|character| character.is_alphanumeric())
-            .collect();
-        Some(match letters.to_lowercase().as_str() {
+        Some(match normalize_column_name(name).as_str() {
             "id" | "robotid" => Self::Id,
             "site" => Self::Site,
             "zones" | "zone" => Self::Zones,

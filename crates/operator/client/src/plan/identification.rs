@@ -45,7 +45,7 @@ impl Client {
         plan: &mut ChangePlan,
     ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
         let robot_ids;
-        (robot_ids, plan.not_applied) = selector.parse_ids()?;
+        (robot_ids, plan.not_applied) = self.parse_ids(selector).await?;
         let (mut robots, unknown_robots): (BTreeMap<_, _>, BTreeMap<_, _>) = self
             .get_robots_with_ids(robot_ids)
             .await?

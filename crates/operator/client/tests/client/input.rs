@@ -1,6 +1,6 @@
 //! IDs and labels as operators type and paste them.
 
-use qlease_client::{InputError, parse_labels, split_robot_ids};
+use qlease_client::{InputError, join_id_arguments, parse_labels, split_robot_ids};
 
 use crate::csv::parse_text;
 
@@ -42,10 +42,10 @@ fn lists_tables_and_exports_give_the_same_ids() {
 fn text_that_may_be_an_id_is_never_dropped() {
     for (text, expected) in [
         ("n-1 n-*", &["n-1", "n-*"][..]),
-        ("n-1 to n-9", &["n-1", "to", "n-9"]),
+        ("n-1 to n-9", &["n-1", "to n-9"]),
         ("n-1 – n-9", &["n-1", "-", "n-9"]),
         ("n-1\n... and 12 more", &["n-1", "... and 12 more"]),
-        ("n-1\nid,site\nn-2,north\n,n-3", &["n-1", "n-2", "n-3"]),
+        ("n-1\nid,site\nn-2,north\n,n-3", &["n-1", "n-2", "... n-3"]),
         (
             "id,site,zones\nn-1,north,dock\nn-2, n-3",
             &["n-1", "n-2 n-3"],
@@ -56,11 +56,87 @@ fn text_that_may_be_an_id_is_never_dropped() {
             "Seen by n-9\r\n\r\nRobot ID\r\nn-1",
             &["Seen by n-9", "n-1"],
         ),
-        ("id,robot\n1,n-1", &["id robot"]),
+        ("id,robot\n1,n-1", &["id robot", "1 n-1"]),
         ("1\n2\nand", &["1", "2", "and"]),
     ] {
         assert_eq!(split_robot_ids(text), expected, "{text:?}");
     }
+}
+
+#[test]
+fn comments_and_other_columns_select_nothing() {
+    for text in [
+        "n-1\n# n-3\n  #n-4\n// n-5\nn-2",
+        "n-1 # replaces n-3\nn-2 // and n-4",
+        "n-1\n/* n-3\nn-4 */\n<!-- n-5 -->\n- ~~n-6, n-7, n-8~~ n-2",
+        "# exported, by n-3\nid,site\nn-1,north\n#n-3,north\nn-2,north",
+        "Name,Notes\nn-1,collided with n-3\nn-2,n-4",
+        "Notes\tRobot name\nhit n-3, n-4\tn-1\nn-5\tn-2",
+        "Name;Robot\nn-3;n-1\nn-4;n-2",
+        "Vehicle,Remark\nn-1,collided with n-3\nn-2,",
+        "Name   Replaced by\nn-1    n-3\nn-2",
+        "#,id,contact\n1,n-1,n-3\n2,n-2,n-4",
+        "ticket,id\n#17,n-1\n#18,n-2",
+        "id,address1\nn-1,Main Street\nn-2,",
+        "id,notes\nn-1,\"hit\nn-3\"\nn-2,",
+        "Robots: n-1, n-2",
+        "Name\nn-1\nn-2",
+    ] {
+        assert_eq!(split_robot_ids(text), ["n-1", "n-2"], "{text:?}");
+    }
+}
+
+#[test]
+fn text_that_may_only_mention_a_robot_is_reported_whole() {
+    for (text, expected) in [
+        (
+            "n-1 collided with n-3, n-4",
+            &["n-1", "collided with n-3, n-4"][..],
+        ),
+        (
+            "n-1,hit,n-3\nn-2,stolen,",
+            &["n-1", "hit,n-3", "n-2", "stolen"],
+        ),
+        ("n-1\nKeep: n-3", &["n-1", "Keep: n-3"]),
+        ("n-1\n; n-3\n--n-4", &["n-1", "; n-3", "... --n-4"]),
+        ("n-1 # n-2 n-3", &["n-1", "# n-2 n-3"]),
+        ("n-1, #n-2, n-3\n", &["n-1", "#n-2, n-3"]),
+        ("n-1\n#N/A\n", &["n-1", "#N/A"]),
+        (
+            "Reporter,Suspect\nn-1,n-3",
+            &["Reporter Suspect", "n-1 n-3"],
+        ),
+        ("row,id\n1,n-1\n#2,n-3", &["n-1", "#2 n-3"]),
+        ("id,notes\nn-1,\"bent\nn-2,lost", &["n-2,lost", "n-1"]),
+        (
+            "Robot, n-1, n-2\nn-3, n-4, n-5",
+            &["Robot n-1 n-2", "n-3", "n-4 n-5"],
+        ),
+        ("s1, ID\nn-3, n-4", &["s1 ID", "n-4", "... n-3"]),
+        (
+            "# robot, urgent\nn-1, n-2",
+            &["# robot urgent", "n-1", "... n-2"],
+        ),
+    ] {
+        assert_eq!(split_robot_ids(text), expected, "{text:?}");
+    }
+}
+
+#[test]
+fn no_argument_starts_a_note() {
+    let arguments = ["ada", "n-1", "bo", "cy", "n-2"].map(String::from);
+    assert_eq!(split_robot_ids(&join_id_arguments(&arguments)), arguments);
+}
+
+#[test]
+fn an_import_reports_a_comment_marker_in_an_ignored_column() {
+    let text = "row,id,site,zones,key_hash\n1,a,north,,KEY_A\n#2,b,north,,KEY_B";
+    let inventory = parse_text(text).unwrap();
+    assert_eq!((inventory.rows.len(), inventory.errors[0].line), (1, 3));
+    assert_eq!(
+        parse_text(&text.replace("\n1", "\n#1")).unwrap().rows.len(),
+        2
+    );
 }
 
 #[test]
@@ -70,6 +146,7 @@ fn every_separator_gives_two_labels() {
         "model=x2,firmware=2.1",
         "model = x2 , firmware = 2.1,",
         "model=x2 firmware=2.1",
+        "model=x2；firmware=2.1",
         "model=x2 | firmware=2.1",
         "model=x2\r\nfirmware=2.1",
         "model=\"x2\", firmware=“2.1”",
@@ -91,6 +168,7 @@ fn every_separator_gives_two_labels() {
 #[test]
 fn a_label_value_keeps_its_punctuation_or_is_reported_as_ambiguous() {
     for (text, expected) in [
+        ("model=Tugger\u{a0} X", "Tugger X"),
         ("vendor=Acme, Inc.", "Acme, Inc."),
         ("url=http://a/?b=1&c=2", "http://a/?b=1&c=2"),
         ("name=\"cn=a,ou=b\"", "cn=a,ou=b"),

@@ -5,7 +5,7 @@ use serde_json::json;
 
 use crate::harness::TestCluster;
 
-/// Each step starts and ends with four active robots, except the last.
+/// Each step starts and ends with four active robots, except the last two.
 #[test]
 fn a_change_succeeds_only_if_it_applies_to_the_robots_that_the_operator_meant() {
     let cluster = TestCluster::start();
@@ -13,11 +13,13 @@ fn a_change_succeeds_only_if_it_applies_to_the_robots_that_the_operator_meant() 
     check_mistyped_and_excluded_ids(&cluster);
     check_overlapping_revocations(&cluster);
     check_label_changes(&cluster);
+    check_label_spellings(&cluster);
     check_exports_as_id_files(&cluster);
     check_output_errors(&cluster);
     check_unsent_revocation(&cluster);
     check_rejections_in_audit_list(&cluster);
     check_retirement(&cluster);
+    check_ids_without_digits(&cluster);
 }
 
 fn apply_change(cluster: &TestCluster, arguments: &str) -> String {
@@ -90,6 +92,37 @@ fn check_label_changes(cluster: &TestCluster) {
         apply_change(cluster, &format!("label r0 {arguments}"));
         assert_eq!(cluster.run_for_json("robot list r0")[0]["labels"], expected);
     }
+}
+
+/// A quoted value is stored literally.
+fn check_label_spellings(cluster: &TestCluster) {
+    apply_change(cluster, "label r0 --set model=X-2");
+    apply_change(cluster, "label r1 --set model=“X\u{2011}\u{200b}２”");
+    apply_change(cluster, "label r2 --set Model=x-2");
+    assert_not_applied(
+        cluster,
+        "revoke --label model=X-2",
+        "r2: its labels Model=x-2",
+    );
+    assert_eq!(cluster.list_ids("--status revoked"), "r0 r1");
+    cluster.write_file("ids", "r0\n# r1\n");
+    apply_change(cluster, "reinstate --ids-from ids");
+    assert_eq!(cluster.list_ids("--status revoked"), "r1");
+    apply_change(cluster, "reinstate r1");
+}
+
+fn check_ids_without_digits(cluster: &TestCluster) {
+    for (id, key_hash) in [("ada", 10), ("bo", 11)] {
+        apply_change(
+            cluster,
+            &format!("enrol {id} --site north --key-hash {key_hash:064}"),
+        );
+    }
+    cluster.write_file("ids", "r2 ada r3\n");
+    assert_eq!(cluster.list_ids("--ids-from ids"), "ada r2 r3");
+    cluster.write_file("ids", "ada hit bo\n");
+    assert_not_applied(cluster, "revoke --ids-from ids", "hit bo: this row may be");
+    assert_eq!(cluster.list_ids("--status revoked"), "ada");
 }
 
 fn check_exports_as_id_files(cluster: &TestCluster) {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use qlease_client::inventory::{CSV_SIZE_MAX, decode_text};
-use qlease_client::{InputError, Selector, parse_labels, split_robot_ids};
+use qlease_client::{InputError, Selector, join_id_arguments, parse_labels, split_robot_ids};
 use qlease_config::read_file;
 use qlease_registry::{DecisionDigest, LabelError, Labels, RobotStatus};
 
@@ -47,7 +47,7 @@ pub struct SelectorArguments {
 impl SelectorArguments {
     pub fn into_selector(self) -> anyhow::Result<Selector> {
         // The shell has split a pasted list such as `a, b and c` into arguments.
-        let mut ids = Vec::from_iter((!self.ids.is_empty()).then(|| self.ids.join(" ")));
+        let mut ids = Vec::from_iter((!self.ids.is_empty()).then(|| join_id_arguments(&self.ids)));
         if let Some(path) = &self.id_file {
             let text = decode_text(&read_file(path, CSV_SIZE_MAX)?)
                 .with_context(|| path.display().to_string())?;

@@ -1,0 +1,229 @@
+//! Finds the column of robot IDs in a table with a header.
+
+use csv::StringRecord;
+use qlease_core::{Digest, RobotId};
+
+use super::comments::{is_comment, is_numbered_reference};
+use super::words::{EnrolledWords, format_ambiguous_text, has_digit, is_number, split_words};
+use crate::inventory::{DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name, read_records};
+
+/// Replaces the padding of a table that is aligned with spaces.
+const PADDING_DELIMITER: u8 = 0x1f;
+
+/// What identifies the ID column, strongest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ColumnEvidence {
+    /// Its name can mean nothing else.
+    SpecificName,
+    /// Its name could also be that of a description.
+    GenericName,
+    /// It is the first column, and no other holds IDs.
+    Content,
+}
+
+struct Header {
+    evidence: ColumnEvidence,
+    row_index: usize,
+    delimiter: u8,
+    names: StringRecord,
+}
+
+/// Returns the ID column, or `None` if `text` is not a table with a header.
+///
+/// A row that may hold IDs outside that column is returned whole, so that the caller reports it.
+pub(super) fn read_id_column(text: &str, enrolled: &EnrolledWords) -> Option<Vec<String>> {
+    let unpadded_text = replace_padding(text);
+    let read_rows = |delimiter| {
+        let is_padded = delimiter == PADDING_DELIMITER;
+        read_records(if is_padded { &unpadded_text } else { text }, delimiter)
+            .flatten()
+            .map(|(_, row)| row)
+            .filter(|row| {
+                row.as_slice().contains(char::is_alphanumeric) && !row[0].starts_with("sep=")
+            })
+    };
+    let header = DELIMITERS
+        .into_iter()
+        .chain([PADDING_DELIMITER])
+        .filter_map(|delimiter| {
+            let rows = Vec::from_iter(read_rows(delimiter).take(PREAMBLE_ROW_COUNT_MAX + 1));
+            find_header(&rows, delimiter, enrolled)
+        })
+        .min_by_key(|header| (header.evidence, header.row_index))?;
+    let mut preamble = Vec::from_iter(read_rows(header.delimiter));
+    let mut body = preamble.split_off(header.row_index);
+    body.retain(|row| *row != header.names);
+    preamble.retain(|row| !is_comment(&row[0]));
+    let mut words = Vec::from_iter(preamble.iter().map(join_cells));
+    match header.find_id_column(&body, enrolled) {
+        Some(id_index) => words.extend(header.read_body(&body, id_index, enrolled)),
+        None => words.extend(
+            [&header.names]
+                .into_iter()
+                .chain(&body)
+                .map(format_ambiguous_row),
+        ),
+    }
+    Some(words)
+}
+
+/// Returns `None` unless `name` can be the name of a column of robot IDs.
+pub(super) fn classify_column_name(name: &str) -> Option<ColumnEvidence> {
+    let name = normalize_column_name(name);
+    match name.strip_suffix('s').unwrap_or(&name) {
+        "id" | "robotid" | "robot" | "target" => Some(ColumnEvidence::SpecificName),
+        "name" | "robotname" => Some(ColumnEvidence::GenericName),
+        _ => None,
+    }
+}
+
+fn find_header(rows: &[StringRecord], delimiter: u8, enrolled: &EnrolledWords) -> Option<Header> {
+    let has_id = |row: &StringRecord| {
+        row.iter()
+            .any(|cell| enrolled.resembles_id(cell) || is_number(cell))
+    };
+    let first_id_row = rows.iter().position(|row| row.len() > 1 && has_id(row));
+    let headers = rows.iter().enumerate().filter_map(|(row_index, names)| {
+        let evidence = match names.iter().filter_map(classify_column_name).min() {
+            Some(evidence) if row_index + 1 < rows.len() || !has_id(names) => evidence,
+            None if first_id_row == Some(row_index + 1)
+                && names.len() == rows[row_index + 1].len()
+                && !is_comment(&names[0])
+                && !has_digit(names.as_slice()) =>
+            {
+                ColumnEvidence::Content
+            }
+            _ => return None,
+        };
+        (names.len() > 1).then(|| Header {
+            evidence,
+            row_index,
+            delimiter,
+            names: names.clone(),
+        })
+    });
+    headers.min_by_key(|header| header.evidence)
+}
+
+impl Header {
+    /// Returns `None` if several columns could be the ID column.
+    fn find_id_column(&self, body: &[StringRecord], enrolled: &EnrolledWords) -> Option<usize> {
+        let is_candidate = |&index: &usize| match self.evidence {
+            ColumnEvidence::Content => {
+                self.is_first_column(index)
+                    || iter_column(body, index).any(|cell| enrolled.resembles_id(cell))
+            }
+            evidence => classify_column_name(&self.names[index]) == Some(evidence),
+        };
+        let mut candidates = (0..self.names.len()).filter(is_candidate);
+        candidates.next().filter(|_| candidates.next().is_none())
+    }
+
+    fn read_body(
+        &self,
+        body: &[StringRecord],
+        id_index: usize,
+        enrolled: &EnrolledWords,
+    ) -> Vec<String> {
+        let is_ambiguous = self.may_be_list(body, id_index, enrolled);
+        let has_ticket_column = id_index > 0 && iter_column(body, 0).all(is_numbered_reference);
+        let mut words = Vec::new();
+        if is_ambiguous {
+            words.push(format_ambiguous_row(&self.names));
+        }
+        for row in body {
+            words.extend(self.find_quoted_rows(row, id_index, enrolled));
+            let id = row.get(id_index).unwrap_or_default();
+            if is_comment(&row[0]) && !has_ticket_column {
+                // The marker may be part of another column's value.
+                if id_index > 0 && RobotId::new(id).is_ok() {
+                    words.push(format_ambiguous_row(row));
+                }
+            } else if id.is_empty() || !self.has_expected_width(row, id_index) {
+                words.push(format_ambiguous_row(row));
+            } else {
+                words.push(id.trim_matches(['\'', '"', '`']).into());
+                if is_ambiguous && row.as_slice() != id {
+                    let other_cells = row.iter().filter(|cell| *cell != id).collect();
+                    words.push(format_ambiguous_row(&other_cells));
+                }
+            }
+        }
+        words
+    }
+
+    /// Returns whether the header could instead be a comment or the first line of a list.
+    fn may_be_list(
+        &self,
+        body: &[StringRecord],
+        id_index: usize,
+        enrolled: &EnrolledWords,
+    ) -> bool {
+        let first_id = iter_column(body, id_index).next().unwrap_or_default();
+        let is_id = |word: &str| {
+            enrolled.resembles_id(word) && word.parse::<Digest>().is_err()
+                || is_number(word) && is_number(first_id)
+        };
+        let is_commented = is_comment(&self.names[0]) && self.names[0].len() > 1;
+        self.names.iter().enumerate().any(|(index, name)| {
+            let has_ids = || index != id_index && iter_column(body, index).any(is_id);
+            // `address1` is a common column name, and `amr-1` is not.
+            is_commented && has_ids()
+                || split_words(name).any(|(_, word)| {
+                    is_id(word)
+                        && (word.contains('-') || has_ids() || has_same_stem(word, first_id))
+                })
+        })
+    }
+
+    fn has_expected_width(&self, row: &StringRecord, id_index: usize) -> bool {
+        // Padding does not show empty cells.
+        let is_padded = self.delimiter == PADDING_DELIMITER && self.is_first_column(id_index);
+        [1, self.names.len()].contains(&row.len())
+            || is_padded
+            || row.iter().any(|cell| cell.parse::<Digest>().is_ok())
+    }
+
+    /// Returns the rows that an unclosed quotation mark has made part of a cell of `row`.
+    fn find_quoted_rows(
+        &self,
+        row: &StringRecord,
+        id_index: usize,
+        enrolled: &EnrolledWords,
+    ) -> impl Iterator<Item = String> {
+        let is_row = move |line: &&str| {
+            let cells = Vec::from_iter(line.split(char::from(self.delimiter)));
+            cells.len() >= self.names.len() && enrolled.resembles_id(cells[id_index].trim())
+        };
+        let later_lines = row.iter().flat_map(|cell| cell.lines().skip(1));
+        later_lines.filter(is_row).map(String::from)
+    }
+
+    fn is_first_column(&self, index: usize) -> bool {
+        self.names.iter().position(|name| !name.is_empty()) == Some(index)
+    }
+}
+
+/// Iterates over the cells of column `index` that are not empty.
+fn iter_column(rows: &[StringRecord], index: usize) -> impl Iterator<Item = &str> {
+    let cells = rows.iter().filter_map(move |row| row.get(index));
+    cells.filter(|cell| !cell.is_empty())
+}
+
+fn has_same_stem(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|id| id.trim_end_matches(char::is_numeric));
+    left.eq_ignore_ascii_case(right)
+}
+
+fn replace_padding(text: &str) -> String {
+    let cells = text.split("  ").filter(|cell| !cell.is_empty());
+    Vec::from_iter(cells).join(&char::from(PADDING_DELIMITER).to_string())
+}
+
+fn join_cells(row: &StringRecord) -> String {
+    Vec::from_iter(row.iter().filter(|cell| !cell.is_empty())).join(" ")
+}
+
+fn format_ambiguous_row(row: &StringRecord) -> String {
+    format_ambiguous_text(&join_cells(row))
+}
