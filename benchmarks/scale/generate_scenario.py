@@ -35,6 +35,8 @@ bursts = [{{ at_s = 20.0, duration_s = 5.0, count = {burst_count} }}]"""
 
 def compute_site_sizes(robot_count: int, site_count: int, largest_size: int) -> list[int]:
     """Return sizes that fall on a power curve from `largest_size` and add up to `robot_count`."""
+    if robot_count == site_count * largest_size:
+        return [largest_size] * site_count
     smallest_size = max(1, largest_size // SIZE_RATIO)
 
     def list_sizes(exponent: float) -> list[int]:
