@@ -3,10 +3,13 @@
 import json
 import math
 import signal
+import socket
 import struct
 import sys
 import time
+from contextlib import ExitStack
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from cyclonedds.domain import DomainParticipant
@@ -15,7 +18,8 @@ from cyclonedds.qos import Policy, Qos
 from cyclonedds.sub import DataReader
 from harness import REPOSITORY, Agent, Program, Workspace, wait_until
 from qlease_ros2.diagnostic_messages import DiagnosticArray
-from qlease_ros2.discovery import LOCALHOST_CONFIG, create_domain_config
+from qlease_ros2.discovery import LOCALHOST_CONFIG, create_domain, create_domain_config
+from qlease_ros2.endpoints import PublisherDirectory, StatePublisher
 from qlease_ros2.limits import CommandClamp, clamp_twist, decode_limit, encode_limit
 from qlease_ros2.messages import (
     BEST_EFFORT_QOS,
@@ -31,6 +35,7 @@ from qlease_ros2.messages import (
 )
 from qlease_ros2.outputs import summarize_status
 from qlease_ros2.surroundings import Verdicts, parse_neighbours
+from qlease_ros2.velocity import CommandPublisher, VelocityOutput
 
 DOMAIN_ID = 77
 HEADER = Header(Time(1, 2), "map")
@@ -241,6 +246,59 @@ def test_drive_topic_gets_only_limited_commands_from_every_publisher(
         wait_until(lambda: Twist() in drive.take(100))
     assert {command.linear.x for command in recorder.take(10_000)} == {0.3, 0.0}
     wait_until(lambda: adapter.read_last_line().endswith("limit 0.3 m/s: agent_unavailable"))
+
+
+@pytest.mark.parametrize(
+    ("drive_topic", "recorded_topics", "expected_problem_count"),
+    [
+        ("cmd_vel", ["cmd_vel_limited"], 1),
+        ("cmd_vel", ["cmd_vel", "cmd_vel_limited"], 1),
+        ("mistyped", ["cmd_vel", "cmd_vel_limited"], 1),
+        ("cmd_vel_limited", ["cmd_vel", "cmd_vel_limited"], 0),
+    ],
+)
+def test_recorder_neither_hides_nor_causes_the_bypass_error(
+    participant: DomainParticipant,
+    drive_topic: str,
+    recorded_topics: list[str],
+    expected_problem_count: int,
+) -> None:
+    # Endpoints of one process match synchronously.
+    robot, recorder = DomainParticipant(DOMAIN_ID), DomainParticipant(DOMAIN_ID)
+    prefix = f"test_{robot.guid.hex}/"
+    _endpoints = [
+        create_writer(robot, f"{prefix}cmd_vel", Twist),
+        create_reader(robot, prefix + drive_topic, Twist),
+        *(create_reader(recorder, prefix + topic, Twist) for topic in recorded_topics),
+    ]
+    output, drive = (
+        CommandPublisher(participant, prefix + topic, 0.5)
+        for topic in ("cmd_vel", "cmd_vel_limited")
+    )
+    velocity = VelocityOutput(participant, f"{prefix}input", output, drive, [Twist])
+    publishers = PublisherDirectory(participant)
+    publishers.receive_changes()
+    velocity.follow_publishers(publishers)
+    assert len(velocity.list_problems(publishers)) == expected_problem_count
+
+
+def test_adapter_starts_beside_33_local_participants() -> None:
+    domain_id = DOMAIN_ID + 1
+    first_port = 7410 + 250 * domain_id
+    with ExitStack() as sockets:
+        for port in range(first_port, first_port + 2 * 33):
+            sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+        assert create_domain(domain_id, {"ROS_LOCALHOST_ONLY": "1"}).get_participants() == []
+
+
+def test_subscriber_that_matches_during_the_query_gets_the_state(
+    participant: DomainParticipant,
+) -> None:
+    publisher = StatePublisher(participant, "state", String, repeat_interval_s=1)
+    reader = create_reader(participant, "state", String)
+    with patch.object(DataWriter, "get_matched_subscriptions", side_effect=[IndexError, [1]]):
+        publisher.publish_state(0, None, lambda: String("text"))
+    assert reader.take() == [String("text")]
 
 
 def test_status_names_what_is_not_checked() -> None:

@@ -29,6 +29,7 @@ class Warehouse:
         self.workspace, self.version, self.topic_prefix = workspace, version, topic_prefix
         self.paused_by_serial_number: dict[str, bool] = {}
         self.actions: list[tuple[str, str]] = []
+        self.action_fields: set[frozenset[str]] = set()
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.port = listener.getsockname()[1]
         self.broker = self.start_broker()
@@ -51,9 +52,9 @@ class Warehouse:
             *self.options,
         )
 
-    def start_broker(self) -> Program:
+    def start_broker(self, settings: str = "") -> Program:
         config_path = self.workspace.directory / "mosquitto.conf"
-        config_path.write_text(f"listener {self.port} 127.0.0.1\nallow_anonymous true\n")
+        config_path.write_text(f"listener {self.port} 127.0.0.1\nallow_anonymous true\n{settings}")
         broker = self.workspace.start_program(
             shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-c", config_path
         )
@@ -99,7 +100,11 @@ class Warehouse:
         if name == "state":
             self.paused_by_serial_number[serial_number] = content.get("paused", False)
         elif name == "instantActions":
-            self.actions += [(serial_number, action["actionType"]) for action in content["actions"]]
+            for action in content["actions"]:
+                self.actions.append(
+                    (serial_number, action.get("actionType") or action["actionName"])
+                )
+                self.action_fields.add(frozenset(action))
 
 
 @pytest.mark.parametrize(
@@ -168,6 +173,28 @@ def test_retired_robot_is_paused_until_its_vehicle_is_enrolled_again(workspace: 
 
     workspace.enrol_robot(f"vda5050.manufacturer={MANUFACTURER}", "vda5050.serial_number=retired")
     wait_until(resume_without_a_new_pause)
+
+
+def test_unanswered_pause_of_version_2_0_is_sent_in_each_form(workspace: Workspace) -> None:
+    warehouse = Warehouse(workspace, "2.0.0", "uagv/v2")
+    robot_id = workspace.enrol_robot(
+        f"vda5050.manufacturer={MANUFACTURER}", "vda5050.serial_number=strict"
+    )
+    workspace.revoke_robot(robot_id)
+    wait_until(lambda: len(warehouse.action_fields) == 3, timeout_s=30)
+    workspace.run_qlease("robot", "reinstate", robot_id, "--reason=test", "--yes")
+
+
+def test_pause_that_the_broker_denies_is_an_error(workspace: Workspace) -> None:
+    warehouse = Warehouse(workspace, "2.1.0", "uagv/v2")
+    robot_id = warehouse.start_robot("denied")
+    warehouse.broker.stop_process()
+    # An empty access control list denies every topic.
+    warehouse.start_broker("acl_file /dev/null\n")
+    workspace.revoke_robot(robot_id)
+    wait_until(lambda: "'denied') is not paused" in warehouse.bridge.log_path.read_text())
+    assert not warehouse.paused_by_serial_number["denied"]
+    workspace.run_qlease("robot", "reinstate", robot_id, "--reason=test", "--yes")
 
 
 def test_outage_pauses_no_robot(tmp_path: Path) -> None:

@@ -1,8 +1,10 @@
 """The repeats of startPause, in virtual time."""
 
+import json
 from collections.abc import Callable
 
 import pytest
+from qlease_vda5050.bridge import build_pause_message
 from qlease_vda5050.pause import PauseTracker
 from qlease_vda5050.registry import Vehicle
 
@@ -35,10 +37,10 @@ def report_status(status: str, key: str = "instantActionStates", **fields: objec
 @pytest.mark.parametrize(
     ("create_state", "message_count", "action_count", "is_failure"),
     [
-        pytest.param(lambda _: None, 5, 1, False, id="offline"),
+        pytest.param(lambda _: None, 5, 1, True, id="offline"),
         pytest.param(lambda _: {"actionStates": 1}, 5, 1, True, id="ignored"),
         pytest.param(lambda _: {"paused": True}, 1, 1, False, id="paused"),
-        pytest.param(report_status("RUNNING", paused=False), 1, 1, False, id="running"),
+        pytest.param(report_status("RUNNING", paused=False), 1, 1, True, id="running"),
         pytest.param(report_status("FAILED", paused=False), 1, 1, True, id="failed"),
         pytest.param(report_status("FINISHED"), 1, 1, False, id="paused_is_absent"),
         pytest.param(report_status("FINISHED", "actionStates"), 1, 1, False, id="version_2"),
@@ -77,3 +79,31 @@ def test_resume_or_mode_change_gets_a_new_action(
     simulation = Simulation()
     action_ids = simulation.run_hour(create_state) + simulation.run_hour(lambda _: later_state)
     assert len(set(action_ids)) == 2
+
+
+def test_reconnections_do_not_postpone_the_error(caplog: pytest.LogCaptureFixture) -> None:
+    tracker = PauseTracker(Vehicle("acme", "1"))
+    for now in range(11):
+        assert "is not paused" not in caplog.text
+        tracker.reset_action()
+        tracker.poll_action_id(now)
+    assert "is not paused" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("version", "expected_forms"),
+    [
+        ("2.0.0", [["actionType", "actionName"], ["actionType"], ["actionName"]]),
+        ("2.1.0", [["actionType"]] * 3),
+    ],
+)
+def test_retransmissions_try_each_form(version: str, expected_forms: list[list[str]]) -> None:
+    tracker, forms = PauseTracker(Vehicle("acme", "1")), []
+    for now in range(4):
+        if action_id := tracker.poll_action_id(now):
+            message = build_pause_message(
+                tracker.vehicle, version, 0, action_id, tracker.retransmission_count
+            )
+            [action] = json.loads(message)["actions"]
+            forms.append([field for field, value in action.items() if value == "startPause"])
+    assert forms == expected_forms

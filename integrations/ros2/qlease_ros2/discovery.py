@@ -12,12 +12,12 @@ LOOPBACK_INTERFACE_CONFIG = """<CycloneDDS><Domain><General>
   <AllowMulticast>spdp</AllowMulticast>
 </General></Domain></CycloneDDS>"""
 
-# The participant limit is that of ROS 2 nodes, so that each side probes the other's ports.
+# The participant limit covers a domain's 250 ports, so the adapter probes every local node.
 LOCALHOST_CONFIG = """<CycloneDDS><Domain>
   <General><AllowMulticast>false</AllowMulticast></General>
   <Discovery>
     <ParticipantIndex>auto</ParticipantIndex>
-    <MaxAutoParticipantIndex>32</MaxAutoParticipantIndex>
+    <MaxAutoParticipantIndex>119</MaxAutoParticipantIndex>
     <Peers><Peer address="localhost"/></Peers>
   </Discovery>
 </Domain></CycloneDDS>"""

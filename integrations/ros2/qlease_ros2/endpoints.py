@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Generic
 
 from cyclonedds.builtin import BuiltinDataReader, BuiltinTopicDcpsPublication
@@ -18,6 +19,13 @@ NEW_SUBSCRIBER_REPEAT_DELAY_S = 0.5
 
 # The most discovery events that one cycle handles.
 DISCOVERY_BATCH_SIZE = 256
+
+
+def list_matched_handles(get_handles: Callable[[], list[int]]) -> list[int]:
+    """Call `get_handles`, which raises IndexError if an endpoint matches after it has counted."""
+    while True:
+        with suppress(IndexError):
+            return get_handles()
 
 
 class Subscription(Generic[Message]):
@@ -39,7 +47,7 @@ class Subscription(Generic[Message]):
         return [sample for sample in samples if isinstance(sample, self._message_type)]
 
     def has_publisher(self) -> bool:
-        return any(reader.get_matched_publications() for reader in self.readers)
+        return any(list_matched_handles(reader.get_matched_publications) for reader in self.readers)
 
 
 class StatePublisher(Generic[Message]):
@@ -61,7 +69,7 @@ class StatePublisher(Generic[Message]):
     def publish_state(
         self, now: float, state: object, create_message: Callable[[], Message]
     ) -> None:
-        subscribers = set(self._writer.get_matched_subscriptions())
+        subscribers = set(list_matched_handles(self._writer.get_matched_subscriptions))
         has_new_subscriber = not subscribers <= self._subscribers
         if has_new_subscriber or state != self._state or now >= self._repeat_at:
             self._writer.write(create_message())

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from uuid import UUID
 
 from cyclonedds.core import InstanceState, ReadCondition, SampleState, ViewState, WaitSet
 from cyclonedds.domain import DomainParticipant
@@ -9,7 +10,7 @@ from cyclonedds.pub import DataWriter
 from cyclonedds.qos import Policy, Qos
 from cyclonedds.util import duration
 
-from qlease_ros2.endpoints import PublisherDirectory, Subscription
+from qlease_ros2.endpoints import PublisherDirectory, Subscription, list_matched_handles
 from qlease_ros2.limits import CommandClamp, clamp_twist
 from qlease_ros2.messages import BEST_EFFORT_QOS, QOS, Twist, TwistStamped, create_topic
 
@@ -31,19 +32,24 @@ class CommandPublisher:
         self._participant = participant
         self._clamp = CommandClamp(timeout_s)
         self._writers: dict[type[Command], DataWriter[Command]] = {}
+        self._participant_keys: dict[int, UUID] = {}
 
     def add_type(self, command_type: type[Command]) -> None:
         if command_type not in self._writers:
             topic = create_topic(self._participant, self.topic, command_type)
             self._writers[command_type] = DataWriter(self._participant, topic, QOS)
 
-    def has_subscriber(self) -> bool:
-        """Return whether the type of the last command, or before one any type, has a subscriber."""
-        return any(
-            writer.get_matched_subscriptions()
-            for command_type, writer in self._writers.items()
-            if self.last_command is None or isinstance(self.last_command, command_type)
-        )
+    def list_subscribers(self) -> set[UUID]:
+        """Return the participants that read the last command's type, or before one any type."""
+        known, self._participant_keys = self._participant_keys, {}
+        for command_type, writer in self._writers.items():
+            if self.last_command is None or isinstance(self.last_command, command_type):
+                for handle in list_matched_handles(writer.get_matched_subscriptions):
+                    if handle in known:
+                        self._participant_keys[handle] = known[handle]
+                    elif endpoint := writer.get_matched_subscription_data(handle):
+                        self._participant_keys[handle] = endpoint.participant_key
+        return set(self._participant_keys.values())
 
     def publish_command(self, now: float, command: Command, limit: float) -> None:
         self.last_command = command
@@ -109,13 +115,15 @@ class VelocityOutput:
             for topic in (self._input_topic, output.topic)
             for name in sorted(publishers.get_type_names(topic) - self._types_by_name.keys())
         ]
-        if drive.has_subscriber():
-            return problems
-        if publishers.get_type_names(output.topic):
+        # A participant that reads both topics, such as a recorder, is not the drive.
+        output_readers, drive_readers = output.list_subscribers(), drive.list_subscribers()
+        possible_drives = output_readers ^ drive_readers
+        is_drive_remapped = possible_drives and possible_drives <= drive_readers
+        if publishers.get_type_names(output.topic) and not is_drive_remapped:
             problems.append(
                 f"another node publishes {output.topic}; remap the drive to {drive.topic}"
             )
-        if output.last_command is not None and not output.has_subscriber():
+        if output.last_command is not None and not possible_drives:
             type_name = type(output.last_command).__name__
             problems.append(f"{output.topic} has no {type_name} subscriber")
         return problems

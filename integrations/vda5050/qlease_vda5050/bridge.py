@@ -18,17 +18,21 @@ from qlease_vda5050.registry import Vehicle
 
 logger = logging.getLogger(__name__)
 
+# The text of version 2.0.0 requires actionType, and its JSON schema actionName. A vehicle may
+# require one, both, or reject the other as unknown, so retransmissions cycle through these forms.
+VERSION_2_0_TYPE_FIELDS = (("actionType", "actionName"), ("actionType",), ("actionName",))
 
-def build_pause_message(vehicle: Vehicle, version: str, header_id: int, action_id: str) -> str:
+
+def build_pause_message(
+    vehicle: Vehicle, version: str, header_id: int, action_id: str, retransmission_count: int = 0
+) -> str:
     timestamp = datetime.now(timezone.utc).isoformat(timespec="milliseconds")
+    forms = VERSION_2_0_TYPE_FIELDS if version.startswith("2.0.") else [("actionType",)]
     action = {
-        "actionType": "startPause",
+        **dict.fromkeys(forms[retransmission_count % len(forms)], "startPause"),
         "actionId": action_id,
         "blockingType": "NONE",
     }
-    if version.startswith("2.0."):
-        # The text of version 2.0.0 requires actionType, and its JSON schema actionName.
-        action["actionName"] = "startPause"
     return json.dumps(
         {
             "headerId": header_id,
@@ -83,7 +87,7 @@ class PauseBridge:
                 if action_id := tracker.poll_action_id(time.monotonic()):
                     vehicle, header_id = tracker.vehicle, self._header_ids[tracker.vehicle]
                     messages[vehicle] = build_pause_message(
-                        vehicle, self._version, header_id, action_id
+                        vehicle, self._version, header_id, action_id, tracker.retransmission_count
                     )
                     self._header_ids[vehicle] += 1
         for vehicle, message in messages.items():
@@ -102,10 +106,8 @@ class PauseBridge:
         )
         with self._lock:
             # A vehicle may have resumed while its states could not arrive.
-            self._trackers_by_topic = {
-                topic: PauseTracker(tracker.vehicle)
-                for topic, tracker in self._trackers_by_topic.items()
-            }
+            for tracker in self._trackers_by_topic.values():
+                tracker.reset_action()
             topics = list(self._trackers_by_topic)
         for topic in topics:
             client.subscribe(topic)

@@ -22,6 +22,9 @@ IGNORED_COUNT_MAX = 5
 # The consecutive actions that a vehicle may report as finished without being paused.
 ACTION_COUNT_MAX = 3
 
+# A vehicle that has not confirmed its pause after this time is reported, whatever the cause.
+CONFIRMATION_TIMEOUT_S = 10
+
 logger = logging.getLogger(__name__)
 
 
@@ -51,14 +54,23 @@ class PauseTracker:
 
     def __init__(self, vehicle: Vehicle) -> None:
         self.vehicle = vehicle
+        # Selects the message form, so a new action starts with the form that was last answered.
+        self.retransmission_count = 0
+        self._unconfirmed_since = math.inf
+        self._logged_failure: str | None = None
+        self.reset_action()
+
+    def reset_action(self) -> None:
+        """Discard the vehicle's last state. A running confirmation timeout continues."""
         self._action = PauseAction()
         self._action_count = 1
         self._is_paused = False
         self._operating_mode: object = None
-        self._logged_failure: str | None = None
 
     def poll_action_id(self, now: float) -> str | None:
-        """Return the actionId to send at `now`, if one is due."""
+        """Return the actionId to send at `now`, if one is due, and log an unconfirmed pause."""
+        self._unconfirmed_since = math.inf if self._is_paused else min(self._unconfirmed_since, now)
+        self._log_failure(now)
         action = self._action
         interval_s = RETRY_INTERVAL_MIN_S * 2 ** max(action.unanswered_count - 1, 0)
         if (
@@ -69,6 +81,7 @@ class PauseTracker:
             or now < action.sent_at + interval_s
         ):
             return None
+        self.retransmission_count += action.sent_at > -math.inf
         action.sent_at = now
         action.unanswered_count += 1
         return action.action_id
@@ -97,18 +110,26 @@ class PauseTracker:
             self._action, self._action_count = PauseAction(), 1
         elif (was_paused or is_finished) and self._action_count < ACTION_COUNT_MAX:
             self._action, self._action_count = PauseAction(), self._action_count + 1
-        self._log_failure()
 
-    def _log_failure(self) -> None:
-        status, failure = self._action.status, None
-        if not self._is_paused and status in ("FINISHED", "FAILED"):
-            failure = f"startPause has actionStatus {status}"
-        elif (
-            not self._is_paused
-            and status is None
-            and self._action.ignored_count >= IGNORED_COUNT_MAX
-        ):
-            failure = f"it ignored {IGNORED_COUNT_MAX} startPause messages"
+    def _log_failure(self, now: float) -> None:
+        failure = self._describe_failure(now)
         if failure not in (None, self._logged_failure):
             logger.error("%s is not paused: %s; stop it by other means", self.vehicle, failure)
         self._logged_failure = failure
+
+    def _describe_failure(self, now: float) -> str | None:
+        status = self._action.status
+        if self._is_paused:
+            return None
+        if status in ("FINISHED", "FAILED"):
+            return f"startPause has actionStatus {status}"
+        if status is None and self._action.ignored_count >= IGNORED_COUNT_MAX:
+            return f"it ignored {IGNORED_COUNT_MAX} startPause messages"
+        if now < self._unconfirmed_since + CONFIRMATION_TIMEOUT_S:
+            return None
+        if status is not None:
+            return f"startPause has not finished after {CONFIRMATION_TIMEOUT_S} s"
+        return (
+            f"no state confirmed startPause within {CONFIRMATION_TIMEOUT_S} s (the vehicle or the"
+            " broker is offline, or the broker denies the bridge its topics)"
+        )
