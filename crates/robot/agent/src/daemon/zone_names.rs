@@ -1,15 +1,16 @@
 //! Downloads the site's zone table from the gateways, without I/O.
 //!
 //! It keeps one datagram in flight and runs only while the robot holds a lease. So it never competes
-//! with a recovering renewal, and the trust bundle that verifies the table is current (R11).
+//! with a recovering renewal, and the trust bundle that verifies the table is current (R11). The table
+//! is verified again in each epoch, because a replaced replica's key may be stolen.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::zone_names::{CHUNK_SIZE_MAX, ZONE_TABLE_SIZE_MAX, ZoneDatagram, ZoneTable};
-use qlease_core::{ClusterId, Digest, MonotonicTime, SiteId, TrustBundle, codec};
-use qlease_robot::Robot;
+use qlease_core::{ClusterId, Digest, Epoch, MonotonicTime, SiteId, TrustBundle, codec};
+use qlease_robot::{MotionMode, Robot};
 
 /// The first and the longest pause after a gateway had no longer table. Each such attempt costs two
 /// datagrams of 16 bytes.
@@ -39,7 +40,8 @@ pub(super) struct RobotState<'a> {
     bundle: &'a TrustBundle,
     site: SiteId,
     gateways: Vec<SocketAddr>,
-    has_lease: bool,
+    /// `None` without a fresh lease.
+    lease_deadline: Option<MonotonicTime>,
     /// The number of zones that the robot's grant shows to exist.
     granted_zone_count: usize,
 }
@@ -53,7 +55,10 @@ impl<'a> RobotState<'a> {
             bundle: robot.get_trust_bundle(),
             site: robot.get_site_id(),
             gateways: robot.iter_gateways().collect(),
-            has_lease: robot.get_motion_mode(now).is_normal(),
+            lease_deadline: match robot.get_motion_mode(now) {
+                MotionMode::Normal { valid_until } => Some(valid_until),
+                MotionMode::Conservative { .. } => None,
+            },
             granted_zone_count: last_zone.map_or(0, |zone| usize::from(zone.0) + 1),
         }
     }
@@ -61,8 +66,7 @@ impl<'a> RobotState<'a> {
 
 #[derive(Default)]
 pub(super) struct ZoneNames {
-    /// The verified entries, with the cluster and the site for which they hold.
-    table: Option<(ClusterId, SiteId, Arc<[Digest]>)>,
+    table: Option<VerifiedTable>,
     download: Option<Download>,
     /// Starts at a random value, and increases with each new request.
     request_id: u32,
@@ -73,6 +77,17 @@ pub(super) struct ZoneNames {
     due_at: MonotonicTime,
     retry_delay: Duration,
     refresh_until: MonotonicTime,
+}
+
+struct VerifiedTable {
+    cluster: ClusterId,
+    site: SiteId,
+    name_hashes: Arc<[Digest]>,
+    /// The signed table and the epoch in which it verified. `None` once a later epoch has rejected it.
+    signed: Option<(ZoneTable, Epoch)>,
+    /// The deadline of the robot's last lease in an epoch in which the table verified. A rejected
+    /// table is used until then, so that a correct one is replaced without a gap.
+    lease_deadline: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -99,8 +114,8 @@ impl ZoneNames {
         cluster: ClusterId,
         site: SiteId,
     ) -> Option<&Arc<[Digest]>> {
-        let (table_cluster, table_site, name_hashes) = self.table.as_ref()?;
-        ((*table_cluster, *table_site) == (cluster, site)).then_some(name_hashes)
+        let table = self.table.as_ref()?;
+        ((table.cluster, table.site) == (cluster, site)).then_some(&table.name_hashes)
     }
 
     /// Looks for a longer table, because a client named a zone that may be new.
@@ -110,7 +125,10 @@ impl ZoneNames {
 
     /// Returns when [`Self::poll_request`] is next due. A past time means that nothing is pending.
     pub(super) fn poll_timeout(&self) -> MonotonicTime {
-        self.due_at
+        match &self.table {
+            Some(table) if table.signed.is_none() => self.due_at.min(table.lease_deadline),
+            _ => self.due_at,
+        }
     }
 
     /// Returns the datagram that is due, with its destination.
@@ -119,6 +137,7 @@ impl ZoneNames {
         now: MonotonicTime,
         robot: &RobotState,
     ) -> Option<(SocketAddr, Vec<u8>)> {
+        self.follow_epoch(now, robot);
         let gateway = robot.gateways[self.attempt_count.checked_rem(robot.gateways.len())?];
         let zone_count = self.get_zone_count(robot);
         let is_needed = zone_count < Some(robot.granted_zone_count) || now < self.refresh_until;
@@ -126,7 +145,7 @@ impl ZoneNames {
         if !is_needed && self.download.is_none() {
             self.retry_delay = Duration::ZERO;
             return None;
-        } else if !robot.has_lease {
+        } else if robot.lease_deadline.is_none() {
             // One request makes the gateway fetch the table while the robot fetches its lease.
             if std::mem::replace(&mut self.has_sent_probe, true) {
                 return None;
@@ -177,7 +196,7 @@ impl ZoneNames {
         else {
             return;
         };
-        let is_expected = request_id == self.request_id && robot.has_lease;
+        let is_expected = request_id == self.request_id && robot.lease_deadline.is_some();
         let Some(mut download) = self
             .download
             .take_if(|download| is_expected && download.transmission_count > 0)
@@ -202,6 +221,22 @@ impl ZoneNames {
         }
     }
 
+    /// Verifies the table under a new trust bundle, and discards a rejected one at its deadline.
+    fn follow_epoch(&mut self, now: MonotonicTime, robot: &RobotState) {
+        let Some(table) = &mut self.table else {
+            return;
+        };
+        table.signed.take_if(|(signed, epoch)| {
+            std::mem::replace(epoch, robot.bundle.epoch) != robot.bundle.epoch
+                && signed.verify(robot.bundle, robot.site).is_err()
+        });
+        if table.signed.is_some() {
+            table.lease_deadline = robot.lease_deadline.unwrap_or_default();
+        } else if now >= table.lease_deadline {
+            self.table = None;
+        }
+    }
+
     fn install_table(
         &mut self,
         robot: &RobotState,
@@ -215,11 +250,19 @@ impl ZoneNames {
         table.verify(robot.bundle, robot.site)?;
         self.timeout_doubling_count = 0;
         tracing::info!(zone_count, "verified the zone names");
-        self.table = Some((robot.bundle.cluster, robot.site, table.name_hashes.into()));
+        self.table = Some(VerifiedTable {
+            cluster: robot.bundle.cluster,
+            site: robot.site,
+            name_hashes: table.name_hashes.as_slice().into(),
+            signed: Some((table, robot.bundle.epoch)),
+            lease_deadline: robot.lease_deadline.unwrap_or_default(),
+        });
         Ok(())
     }
 
+    /// Returns the length of the table, if that verifies in the robot's epoch.
     fn get_zone_count(&self, robot: &RobotState) -> Option<usize> {
+        self.table.as_ref()?.signed.as_ref()?;
         self.get_name_hashes(robot.bundle.cluster, robot.site)
             .map(|name_hashes| name_hashes.len())
     }

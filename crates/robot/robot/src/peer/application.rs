@@ -47,6 +47,12 @@ impl PeerSet {
         let contact = self.contacts.get(handle).ok_or(DistrustReason::NoContact)?;
         let endpoint = &mut self.endpoint;
         let entry = &endpoint.cache[contact.get_entry().ok_or(MessageError::NoPeerNonce)?];
+        // Whoever answers at the contact's address is linked to it, and may be another robot.
+        match entry.get_robot_id() {
+            Some(robot_id) if *robot_id == contact.robot_id => {}
+            Some(_) => return Err(DistrustReason::IdentityMismatch.into()),
+            None => return Err(DistrustReason::NoGrant.into()),
+        }
         let confirmed_nonce = contact.session.peer_nonces.get_confirmed(now);
         let nonce = confirmed_nonce
             .or(entry.peer_nonce)

@@ -19,7 +19,7 @@ pub enum ContactError {
 /// Why an application message could not be authenticated or verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MessageError {
-    /// The sender is not trusted, or the receiver is not a contact.
+    /// The sender is not trusted, or the receiver is not a contact whose key a grant has named.
     #[error(transparent)]
     Untrusted(#[from] DistrustReason),
     /// The receiver has sent no nonce, so it has not begun a contact with this robot yet.

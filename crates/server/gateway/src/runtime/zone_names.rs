@@ -132,9 +132,12 @@ impl Fetcher {
             matches!(table.signatures[..], [(signer, _)] if signer == self.replica)
                 && table.verify_signatures(&bundle, site).is_ok()
         };
-        // The replica may have been replaced since its last answer.
-        let previous = names.answers.lock().get(&self.replica).cloned();
-        let previous = previous.filter(is_valid);
+        // Any replica may have been replaced since its last answer, and its own task may be in backoff.
+        let previous = {
+            let mut answers = names.answers.lock();
+            answers.retain(|_, table| table.verify_signatures(&bundle, site).is_ok());
+            answers.get(&self.replica).cloned()
+        };
         let mut zone_count = previous.as_ref().map(|table| table.name_hashes.len());
         names.set_answer(&bundle, self.replica, previous);
 

@@ -7,6 +7,9 @@ use super::*;
 const SITE: SiteId = SiteId(1);
 const NAMES: [&str; 2] = ["dock", "lift"];
 const SWAPPED_NAMES: [&str; 2] = ["lift", "dock"];
+const STEP_DURATION: Duration = Duration::from_millis(10);
+/// The remaining duration of the robot's lease, in steps.
+const LEASE_STEP_COUNT: u32 = 100;
 
 struct Harness<'a> {
     names: ZoneNames,
@@ -22,19 +25,26 @@ impl<'a> Harness<'a> {
                 bundle: &cluster.bundle,
                 site: SITE,
                 gateways: [0, 1].map(|port| ([127, 0, 0, 1], port).into()).into(),
-                has_lease: true,
+                lease_deadline: Some(MonotonicTime::ZERO),
                 granted_zone_count: 1,
             },
             now: MonotonicTime::ZERO,
         }
     }
 
-    /// Runs for a minute and returns the number of requests. Every third reply is lost, and the
-    /// others arrive twice. A gateway without a table is silent.
     fn run_minute(&mut self, tables: [Option<&ZoneTable>; 2]) -> usize {
+        self.run_steps(6000, tables)
+    }
+
+    /// Returns the number of requests. Every third reply is lost, and the others arrive twice. A
+    /// gateway without a table is silent.
+    fn run_steps(&mut self, step_count: u32, tables: [Option<&ZoneTable>; 2]) -> usize {
         let mut request_count = 0;
-        for _ in 0..6000 {
-            self.now += Duration::from_millis(10);
+        for _ in 0..step_count {
+            self.now += STEP_DURATION;
+            if let Some(deadline) = &mut self.robot.lease_deadline {
+                *deadline = self.now + LEASE_STEP_COUNT * STEP_DURATION;
+            }
             let Some((gateway, request)) = self.names.poll_request(self.now, &self.robot) else {
                 continue;
             };
@@ -136,7 +146,50 @@ fn r11_table_is_not_accepted_while_the_bundle_may_name_replaced_replicas() {
     let cluster = TestCluster::new(1);
     let table = cluster.sign_zone_table(SITE, &NAMES, [0, 1, 2]);
     let mut harness = Harness::new(&cluster);
-    harness.robot.has_lease = false;
+    harness.robot.lease_deadline = None;
     assert_eq!(harness.run_minute([Some(&table); 2]), 1);
     assert_eq!(harness.get_name_hashes(), None);
+}
+
+/// Returns the next epoch of `TestCluster::new(1)`, in which replica 2 has another identity key.
+fn replace_third_replica() -> TestCluster {
+    let mut cluster = TestCluster::new(1);
+    cluster.advance_epoch();
+    cluster.bundle.replicas[2] = TestCluster::new(2).bundle.replicas[2].clone();
+    cluster
+}
+
+#[test]
+fn r11_table_that_a_replaced_replica_signed_ends_with_the_last_lease_of_its_epoch() {
+    let (cluster, next) = (TestCluster::new(1), replace_third_replica());
+    let forged = cluster.sign_zone_table(SITE, &["lift", "dock", "yard"], [0, 1, 2]);
+    let correct = next.sign_zone_table(SITE, &NAMES, [3, 4, 5]);
+    let mut harness = Harness::new(&cluster);
+    harness.run_minute([Some(&forged); 2]);
+    assert_eq!(harness.get_name_hashes(), Some(forged.name_hashes.clone()));
+
+    harness.robot.bundle = &next.bundle;
+    harness.run_steps(LEASE_STEP_COUNT, [Some(&forged); 2]);
+    assert_eq!(harness.get_name_hashes(), None);
+    harness.run_minute([Some(&forged), Some(&correct)]);
+    assert_eq!(harness.get_name_hashes(), Some(correct.name_hashes));
+}
+
+#[test]
+fn epoch_change_does_not_interrupt_a_correct_table() {
+    let (cluster, replaced) = (TestCluster::new(1), replace_third_replica());
+    let mut rotated = TestCluster::new(1);
+    rotated.advance_epoch();
+    for (next, needs_download) in [(&rotated, false), (&replaced, true)] {
+        let mut harness = Harness::new(&cluster);
+        harness.run_minute([Some(&cluster.sign_zone_table(SITE, &NAMES, [0, 1, 2])); 2]);
+        harness.robot.bundle = &next.bundle;
+        let table = next.sign_zone_table(SITE, &NAMES, [3, 4, 5]);
+        let mut request_count = 0;
+        for _ in 0..2 * LEASE_STEP_COUNT {
+            request_count += harness.run_steps(1, [Some(&table); 2]);
+            assert_eq!(harness.get_name_hashes(), Some(table.name_hashes.clone()));
+        }
+        assert_eq!(request_count > 0, needs_download);
+    }
 }
