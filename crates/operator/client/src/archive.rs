@@ -4,6 +4,8 @@
 //! value: a header, the epoch changes since genesis, then every log entry. The header holds the
 //! acknowledgement of the last entry, which authenticates the entire hash chain.
 
+mod removals;
+
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::Path;
@@ -16,6 +18,7 @@ use qlease_registry::{
     RESPONSE_SIZE_MAX, ReceiptError, Registry,
 };
 
+pub use self::removals::{Removal, RemovalHistory};
 use crate::log::LogReader;
 use crate::transport::fetch_epoch_changes;
 use crate::{Client, ClientError};
@@ -63,6 +66,8 @@ pub enum ArchiveError {
 pub struct VerifiedArchive {
     /// The robots, sites and operators after the last entry.
     pub registry: Registry,
+    /// The removals of trust that are in force after the last entry.
+    pub removals: RemovalHistory,
     /// The last entry.
     pub last_entry: LogEntry,
 }
@@ -156,6 +161,7 @@ pub fn verify_archive(
         epoch_change_count,
     } = read_frame(&mut reader)?;
     let mut verifier = LogVerifier::new(&genesis)?;
+    let mut removals = RemovalHistory::new(&genesis);
 
     let mut bundle = genesis.trust_bundle;
     let mut is_anchored = bundle == *trusted_bundle;
@@ -177,6 +183,7 @@ pub fn verify_archive(
     let last_entry = loop {
         let entry: LogEntry = read_frame(&mut reader)?;
         verifier.add_entry(&entry)?;
+        removals.add_entry(&entry);
         if entry.record.sequence >= checkpoint.record.sequence {
             break entry;
         }
@@ -189,6 +196,7 @@ pub fn verify_archive(
     }
     Ok(VerifiedArchive {
         registry: verifier.into_registry(),
+        removals,
         last_entry,
     })
 }

@@ -134,6 +134,18 @@ impl SiteDirectory {
                 site.name.clone(),
                 format_zones(&site.zone_names),
             ),
+            Command::RetireAccessKeys {
+                operator_keys,
+                gateway_keys,
+            } => (
+                "retire_access_keys",
+                "cluster".into(),
+                format!(
+                    "{} operator keys; {} gateway keys",
+                    operator_keys.len(),
+                    gateway_keys.len()
+                ),
+            ),
             Command::RetireRobotKeys(key_hashes) => (
                 "retire_robot_keys",
                 "cluster".into(),
@@ -208,6 +220,12 @@ impl SiteDirectory {
         };
         match action {
             RobotAction::Enrol {
+                key_hash,
+                site_id,
+                zones,
+                ..
+            }
+            | RobotAction::EnrolRevoked {
                 key_hash,
                 site_id,
                 zones,

@@ -131,6 +131,7 @@ impl Registry {
             }
             Command::CreateSite(_)
             | Command::RetireRobotKeys(_)
+            | Command::RetireAccessKeys { .. }
             | Command::Configure { .. }
             | Command::ChangeGatewayKeys(_)
             | Command::ResetLimit(_) => author.role == Role::Administrator,

@@ -5,6 +5,7 @@
 //! proportional to the block's entries, never to the fleet.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use qlease_core::feed::SiteUpdate;
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId, TrustBundle, codec};
@@ -304,6 +305,12 @@ impl<'a> BlockExecutor<'a> {
                 self.retire_robot_keys(key_hashes);
                 Ok(0)
             }
+            Command::RetireAccessKeys {
+                operator_keys,
+                gateway_keys,
+            } => self
+                .retire_access_keys(operator_keys, gateway_keys)
+                .map(|()| 0),
             Command::AddZones {
                 site_id,
                 zone_names,
@@ -385,6 +392,35 @@ impl<'a> BlockExecutor<'a> {
                 self.pending.retired_keys.push(key_hash);
             }
         }
+    }
+
+    /// Removing an operator needs the approval threshold, so this never does that.
+    fn retire_access_keys(
+        &mut self,
+        operator_keys: &[Digest],
+        gateway_keys: &[Digest],
+    ) -> Result<(), EntryError> {
+        let configuration = &mut self.registry.configuration;
+        if operator_keys
+            .iter()
+            .any(|key| configuration.operators.contains_key(key))
+        {
+            return Err(EntryError::OperatorExists);
+        }
+        let mut removed_keys = configuration.removed_operator_keys.clone();
+        removed_keys.extend(operator_keys);
+        if removed_keys.len() > crate::limits::RETIRED_OPERATOR_KEY_COUNT_MAX {
+            return Err(EntryError::TooManyOperators);
+        }
+        configuration.removed_operator_keys = removed_keys;
+        self.pending.is_configuration_changed = true;
+        for &fingerprint in gateway_keys {
+            Arc::make_mut(&mut self.registry.gateway_keys).set_record(fingerprint, None);
+            self.effects
+                .changes
+                .push(StateRecord::GatewayKey(fingerprint, None).into());
+        }
+        Ok(())
     }
 
     fn add_zones(&mut self, site_id: SiteId, zone_names: &[String]) -> Result<(), EntryError> {

@@ -58,6 +58,15 @@ pub enum Command {
         /// The `HOST:PORT` addresses at which robots reach its gateways.
         addresses: Vec<String>,
     },
+    /// Prevents the registration of keys, such as those that a restored backup had removed. It
+    /// withdraws a registered gateway key, and is rejected if an operator holds one of the keys.
+    /// Needs an administrator.
+    RetireAccessKeys {
+        /// The fingerprints of operator keys.
+        operator_keys: Vec<Digest>,
+        /// The fingerprints of gateway keys.
+        gateway_keys: Vec<Digest>,
+    },
 }
 
 impl Command {
@@ -152,6 +161,14 @@ pub enum RobotAction {
     },
     /// Lets a retired or blocked ID be enrolled, with an unused key. Needs an administrator.
     Release { expected_version: u64 },
+    /// Does `Enrol` for a blocked ID, which keeps its revocations. Needs an administrator.
+    EnrolRevoked {
+        expected_version: u64,
+        key_hash: Digest,
+        site_id: SiteId,
+        zones: ZoneSet,
+        labels: Labels,
+    },
 }
 
 impl RobotAction {
@@ -160,6 +177,9 @@ impl RobotAction {
         match self {
             Self::RemoveZones { .. } | Self::Revoke | Self::Retire | Self::Block => None,
             Self::Enrol {
+                expected_version, ..
+            }
+            | Self::EnrolRevoked {
                 expected_version, ..
             }
             | Self::Admit {
@@ -198,6 +218,7 @@ impl RobotAction {
             | Self::Move { .. }
             | Self::RotateKey { .. } => true,
             Self::Enrol { .. }
+            | Self::EnrolRevoked { .. }
             | Self::Admit { .. }
             | Self::Reinstate { .. }
             | Self::SetLabels { .. }
@@ -221,6 +242,7 @@ impl RobotAction {
             Self::Block => "block",
             Self::LiftRevocation { .. } => "lift_revocation",
             Self::Release { .. } => "release",
+            Self::EnrolRevoked { .. } => "enrol_revoked",
         }
     }
 }

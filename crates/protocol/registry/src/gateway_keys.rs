@@ -109,6 +109,11 @@ impl GatewayKeys {
             .collect()
     }
 
+    /// Returns the fingerprints of the withdrawn keys.
+    pub fn get_withdrawn_keys(&self) -> &BTreeSet<Digest> {
+        &self.withdrawn
+    }
+
     /// Returns the number of registered keys.
     pub fn count_keys(&self) -> usize {
         self.records.len()

@@ -15,6 +15,8 @@ pub const LABELS_SIZE_MAX: usize = 256;
 pub const APPROVAL_COUNT_MAX: usize = 16;
 /// Most operators. Their keys then take at most 2 MB of the configuration record.
 pub const OPERATOR_COUNT_MAX: usize = 1024;
+/// Most removed operator keys after a `RetireAccessKeys` decision: 1.6 MB of the configuration record.
+pub const RETIRED_OPERATOR_KEY_COUNT_MAX: usize = 50_000;
 /// Most sites in one operator's role.
 pub const ROLE_SITE_COUNT_MAX: usize = 256;
 /// Most sites: several times the 300 of the largest known fleet.

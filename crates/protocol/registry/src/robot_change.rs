@@ -116,12 +116,21 @@ impl Registry {
                 zones,
                 labels,
                 ..
+            }
+            | RobotAction::EnrolRevoked {
+                key_hash,
+                site_id,
+                zones,
+                labels,
+                ..
             } => {
                 self.check_key_unused(key_hash)?;
                 let grant_index = self
                     .check_destination(*site_id, zones, role)?
                     .allocate_index()?;
-                record.status = RobotStatus::Active;
+                if record.status == RobotStatus::Unenrolled {
+                    record.status = RobotStatus::Active;
+                }
                 record.enrolment = Some(Enrolment {
                     key_hash: *key_hash,
                     site_id: *site_id,
@@ -268,7 +277,10 @@ fn check_permission(
         action,
         RobotAction::Reinstate { .. } | RobotAction::LiftRevocation { .. } | RobotAction::Retire
     ) && record.status != RobotStatus::Retired
-        || matches!(action, RobotAction::Release { .. });
+        || matches!(
+            action,
+            RobotAction::Release { .. } | RobotAction::EnrolRevoked { .. }
+        );
     match &record.enrolment {
         _ if !role.permits_action(action) => Err(EntryError::ActionNotPermitted),
         None if !role.can_add_trust() => Err(EntryError::NotEnrolled),
@@ -322,8 +334,13 @@ fn check_precondition(record: &RobotRecord, action: &RobotAction) -> Result<(), 
             Err(EntryError::Revoked)
         }
         (RobotAction::Enrol { .. }, RobotStatus::Active) => Err(EntryError::AlreadyEnrolled),
+        (RobotAction::EnrolRevoked { .. }, _) if record.enrolment.is_some() => {
+            Err(EntryError::AlreadyEnrolled)
+        }
         (
-            RobotAction::Reinstate { .. } | RobotAction::LiftRevocation { .. },
+            RobotAction::Reinstate { .. }
+            | RobotAction::LiftRevocation { .. }
+            | RobotAction::EnrolRevoked { .. },
             RobotStatus::Active | RobotStatus::Unenrolled,
         ) => Err(EntryError::NotRevoked),
         _ if expected != record.version => Err(EntryError::VersionConflict {

@@ -47,7 +47,7 @@ pub enum RulesVersion {
     /// Rejects removals from unknown IDs and the bulk retirement of active robots, records
     /// revocations, and limits growth by site and by operator.
     V2 = 2,
-    /// The rules of release 0.3.
+    /// Lets a restore keep each revocation and each removed key.
     V3 = 3,
 }
 
@@ -95,6 +95,7 @@ impl Command {
             | Self::ApproveRobots(..)
             | Self::SetGateways { .. }
             | Self::ChangeGatewayKeys(_) => RulesVersion::V2,
+            Self::RetireAccessKeys { .. } => RulesVersion::V3,
         }
     }
 
@@ -124,6 +125,7 @@ impl RobotAction {
             | Self::RotateKey { .. }
             | Self::SetLabels { .. } => RulesVersion::V1,
             Self::Block | Self::LiftRevocation { .. } | Self::Release { .. } => RulesVersion::V2,
+            Self::EnrolRevoked { .. } => RulesVersion::V3,
         }
     }
 }

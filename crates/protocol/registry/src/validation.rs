@@ -77,6 +77,13 @@ impl SignedDecision {
             Command::RetireRobotKeys(key_hashes) => {
                 check_range("key count", key_hashes.len(), 1, DECISION_ENTRY_COUNT_MAX)
             }
+            Command::RetireAccessKeys {
+                operator_keys,
+                gateway_keys,
+            } => {
+                let key_count = operator_keys.len() + gateway_keys.len();
+                check_range("key count", key_count, 1, DECISION_ENTRY_COUNT_MAX)
+            }
             Command::CreateSite(definition) => definition.validate(),
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
             Command::Configure { change, .. } => change.validate(),

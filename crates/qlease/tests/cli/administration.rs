@@ -87,6 +87,39 @@ fn a_restore_does_not_reinstate_a_robot_that_was_revoked_after_the_backup() {
 }
 
 #[test]
+fn a_restore_keeps_each_revocation_and_refuses_a_removed_administrator() {
+    let source = TestCluster::start();
+    source.import_robots();
+    source.create_operator_files("eva");
+    let source_path = source.directory.path().display().to_string();
+    let addition = format!(
+        "operator add eva --public-key {source_path}/eva/operator.pub --role administrator --yes"
+    );
+    source.run_for_json(&addition);
+    source.run_for_json("operator remove eva --reason lost --yes");
+    source.run_for_json("robot revoke r0 --reason stolen --yes");
+    source.run_for_json("robot revoke r0 r1 --reason firmware --yes");
+    source.run_for_json("backup create --out backup");
+    let _source_directory = { source }.directory;
+
+    let target = TestCluster::start();
+    target.run_for_json(&addition);
+    let restore = format!(
+        "backup restore {source_path}/backup --trust-bundle {source_path}/trust-bundle.toml --yes --assume-no-later-revocations"
+    );
+    target
+        .run_command(&restore)
+        .assert_failure(1, "qlease operator remove eva");
+    assert_eq!(target.list_ids("--status revoked"), "");
+    target.run_for_json("operator remove eva --reason lost --yes");
+    target.run_for_json(&restore);
+    target
+        .run_command("robot reinstate r0 r1 --reason patched --yes")
+        .assert_failure(3, "stolen [restored");
+    assert_eq!(target.list_ids("--status revoked"), "r0 r1");
+}
+
+#[test]
 fn an_administrator_sees_and_resets_the_usage_of_a_limit() {
     let cluster = TestCluster::start();
     assert_eq!(cluster.run_for_json("rules status")["active_version"], 3);

@@ -48,10 +48,16 @@ impl Client {
 
 impl FormerEnrolment {
     fn add_older_action(&mut self, action: &RobotAction) {
-        if let RobotAction::Enrol { site_id, .. } | RobotAction::Move { site_id, .. } = action {
+        if let RobotAction::Enrol { site_id, .. }
+        | RobotAction::EnrolRevoked { site_id, .. }
+        | RobotAction::Move { site_id, .. } = action
+        {
             self.site_id.get_or_insert(*site_id);
         }
-        if let RobotAction::Enrol { labels, .. } | RobotAction::SetLabels { labels, .. } = action {
+        if let RobotAction::Enrol { labels, .. }
+        | RobotAction::EnrolRevoked { labels, .. }
+        | RobotAction::SetLabels { labels, .. } = action
+        {
             self.labels.get_or_insert_with(|| labels.clone());
         }
     }

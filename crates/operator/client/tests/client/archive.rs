@@ -1,10 +1,7 @@
 //! Export, offline verification and restore.
 
 use qlease_client::archive::{ArchiveError, verify_archive};
-use qlease_client::inventory::{ActiveRobots, plan_restore_commands, plan_robot_restore};
-use qlease_fixtures::{TestCluster, create_robot_command};
-use qlease_registry::RobotStatus::{Active, Revoked};
-use qlease_registry::{EntryError, Outcome, RobotAction};
+use qlease_fixtures::TestCluster;
 
 use crate::mock_cluster::*;
 
@@ -69,82 +66,4 @@ async fn an_altered_truncated_or_extended_archive_is_rejected() {
         verify_archive(&bytes[..], bundle),
         Err(ArchiveError::TrailingData)
     ));
-}
-
-#[tokio::test]
-async fn a_restore_activates_a_robot_only_on_request_and_never_a_revoked_one() {
-    let (source, bytes) = export_archive().await;
-    let backup = verify_archive(&bytes[..], &source.options.trust_bundle)
-        .unwrap()
-        .registry;
-    for (active_robots, enrolled_id, expected) in [
-        (ActiveRobots::Revoked, None, [Revoked, Revoked]),
-        (ActiveRobots::Active, None, [Active, Revoked]),
-        (ActiveRobots::Active, Some("b"), [Active, Revoked]),
-    ] {
-        let target = MockCluster::start().await;
-        if let Some(id) = enrolled_id {
-            target.enrol_robot(id).await;
-        }
-        let records = target
-            .client
-            .get_robots(&["a", "b"].map(|id| id.parse().unwrap()))
-            .await
-            .unwrap();
-        let sites = target.client.get_site_directory().await.unwrap();
-        let plan = plan_robot_restore(&backup, records, &sites, active_robots).unwrap();
-        target.client.change_robots(plan.changes, "").await.unwrap();
-
-        let registry = &target.lock_state().registry;
-        assert_eq!(
-            registry
-                .iter_robots()
-                .map(|(_, record)| record.status)
-                .collect::<Vec<_>>(),
-            expected
-        );
-        // No header may ever have held a grant of a robot that is restored as revoked.
-        let site_version = registry.iter_sites().next().unwrap().get_header().version;
-        assert_eq!(site_version.0 == 0, active_robots == ActiveRobots::Revoked);
-    }
-}
-
-#[tokio::test]
-async fn r5_a_key_that_was_replaced_before_the_backup_stays_unusable() {
-    let (source, target) = (MockCluster::start().await, MockCluster::start().await);
-    let create_rotation = |id, key_name| {
-        create_robot_command(
-            id,
-            RobotAction::RotateKey {
-                expected_version: 1,
-                key_hash: hash_key(key_name),
-            },
-        )
-    };
-    source.enrol_robot("a").await;
-    source
-        .client
-        .submit_command(create_rotation("a", "new"), "")
-        .await
-        .unwrap();
-
-    let sites = target.client.get_site_directory().await.unwrap();
-    let commands = plan_restore_commands(&source.lock_state().registry, &sites);
-    for command in commands {
-        target.client.submit_command(command, "").await.unwrap();
-    }
-    assert_eq!(
-        target.lock_state().registry.list_retired_robot_keys(),
-        [hash_key("a")].into()
-    );
-    target.enrol_robot("b").await;
-    let acknowledgement = target
-        .client
-        .submit_command(create_rotation("b", "a"), "")
-        .await
-        .unwrap();
-    assert_eq!(
-        acknowledgement.record.outcomes,
-        [Outcome::Rejected(EntryError::RobotKeyInUse)]
-    );
 }

@@ -8,6 +8,7 @@ mod mock_cluster;
 mod plan;
 mod quorum;
 mod report;
+mod restore;
 mod rules;
 mod search;
 mod submission;

@@ -42,7 +42,7 @@ pub(crate) struct ClusterState {
     pub(crate) submission_count: usize,
     pub(crate) request_counts: [usize; 7],
     keys: TestCluster,
-    records: MemoryRecords,
+    pub(crate) records: MemoryRecords,
     epoch_changes: Vec<EpochChange>,
 }
 
@@ -53,7 +53,10 @@ impl MockCluster {
     }
 
     pub(crate) async fn with_rules_version(rules_version: RulesVersion) -> Self {
-        let keys = TestCluster::new(CLUSTER_SEED);
+        Self::with_keys(TestCluster::new(CLUSTER_SEED), rules_version).await
+    }
+
+    pub(crate) async fn with_keys(keys: TestCluster, rules_version: RulesVersion) -> Self {
         let signing_key = create_key(1);
         let sites = [create_site("north", ["dock", "lift"])];
         let genesis = Genesis {
@@ -203,7 +206,7 @@ impl ClusterState {
         })
     }
 
-    fn apply_decision(&mut self, signed: &SignedDecision) {
+    pub(crate) fn apply_decision(&mut self, signed: &SignedDecision) {
         if find_decision_record(&self.records, &signed.compute_digest())
             .unwrap()
             .is_some()

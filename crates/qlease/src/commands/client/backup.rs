@@ -2,15 +2,14 @@
 
 use std::path::PathBuf;
 
-use qlease_client::inventory::{ActiveRobots, plan_restore_commands, plan_robot_restore};
-use qlease_client::{EntryResult, format_time};
+use qlease_client::format_time;
+use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan};
 use qlease_config::file::check_absent;
 use qlease_config::{FileAccess, write_file};
-use qlease_registry::Registry;
 use serde_json::json;
 
 use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
-use super::report::{check_report, check_results};
+use super::report::check_report;
 use super::session::{OperatorSession, SessionArguments};
 use crate::terminal::{Confirmation, format_count, print_note};
 
@@ -57,10 +56,11 @@ async fn restore_backup(
     let archive = arguments.archive.read_archive(session)?;
     let (backup, session) = (&archive.registry, session.connect()?);
     let cluster_id = backup.get_trust_bundle().cluster;
-    anyhow::ensure!(
-        cluster_id != session.client.get_trust_bundle().cluster,
-        "backup is from this cluster; a replica that lost its disk catches up by itself, and a restore needs a new cluster"
-    );
+    session
+        .client
+        .check_restore(&archive)
+        .await
+        .map_err(convert_error)?;
     arguments
         .unconfirmed_file
         .as_deref()
@@ -82,55 +82,39 @@ async fn restore_backup(
         "restored from cluster {cluster_id} at log sequence {} ({backup_time})",
         backup.log_head().sequence
     );
-    restore_sites_and_keys(backup, &reason, &session).await?;
-    restore_robots(backup, &reason, arguments, &session).await
-}
-
-async fn restore_sites_and_keys(
-    backup: &Registry,
-    reason: &str,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
-    let commands = plan_restore_commands(backup, &session.client.get_site_directory().await?);
-    let decisions: Vec<_> = commands
-        .into_iter()
-        .map(|command| session.client.sign_decision(command, reason))
-        .collect();
-    for result in session.client.submit_decisions(&decisions, |_, _| ()).await {
-        check_results(
-            &result?
-                .record
-                .outcomes
-                .iter()
-                .map(EntryResult::from)
-                .collect::<Vec<_>>(),
-        )?;
-    }
-    Ok(())
-}
-
-async fn restore_robots(
-    backup: &Registry,
-    reason: &str,
-    arguments: &RestoreArguments,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
-    let robot_ids: Vec<_> = backup
-        .iter_robots()
-        .map(|(robot_id, _)| robot_id.clone())
-        .collect();
-    let records = session.client.get_robots(&robot_ids).await?;
     let active_robots = if arguments.assume_no_later_revocations {
         ActiveRobots::Active
     } else {
         ActiveRobots::Revoked
     };
-    let plan = plan_robot_restore(
-        backup,
-        records,
-        &session.client.get_site_directory().await?,
-        active_robots,
-    )?;
+    let result = session.client.restore_removals(&archive, &reason).await;
+    result.map_err(convert_error)?;
+    let plan = session
+        .client
+        .plan_enrolment_restore(&archive, active_robots)
+        .await?;
+    restore_enrolments(plan, &reason, arguments, &session).await
+}
+
+/// Keeps the type of a client error, which selects the exit code.
+fn convert_error(error: RestoreError) -> anyhow::Error {
+    match error {
+        RestoreError::Client(error) => error.into(),
+        error => error.into(),
+    }
+}
+
+async fn restore_enrolments(
+    plan: RestorePlan,
+    reason: &str,
+    arguments: &RestoreArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
+    for robot_id in &plan.conflicting_ids {
+        print_note(format_args!(
+            "warning: revoking {robot_id}, which this cluster has with a retired key, or with a site or zone that the backup does not grant it"
+        ));
+    }
     if let Some(path) = &arguments.unconfirmed_file {
         let lines: Vec<_> = plan
             .unconfirmed_ids
@@ -139,15 +123,10 @@ async fn restore_robots(
             .collect();
         write_file(path, lines.concat().as_bytes(), FileAccess::Public)?;
     }
-    // Separate decisions, so that confirming the restored robots lifts no revocation of the backup.
-    let (unconfirmed_changes, changes) = plan
-        .changes
-        .into_iter()
-        .partition(|change| plan.unconfirmed_ids.binary_search(&change.robot_id).is_ok());
-    let report = session.apply_changes(changes, reason).await;
+    let report = session.apply_changes(plan.changes, reason).await;
     let unconfirmed_report = session
         .apply_changes(
-            unconfirmed_changes,
+            plan.unconfirmed_changes,
             &format!("{reason}; revoked until confirmed"),
         )
         .await;

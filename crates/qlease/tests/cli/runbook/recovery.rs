@@ -144,6 +144,8 @@ fn restored_cluster_serves_only_confirmed_robots() {
     incident.placeholders.clear();
     assert_eq!(incident.cluster.list_ids("--status active"), "");
 
+    // The `restore` tests of the client and of the command line check this passage.
+    incident.section.cover_passage("Each revocation keeps", 2);
     incident
         .section
         .cover_passage("3. From your incident records", 1);

@@ -1,0 +1,109 @@
+//! Follows an audit log to find the decisions behind each removal of trust that is in force.
+//!
+//! The registry holds no reasons, and at most eight revocations of a robot. The log has them all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use qlease_core::{Digest, RobotId, WallTime};
+use qlease_registry::{
+    Command, ConfigurationChange, DecisionDigest, Genesis, LogEntry, RobotAction,
+};
+
+/// A decision that revoked, blocked or retired robots.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Removal {
+    /// The audit log sequence.
+    pub sequence: u64,
+    /// Whether it retired the robots. A decision that does both gives two values.
+    pub is_retirement: bool,
+    /// The decision's digest.
+    pub digest: DecisionDigest,
+    /// The author's clock reading.
+    pub created_at: WallTime,
+    /// The author's name.
+    pub author: String,
+    /// The author's reason.
+    pub reason: String,
+}
+
+/// The removals that are in force after the entries added so far.
+#[derive(Clone, Debug)]
+pub struct RemovalHistory {
+    robots: BTreeMap<RobotId, Vec<Arc<Removal>>>,
+    /// The fingerprints of the current identity keys, by replica ID.
+    replica_keys: Vec<Digest>,
+    replaced_replica_keys: BTreeSet<Digest>,
+}
+
+impl RemovalHistory {
+    /// Starts at `genesis`.
+    pub fn new(genesis: &Genesis) -> Self {
+        let replicas = genesis.trust_bundle.replicas.iter();
+        Self {
+            robots: BTreeMap::new(),
+            replica_keys: replicas
+                .map(|keys| keys.identity_key.compute_fingerprint())
+                .collect(),
+            replaced_replica_keys: BTreeSet::new(),
+        }
+    }
+
+    /// Adds the next verified entry of the log.
+    pub fn add_entry(&mut self, entry: &LogEntry) {
+        let (command, outcomes) = (&entry.signed.decision.command, &entry.record.outcomes);
+        if let Command::Configure {
+            change: ConfigurationChange::ReplaceReplica { replica_id, keys },
+            ..
+        } = command
+            && outcomes.iter().all(|outcome| outcome.is_applied())
+            && let Some(current) = self.replica_keys.get_mut(usize::from(replica_id.0))
+        {
+            self.replaced_replica_keys.insert(*current);
+            *current = keys.identity_key.compute_fingerprint();
+        }
+        let [revocation, retirement] = [false, true].map(|is_retirement| {
+            Arc::new(Removal {
+                sequence: entry.record.sequence,
+                is_retirement,
+                digest: entry.record.digest,
+                created_at: entry.signed.decision.created_at,
+                author: entry.get_author_name().into(),
+                reason: entry.signed.decision.reason.clone(),
+            })
+        });
+        let changes = command.get_robot_changes().iter().zip(outcomes);
+        for (change, _) in changes.filter(|(_, outcome)| outcome.is_applied()) {
+            let mut removals = self.robots.remove(&change.robot_id).unwrap_or_default();
+            let is_retired = removals.first().is_some_and(|first| first.is_retirement);
+            match change.action {
+                RobotAction::Reinstate { .. } | RobotAction::Release { .. } => removals.clear(),
+                _ if is_retired => {}
+                RobotAction::Retire => removals = vec![retirement.clone()],
+                RobotAction::Revoke | RobotAction::Block
+                    if removals.last() != Some(&revocation) =>
+                {
+                    removals.push(revocation.clone());
+                }
+                RobotAction::LiftRevocation { digest, .. } => {
+                    removals.retain(|removal| removal.digest != digest)
+                }
+                _ => {}
+            }
+            if !removals.is_empty() {
+                self.robots.insert(change.robot_id.clone(), removals);
+            }
+        }
+    }
+
+    /// Iterates over each revoked robot with its revocations, oldest first, and each retired robot
+    /// with its retirement.
+    pub fn iter_robots(&self) -> impl Iterator<Item = (&RobotId, &Vec<Arc<Removal>>)> {
+        self.robots.iter()
+    }
+
+    /// Returns whether a replaced replica had the identity key with `fingerprint`.
+    pub fn is_replaced_replica_key(&self, fingerprint: &Digest) -> bool {
+        self.replaced_replica_keys.contains(fingerprint)
+    }
+}
