@@ -2,7 +2,7 @@
 
 mod former_enrolment;
 
-use qlease_core::status::{ConservativeReason, ReportedStatus};
+use qlease_core::status::{ConservativeReason, ReportedStatus, SlowdownReason, SurroundingsReason};
 use qlease_core::{RobotId, SiteId};
 use qlease_registry::{DecisionDigest, Labels, RobotEvent, RobotStatus};
 use serde::Serialize;
@@ -230,7 +230,32 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
         );
     };
     let reason = report.status.conservative_reason?;
+    let (code, mode) = match (reason, report.is_observe_only) {
+        (SlowdownReason::Renewal(_), true) => ("no_lease", "that it has no lease"),
+        (SlowdownReason::Renewal(_), false) => ("conservative", "conservative mode"),
+        (SlowdownReason::Surroundings(_), true) => {
+            ("would_be_limited", "that it would limit its speed")
+        }
+        (SlowdownReason::Surroundings(_), false) => {
+            ("limited", "that it is slowed although it has a lease")
+        }
+    };
     let next_step = match reason {
+        SlowdownReason::Renewal(reason) => get_renewal_remedy(reason).to_owned(),
+        SlowdownReason::Surroundings(reason) => describe_surroundings_remedy(&robot.id, reason),
+    };
+    Some(Finding::new(
+        code,
+        format!(
+            "The robot reports {mode}: {reason}. The report is {} s old.",
+            report.age_ms / 1000
+        ),
+        next_step,
+    ))
+}
+
+fn get_renewal_remedy(reason: ConservativeReason) -> &'static str {
+    match reason {
         ConservativeReason::Starting | ConservativeReason::RenewalLate => {
             "If this lasts, check the robot's radio link and CPU load."
         }
@@ -250,20 +275,27 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
             "Compare the robot's trust bundle with `qlease cluster export-bundle`."
         }
         ConservativeReason::ExpiredOnArrival => "Check the robot's clock.",
-    };
-    let (code, mode) = if report.is_observe_only {
-        ("no_lease", "that it has no lease")
-    } else {
-        ("conservative", "conservative mode")
-    };
-    Some(Finding::new(
-        code,
-        format!(
-            "The robot reports {mode}: {reason}. The report is {} s old.",
-            report.age_ms / 1000
+    }
+}
+
+fn describe_surroundings_remedy(robot_id: &RobotId, reason: SurroundingsReason) -> String {
+    match reason {
+        SurroundingsReason::ZoneNotAdmitted => format!(
+            "Move the robot to one of its zones, or run `qlease robot admit {robot_id} --to-zone ZONE`."
         ),
-        next_step,
-    ))
+        SurroundingsReason::ZoneNamesUnavailable => {
+            "Run `qlease doctor`. The gateways fetch the zone names from the replicas.".into()
+        }
+        SurroundingsReason::InvalidCheck => {
+            "Read the error that the application gets from check_surroundings, and compare its zone names with `qlease zone list`.".into()
+        }
+        SurroundingsReason::UntrustedNeighbour => format!(
+            "Run `qlease robot explain {robot_id} --contacts`, or `qlease-agent status` on the robot, to find the neighbour."
+        ),
+        SurroundingsReason::UnidentifiedNeighbour => {
+            "Check the robot's sensors, and look for a machine without a readable ID beside it.".into()
+        }
+    }
 }
 
 fn describe_event(sites: &SiteDirectory, event: RobotEvent) -> HistoryEvent {
@@ -299,7 +331,7 @@ mod tests {
             is_observe_only,
             is_key_cloned: false,
             status: qlease_core::status::RobotStatus {
-                conservative_reason: Some(ConservativeReason::NoGrant),
+                conservative_reason: Some(SlowdownReason::Renewal(ConservativeReason::NoGrant)),
                 mode_duration_ms: 0,
                 site_version: None,
             },

@@ -128,7 +128,7 @@ impl Client {
     ) -> Result<Vec<(RobotId, WitnessRecord)>, Box<dyn Error + Send + Sync>> {
         let request = codec::encode(query);
         let call = call_gateway(address, &self.transport.identity, &request);
-        let (_, frame) = tokio::time::timeout(self.timeout, call).await??;
+        let frame = tokio::time::timeout(self.timeout, call).await??;
         let response: ExposureResponse = codec::decode(&frame, frame.len())?;
         Ok(response.ok_or(UNCONFIRMED_KEY_MESSAGE)?)
     }

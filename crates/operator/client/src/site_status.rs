@@ -11,7 +11,7 @@ use std::time::Duration;
 use qlease_config::HostAddress;
 use qlease_core::status::{
     ReportedMode, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest,
-    SiteStatusResponse, SiteStatusResponseV2, merge_reports,
+    SiteStatusResponse, merge_reports,
 };
 use qlease_core::{RobotId, SiteVersion, codec};
 use qlease_net::{Endpoint, Identity, NetError, Protocol, ServerKey, connect};
@@ -161,20 +161,16 @@ async fn query_gateway(
     identity: &Identity,
     request: &[u8],
 ) -> Result<SiteStatusResponse, Box<dyn Error + Send + Sync>> {
-    let (protocol, frame) = call_gateway(address, identity, request).await?;
-    let size_max = SITE_STATUS_RESPONSE_SIZE_MAX;
-    Ok(match protocol {
-        Protocol::StatusV2 => codec::decode::<SiteStatusResponseV2>(&frame, size_max)?.into(),
-        _ => codec::decode(&frame, size_max)?,
-    })
+    let frame = call_gateway(address, identity, request).await?;
+    Ok(codec::decode(&frame, SITE_STATUS_RESPONSE_SIZE_MAX)?)
 }
 
-/// Sends `request` on a new connection, and returns the negotiated protocol and the response.
+/// Sends `request` on a new connection, and returns the response.
 pub(crate) async fn call_gateway(
     address: &HostAddress,
     identity: &Identity,
     request: &[u8],
-) -> Result<(Protocol, bytes::Bytes), NetError> {
+) -> Result<bytes::Bytes, NetError> {
     let endpoint = Endpoint {
         address: address.to_string(),
         protocol: Protocol::Status,
@@ -182,8 +178,7 @@ pub(crate) async fn call_gateway(
         identity: Some(identity.clone()),
     };
     let connection = connect(&endpoint).await?;
-    let protocol = connection.get_protocol();
     let (mut reader, mut writer) = connection.split(SITE_STATUS_RESPONSE_SIZE_MAX);
     writer.write_frame(request).await?;
-    Ok((protocol, reader.read_frame().await?))
+    reader.read_frame().await
 }

@@ -32,7 +32,7 @@ impl ReportTracker {
 
 #[cfg(test)]
 mod tests {
-    use qlease_core::status::{ConservativeReason, ReportedStatus};
+    use qlease_core::status::{ConservativeReason, ReportedStatus, SlowdownReason};
 
     use super::*;
 
@@ -61,7 +61,7 @@ mod tests {
             );
             !site.robots.is_empty()
         };
-        let reason = Some(ConservativeReason::NoQuorum);
+        let reason = Some(SlowdownReason::Renewal(ConservativeReason::NoQuorum));
         assert!(is_kept(0, 1000, None));
         assert!(is_kept(2, 3050, None));
         assert!(!is_kept(4, 8000, reason));

@@ -45,7 +45,7 @@ pub enum Protocol {
     /// Operator client to gateway.
     Status,
     /// The previous version of [`Self::Status`], which a client of that protocol also accepts.
-    StatusV2,
+    StatusV3,
 }
 
 impl Protocol {
@@ -54,12 +54,12 @@ impl Protocol {
         Self::Feed,
         Self::Client,
         Self::Status,
-        Self::StatusV2,
+        Self::StatusV3,
     ];
 
     /// Returns the ALPN identifiers that a client offers, newest first.
     pub(crate) fn list_offered_alpns(self) -> Vec<Vec<u8>> {
-        let versions = [Some(self), (self == Self::Status).then_some(Self::StatusV2)];
+        let versions = [Some(self), (self == Self::Status).then_some(Self::StatusV3)];
         versions
             .into_iter()
             .flatten()
@@ -73,8 +73,8 @@ impl Protocol {
             Self::Replica => b"qlease-replica/1",
             Self::Feed => b"qlease-feed/1",
             Self::Client => b"qlease-client/1",
-            Self::Status => b"qlease-status/3",
-            Self::StatusV2 => b"qlease-status/2",
+            Self::Status => b"qlease-status/4",
+            Self::StatusV3 => b"qlease-status/3",
         }
     }
 }

@@ -175,6 +175,8 @@ pub enum RefusalReason {
     NewerEpoch,
     #[error("time nonce is waiting for signatures")]
     Pending,
+    #[error("robot holds an epoch or a site version that the gateway's cluster has not reached")]
+    OtherCluster,
 }
 
 /// Delivers a cookie. It is smaller than any request, so it cannot amplify spoofed traffic.

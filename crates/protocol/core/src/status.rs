@@ -5,21 +5,20 @@
 
 mod datagram;
 mod mode;
-mod version_2;
+mod reason;
 
 use alloc::vec::Vec;
-use core::fmt;
 use core::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 pub use self::datagram::{
     ObserveOnlyReport, Report, ReportKey, StatusQuery, StatusReply, StatusRequest, Welcome,
     is_status_datagram,
 };
 pub use self::mode::{ReportedMode, merge_reports};
-pub use self::version_2::SiteStatusResponseV2;
+pub use self::reason::{ConservativeReason, SlowdownReason, SurroundingsReason};
 use crate::{RobotId, SiteVersion};
 
 /// The interval between a robot's reports while its motion mode stays the same.
@@ -37,8 +36,8 @@ pub const SITE_STATUS_RESPONSE_SIZE_MAX: usize = 24 << 20;
 /// What a robot says about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct RobotStatus {
-    /// Why the robot is in conservative mode, or `None` in normal mode.
-    pub conservative_reason: Option<ConservativeReason>,
+    /// Why the robot keeps to the conservative speed, or `None` at full speed.
+    pub conservative_reason: Option<SlowdownReason>,
     /// How long the robot had been in that mode when it sent the report.
     pub mode_duration_ms: u64,
     /// The version of the robot's newest lease.
@@ -82,56 +81,49 @@ pub struct SiteStatusResponse {
     pub robots: Option<Vec<(RobotId, ReportedStatus)>>,
 }
 
-/// Why a robot could not renew. It is for diagnosis only: most reasons repeat a gateway's
-/// unauthenticated claim.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum ConservativeReason {
-    /// The robot is fetching its first quorum time and lease.
-    Starting,
-    /// No renewal has failed, but none finished in time, for example after a suspend.
-    RenewalLate,
-    /// No gateway answers.
-    GatewayUnreachable,
-    /// The gateway has no fresh certificate, so it does not reach a quorum of replicas.
-    NoQuorum,
-    /// The robot is revoked, retired, unknown or in another site.
-    NoGrant,
-    /// The gateway serves another site.
-    UnknownSite,
-    /// The grant is for another key than the robot's.
-    KeyMismatch,
-    /// The gateway's reply does not verify against the robot's trust bundle.
-    InvalidReply,
-    /// The lease was stale on arrival, or the robot's wall clock is ahead.
-    ExpiredOnArrival,
+impl SiteStatusResponse {
+    /// Removes the reasons that a client of `qlease-status/3` cannot decode.
+    pub fn remove_surroundings_reasons(&mut self) {
+        for (_, report) in self.robots.iter_mut().flatten() {
+            let reason = &mut report.status.conservative_reason;
+            reason.take_if(|reason| matches!(reason, SlowdownReason::Surroundings(_)));
+        }
+    }
 }
 
-impl fmt::Display for ConservativeReason {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(match self {
-            Self::Starting => "waiting for the first quorum time and lease",
-            Self::RenewalLate => "renewal did not finish before the lease expired",
-            Self::GatewayUnreachable => "no gateway answers",
-            Self::NoQuorum => "gateway has no fresh certificate from a quorum of replicas",
-            Self::NoGrant => "robot has no grant in the site",
-            Self::UnknownSite => "gateway does not serve the site",
-            Self::KeyMismatch => "grant is for another key",
-            Self::InvalidReply => "gateway reply does not verify against the trust bundle",
-            Self::ExpiredOnArrival => "lease was stale on arrival, or the wall clock is ahead",
-        })
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_3_keeps_its_layout_and_gets_no_unknown_reason() {
+        // Robot "a" reported a reason 7 ms ago, after 9 ms in that mode.
+        let encode_response = |reason: &[u8]| {
+            let prefix = b"\0\x01\x01\0\0\0\x01a\x07\0\0\0\0\0\0\0";
+            [prefix, reason, b"\x09\0\0\0\0\0\0\0\0\0\0"].concat()
+        };
+        for (code, reason, version_3_reason) in [
+            (
+                4,
+                SlowdownReason::Renewal(ConservativeReason::NoGrant),
+                &[1, 4][..],
+            ),
+            (
+                0x80,
+                SlowdownReason::Surroundings(SurroundingsReason::ZoneNotAdmitted),
+                &[0],
+            ),
+        ] {
+            let bytes = encode_response(&[1, code]);
+            let mut response: SiteStatusResponse = borsh::from_slice(&bytes).unwrap();
+            let status = response.robots.as_ref().unwrap()[0].1.status;
+            assert_eq!(status.conservative_reason, Some(reason));
+            assert_eq!(borsh::to_vec(&response).unwrap(), bytes);
+            response.remove_surroundings_reasons();
+            assert_eq!(
+                borsh::to_vec(&response).unwrap(),
+                encode_response(version_3_reason)
+            );
+        }
     }
 }

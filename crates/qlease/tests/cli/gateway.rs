@@ -8,6 +8,7 @@ use std::time::Duration;
 use qlease_client::{Client, ClientOptions, SiteStatus};
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_cluster::{ClusterSpec, LocalCluster, Node};
+use qlease_core::status::SlowdownReason;
 use qlease_core::{RobotId, SignatureSuite, SigningKey, SiteId};
 use qlease_fixtures::{create_enrol_action, create_robot_id, create_zones, wait_for_ok_async};
 use qlease_registry::{
@@ -174,7 +175,7 @@ async fn check_status_reports() {
             .robots
             .values()
             .map(|report| report.status.conservative_reason)
-            .eq([Some(ConservativeReason::NoGrant)])
+            .eq([Some(SlowdownReason::Renewal(ConservativeReason::NoGrant))])
     })
     .await;
 

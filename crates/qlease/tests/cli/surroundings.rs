@@ -1,10 +1,11 @@
 //! `check_surroundings` on real agents of a real cluster.
 
 use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
-use qlease_agent::{AgentClient, AgentConfig, run_agent};
+use qlease_agent::{AgentClient, AgentConfig, Connection, run_agent};
 use qlease_config::ConfigFile;
 use qlease_core::ZoneId;
 use qlease_fixtures::{wait_for_ok, wait_until};
@@ -80,4 +81,55 @@ fn limit_follows_neighbours_revocations_and_zones_that_are_added_later() {
     wait_for_response(&socket, "yard", json!([]), not_admitted);
     cluster.run_for_json("robot admit amr-1 --to-zone yard --yes");
     wait_for_response(&socket, "yard", json!([]), unlimited);
+}
+
+#[test]
+fn lasting_limit_is_reported_with_its_cause_to_metrics_and_explain() {
+    let (cluster, runtime) = (TestCluster::start(), Runtime::new().unwrap());
+    let socket = start_agent(&cluster, &runtime, "amr-1", "lift");
+    let client = AgentClient::connect(&socket).unwrap();
+    let wait_for_reason = |run_check: &dyn Fn(), expected: Option<&str>| {
+        wait_for_ok(|| {
+            run_check();
+            let output = cluster.run_for_json("robot explain amr-1");
+            let status = &output["report"]["status"];
+            (status["conservative_reason"].as_str() == expected
+                && output["findings"][0]["code"].as_str() == expected.map(|_| "limited"))
+            .then_some(())
+            .ok_or(output)
+        });
+    };
+    for (zone, neighbours, expected) in [
+        ("dock", &[][..], Some("zone_not_admitted")),
+        ("lift", &[], None),
+        ("lift", &[Some("a/b")], Some("invalid_check")),
+        ("lift", &[], None),
+        ("lift", &[None], Some("unidentified_neighbour")),
+        ("lift", &[], None),
+    ] {
+        wait_for_reason(
+            &|| drop(client.check_surroundings(zone, neighbours, &[])),
+            expected,
+        );
+    }
+    let check_on_socket = || {
+        let request =
+            json!({"method": "check_surroundings", "zone": "lift", "neighbours": ["absent"]});
+        let (mut connection, _) = Connection::open(&socket).unwrap();
+        connection
+            .send_request(&serde_json::from_value(request).unwrap())
+            .unwrap();
+    };
+    wait_for_reason(&check_on_socket, Some("untrusted_neighbour"));
+    wait_until("a gateway counts the robot as slowed", || {
+        check_on_socket();
+        cluster.nodes.get_nodes().iter().any(|&node| {
+            let mut stream =
+                TcpStream::connect(cluster.nodes.get_monitoring_address(node)).unwrap();
+            stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+            let metrics = std::io::read_to_string(stream).unwrap();
+            metrics
+                .contains(r#"mode="conservative",reason="untrusted_neighbour",has_grant="true"} 1"#)
+        })
+    });
 }

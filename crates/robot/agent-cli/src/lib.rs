@@ -238,7 +238,10 @@ fn format_status(status: &Status) -> String {
     let mode = match status.motion.speed_limit_m_s {
         Some(limit) => format!("conservative, {limit} m/s"),
         None if status.observe_only => "not enforcing (observe-only)".to_owned(),
-        None => "normal".to_owned(),
+        None => match status.limit_reason {
+            Some(reason) => format!("slowed: {reason}"),
+            None => "normal".to_owned(),
+        },
     };
     let lease = match status.motion.reason {
         Some(MotionReason::Renewal(reason)) => format!("none: {reason}"),

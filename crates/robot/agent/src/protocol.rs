@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use qlease_core::{Epoch, MonotonicTime, RobotId, SiteVersion, ZoneId};
 use qlease_robot::peer::MessageAuthenticator;
-use qlease_robot::{ConservativeReason, DistrustReason, Verdict};
+use qlease_robot::{ConservativeReason, DistrustReason, SurroundingsReason, Verdict};
 use serde::{Deserialize, Serialize};
 
 pub use crate::surroundings::{
@@ -255,6 +255,8 @@ pub struct Status {
     pub motion: Motion,
     /// Whether the agent only reports what would have slowed the robot down.
     pub observe_only: bool,
+    /// Why `check_surroundings` has limited the speed for over a second, or would have.
+    pub limit_reason: Option<SurroundingsReason>,
     /// The newest epoch.
     pub epoch: Epoch,
     /// The newest certified version of the site.

@@ -31,7 +31,7 @@ pub use config::{ConfigError, GATEWAY_COUNT_MAX, PeerRouting, RobotConfig, Robot
 pub use error::{DatagramError, ObjectError};
 pub use event::{Event, Renewal, Transmit};
 pub use locator::LOCATED_ADDRESS_COUNT_MAX;
-pub use motion::{ConservativeReason, MotionMode};
+pub use motion::{ConservativeReason, MotionMode, SurroundingsReason};
 pub use peer::{
     DistrustReason, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, RobotKey, Verdict,
 };

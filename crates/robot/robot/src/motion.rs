@@ -1,7 +1,7 @@
 //! How fast a robot may move, and why.
 
 use qlease_core::MonotonicTime;
-pub use qlease_core::status::ConservativeReason;
+pub use qlease_core::status::{ConservativeReason, SurroundingsReason};
 
 /// The limit that the lease puts on motion. No mode stops the robot.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -253,6 +253,7 @@ impl RenewalClient {
             }
             RefusalReason::NoGrant => self.failure_reason = ConservativeReason::NoGrant,
             RefusalReason::UnknownSite => self.failure_reason = ConservativeReason::UnknownSite,
+            RefusalReason::OtherCluster => self.failure_reason = ConservativeReason::InvalidReply,
             RefusalReason::NewerEpoch
                 if !self.has_transfer(|query| *query == Query::EpochChange) =>
             {

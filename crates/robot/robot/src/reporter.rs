@@ -3,10 +3,12 @@
 //! Reports are not acknowledged. A change of motion mode is reported twice, and any state is repeated
 //! at the report interval.
 
+use core::mem::{Discriminant, discriminant};
 use core::time::Duration;
 
 use qlease_core::status::{
-    ObserveOnlyReport, REPORT_INTERVAL, Report, ReportKey, RobotStatus, StatusQuery,
+    ConservativeReason, ObserveOnlyReport, REPORT_INTERVAL, Report, ReportKey, RobotStatus,
+    SlowdownReason, StatusQuery, SurroundingsReason,
 };
 use qlease_core::{MonotonicTime, RobotId};
 
@@ -29,9 +31,12 @@ const OBSERVE_ONLY_SEQUENCE_OFFSET: u64 = 1000;
 pub(crate) struct StatusReporter {
     robot_id: RobotId,
     pub(crate) is_observe_only: bool,
+    pub(crate) surroundings_reason: Option<SurroundingsReason>,
     next_report_time: MonotonicTime,
     is_repeat_due: bool,
-    is_normal: bool,
+    has_lease: bool,
+    /// What limits the speed, if anything does.
+    mode: Option<Discriminant<SlowdownReason>>,
     mode_start_time: MonotonicTime,
 }
 
@@ -41,16 +46,20 @@ impl StatusReporter {
         Self {
             robot_id,
             is_observe_only: false,
+            surroundings_reason: None,
             next_report_time: now + REPORT_INTERVAL - channel.sample_delay(REPORT_INTERVAL / 2),
             is_repeat_due: false,
-            is_normal: false,
+            has_lease: false,
+            mode: Some(discriminant(&SlowdownReason::Renewal(
+                ConservativeReason::Starting,
+            ))),
             mode_start_time: now,
         }
     }
 
     #[inline]
     pub(crate) fn poll_timeout(&self, view: &SiteView) -> MonotonicTime {
-        if self.is_normal {
+        if self.has_lease {
             self.next_report_time.min(view.get_valid_until())
         } else {
             self.next_report_time
@@ -65,10 +74,16 @@ impl StatusReporter {
         renewal: &mut RenewalClient,
         outbox: &mut Outbox,
     ) {
-        let reason = (now >= view.get_valid_until()).then(|| renewal.get_failure_reason());
+        let reason = if now >= view.get_valid_until() {
+            Some(SlowdownReason::Renewal(renewal.get_failure_reason()))
+        } else {
+            self.surroundings_reason.map(SlowdownReason::Surroundings)
+        };
+        let mode = reason.as_ref().map(discriminant);
         let channel = &mut renewal.channel;
-        if self.is_normal != reason.is_none() {
-            (self.is_normal, self.mode_start_time) = (reason.is_none(), now);
+        self.has_lease = now < view.get_valid_until();
+        if self.mode != mode {
+            (self.mode, self.mode_start_time) = (mode, now);
             self.next_report_time = self
                 .next_report_time
                 .min(now + CHANGE_DELAY + channel.sample_delay(CHANGE_DELAY));

@@ -24,7 +24,7 @@ use crate::session::SessionClient;
 use crate::view::SiteView;
 use crate::{
     ConfigError, ConservativeReason, DatagramError, Event, MotionMode, RobotConfig, RobotKey,
-    RobotSettings, Transmit,
+    RobotSettings, SurroundingsReason, Transmit,
 };
 
 /// The protocol state of one robot.
@@ -153,6 +153,18 @@ impl Robot {
     /// changes neither the motion mode nor any verdict.
     pub fn set_observe_only(&mut self, is_observe_only: bool) {
         self.reporter.is_observe_only = is_observe_only;
+    }
+
+    /// Sets why the application limits its speed although the robot has a lease, for status reports.
+    /// It changes neither the motion mode nor any verdict.
+    pub fn set_surroundings_reason(
+        &mut self,
+        now: MonotonicTime,
+        reason: Option<SurroundingsReason>,
+    ) {
+        if core::mem::replace(&mut self.reporter.surroundings_reason, reason) != reason {
+            self.report_status(now);
+        }
     }
 
     /// Returns the motion mode at `now`.

@@ -58,7 +58,7 @@ impl Client {
         address: &HostAddress,
         query: &[u8],
     ) -> Result<Vec<(JoinRequest, u32)>, Box<dyn Error + Send + Sync>> {
-        let (_, frame) = call_gateway(address, &self.transport.identity, query).await?;
+        let frame = call_gateway(address, &self.transport.identity, query).await?;
         match codec::decode(&frame, SITE_STATUS_RESPONSE_SIZE_MAX)? {
             JoinRequestList::Requests(requests) => Ok(requests),
             JoinRequestList::Withheld => Err(UNCONFIRMED_KEY_MESSAGE.into()),

@@ -17,9 +17,9 @@ const REPORT_DELAY_MAX: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReportedMode {
-    /// It recently reported normal mode.
+    /// It recently reported full speed.
     Normal,
-    /// It recently reported conservative mode.
+    /// It recently reported the conservative speed, for lack of a lease or because of its surroundings.
     Conservative,
     /// It recently reported that it limits its speed in neither mode.
     NotEnforcing,

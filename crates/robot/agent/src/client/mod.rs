@@ -71,7 +71,6 @@ impl AgentClient {
             neighbours,
             approaching,
         };
-        robots.validate()?;
         Ok(self.subscription.check_surroundings(robots)?)
     }
 

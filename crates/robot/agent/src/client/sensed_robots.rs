@@ -29,6 +29,13 @@ pub(super) struct SensedRobots<'a> {
 }
 
 impl SensedRobots<'_> {
+    /// Replaces invalid arguments, whose size has no bound. The agent rejects it too.
+    const INVALID: Self = Self {
+        zone: "",
+        neighbours: &[],
+        approaching: &[],
+    };
+
     /// Checks the sizes and the approaching robots. The check itself finds a malformed neighbour.
     pub(super) fn validate(&self) -> Result<(), RequestError> {
         validate_arguments(self.zone, self.neighbours.len() + self.approaching.len())?;
@@ -66,16 +73,16 @@ impl SensedRobotSender {
         robots: SensedRobots,
     ) {
         let fingerprint = robots.compute_fingerprint(&self.hasher);
-        if self.is_response_pending
-            || (fingerprint == self.fingerprint && now < self.repeat_at)
-            || robots
-                .neighbours
-                .iter()
-                .flatten()
-                .any(|id| RobotId::new(id).is_err())
-        {
+        if self.is_response_pending || (fingerprint == self.fingerprint && now < self.repeat_at) {
             return;
         }
+        let mut neighbours = robots.neighbours.iter().flatten();
+        let is_valid = robots.validate().is_ok() && neighbours.all(|id| RobotId::new(id).is_ok());
+        let robots = if is_valid {
+            robots
+        } else {
+            SensedRobots::INVALID
+        };
         self.is_response_pending = true;
         (self.fingerprint, self.repeat_at) = (fingerprint, now + REPEAT_INTERVAL);
         let mut line = serde_json::to_vec(&robots).expect("a request is valid JSON");

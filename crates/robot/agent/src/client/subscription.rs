@@ -135,10 +135,11 @@ impl Subscription {
             motion: mirror.get_motion_at(now),
             zones: &mirror.zones,
         };
-        let result =
-            context.check_surroundings(robots.zone, robots.neighbours, |id| mirror.peers.get(id));
+        let result = robots.validate().and_then(|()| {
+            context.check_surroundings(robots.zone, robots.neighbours, |id| mirror.peers.get(id))
+        });
         drop(mirror);
-        // An unknown zone is sent too, because that makes the agent look for new zones.
+        // A failed check is sent too, so that the agent reports it and looks for new zones.
         if let Ok(mut sender) = self.shared.sender.try_lock()
             && let Ok(Some(stream)) = self.shared.stream.try_lock().as_deref()
         {

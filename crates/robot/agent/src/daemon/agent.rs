@@ -11,6 +11,7 @@ use qlease_robot::{DatagramError, Event, Robot, TrafficClass, Transmit, Verdict}
 use tokio::sync::{Notify, watch};
 
 use super::contacts::{ConnectionId, Contacts};
+use super::limit_causes::LimitCauses;
 use super::motion::MotionReporter;
 use super::sensed_contacts::SensedContacts;
 use super::zone_names::{RobotState, ZoneNames};
@@ -62,6 +63,7 @@ impl SharedAgent {
                 sensed_contacts: SensedContacts::default(),
                 zone_names: ZoneNames::new(generate_seed()),
                 reporter,
+                limit_causes: LimitCauses::default(),
             }),
         }
     }
@@ -120,15 +122,11 @@ impl SharedAgent {
                 approaching,
             } => {
                 self.contacts_changed.notify_one();
-                agent
-                    .check_surroundings(
-                        now,
-                        &self.greeting.robot_id,
-                        &zone,
-                        &neighbours,
-                        &approaching,
-                    )
-                    .map(Response::Surroundings)
+                let own_id = &self.greeting.robot_id;
+                let result =
+                    agent.check_surroundings(now, own_id, &zone, &neighbours, &approaching);
+                agent.limit_causes.record_check(now, result.as_ref().ok());
+                result.map(Response::Surroundings)
             }
             Request::AuthenticateMessage { robot_id, payload } => {
                 check_payload_size(&payload)?;
@@ -193,6 +191,7 @@ pub(super) struct Agent {
     sensed_contacts: SensedContacts,
     zone_names: ZoneNames,
     reporter: MotionReporter,
+    pub(super) limit_causes: LimitCauses,
 }
 
 /// The I/O that one call of [`Agent::advance_time`] asks for.
@@ -240,6 +239,8 @@ impl Agent {
     /// Does the work that is due, and publishes the resulting state.
     pub(super) fn advance_time(&mut self, clocks: ClockReading) -> Outputs {
         let now = clocks.monotonic;
+        self.robot
+            .set_surroundings_reason(now, self.limit_causes.get_reason(now));
         self.robot.handle_timeout(clocks);
         let mut has_new_epoch = false;
         while let Some(event) = self.robot.poll_event() {
@@ -366,6 +367,7 @@ impl Agent {
         Status {
             motion,
             observe_only: self.reporter.is_observe_only,
+            limit_reason: self.limit_causes.get_reason(now),
             epoch: self.robot.get_trust_bundle().epoch,
             site_version: self.robot.get_site_version(),
             zones: self.list_admitted_zones(),

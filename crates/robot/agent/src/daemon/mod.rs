@@ -2,6 +2,7 @@
 
 mod agent;
 mod contacts;
+mod limit_causes;
 mod motion;
 mod sensed_contacts;
 mod server;

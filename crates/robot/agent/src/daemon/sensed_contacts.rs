@@ -15,10 +15,10 @@ const OWNER: ConnectionId = ConnectionId(u64::MAX);
 
 /// How long a contact lasts after the first call that omits it. It spans a sensor's dropout and the
 /// interval between another client's calls, and is below the lifetime of a key proof.
-const OMITTED_LIFETIME: Duration = Duration::from_secs(2);
+pub(super) const OMITTED_LIFETIME: Duration = Duration::from_secs(2);
 
 /// How long contacts last when the calls stop.
-const IDLE_LIFETIME: Duration = Duration::from_secs(30);
+pub(super) const IDLE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// The most approaching robots of one call that get a contact, which leaves slots for neighbours.
 const APPROACHING_COUNT_MAX: usize = CONTACT_COUNT_MAX / 4;

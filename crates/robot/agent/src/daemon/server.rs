@@ -17,7 +17,7 @@ use tokio_util::codec::{FramedRead, LinesCodec};
 
 use super::agent::SharedAgent;
 use super::contacts::ConnectionId;
-use crate::protocol::{ErrorCode, REQUEST_SIZE_MAX, RequestError, Response, Update};
+use crate::protocol::{ErrorCode, REQUEST_SIZE_MAX, Request, RequestError, Response, Update};
 
 /// Simultaneous connections. A library client uses two, and each can buffer one request.
 const CONNECTION_COUNT_MAX: usize = 64;
@@ -115,7 +115,7 @@ async fn serve_connection(
                 let Some(line) = line else { return Ok(()) };
                 let response = line
                     .map_err(|error| format!("expected a UTF-8 line of at most {REQUEST_SIZE_MAX} bytes: {error}"))
-                    .and_then(|line| serde_json::from_str(&line).map_err(|error| error.to_string()))
+                    .and_then(|line| parse_request(agent, &line))
                     .map_err(|message| RequestError::new(ErrorCode::InvalidRequest, message))
                     .and_then(|request| agent.handle_request(read_monotonic_time(), connection, request))
                     .unwrap_or_else(Response::Error);
@@ -132,6 +132,19 @@ async fn serve_connection(
         };
         write_response(lines.get_mut(), &response).await?;
     }
+}
+
+fn parse_request(agent: &SharedAgent, line: &str) -> Result<Request, String> {
+    serde_json::from_str(line).map_err(|error| {
+        let value = serde_json::from_str::<serde_json::Value>(line).unwrap_or_default();
+        if value["method"] == "check_surroundings" {
+            agent
+                .lock()
+                .limit_causes
+                .record_check(read_monotonic_time(), None);
+        }
+        error.to_string()
+    })
 }
 
 fn compute_changes(previous: &Update, current: &Update) -> Update {

@@ -303,7 +303,10 @@ impl Exchange {
                 self.failure_count = self.failure_count.max(DENIED_FAILURE_COUNT_MIN);
                 self.schedule_poll(now, channel, IDLE_POLL_DELAY_MAX);
             }
-            RefusalReason::Unchanged | RefusalReason::NotReady | RefusalReason::NewerEpoch => {
+            RefusalReason::Unchanged
+            | RefusalReason::NotReady
+            | RefusalReason::NewerEpoch
+            | RefusalReason::OtherCluster => {
                 self.schedule_poll(now, channel, OUTAGE_POLL_DELAY_MAX);
             }
         }

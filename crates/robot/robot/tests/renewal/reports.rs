@@ -1,12 +1,13 @@
 //! The status reports of a revoked robot.
 
 use qlease_core::session::{SessionRequest, decode_unverified_request};
-use qlease_core::status::{Report, StatusQuery};
+use qlease_core::status::{Report, SlowdownReason, StatusQuery};
 use qlease_core::{ClockReading, MonotonicTime};
+use qlease_fixtures::TestCluster;
 use qlease_robot::ConservativeReason;
 
 use crate::harness::{CHAIN_LENGTH, Harness};
-use crate::site::{get_gateway_address, get_true_time};
+use crate::site::{ScriptedSite, get_gateway_address, get_true_time};
 
 /// Revokes a robot, and returns all its plain and all its observe-only reports.
 fn collect_reports(is_observe_only: bool) -> (Vec<Report>, Vec<Report>) {
@@ -59,7 +60,7 @@ fn enforcing_robot_reports_conservative_mode() {
     let (plain_reports, observe_only_reports) = collect_reports(false);
     assert_eq!(
         plain_reports.last().unwrap().status.conservative_reason,
-        Some(ConservativeReason::NoGrant)
+        Some(SlowdownReason::Renewal(ConservativeReason::NoGrant))
     );
     assert_eq!(observe_only_reports, []);
 }
@@ -73,12 +74,51 @@ fn observe_only_robot_never_reports_conservative_mode() {
             .unwrap()
             .status
             .conservative_reason,
-        Some(ConservativeReason::NoGrant)
+        Some(SlowdownReason::Renewal(ConservativeReason::NoGrant))
     );
     assert_eq!(plain_reports.len(), observe_only_reports.len());
     assert!(plain_reports.is_sorted_by(|first, second| first.sequence < second.sequence));
     for report in plain_reports {
         assert_eq!(report.status.conservative_reason, None);
         assert!(report.sequence < observe_only_reports[0].sequence);
+    }
+}
+
+#[test]
+fn bundle_of_a_replaced_cluster_is_an_invalid_reply_whichever_cluster_is_further() {
+    let advance_site = |harness: &mut Harness, (epoch_count, version_count)| {
+        for _ in 0..epoch_count {
+            harness.site.advance_epoch(harness.now);
+            harness.run_for(100);
+        }
+        for index in 0..version_count {
+            harness.site.change_grants(harness.now, [8 + index], []);
+        }
+        harness.run_for(5000);
+    };
+    for (old_history, new_history) in [
+        ((1, 0), (0, 0)),
+        ((0, 2), (0, 0)),
+        ((0, 0), (0, 0)),
+        ((0, 0), (1, 0)),
+        ((0, 0), (0, 2)),
+    ] {
+        let (mut harness, _) = Harness::start(CHAIN_LENGTH);
+        advance_site(&mut harness, old_history);
+        assert_eq!(harness.get_conservative_reason(), None);
+        harness.site = ScriptedSite::new(8, CHAIN_LENGTH);
+        harness.site.cluster = TestCluster::new(2);
+        for index in 0..2 {
+            harness.site.restart_gateway(harness.now, index);
+        }
+        advance_site(&mut harness, new_history);
+        for _ in 0..20 {
+            assert_eq!(
+                harness.get_conservative_reason(),
+                Some(ConservativeReason::InvalidReply),
+                "old history {old_history:?}, new history {new_history:?}"
+            );
+            harness.run_for(100);
+        }
     }
 }

@@ -49,7 +49,13 @@ pub(super) fn serve_lease(
         .get_current_offer(now)
         .map_err(|_| RefusalReason::NotReady)?;
     if (query.site_version, query.expiry) >= (Some(current.version), current.expiry) {
-        return Err(RefusalReason::Unchanged);
+        // R1: no quorum attests an older version this long after a newer one.
+        let is_other_cluster = current.expiry > query.expiry + catalog.timing.get_lease_duration();
+        return Err(if is_other_cluster {
+            RefusalReason::OtherCluster
+        } else {
+            RefusalReason::Unchanged
+        });
     }
     // A robot that holds the current version has its grant. The lookup would cost a cache miss.
     let needs_grant = query.site_version != Some(current.version)

@@ -337,7 +337,13 @@ impl Responder {
                 Ok(Outcome::Object)
             }
             _ if request.epoch < current_epoch => Err(RefusalReason::NewerEpoch),
-            _ if request.epoch > current_epoch => Err(RefusalReason::NotReady),
+            // R11: no quorum attests in a closed epoch, so a gateway that only lags has a stalled offer.
+            _ if request.epoch > current_epoch => match catalog.get_current_offer(now) {
+                Ok(offer) if offer.get_stall_duration(now).is_none() => {
+                    Err(RefusalReason::OtherCluster)
+                }
+                _ => Err(RefusalReason::NotReady),
+            },
             Query::Time { nonce } => {
                 self.time.serve_time(now, catalog, *nonce, reply, outbox)?;
                 Ok(Outcome::Object)

@@ -14,7 +14,7 @@ use qlease_clock::read_monotonic_time;
 use qlease_core::directory::{SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory};
 use qlease_core::status::{
     ConservativeReason, ReportedMode, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX,
-    SiteStatusRequest, SiteStatusResponse, merge_reports,
+    SiteStatusRequest, SiteStatusResponse, SlowdownReason, SurroundingsReason, merge_reports,
 };
 use qlease_core::{RobotId, codec};
 use qlease_monitoring::prometheus_client::collector::Collector;
@@ -34,7 +34,7 @@ type Reports = Vec<(RobotId, ReportedStatus)>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Category {
     mode: ReportedMode,
-    reason: Option<ConservativeReason>,
+    reason: Option<SlowdownReason>,
     has_grant: bool,
 }
 
@@ -188,7 +188,20 @@ fn get_mode_label(mode: ReportedMode) -> &'static str {
     }
 }
 
-fn get_reason_label(reason: ConservativeReason) -> &'static str {
+fn get_reason_label(reason: SlowdownReason) -> &'static str {
+    match reason {
+        SlowdownReason::Renewal(reason) => get_renewal_label(reason),
+        SlowdownReason::Surroundings(reason) => match reason {
+            SurroundingsReason::ZoneNotAdmitted => "zone_not_admitted",
+            SurroundingsReason::ZoneNamesUnavailable => "zone_names_unavailable",
+            SurroundingsReason::InvalidCheck => "invalid_check",
+            SurroundingsReason::UntrustedNeighbour => "untrusted_neighbour",
+            SurroundingsReason::UnidentifiedNeighbour => "unidentified_neighbour",
+        },
+    }
+}
+
+fn get_renewal_label(reason: ConservativeReason) -> &'static str {
     match reason {
         ConservativeReason::Starting => "starting",
         ConservativeReason::RenewalLate => "renewal_late",

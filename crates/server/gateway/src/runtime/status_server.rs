@@ -10,7 +10,6 @@ use qlease_core::exposure::{ExposureQuery, ExposureResponse};
 use qlease_core::join::{JoinQuery, JoinRequestList};
 use qlease_core::status::{
     REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
-    SiteStatusResponseV2,
 };
 use qlease_core::{MonotonicTime, TrustBundle, codec};
 use qlease_net::{Connection, Listener, NetError, Protocol};
@@ -105,7 +104,7 @@ impl StatusServer {
         connection: Connection,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         let protocol = connection.get_protocol();
-        if !matches!(protocol, Protocol::Status | Protocol::StatusV2) {
+        if !matches!(protocol, Protocol::Status | Protocol::StatusV3) {
             return Err(NetError::UnknownProtocol.into());
         }
         let fingerprint = connection
@@ -133,12 +132,12 @@ impl StatusServer {
         let request: SiteStatusRequest = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)?;
         // Until then, a robot whose report was lost in a restart would be counted as silent.
         let has_all_reports = read_monotonic_time() >= self.start_time + REPORT_AGE_MAX;
-        let response = self.create_response(&request, is_operator || is_gateway && has_all_reports);
-        let frame = match protocol {
-            Protocol::StatusV2 => codec::encode(&SiteStatusResponseV2::from(response)),
-            _ => codec::encode(&response),
-        };
-        Ok(writer.write_frame(&frame).await?)
+        let mut response =
+            self.create_response(&request, is_operator || is_gateway && has_all_reports);
+        if protocol == Protocol::StatusV3 {
+            response.remove_surroundings_reasons();
+        }
+        Ok(writer.write_frame(&codec::encode(&response)).await?)
     }
 
     fn create_response(

@@ -72,6 +72,11 @@ fn refusals_name_their_cause() {
     robot.query.site_version = Some(SiteVersion(u64::MAX));
     assert_eq!(
         harness.renew_lease(&mut robot),
+        Err(RefusalReason::OtherCluster)
+    );
+    robot.query.expiry = harness.compute_expiry();
+    assert_eq!(
+        harness.renew_lease(&mut robot),
         Err(RefusalReason::Unchanged)
     );
 }
