@@ -1,52 +1,33 @@
 //! Takes a planned change from its signatures to its final result, in any number of attempts.
+//!
+//! Any time can pass before a repeated attempt. So it sends a removal only if no trust was added since
+//! the signature, and reports an entry as applied only if that entry is still in force.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+mod identity;
+mod later_changes;
+mod state;
+
+use std::collections::BTreeSet;
 use std::mem;
-use std::path::PathBuf;
 
 use qlease_config::ConfigError;
 use qlease_core::Digest;
-use qlease_registry::{
-    Acknowledgement, Decision, DecisionDigest, EntryError, Outcome, RobotAction, RobotChange,
-    SignedDecision,
-};
+use qlease_registry::{Decision, DecisionDigest, RobotAction, RobotChange, SignedDecision};
 
+use self::identity::get_change_identity;
+pub(crate) use self::later_changes::AppliedEntry;
+pub use self::state::SignedChange;
+use self::state::{AttemptResult, DecisionAttempts, is_unknown_id, only_removes_trust};
+use crate::plan::REVOCATION_READ_TIMEOUT;
 use crate::{
-    ChangePlan, ChangeReport, Client, ClientError, DecisionFailure, DecisionReport, EntryResult,
-    Progress, RobotOperation, Selector, UnappliedCause, format_time, read_decision_file,
+    ChangePlan, ChangeReport, ChangeState, Client, ClientError, DecisionFailure, Progress,
+    RobotOperation, Selector, format_time, read_decision_file,
 };
 
-/// The signed decisions of one change, with what is known about each.
-#[derive(Clone, Debug)]
-pub struct SignedChange {
-    /// The decisions.
-    pub decisions: Vec<SignedDecision>,
-    /// The state of each decision.
-    states: Vec<DecisionAttempts>,
-    /// The plan without its robots and entries.
-    plan: ChangePlan,
-}
-
-#[derive(Clone, Debug, Default)]
-struct DecisionAttempts {
-    result: AttemptResult,
-    /// The error of the last attempt.
-    error: Option<String>,
-    pending_file: Option<PathBuf>,
-    storage_error: Option<String>,
-}
-
-/// The combined result of all attempts.
-#[derive(Clone, Debug, Default)]
-enum AttemptResult {
-    #[default]
-    NotSent,
-    Unknown,
-    Refused,
-    Acknowledged {
-        sequence: u64,
-        outcomes: Vec<Outcome>,
-    },
+/// Why an attempt ended before it had sent every decision and checked every result.
+enum AttemptError {
+    NeedsConfirmation(String),
+    NoQuorum(ClientError),
 }
 
 impl Client {
@@ -67,16 +48,16 @@ impl Client {
         let changes = mem::take(&mut plan.changes);
         let decisions = self.sign_batches(&changes, plan.join_token, reason);
         plan.robots = Vec::new();
-        let mut change = SignedChange {
-            decisions: Vec::new(),
-            states: Vec::new(),
+        let states = Vec::from_iter(decisions.iter().map(|signed| self.save_decision(signed)));
+        SignedChange {
+            decisions,
+            states,
             plan,
-        };
-        self.add_decisions(&mut change, decisions);
-        change
+            ..SignedChange::default()
+        }
     }
 
-    /// Reads the decisions in the pending directory, oldest first.
+    /// Reads the changes in the pending directory, oldest first.
     pub fn load_pending_changes(&self) -> Vec<Result<SignedChange, ConfigError>> {
         let paths = match self
             .pending_store
@@ -87,24 +68,37 @@ impl Client {
             Some(Err(error)) => return vec![Err(error)],
             None => return Vec::new(),
         };
-        let mut changes: Vec<_> = paths
-            .into_iter()
-            .map(SignedChange::read_pending_file)
-            .collect();
-        // One key can serve several clusters.
+        let (mut files, mut errors) = (Vec::new(), Vec::new());
         let cluster_id = self.get_trust_bundle().cluster;
-        changes.retain(|change| {
-            !change
-                .as_ref()
-                .is_ok_and(|change| change.decisions[0].decision.cluster_id != cluster_id)
-        });
-        changes.sort_by_key(|change| {
-            change
-                .as_ref()
-                .ok()
-                .map(|change| change.decisions[0].decision.created_at)
-        });
-        changes
+        for path in paths {
+            match read_decision_file(&path) {
+                Ok(signed) if !only_removes_trust(&signed) => errors.push(
+                    ConfigError::from_message(&path, "decision does not only remove trust"),
+                ),
+                // One key can serve several clusters.
+                Ok(signed) if signed.decision.cluster_id != cluster_id => {}
+                Ok(signed) => files.push((signed, path)),
+                Err(error) => errors.push(error),
+            }
+        }
+        let compare_changes = |left: &(SignedDecision, _), right: &(SignedDecision, _)| {
+            get_change_identity(&left.0.decision).cmp(&get_change_identity(&right.0.decision))
+        };
+        files.sort_by(compare_changes);
+        files
+            .chunk_by(|left, right| compare_changes(left, right).is_eq())
+            .map(|files| Ok(SignedChange::from_pending_files(files)))
+            .chain(errors.into_iter().map(Err))
+            .collect()
+    }
+
+    /// Deletes the pending files of `change`. A replica that holds a decision can still commit it.
+    pub fn discard_change(&self, change: &mut SignedChange) {
+        for state in &mut change.states {
+            if let (Some(store), Some(path)) = (&self.pending_store, state.pending_file.take()) {
+                store.remove_file(&path);
+            }
+        }
     }
 
     /// Submits the decisions of `change` that have no final result, and calls `on_progress` for each
@@ -114,22 +108,40 @@ impl Client {
         change: &mut SignedChange,
         on_progress: impl Fn(&SignedDecision, Progress) + Sync,
     ) -> ChangeReport {
-        self.submit_pending_decisions(change, &on_progress).await;
-        let is_acknowledged =
-            |state: &DecisionAttempts| matches!(state.result, AttemptResult::Acknowledged { .. });
-        if !change.plan.is_verified
-            && !change.states.is_empty()
-            && change.states.iter().all(is_acknowledged)
-        {
-            self.verify_revoked_ids(change).await;
-            self.submit_pending_decisions(change, &on_progress).await;
-        }
+        let result = self.run_attempt(change, &on_progress).await;
+        change.is_repeated = true;
         if let Some(store) = &self.pending_store {
-            store.remove_superseded_decisions(change.create_superseded_predicate());
+            match result {
+                Ok(()) => store.remove_superseded_decisions(
+                    self.get_trust_bundle().cluster,
+                    change.create_superseded_predicate(),
+                ),
+                Err(AttemptError::NeedsConfirmation(_)) => {
+                    store.release_files(change.states.iter().flat_map(|state| &state.pending_file))
+                }
+                Err(AttemptError::NoQuorum(_)) => {}
+            }
+        }
+        if result.is_ok() && !change.has_pending_decision() {
+            self.discard_change(change);
         }
         let effective_at =
             qlease_clock::read_wall_time() + self.get_trust_bundle().timing.get_revocation_bound();
-        change.create_report(&format_time(effective_at))
+        let mut report = change.create_report(&format_time(effective_at));
+        let (state, message) = match result {
+            Ok(()) => return report,
+            Err(AttemptError::NeedsConfirmation(cause)) => (ChangeState::NeedsConfirmation, cause),
+            Err(AttemptError::NoQuorum(error)) if report.state.is_pending() => {
+                (report.state, error.to_string())
+            }
+            Err(AttemptError::NoQuorum(error)) => (
+                ChangeState::OutcomeUnknown,
+                format!("the decision is committed, but its robots' state is unknown: {error}"),
+            ),
+        };
+        (report.state, report.effective_at) = (state, None);
+        report.decisions[0].error = Some(message);
+        report
     }
 
     /// Returns this operator's record of why the decision with `digest` can never commit.
@@ -154,20 +166,98 @@ impl Client {
         }
     }
 
-    fn add_decisions(&self, change: &mut SignedChange, decisions: Vec<SignedDecision>) {
-        for signed in decisions {
-            let mut state = DecisionAttempts::default();
-            if let Some(store) = &self.pending_store
-                && only_removes_trust(&signed)
-            {
-                match store.save_decision(&signed) {
-                    Ok(path) => state.pending_file = Some(path),
-                    Err(error) => state.storage_error = Some(error.to_string()),
-                }
+    fn save_decision(&self, signed: &SignedDecision) -> DecisionAttempts {
+        let mut state = DecisionAttempts::default();
+        if let Some(store) = &self.pending_store
+            && only_removes_trust(signed)
+        {
+            match store.save_decision(signed) {
+                Ok(path) => state.pending_file = Some(path),
+                Err(error) => state.storage_error = Some(error.to_string()),
             }
-            change.decisions.push(signed);
-            change.states.push(state);
         }
+        state
+    }
+
+    async fn run_attempt(
+        &self,
+        change: &mut SignedChange,
+        on_progress: &(impl Fn(&SignedDecision, Progress) + Sync),
+    ) -> Result<(), AttemptError> {
+        self.check_added_trust(change).await?;
+        self.submit_pending_decisions(change, on_progress).await;
+        let is_acknowledged =
+            |state: &DecisionAttempts| matches!(state.result, AttemptResult::Acknowledged { .. });
+        if !change.plan.is_verified
+            && !change.states.is_empty()
+            && change.states.iter().all(is_acknowledged)
+        {
+            if let Err(error @ ClientError::NoQuorum(_)) = self.verify_revoked_ids(change).await
+                && change
+                    .list_entries()
+                    .any(|(_, result)| is_unknown_id(&result))
+            {
+                return Err(AttemptError::NoQuorum(error));
+            }
+            self.check_added_trust(change).await?;
+            self.submit_pending_decisions(change, on_progress).await;
+        }
+        if change.is_repeated {
+            match self
+                .list_undone_entries(&change.list_applied_entries())
+                .await
+            {
+                Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
+                // A removed operator can read nothing, so the receipts are all that it will know.
+                result => change.undone_ids = result.unwrap_or_default(),
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if sending the uncommitted decisions of `change` would reverse a later decision.
+    ///
+    /// Without a quorum it uses the state of f + 1 replicas, which are enough to send a revocation.
+    async fn check_added_trust(&self, change: &SignedChange) -> Result<(), AttemptError> {
+        if !change.is_repeated || change.is_confirmed || !change.has_pending_decision() {
+            return Ok(());
+        }
+        let client = self.with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT));
+        match client.compare_with_log(change).await {
+            Err(AttemptError::NoQuorum(_)) => {
+                self.with_stale_reads().compare_with_log(change).await
+            }
+            result => result,
+        }
+    }
+
+    async fn compare_with_log(&self, change: &SignedChange) -> Result<(), AttemptError> {
+        let entries = change.list_entries().map(|(entry, _)| entry);
+        let removals = Vec::from_iter(entries.filter(|entry| entry.action.only_removes_trust()));
+        let created_at = change.decisions[0].decision.created_at;
+        let cause = match self.find_added_trust(&removals, created_at).await {
+            // The submission reports a refused key.
+            Ok(None) | Err(ClientError::Rejected(_)) => return Ok(()),
+            Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
+            Ok(Some(added)) => format!("since then {added}"),
+            Err(error) => format!("the changes since then are unknown: {error}"),
+        };
+        for (signed, state) in change.decisions.iter().zip(&change.states) {
+            let digest = signed.compute_digest();
+            if state.is_pending()
+                && self
+                    .find_decision(digest)
+                    .await
+                    .map_err(AttemptError::NoQuorum)?
+                    .is_none()
+            {
+                return Err(AttemptError::NeedsConfirmation(format!(
+                    "the change was signed at {}, and {cause}",
+                    format_time(created_at)
+                )));
+            }
+        }
+        Ok(())
     }
 
     async fn submit_pending_decisions(
@@ -196,16 +286,11 @@ impl Client {
                 let failure = state.error.clone().map(DecisionFailure::NotSent);
                 store.set_failure(signed.compute_digest(), failure);
             }
-            if !state.is_pending()
-                && let Some(path) = state.pending_file.take()
-            {
-                store.remove_file(&path);
-            }
         }
     }
 
     /// Makes the plan that a revocation lacked the quorum for, and signs the entries that it adds.
-    async fn verify_revoked_ids(&self, change: &mut SignedChange) {
+    async fn verify_revoked_ids(&self, change: &mut SignedChange) -> Result<(), ClientError> {
         let sent_ids: BTreeSet<_> = change
             .list_entries()
             .map(|(entry, _)| entry.robot_id.clone())
@@ -214,20 +299,31 @@ impl Client {
             ids: sent_ids.iter().map(ToString::to_string).collect(),
             ..Selector::default()
         };
-        let Ok(mut plan) = self
+        let mut plan = self
             .plan_verified_change(&selector, &RobotOperation::Revoke, change.plan.options)
-            .await
-        else {
-            return;
-        };
+            .await?;
         plan.changes.retain(|entry| {
             entry.action != RobotAction::Revoke || !sent_ids.contains(&entry.robot_id)
         });
-        let corrections = self.sign_corrections(&change.decisions[0].decision, &plan.changes);
-        self.add_decisions(change, corrections);
+        // The corrections need no file: whoever resends the original decisions derives them again.
+        let state = DecisionAttempts {
+            result: if change.is_repeated {
+                AttemptResult::Unknown
+            } else {
+                AttemptResult::NotSent
+            },
+            ..change.states[0].clone()
+        };
+        let originals = change.decisions.iter().map(|signed| &signed.decision);
+        if let Some(original) = originals.min_by_key(|decision| decision.request_id) {
+            let corrections = self.sign_corrections(original, &plan.changes);
+            change.decisions.extend(corrections);
+            change.states.resize(change.decisions.len(), state);
+        }
         change.plan.not_applied.extend(plan.not_applied);
         change.plan.corrected_ids = plan.corrected_ids;
         change.plan.is_verified = true;
+        Ok(())
     }
 
     /// Signs `changes` with digests that depend only on the arguments. A console and a command
@@ -247,196 +343,4 @@ impl Client {
             decision.sign(&self.signing_key)
         }))
     }
-}
-
-impl SignedChange {
-    fn read_pending_file(path: PathBuf) -> Result<Self, ConfigError> {
-        let signed = read_decision_file(&path)?;
-        if !only_removes_trust(&signed) {
-            return Err(ConfigError::from_message(
-                &path,
-                "decision does not only remove trust",
-            ));
-        }
-        let entries = signed.decision.command.get_robot_changes();
-        let is_verified = entries
-            .iter()
-            .any(|entry| entry.action != RobotAction::Revoke);
-        // The process that wrote the file may have sent the decision.
-        let state = DecisionAttempts {
-            result: AttemptResult::Unknown,
-            pending_file: Some(path),
-            ..DecisionAttempts::default()
-        };
-        Ok(Self {
-            decisions: vec![signed],
-            states: vec![state],
-            plan: ChangePlan {
-                is_verified,
-                ..ChangePlan::default()
-            },
-        })
-    }
-
-    fn list_entries(&self) -> impl Iterator<Item = (&RobotChange, EntryResult)> {
-        self.decisions
-            .iter()
-            .zip(&self.states)
-            .flat_map(|(signed, state)| {
-                let entries = signed
-                    .decision
-                    .command
-                    .get_robot_changes()
-                    .iter()
-                    .enumerate();
-                entries.map(|(index, entry)| (entry, state.get_entry_result(index)))
-            })
-    }
-
-    /// Creates the test of whether an earlier decision would add nothing to this change.
-    ///
-    /// A revocation with another reason does add something: it outlasts the lifting of this one.
-    fn create_superseded_predicate(&self) -> impl Fn(&SignedDecision) -> bool {
-        let applied_entries = self
-            .list_entries()
-            .filter(|(_, result)| matches!(result, EntryResult::Applied { .. }));
-        let mut actions: HashMap<_, _> = applied_entries
-            .map(|(entry, _)| (entry.robot_id.as_str(), &entry.action))
-            .collect();
-        for corrected in &self.plan.corrected_ids {
-            if let Some(&action) = actions.get(corrected.id.as_str()) {
-                actions.insert(&corrected.given, action);
-            }
-        }
-        // The revocation of an unknown ID has no effect.
-        for unapplied in &self.plan.not_applied {
-            if unapplied.cause == UnappliedCause::Unknown {
-                actions.insert(&unapplied.id, &RobotAction::Revoke);
-            }
-        }
-        move |earlier| {
-            let has_same_reason = self
-                .decisions
-                .first()
-                .is_none_or(|signed| signed.decision.reason == earlier.decision.reason);
-            let mut entries = earlier.decision.command.get_robot_changes().iter();
-            entries.all(|entry| match actions.get(entry.robot_id.as_str()) {
-                Some(RobotAction::Retire) => true,
-                Some(RobotAction::Revoke | RobotAction::Block) if !has_same_reason => false,
-                action => action == Some(&&entry.action),
-            })
-        }
-    }
-
-    fn create_report(&self, effective_at: &str) -> ChangeReport {
-        let mut plan = self.plan.clone();
-        let not_enrolled = EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled));
-        if !plan.is_verified {
-            for (entry, result) in self.list_entries() {
-                // Under rules version 1, the revocation of an unknown ID creates its first version.
-                if result == not_enrolled || result == (EntryResult::Applied { version: 1 }) {
-                    plan.add_unapplied_id(
-                        &entry.robot_id,
-                        UnappliedCause::Unknown,
-                        EntryError::NotEnrolled.to_string(),
-                    );
-                }
-            }
-        }
-        // An entry that was sent before its ID was verified is reported once, by the plan.
-        let given_ids = plan
-            .corrected_ids
-            .iter()
-            .map(|corrected| corrected.given.as_str());
-        let unknown_ids = plan
-            .not_applied
-            .iter()
-            .filter(|unapplied| unapplied.cause == UnappliedCause::Unknown)
-            .map(|unapplied| unapplied.id.as_str());
-        let replaced_ids: HashSet<_> = given_ids.chain(unknown_ids.clone()).collect();
-        let mut report = ChangeReport {
-            unknown_ids: unknown_ids.filter_map(|id| id.parse().ok()).collect(),
-            decisions: self
-                .decisions
-                .iter()
-                .zip(&self.states)
-                .map(|(signed, state)| state.create_report(signed))
-                .collect(),
-            ..ChangeReport::default()
-        };
-        for (entry, result) in self.list_entries() {
-            let is_blocked_later = plan.options.block_unknown_ids
-                && entry.action == RobotAction::Revoke
-                && result == not_enrolled;
-            if !replaced_ids.contains(entry.robot_id.as_str()) && !is_blocked_later {
-                report.add_entry(entry, result, effective_at);
-            }
-        }
-        (report.not_applied, report.corrected_ids) = (plan.not_applied, plan.corrected_ids);
-        report.update_state(
-            self.states
-                .iter()
-                .all(|state| matches!(state.result, AttemptResult::Refused)),
-        );
-        report
-    }
-}
-
-impl DecisionAttempts {
-    fn is_pending(&self) -> bool {
-        matches!(self.result, AttemptResult::NotSent | AttemptResult::Unknown)
-    }
-
-    fn add_result(&mut self, mut result: Result<Acknowledgement, ClientError>) {
-        if matches!(self.result, AttemptResult::Unknown) {
-            result = result.map_err(ClientError::assume_earlier_send);
-        }
-        self.error = result.as_ref().err().map(ClientError::to_string);
-        self.result = match result {
-            Ok(Acknowledgement { record, .. }) => AttemptResult::Acknowledged {
-                sequence: record.sequence,
-                outcomes: record.outcomes,
-            },
-            Err(ClientError::OutcomeUnknown { .. }) => AttemptResult::Unknown,
-            Err(ClientError::NotSent { .. } | ClientError::NotSubmitted) => return,
-            Err(_) => AttemptResult::Refused,
-        };
-    }
-
-    fn get_entry_result(&self, index: usize) -> EntryResult {
-        match &self.result {
-            AttemptResult::NotSent => EntryResult::NotSent,
-            AttemptResult::Unknown => EntryResult::Unknown,
-            AttemptResult::Refused => EntryResult::Rejected {
-                error: self.error.clone().unwrap_or_default(),
-            },
-            AttemptResult::Acknowledged { outcomes, .. } => outcomes
-                .get(index)
-                .map_or(EntryResult::Unknown, EntryResult::from),
-        }
-    }
-
-    fn create_report(&self, signed: &SignedDecision) -> DecisionReport {
-        DecisionReport {
-            digest: signed.compute_digest(),
-            sequence: match self.result {
-                AttemptResult::Acknowledged { sequence, .. } => Some(sequence),
-                _ => None,
-            },
-            error: self.error.clone(),
-            pending_file: self
-                .pending_file
-                .as_ref()
-                .map(|path| path.display().to_string()),
-            storage_error: self.storage_error.clone(),
-        }
-    }
-}
-
-fn only_removes_trust(signed: &SignedDecision) -> bool {
-    let entries = signed.decision.command.get_robot_changes();
-    !entries.is_empty()
-        && entries
-            .iter()
-            .all(|entry| entry.action.only_removes_trust())
 }

@@ -80,6 +80,8 @@ pub struct Client {
     pub(crate) signing_key: SigningKey,
     pub(crate) gateways: Arc<BTreeMap<String, Vec<HostAddress>>>,
     pub(crate) timeout: Duration,
+    /// Whether f + 1 equal answers establish a read, which is then authentic but may be stale.
+    pub(crate) allows_stale_reads: bool,
     /// Set once a correct replica has shown that the key is or was an operator's.
     pub(crate) is_key_confirmed: Arc<AtomicBool>,
     /// Set once it has been read. The role of a key never changes.
@@ -106,6 +108,7 @@ impl Client {
             signing_key: options.signing_key,
             gateways: Arc::new(options.gateways),
             timeout: options.timeout,
+            allows_stale_reads: false,
             is_key_confirmed: Arc::default(),
             role: Arc::default(),
             pending_store: options
@@ -126,6 +129,13 @@ impl Client {
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
             timeout,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn with_stale_reads(&self) -> Self {
+        Self {
+            allows_stale_reads: true,
             ..self.clone()
         }
     }

@@ -10,8 +10,9 @@ use qlease_core::ReplicaId;
 use qlease_registry::{DecisionDigest, LogEntry, LogHead, Query, QueryResult, Request, Response};
 use serde::Serialize;
 
+use crate::change::AppliedEntry;
 use crate::transport::CallEvent;
-use crate::{Client, ClientError, DecisionSummary, EntryResult};
+use crate::{Client, ClientError, DecisionSummary, EntryResult, UnappliedId};
 
 /// Delay before each further replica is asked for a page that has not arrived.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -27,6 +28,8 @@ pub struct DecisionStatus {
     pub results: Vec<EntryResult>,
     /// Its content, if it is committed and a replica has that part of the audit log.
     pub decision: Option<DecisionSummary>,
+    /// The applied entries that a later decision has reversed, if the content is known.
+    pub undone: Vec<UnappliedId>,
 }
 
 /// How far a decision has come, according to a quorum.
@@ -53,19 +56,36 @@ impl Client {
                 state: DecisionState::NotCommitted,
                 results: Vec::new(),
                 decision: None,
+                undone: Vec::new(),
             });
         };
-        let (acknowledgement, summaries) = tokio::join!(
+        let (acknowledgement, sites, entry) = tokio::join!(
             self.get_acknowledgement(digest),
-            self.list_decisions(record.sequence, record.sequence)
+            self.get_site_directory(),
+            self.read_log_entry(record.sequence)
         );
+        let applied_entries = entry.as_ref().map(|entry| {
+            AppliedEntry::list_from_decision(&entry.signed, record.sequence, &record.outcomes)
+        });
+        let undone = self
+            .list_undone_entries(&applied_entries.unwrap_or_default())
+            .await?;
         Ok(DecisionStatus {
             digest,
             state: acknowledgement
                 .map_or(DecisionState::Committed, |_| DecisionState::Acknowledged),
             results: record.outcomes.iter().map(EntryResult::from).collect(),
-            decision: summaries.ok().and_then(|mut summaries| summaries.pop()),
+            decision: sites
+                .and_then(|sites| Ok(sites.describe_log_entry(&entry?)))
+                .ok(),
+            undone,
         })
+    }
+
+    pub(crate) async fn read_log_entry(&self, sequence: u64) -> Result<LogEntry, ClientError> {
+        let page = LogReader::new(self, sequence, sequence).read_page().await?;
+        page.and_then(|mut entries| entries.pop())
+            .ok_or(ClientError::LogUnavailable(sequence))
     }
 
     /// Describes the decisions from `first_sequence` to `last_sequence`, which must not exceed that

@@ -1,7 +1,7 @@
 //! The operator's local record of decisions that are not acknowledged.
 //!
 //! `DIGEST.decision` holds a signed decision that only removes trust, from before its first send until
-//! its result is final. `DIGEST.failure` holds the cause for which a decision was refused or not sent.
+//! its change is final. `DIGEST.failure` holds the cause for which a decision was refused or not sent.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::{ConfigError, FileAccess, read_file, write_file};
-use qlease_core::codec;
+use qlease_core::{ClusterId, codec};
 use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
 
 const DECISION_EXTENSION: &str = "decision";
@@ -72,16 +72,27 @@ impl PendingStore {
         }
     }
 
-    /// Deletes the decisions of other processes for which `is_superseded` holds.
+    /// Records that this process no longer sends the decisions in `paths`.
+    pub(crate) fn release_files<'a>(&self, paths: impl Iterator<Item = &'a PathBuf>) {
+        let mut own_files = self.lock_own_files();
+        for path in paths {
+            own_files.remove(path);
+        }
+    }
+
+    /// Deletes other processes' decisions for `cluster_id` for which `is_superseded` holds.
     /// Sending one later would revoke a robot that the operator has reinstated since.
     pub(crate) fn remove_superseded_decisions(
         &self,
+        cluster_id: ClusterId,
         is_superseded: impl Fn(&SignedDecision) -> bool,
     ) {
         let mut paths = self.list_decision_files().unwrap_or_default();
         paths.retain(|path| !self.lock_own_files().contains(path));
         for path in paths {
-            if read_decision_file(&path).is_ok_and(|signed| is_superseded(&signed)) {
+            if read_decision_file(&path).is_ok_and(|signed| {
+                signed.decision.cluster_id == cluster_id && is_superseded(&signed)
+            }) {
                 self.remove_file(&path);
             }
         }

@@ -25,7 +25,7 @@ use crate::{
 
 /// The longest time for which a revocation by ID waits for one read. Without a quorum it still
 /// reaches the remaining replicas, which stop attesting the site (R8) and commit it when they can.
-const REVOCATION_READ_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REVOCATION_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Most label keys that an error lists.
 const LISTED_KEY_COUNT_MAX: usize = 20;
@@ -90,6 +90,8 @@ pub enum UnappliedCause {
     OtherRevocation,
     /// The cluster would reject the entry.
     Ineligible,
+    /// The entry was applied, and a later decision has reversed it.
+    Undone,
 }
 
 /// An ID that matches exactly one robot except for letter case and surrounding punctuation.

@@ -147,12 +147,16 @@ impl Client {
 
     pub(crate) async fn run_query(&self, query: Query) -> Result<QueryResult, ClientError> {
         let mut call = self.transport.call_all(Request::Query(query), self.timeout);
-        let (mut answers, mut rejections) = <(AnswerCollector, RejectionCollector)>::default();
+        let create_collectors = || {
+            let answers = AnswerCollector::new(self.allows_stale_reads);
+            (answers, RejectionCollector::default())
+        };
+        let (mut answers, mut rejections) = create_collectors();
         loop {
             let CallEvent::Reply(reply) =
                 call.receive_event().await.map_err(ClientError::NoQuorum)?
             else {
-                (answers, rejections) = Default::default();
+                (answers, rejections) = create_collectors();
                 continue;
             };
             match reply.response {

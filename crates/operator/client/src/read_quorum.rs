@@ -18,11 +18,19 @@ const REPLICA_ANSWER_COUNT_MAX: usize = 8;
 /// Collects the answers to one query under one trust bundle.
 #[derive(Debug, Default)]
 pub(crate) struct AnswerCollector {
+    allows_stale_result: bool,
     lowest_heights: BTreeMap<ReplicaId, Height>,
     answers: BTreeMap<ReplicaId, VecDeque<(Height, Digest)>>,
 }
 
 impl AnswerCollector {
+    pub(crate) fn new(allows_stale_result: bool) -> Self {
+        Self {
+            allows_stale_result,
+            ..Self::default()
+        }
+    }
+
     /// Returns the result of `answer` if it is now established.
     pub(crate) fn add_answer(
         &mut self,
@@ -43,6 +51,11 @@ impl AnswerCollector {
         let answers = self.answers.entry(replica_id).or_default();
         answers.truncate(REPLICA_ANSWER_COUNT_MAX - 1);
         answers.push_front((answer.height, result_hash));
+        if self.allows_stale_result
+            && self.count_replicas(result_hash, Height(0)) > bundle.get_fault_count_max()
+        {
+            return Some(answer.result);
+        }
 
         let mut heights: Vec<_> = self.lowest_heights.values().copied().collect();
         heights.sort_unstable();

@@ -51,6 +51,8 @@ pub enum ChangeState {
     NotSent,
     /// At least one decision may have been applied, or may be applied later (R3).
     OutcomeUnknown,
+    /// A removal was not sent again, because trust was added since it was signed.
+    NeedsConfirmation,
 }
 
 impl ChangeState {

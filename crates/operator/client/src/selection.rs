@@ -164,7 +164,7 @@ impl Client {
         Ok(robot_ids.into_iter().zip(records).collect())
     }
 
-    /// Returns the `robots` that one of the revocations with `digests` covers, or all if there is none.
+    /// Returns the `robots` that the change of one of `digests` revokes, or all if there is none.
     pub(crate) async fn filter_by_revocation(
         &self,
         robots: Vec<(RobotId, RobotRecord)>,
@@ -174,6 +174,7 @@ impl Client {
             return Ok(robots);
         }
         let robot_revocations = self.get_revocations(&robots).await?;
+        let digests = self.expand_to_changes(digests, &robot_revocations).await?;
         let covered = robots
             .into_iter()
             .zip(robot_revocations)

@@ -1,8 +1,8 @@
 //! Signs decisions, and drives each [`Submission`] over the transport.
 
 use std::mem;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use futures::stream::{self, StreamExt};
 use qlease_core::signing_key::generate_random_bytes;
@@ -51,7 +51,7 @@ impl Client {
 
     /// Creates a new decision with this operator's approval.
     pub fn sign_decision(&self, command: Command, reason: &str) -> SignedDecision {
-        self.sign_decision_at(command, reason, qlease_clock::read_wall_time())
+        self.sign_decision_at(command, reason, allocate_creation_time())
     }
 
     fn sign_decision_at(
@@ -92,7 +92,7 @@ impl Client {
         join_token: Option<JoinTokenKey>,
         reason: &str,
     ) -> Vec<SignedDecision> {
-        let created_at = qlease_clock::read_wall_time();
+        let created_at = allocate_creation_time();
         split_into_batches(changes)
             .into_iter()
             .map(|batch| match join_token {
@@ -263,6 +263,18 @@ impl Client {
                 digest,
                 details: describe_timeout(),
             }),
+        }
+    }
+}
+
+/// Reads the clock, and never returns a value twice: the creation time identifies a change.
+fn allocate_creation_time() -> WallTime {
+    static PREVIOUS_TIME: Mutex<WallTime> = Mutex::new(WallTime::ZERO);
+    let mut previous_time = PREVIOUS_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    loop {
+        let now = qlease_clock::read_wall_time();
+        if mem::replace(&mut *previous_time, now) != now {
+            return now;
         }
     }
 }

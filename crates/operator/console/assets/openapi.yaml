@@ -535,7 +535,7 @@ components:
         required: [id, cause, message, suggestions]
         properties:
           id: { type: string }
-          cause: { enum: [invalid, unknown, excluded, other_revocation, ineligible] }
+          cause: { enum: [invalid, unknown, excluded, other_revocation, ineligible, undone] }
           message: { type: string }
           suggestions: { $ref: "#/components/schemas/Names" }
     Revocations:
@@ -559,7 +559,7 @@ components:
         [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, not_applied, corrected_ids, revocations, robots, digests, report]
       properties:
         id: { type: string }
-        state: { enum: [previewed, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown] }
+        state: { enum: [previewed, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation] }
         is_resending: { type: boolean, description: The first attempt timed out and the console keeps sending the decisions }
         selector: { description: Without ids. Null for a change that was kept on disk., oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Selector" }] }
         change: { description: Null for a change that was kept on disk, oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Change" }] }
@@ -633,4 +633,5 @@ components:
         state: { enum: [not_sent, refused, not_committed, committed, acknowledged] }
         message: { type: string, description: What is known of a decision that is not in the log }
         results: { type: array, items: { $ref: "#/components/schemas/EntryResult" } }
+        undone: { $ref: "#/components/schemas/UnappliedIds", description: The applied entries that a later decision has reversed }
         decision: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Decision" }] }

@@ -56,6 +56,8 @@ function describeFailure({ state, is_resending: isResending }, report) {
       return `Not sent: no replica has the change.${applied} ${nextStep}`;
     case "outcome_unknown":
       return `The outcome is unknown: too few receipts have arrived.${applied} ${nextStep}`;
+    case "needs_confirmation":
+      return `Not sent again: ${report.decisions[0]?.error}.${applied} Make the change again if it is still wanted.`;
     case "refused":
       return `Refused: the replicas did not accept the change.${applied}`;
     default:

@@ -41,6 +41,8 @@ pub(crate) enum OperationState {
     Refused,
     NotSent,
     OutcomeUnknown,
+    /// A removal is not sent again, because trust was added since it was signed.
+    NeedsConfirmation,
 }
 
 impl OperationState {

@@ -61,8 +61,11 @@ impl Client {
         plan: &mut ChangePlan,
     ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
         let robot_revocations = self.get_revocations(&robots).await?;
+        let lifted_digests = self
+            .expand_to_changes(&selector.revoked_by, &robot_revocations)
+            .await?;
         let is_lifted = |revocation: &&Revocation| {
-            selector.revoked_by.is_empty() || selector.revoked_by.contains(&revocation.digest)
+            lifted_digests.is_empty() || lifted_digests.contains(&revocation.digest)
         };
         let mut robot_counts = count_covered_robots(&robot_revocations);
         robot_counts.retain(|revocation, _| is_lifted(&revocation));

@@ -8,6 +8,7 @@ mod mock_cluster;
 mod plan;
 mod quorum;
 mod report;
+mod resend;
 mod restore;
 mod rules;
 mod search;

@@ -10,7 +10,7 @@ use crate::mock_cluster::*;
 
 const RULES_VERSIONS: [RulesVersion; 2] = [RulesVersion::V1, RulesVersion::V2];
 
-async fn start_fleet(rules_version: RulesVersion) -> MockCluster {
+pub(crate) async fn start_fleet(rules_version: RulesVersion) -> MockCluster {
     let cluster = MockCluster::with_rules_version(rules_version).await;
     for id in ["north-01", "north-02", "north-03", "twin", "Twin"] {
         cluster.enrol_robot(id).await;
@@ -18,7 +18,7 @@ async fn start_fleet(rules_version: RulesVersion) -> MockCluster {
     cluster
 }
 
-fn connect_with_pending_directory(cluster: &MockCluster, directory: &Path) -> Client {
+pub(crate) fn connect_with_pending_directory(cluster: &MockCluster, directory: &Path) -> Client {
     Client::connect(ClientOptions {
         pending_directory: Some(directory.into()),
         ..cluster.options.clone()
@@ -26,14 +26,14 @@ fn connect_with_pending_directory(cluster: &MockCluster, directory: &Path) -> Cl
     .unwrap()
 }
 
-fn select_ids(text: &str) -> Selector {
+pub(crate) fn select_ids(text: &str) -> Selector {
     Selector {
         ids: vec![text.into()],
         ..Selector::default()
     }
 }
 
-async fn apply_operation(
+pub(crate) async fn apply_operation(
     client: &Client,
     selector: Selector,
     operation: RobotOperation,
@@ -47,7 +47,7 @@ async fn apply_operation(
         .await)
 }
 
-fn list_active_ids(cluster: &MockCluster) -> String {
+pub(crate) fn list_active_ids(cluster: &MockCluster) -> String {
     let state = cluster.lock_state();
     let robots = state
         .registry

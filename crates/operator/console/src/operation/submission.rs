@@ -32,14 +32,14 @@ pub(crate) fn start_submission(
                 spawn_blocking(move || signer.sign_change(Arc::unwrap_or_clone(plan), &reason))
                     .await
                     .expect("signing does not panic");
-            operation.send_modify(|operation| operation.digests = compute_digests(&signed));
+            operation.send_modify(|operation| operation.digests = signed.compute_digests());
             submit_until_final(operation, client, signed).await;
         });
     });
 }
 
 /// Sends the changes that an earlier console or the command line kept on disk, until the future is
-/// dropped. `errors` names the files that cannot be read.
+/// dropped. `errors` names the files that cannot be read, and the changes that need confirmation.
 pub(crate) async fn resend_kept_changes(
     client: Client,
     table: Arc<OperationTable>,
@@ -56,6 +56,15 @@ pub(crate) async fn resend_kept_changes(
         let is_signing = operations.iter().any(|operation| {
             operation.state == OperationState::Sending && operation.digests.is_empty()
         });
+        let kept_digests: BTreeSet<_> = results
+            .iter()
+            .flatten()
+            .flat_map(SignedChange::compute_digests)
+            .collect();
+        let held_changes: Vec<_> = operations
+            .iter()
+            .filter_map(|operation| describe_held_change(operation, &kept_digests))
+            .collect();
         let known_digests: BTreeSet<_> = operations
             .into_iter()
             .flat_map(|operation| operation.digests)
@@ -69,11 +78,12 @@ pub(crate) async fn resend_kept_changes(
             current_errors
                 .intersection(&previous_errors)
                 .cloned()
+                .chain(held_changes)
                 .collect(),
         );
         previous_errors = current_errors;
         for signed in results.into_iter().flatten() {
-            let digests = compute_digests(&signed);
+            let digests = signed.compute_digests();
             if is_signing || digests.iter().all(|digest| known_digests.contains(digest)) {
                 continue;
             }
@@ -93,6 +103,22 @@ pub(crate) async fn resend_kept_changes(
         }
         tokio::time::sleep(SCAN_INTERVAL).await;
     }
+}
+
+fn describe_held_change(
+    operation: &Operation,
+    kept_digests: &BTreeSet<DecisionDigest>,
+) -> Option<String> {
+    let decision = operation.report.as_ref()?.decisions.first()?;
+    let (digest, cause) = (decision.digest, decision.error.as_ref()?);
+    (operation.state == OperationState::NeedsConfirmation && kept_digests.contains(&digest)).then(
+        || {
+            format!(
+                "{cause}. If it is still wanted, make the change again with the same reason or run \
+             `qlease decision resend {digest}`. Otherwise run `qlease decision discard {digest}`."
+            )
+        },
+    )
 }
 
 async fn submit_until_final(
@@ -129,11 +155,12 @@ async fn submit_until_final(
             // A change that adds trust must not take effect long after it was reported as not sent.
             ChangeState::NotSent => (OperationState::NotSent, removes_trust),
             ChangeState::OutcomeUnknown => (OperationState::OutcomeUnknown, true),
+            ChangeState::NeedsConfirmation => (OperationState::NeedsConfirmation, false),
         };
         operation.send_modify(|operation| {
             (operation.state, operation.is_resending) = (state, is_resending);
             // Verifying the IDs of a revocation can add decisions.
-            operation.digests = compute_digests(&signed);
+            operation.digests = signed.compute_digests();
             (operation.report, operation.update_time) = (Some(report.clone()), Instant::now());
         });
         if !is_resending {
@@ -147,12 +174,4 @@ async fn submit_until_final(
         }
         operation.send_modify(|operation| operation.state = OperationState::Effective);
     }
-}
-
-fn compute_digests(signed: &SignedChange) -> Vec<DecisionDigest> {
-    signed
-        .decisions
-        .iter()
-        .map(SignedDecision::compute_digest)
-        .collect()
 }

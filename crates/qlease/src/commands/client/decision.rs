@@ -13,7 +13,7 @@ use qlease_registry::{
 use serde_json::json;
 
 use super::audit::format_decisions;
-use super::pending::{list_pending_decisions, resend_pending_decisions};
+use super::pending::{discard_pending_decisions, list_pending_decisions, resend_pending_decisions};
 use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
 use crate::exit_code::CommandError;
@@ -28,10 +28,18 @@ pub enum DecisionCommand {
     },
     /// List your removals of trust that are kept on disk because they are not acknowledged
     Pending,
-    /// Send the pending decisions again; sending one twice is harmless
+    /// Send the pending decisions again; asks first if trust was added since one was signed
     Resend {
         /// Only these decisions [default: all]
         #[arg(value_name = "DIGEST")]
+        digests: Vec<DecisionDigest>,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Delete pending decisions; a replica that already has one can still commit it
+    Discard {
+        /// The decisions, as `decision pending` lists them
+        #[arg(value_name = "DIGEST", required = true)]
         digests: Vec<DecisionDigest>,
     },
     /// Show a proposal file and add your signature to it
@@ -82,7 +90,11 @@ pub async fn run_command(
             }
         }
         DecisionCommand::Pending => list_pending_decisions(session),
-        DecisionCommand::Resend { digests } => resend_pending_decisions(&digests, session).await,
+        DecisionCommand::Resend {
+            digests,
+            confirmation,
+        } => resend_pending_decisions(&digests, &confirmation, session).await,
+        DecisionCommand::Discard { digests } => discard_pending_decisions(&digests, session),
         DecisionCommand::Approve { file, confirmation } => {
             let mut signed = read_proposal(&file, session)?;
             let configuration = session.client.get_configuration().await?;
@@ -219,8 +231,12 @@ fn format_status(status: &DecisionStatus, session: &OperatorSession) -> String {
         DecisionState::Committed => "The decision is committed, but no quorum of receipts arrived.",
         DecisionState::Acknowledged => "The decision is committed, with a quorum of receipts.",
     };
+    let mut state = state.to_string();
+    for undone in &status.undone {
+        state += &format!("\n{undone}");
+    }
     match status.decision.as_slice() {
-        [] => state.into(),
+        [] => state,
         decisions => format!("{state}\n{}", format_decisions(decisions)),
     }
 }

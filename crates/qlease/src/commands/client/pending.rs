@@ -1,14 +1,14 @@
-//! `qlease decision pending` and `qlease decision resend`.
+//! `qlease decision pending`, `resend` and `discard`.
 
 use futures::stream::{self, StreamExt};
-use qlease_client::{SignedChange, format_time};
+use qlease_client::{ChangeState, SignedChange, format_time};
 use qlease_registry::DecisionDigest;
 use serde_json::json;
 
 use super::report::{check_report, format_report};
 use super::session::OperatorSession;
 use crate::exit_code::CommandError;
-use crate::terminal::{format_count, format_table, print_note};
+use crate::terminal::{Confirmation, escape_text, format_count, format_table, print_note};
 
 const CONCURRENT_DECISION_COUNT_MAX: usize = 32;
 
@@ -42,17 +42,33 @@ pub fn list_pending_decisions(session: &OperatorSession) -> anyhow::Result<()> {
 
 pub async fn resend_pending_decisions(
     digests: &[DecisionDigest],
+    confirmation: &Confirmation,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    let (mut changes, load_result) = load_changes(session);
-    let compute_digest = |change: &SignedChange| change.decisions[0].compute_digest();
-    changes.retain(|change| digests.is_empty() || digests.contains(&compute_digest(change)));
-    let pending_digests: Vec<_> = changes.iter().map(compute_digest).collect();
-    let submissions = stream::iter(changes).map(|change| session.send_change(change));
-    let reports: Vec<_> = submissions
+    let (mut changes, load_result) = select_changes(digests, session);
+    let submissions = stream::iter(&mut changes).map(|change| session.send_change(change));
+    let mut reports: Vec<_> = submissions
         .buffered(CONCURRENT_DECISION_COUNT_MAX)
         .collect()
         .await;
+    for (change, report) in changes.iter_mut().zip(&mut reports) {
+        let format_question = || {
+            let (decision, entry) = (&report.decisions[0], &report.entries[0]);
+            escape_text(&format!(
+                "Decision {} would {} {}, but {}. Send it anyway?",
+                decision.digest,
+                entry.action,
+                format_count(report.entries.len(), "robot"),
+                decision.error.as_deref().unwrap_or_default()
+            ))
+        };
+        if report.state == ChangeState::NeedsConfirmation
+            && confirmation.require_confirmation(format_question).is_ok()
+        {
+            change.confirm_resend();
+            *report = session.send_change(change).await;
+        }
+    }
     session
         .output
         .print_outcome(&reports, || match reports[..] {
@@ -70,13 +86,39 @@ pub async fn resend_pending_decisions(
     {
         return Err(error.into());
     }
-    if let Some(digest) = digests
-        .iter()
-        .find(|digest| !pending_digests.contains(digest))
-    {
-        anyhow::bail!("decision {digest} is not pending; see `qlease decision status {digest}`");
-    }
     load_result
+}
+
+pub fn discard_pending_decisions(
+    digests: &[DecisionDigest],
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
+    let (mut changes, load_result) = select_changes(digests, session);
+    for change in &mut changes {
+        session.client.discard_change(change);
+    }
+    let discarded = Vec::from_iter(changes.iter().flat_map(SignedChange::compute_digests));
+    session.output.print_outcome(&discarded, || {
+        format!("Discarded {}.", format_count(discarded.len(), "decision"))
+    });
+    load_result
+}
+
+/// Loads the changes that contain one of `digests`, or all if there is none.
+fn select_changes(
+    digests: &[DecisionDigest],
+    session: &OperatorSession,
+) -> (Vec<SignedChange>, anyhow::Result<()>) {
+    let (mut changes, mut load_result) = load_changes(session);
+    let is_selected = |digest| digests.is_empty() || digests.contains(&digest);
+    changes.retain(|change| change.compute_digests().into_iter().any(is_selected));
+    let found = Vec::from_iter(changes.iter().flat_map(SignedChange::compute_digests));
+    if let Some(digest) = digests.iter().find(|digest| !found.contains(digest)) {
+        load_result = Err(anyhow::anyhow!(
+            "decision {digest} is not pending; see `qlease decision status {digest}`"
+        ));
+    }
+    (changes, load_result)
 }
 
 /// An unreadable file must not hold back the other decisions, so its error is returned beside them.

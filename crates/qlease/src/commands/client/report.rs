@@ -75,6 +75,11 @@ pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
         ChangeState::Refused => Err(CommandError::Rejected(
             "the change was refused and cannot commit".into(),
         )),
+        ChangeState::NeedsConfirmation => Err(CommandError::Rejected(
+            "a removal was not sent, because trust was added since it was signed; send it with \
+             `qlease decision resend DIGEST --yes`, or drop it with `qlease decision discard DIGEST`"
+                .into(),
+        )),
         ChangeState::NotSent => Err(CommandError::NoQuorum(format!(
             "{} not sent to any replica",
             format_count(report.not_sent_count, "change")

@@ -105,12 +105,12 @@ impl OperatorSession {
     /// Signs and submits `changes`.
     pub async fn apply_changes(&self, changes: Vec<RobotChange>, reason: &str) -> ChangeReport {
         let plan = self.client.plan_entries(changes).await;
-        self.send_change(self.client.sign_change(plan, reason))
+        self.send_change(&mut self.client.sign_change(plan, reason))
             .await
     }
 
     /// Submits `change`. Each digest is printed first, so that an interrupted command can be resolved.
-    pub async fn send_change(&self, mut change: SignedChange) -> ChangeReport {
+    pub async fn send_change(&self, change: &mut SignedChange) -> ChangeReport {
         let count_entries =
             |signed: &SignedDecision| signed.decision.command.get_robot_changes().len();
         for signed in &change.decisions {
@@ -128,7 +128,7 @@ impl OperatorSession {
             Progress::Committed => progress_bar.inc(count_entries(signed) as u64),
             Progress::Acknowledged => {}
         };
-        self.client.submit_change(&mut change, show_progress).await
+        self.client.submit_change(change, show_progress).await
     }
 
     /// Prints `report`. Fails unless the change is acknowledged for every ID (R3).

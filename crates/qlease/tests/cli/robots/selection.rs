@@ -177,6 +177,27 @@ fn check_unsent_revocation(cluster: &TestCluster) {
     assert_eq!(cluster.run_for_json("decision pending"), json!([]));
     assert_eq!(cluster.list_ids("--status revoked"), "r0");
     apply_change(cluster, "reinstate r0");
+
+    cluster.nodes.kill_nodes(&replicas);
+    for reason in ["first", "second"] {
+        let arguments = format!("robot revoke r0 --reason {reason} --yes --timeout 1");
+        cluster
+            .run_command(&arguments)
+            .assert_failure(5, "1 change not sent");
+    }
+    cluster.nodes.start_nodes(&replicas).unwrap();
+    apply_change(cluster, "revoke r0");
+    apply_change(cluster, "reinstate r0");
+    cluster
+        .run_command("decision resend")
+        .assert_failure(3, "applied `reinstate` to r0");
+    assert_eq!(cluster.list_ids("--status revoked"), "");
+    let digest = cluster.run_for_json("decision pending")[0]["digest"].take();
+    cluster.run_for_json(&format!("decision discard {}", digest.as_str().unwrap()));
+    let reports = cluster.run_for_json("decision resend --yes");
+    assert_eq!(reports.as_array().unwrap().len(), 1);
+    assert_eq!(cluster.list_ids("--status revoked"), "r0");
+    apply_change(cluster, "reinstate r0");
 }
 
 fn check_rejections_in_audit_list(cluster: &TestCluster) {

@@ -182,8 +182,8 @@ pub async fn change_robots(
             format_plan(&plan, verb) + "?"
         })?;
     }
-    let change = session.client.sign_change(plan, decision.get_reason());
-    session.print_report(&session.send_change(change).await)
+    let mut change = session.client.sign_change(plan, decision.get_reason());
+    session.print_report(&session.send_change(&mut change).await)
 }
 
 /// Fails as the change would, as far as the plan shows.

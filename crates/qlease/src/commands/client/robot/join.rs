@@ -206,7 +206,7 @@ async fn approve_robots(
     let reason = list.format_reason(decision.get_reason());
     session.print_report(
         &session
-            .send_change(session.client.sign_change(plan, &reason))
+            .send_change(&mut session.client.sign_change(plan, &reason))
             .await,
     )
 }

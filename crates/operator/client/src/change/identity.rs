@@ -1,0 +1,95 @@
+//! Finds the decisions that make up one change.
+//!
+//! A large change is split into batches, and a revocation without a quorum gets a further decision
+//! for the IDs that were misspelled. All of them share their creation time, author and reason.
+
+use std::collections::BTreeSet;
+
+use qlease_core::{Digest, WallTime};
+use qlease_registry::{
+    Decision, DecisionDigest, LogEntry, LogFilter, LogSearch, Query, QueryResult, Revocations,
+    RobotAction, RulesVersion,
+};
+
+use crate::{Client, ClientError};
+
+/// Returns what the decisions of one change have in common. Older changes sort first.
+pub(super) fn get_change_identity(decision: &Decision) -> (WallTime, Digest, &str) {
+    (decision.created_at, decision.author, &decision.reason)
+}
+
+impl Client {
+    /// Returns `digests` and those of `robot_revocations` that belong to the same changes.
+    pub(crate) async fn expand_to_changes(
+        &self,
+        digests: &[DecisionDigest],
+        robot_revocations: &[Revocations],
+    ) -> Result<BTreeSet<DecisionDigest>, ClientError> {
+        let mut expanded = BTreeSet::from_iter(digests.iter().copied());
+        let other_sequences: BTreeSet<_> = robot_revocations
+            .iter()
+            .flat_map(|revocations| &revocations.recorded)
+            .filter(|revocation| !expanded.contains(&revocation.digest))
+            .map(|revocation| revocation.sequence)
+            .collect();
+        if other_sequences.is_empty() {
+            return Ok(expanded);
+        }
+        for digest in digests {
+            let Some(record) = self.find_decision(*digest).await? else {
+                continue;
+            };
+            let given = self.read_log_entry(record.sequence).await?;
+            if !is_revocation(&given) {
+                continue;
+            }
+            let identity = get_change_identity(&given.signed.decision);
+            for sequence in self.narrow_by_time(&other_sequences, identity.0).await? {
+                let other = self.read_log_entry(sequence).await?;
+                if is_revocation(&other) && get_change_identity(&other.signed.decision) == identity
+                {
+                    expanded.insert(other.record.digest);
+                }
+            }
+        }
+        Ok(expanded)
+    }
+
+    /// Returns a subset of `sequences` with all the decisions that were created at `created_at`.
+    async fn narrow_by_time(
+        &self,
+        sequences: &BTreeSet<u64>,
+        created_at: WallTime,
+    ) -> Result<BTreeSet<u64>, ClientError> {
+        if self.get_rules_version().await? == RulesVersion::V1 {
+            return Ok(sequences.clone());
+        }
+        let (mut matches, mut next_sequence) = (BTreeSet::new(), u64::MAX);
+        while let Some(&first_sequence) = sequences.first()
+            && let Some(&last_sequence) = sequences.range(..=next_sequence).next_back()
+        {
+            let query = Query::LogMatches(LogSearch {
+                filter: LogFilter {
+                    since: Some(created_at),
+                    until: Some(created_at),
+                    ..LogFilter::default()
+                },
+                first_sequence,
+                last_sequence,
+                limit: u32::MAX,
+            });
+            let QueryResult::LogMatches(page) = self.run_query(query).await? else {
+                return Err(ClientError::UnexpectedResult);
+            };
+            matches.extend(page.sequences);
+            next_sequence = page.next_sequence;
+        }
+        Ok(&matches & sequences)
+    }
+}
+
+/// An import also revokes robots, but for unrelated causes that must not be lifted together.
+fn is_revocation(entry: &LogEntry) -> bool {
+    let mut changes = entry.signed.decision.command.get_robot_changes().iter();
+    changes.all(|change| matches!(change.action, RobotAction::Revoke | RobotAction::Block))
+}

@@ -1,0 +1,277 @@
+//! What is known about the decisions of one change, and the report that follows from it.
+
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
+
+use qlease_registry::{
+    Acknowledgement, DecisionDigest, EntryError, Outcome, RobotAction, RobotChange, SignedDecision,
+};
+
+use super::AppliedEntry;
+use crate::{
+    ChangePlan, ChangeReport, ClientError, DecisionReport, EntryResult, UnappliedCause, UnappliedId,
+};
+
+/// The signed decisions of one change, with what is known about each.
+#[derive(Clone, Debug, Default)]
+pub struct SignedChange {
+    /// The decisions.
+    pub decisions: Vec<SignedDecision>,
+    /// The state of each decision.
+    pub(super) states: Vec<DecisionAttempts>,
+    /// The plan without its robots and entries.
+    pub(super) plan: ChangePlan,
+    /// Whether this process or another may have made an attempt.
+    pub(super) is_repeated: bool,
+    /// Whether the operator wants the change although trust was added since it was signed.
+    pub(super) is_confirmed: bool,
+    /// The applied entries that are no longer in force.
+    pub(super) undone_ids: Vec<UnappliedId>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct DecisionAttempts {
+    pub(super) result: AttemptResult,
+    /// The error of the last attempt.
+    pub(super) error: Option<String>,
+    pub(super) pending_file: Option<PathBuf>,
+    pub(super) storage_error: Option<String>,
+}
+
+/// The combined result of all attempts.
+#[derive(Clone, Debug, Default)]
+pub(super) enum AttemptResult {
+    #[default]
+    NotSent,
+    Unknown,
+    Refused,
+    Acknowledged {
+        sequence: u64,
+        outcomes: Vec<Outcome>,
+    },
+}
+
+impl SignedChange {
+    /// Computes the digest of each decision.
+    pub fn compute_digests(&self) -> Vec<DecisionDigest> {
+        Vec::from_iter(self.decisions.iter().map(SignedDecision::compute_digest))
+    }
+
+    /// Lets [`Client::submit_change`] send the change although trust was added since it was signed.
+    pub fn confirm_resend(&mut self) {
+        self.is_confirmed = true;
+    }
+
+    pub(super) fn from_pending_files(files: &[(SignedDecision, PathBuf)]) -> Self {
+        let mut change = Self {
+            is_repeated: true,
+            ..Self::default()
+        };
+        for (signed, path) in files {
+            change.decisions.push(signed.clone());
+            // The process that wrote the file may have sent the decision.
+            change.states.push(DecisionAttempts {
+                result: AttemptResult::Unknown,
+                pending_file: Some(path.clone()),
+                ..DecisionAttempts::default()
+            });
+        }
+        let is_verified = change
+            .list_entries()
+            .any(|(entry, _)| entry.action != RobotAction::Revoke);
+        change.plan.is_verified = is_verified;
+        change
+    }
+
+    pub(super) fn has_pending_decision(&self) -> bool {
+        self.states.iter().any(DecisionAttempts::is_pending)
+    }
+
+    pub(super) fn list_applied_entries(&self) -> Vec<AppliedEntry<'_>> {
+        let mut entries = Vec::new();
+        for (signed, state) in self.decisions.iter().zip(&self.states) {
+            if let AttemptResult::Acknowledged { sequence, outcomes } = &state.result {
+                entries.extend(AppliedEntry::list_from_decision(
+                    signed, *sequence, outcomes,
+                ));
+            }
+        }
+        entries
+    }
+
+    pub(super) fn list_entries(&self) -> impl Iterator<Item = (&RobotChange, EntryResult)> {
+        self.decisions
+            .iter()
+            .zip(&self.states)
+            .flat_map(|(signed, state)| {
+                let entries = signed
+                    .decision
+                    .command
+                    .get_robot_changes()
+                    .iter()
+                    .enumerate();
+                entries.map(|(index, entry)| (entry, state.get_entry_result(index)))
+            })
+    }
+
+    /// Creates the test of whether an earlier decision would add nothing to this change.
+    ///
+    /// A revocation with another reason does add something: it outlasts the lifting of this one.
+    pub(super) fn create_superseded_predicate(&self) -> impl Fn(&SignedDecision) -> bool {
+        let applied_entries = self
+            .list_entries()
+            .filter(|(_, result)| matches!(result, EntryResult::Applied { .. }));
+        let mut actions: HashMap<_, _> = applied_entries
+            .map(|(entry, _)| (entry.robot_id.as_str(), &entry.action))
+            .collect();
+        for undone in &self.undone_ids {
+            actions.remove(undone.id.as_str());
+        }
+        for corrected in &self.plan.corrected_ids {
+            if let Some(&action) = actions.get(corrected.id.as_str()) {
+                actions.insert(&corrected.given, action);
+            }
+        }
+        // The revocation of an unknown ID has no effect.
+        for unapplied in &self.plan.not_applied {
+            if unapplied.cause == UnappliedCause::Unknown {
+                actions.insert(&unapplied.id, &RobotAction::Revoke);
+            }
+        }
+        move |earlier| {
+            let own = self.decisions.first().map(|signed| &signed.decision);
+            if own.is_some_and(|own| own.created_at <= earlier.decision.created_at) {
+                return false;
+            }
+            let has_same_reason = own.is_none_or(|own| own.reason == earlier.decision.reason);
+            let mut entries = earlier.decision.command.get_robot_changes().iter();
+            entries.all(|entry| match actions.get(entry.robot_id.as_str()) {
+                Some(RobotAction::Retire) => true,
+                Some(RobotAction::Revoke | RobotAction::Block) if !has_same_reason => false,
+                action => action == Some(&&entry.action),
+            })
+        }
+    }
+
+    pub(super) fn create_report(&self, effective_at: &str) -> ChangeReport {
+        let mut plan = self.plan.clone();
+        let not_enrolled = EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled));
+        if !plan.is_verified {
+            for (entry, result) in self.list_entries() {
+                if is_unknown_id(&result) {
+                    plan.add_unapplied_id(
+                        &entry.robot_id,
+                        UnappliedCause::Unknown,
+                        EntryError::NotEnrolled.to_string(),
+                    );
+                }
+            }
+        }
+        // An entry that was sent before its ID was verified is reported once, by the plan.
+        let given_ids = plan
+            .corrected_ids
+            .iter()
+            .map(|corrected| corrected.given.as_str());
+        let unknown_ids = plan
+            .not_applied
+            .iter()
+            .filter(|unapplied| unapplied.cause == UnappliedCause::Unknown)
+            .map(|unapplied| unapplied.id.as_str());
+        let undone_ids = self.undone_ids.iter().map(|undone| undone.id.as_str());
+        let replaced_ids: HashSet<_> = given_ids
+            .chain(unknown_ids.clone())
+            .chain(undone_ids)
+            .collect();
+        let mut report = ChangeReport {
+            unknown_ids: unknown_ids.filter_map(|id| id.parse().ok()).collect(),
+            decisions: self
+                .decisions
+                .iter()
+                .zip(&self.states)
+                .map(|(signed, state)| state.create_report(signed))
+                .collect(),
+            ..ChangeReport::default()
+        };
+        for (entry, result) in self.list_entries() {
+            let is_blocked_later = plan.options.block_unknown_ids
+                && entry.action == RobotAction::Revoke
+                && result == not_enrolled;
+            if !replaced_ids.contains(entry.robot_id.as_str()) && !is_blocked_later {
+                report.add_entry(entry, result, effective_at);
+            }
+        }
+        (report.not_applied, report.corrected_ids) = (plan.not_applied, plan.corrected_ids);
+        report.not_applied.extend_from_slice(&self.undone_ids);
+        report.update_state(
+            self.states
+                .iter()
+                .all(|state| matches!(state.result, AttemptResult::Refused)),
+        );
+        report
+    }
+}
+
+impl DecisionAttempts {
+    pub(super) fn is_pending(&self) -> bool {
+        matches!(self.result, AttemptResult::NotSent | AttemptResult::Unknown)
+    }
+
+    pub(super) fn add_result(&mut self, mut result: Result<Acknowledgement, ClientError>) {
+        if matches!(self.result, AttemptResult::Unknown) {
+            result = result.map_err(ClientError::assume_earlier_send);
+        }
+        self.error = result.as_ref().err().map(ClientError::to_string);
+        self.result = match result {
+            Ok(Acknowledgement { record, .. }) => AttemptResult::Acknowledged {
+                sequence: record.sequence,
+                outcomes: record.outcomes,
+            },
+            Err(ClientError::OutcomeUnknown { .. }) => AttemptResult::Unknown,
+            Err(ClientError::NotSent { .. } | ClientError::NotSubmitted) => return,
+            Err(_) => AttemptResult::Refused,
+        };
+    }
+
+    fn get_entry_result(&self, index: usize) -> EntryResult {
+        match &self.result {
+            AttemptResult::NotSent => EntryResult::NotSent,
+            AttemptResult::Unknown => EntryResult::Unknown,
+            AttemptResult::Refused => EntryResult::Rejected {
+                error: self.error.clone().unwrap_or_default(),
+            },
+            AttemptResult::Acknowledged { outcomes, .. } => outcomes
+                .get(index)
+                .map_or(EntryResult::Unknown, EntryResult::from),
+        }
+    }
+
+    fn create_report(&self, signed: &SignedDecision) -> DecisionReport {
+        DecisionReport {
+            digest: signed.compute_digest(),
+            sequence: match self.result {
+                AttemptResult::Acknowledged { sequence, .. } => Some(sequence),
+                _ => None,
+            },
+            error: self.error.clone(),
+            pending_file: self
+                .pending_file
+                .as_ref()
+                .map(|path| path.display().to_string()),
+            storage_error: self.storage_error.clone(),
+        }
+    }
+}
+
+/// Under rules version 1, the revocation of an unknown ID creates its first version.
+pub(super) fn is_unknown_id(result: &EntryResult) -> bool {
+    *result == EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled))
+        || *result == (EntryResult::Applied { version: 1 })
+}
+
+pub(super) fn only_removes_trust(signed: &SignedDecision) -> bool {
+    let entries = signed.decision.command.get_robot_changes();
+    !entries.is_empty()
+        && entries
+            .iter()
+            .all(|entry| entry.action.only_removes_trust())
+}
