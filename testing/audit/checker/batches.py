@@ -103,8 +103,11 @@ def check_reinstatements(model: Model, report: Report) -> None:
             statuses[entry["target"], entry["version"]] = "revoked" if digests else "active"
         if lifted and batch.response["code"] in DECIDED_EXIT_CODES:
             still_revoked = {robot for robot in covered if revocations[robot]}
-            is_named = still_revoked <= get_named_ids(batch)
-            is_correct = is_named and not (still_revoked and batch.response["code"] == 0)
+            output, failed = batch.response["output"] or {}, get_named_ids(batch)
+            listed = {item["id"] for item in output.get("still_revoked", [])}
+            noted = {robot for robot in listed if f"note: {robot}:" in batch.response["stderr"]}
+            is_named = still_revoked - failed == noted
+            is_correct = is_named and not (listed and (batch.response["code"] != 0) != bool(failed))
             report.check_condition("id_applied_or_named", is_correct, (still_revoked, batch))
     for read in model.history["batch_read"] + model.history["final_batch_read"]:
         for robot in read.response["output"] or []:

@@ -102,7 +102,9 @@ class Example:
         self.bulk_revocation.response["output"]["corrected_ids"] = [{"given": "X", "id": "x"}]
         request = {"action": "reinstate", "revoked_by": self.log[-1]["digest"]}
         self.add_batch({"action": "revoke", "ids": ["y"]}, y=("revoke", 3))
-        self.lift = self.add_batch(request, "y", x=("reinstate", 3), y=("lift_revocation", 4))
+        self.lift = self.add_batch(request, x=("reinstate", 3), y=("lift_revocation", 4))
+        self.lift.response["output"]["still_revoked"] = [{"id": "y"}]
+        self.lift.response["stderr"] = "note: y: robot stays revoked\n"
         self.lift_entries = self.log[-1]["entries"]
 
     def _add_approvals(self) -> None:
@@ -254,8 +256,8 @@ DEFECTS: list[tuple[str, Callable[[Example], object]]] = [
     ("id_applied_or_named", lambda run: run.bulk_revocation.request["ids"].append("omitted")),
     ("id_applied_or_named", lambda run: run.bulk_revocation.response.update(code=0)),
     ("id_applied_or_named", lambda run: run.bulk_revocation.response.update(stderr="")),
-    ("id_applied_or_named", lambda run: run.lift.response["output"].update(not_applied=[])),
-    ("id_applied_or_named", lambda run: run.lift.response.update(code=0)),
+    ("id_applied_or_named", lambda run: run.lift.response["output"].update(still_revoked=[])),
+    ("id_applied_or_named", lambda run: run.lift.response.update(code=3)),
     ("lifts_one_revocation", lambda run: run.lift_entries[1].update(action="reinstate")),
     ("lifts_one_revocation", lambda run: run.lift.request.update(revoked_by="other")),
     ("status_matches_revocations", lambda run: run.batch_robots[0].update(status="active")),

@@ -1,6 +1,7 @@
 //! Explains why a robot is slow or untrusted.
 
 mod former_enrolment;
+mod revocation;
 
 use qlease_core::status::{ConservativeReason, ReportedStatus, SlowdownReason, SurroundingsReason};
 use qlease_core::{RobotId, SiteId};
@@ -70,7 +71,9 @@ impl Client {
             self.get_cluster_health(),
         );
         let sites = sites?;
-        let robot = sites.describe_robot(robot_id, &record?);
+        let record = record?;
+        let robot = sites.describe_robot(robot_id, &record);
+        let revocation = self.explain_revocations(robot_id, record).await;
         let events = events.unwrap_or_default();
         let former = match robot.status {
             RobotStatus::Retired => self.find_former_enrolment(robot_id, &events).await,
@@ -89,6 +92,7 @@ impl Client {
             )
             .await;
         let findings = [
+            revocation,
             explain_registry_state(&robot, &history),
             explain_cloned_key(&robot, &site_status),
             explain_attestation(&robot, &health),
@@ -137,14 +141,6 @@ fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option
                 "Check the ID, which is case-sensitive, or run `qlease robot enrol {robot_id}`."
             ),
         ),
-        RobotStatus::Revoked => Finding::new(
-            "revoked",
-            format!(
-                "The robot was revoked{}. It gets no lease, but it is not stopped.",
-                describe_cause("revoke")
-            ),
-            format!("Once the cause is resolved, run `qlease robot reinstate {robot_id}`."),
-        ),
         RobotStatus::Retired => Finding::new(
             "retired",
             format!("The robot was retired{}.", describe_cause("retire")),
@@ -155,7 +151,7 @@ fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option
             "The robot is admitted to no zone, so no peer trusts it.",
             format!("Run `qlease robot admit {robot_id} --to-zone ZONE`."),
         ),
-        RobotStatus::Active => return None,
+        RobotStatus::Active | RobotStatus::Revoked => return None,
     })
 }
 

@@ -53,7 +53,8 @@ pub use input::{join_id_arguments, parse_labels, split_robot_ids};
 pub use log::{DecisionState, DecisionStatus};
 pub use pending::{DecisionFailure, read_decision_file};
 pub use plan::{
-    ChangePlan, CorrectedId, PlanOptions, RevocationSummary, UnappliedCause, UnappliedId,
+    ChangePlan, CorrectedId, PlanOptions, RevocationSummary, StillRevokedRobot, UnappliedCause,
+    UnappliedId,
 };
 pub use qlease_core::status::ReportedMode;
 pub use report::{ChangeReport, ChangeState, DecisionReport, EntryReport, EntryResult};

@@ -1,7 +1,7 @@
 //! Plans a change of selected robots, for the command line, the console and the API.
 //!
-//! Every ID that the operator gives ends in [`ChangePlan::robots`] or in [`ChangePlan::not_applied`],
-//! and an ID that cannot be applied never holds back the others.
+//! Every ID that the operator gives ends in [`ChangePlan::robots`], [`ChangePlan::still_revoked`] or
+//! [`ChangePlan::not_applied`], and an ID that cannot be applied never holds back the others.
 
 mod identification;
 mod reinstatement;
@@ -17,7 +17,7 @@ use qlease_registry::{
 use serde::Serialize;
 
 use self::identification::Lookup;
-pub use self::reinstatement::RevocationSummary;
+pub use self::reinstatement::{RevocationSummary, StillRevokedRobot};
 use crate::input::EnrolledWords;
 use crate::{
     Client, ClientError, InputError, RobotOperation, RobotView, Selection, Selector, SiteDirectory,
@@ -50,6 +50,8 @@ pub struct ChangePlan {
     pub corrected_ids: Vec<CorrectedId>,
     /// The revocations that a reinstatement lifts.
     pub revocations: Vec<RevocationSummary>,
+    /// The robots from which it lifts them, and which other revocations keep revoked.
+    pub still_revoked: Vec<StillRevokedRobot>,
     /// Whether a quorum confirmed the IDs. Otherwise they are checked after the acknowledgement.
     pub is_verified: bool,
     /// The entries to sign. There may be none.
@@ -200,7 +202,7 @@ impl Client {
             }
             _ => {}
         }
-        if robots.is_empty() && plan.not_applied.is_empty() {
+        if robots.is_empty() && plan.not_applied.is_empty() && plan.still_revoked.is_empty() {
             return Err(InputError::NoMatch.into());
         }
         plan.add_changes(&sites, &robots, operation, &role)?;

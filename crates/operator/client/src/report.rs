@@ -1,12 +1,13 @@
 //! The result of a bulk change and of each of its entries.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use qlease_core::RobotId;
-use qlease_registry::{DecisionDigest, Outcome, RobotChange};
+use qlease_registry::{DecisionDigest, Outcome, RobotAction, RobotChange};
 use serde::Serialize;
 
-use crate::{CorrectedId, UnappliedId};
+use crate::{CorrectedId, StillRevokedRobot, UnappliedId};
 
 /// The result of a bulk change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -21,6 +22,10 @@ pub struct ChangeReport {
     pub unknown_count: usize,
     /// The number of entries that reached no replica.
     pub not_sent_count: usize,
+    /// The number of revoked robots that acknowledged entries made active.
+    pub reinstated_count: usize,
+    /// The robots from which acknowledged entries lifted a revocation, and which others keep revoked.
+    pub still_revoked: Vec<StillRevokedRobot>,
     /// The time after which no honest robot grants the trust that the acknowledged entries removed
     /// (P3), if their actions can remove any.
     pub effective_at: Option<String>,
@@ -144,7 +149,11 @@ impl ChangeReport {
             EntryResult::Unknown => self.unknown_count += 1,
             EntryResult::NotSent => self.not_sent_count += 1,
         }
-        if matches!(result, EntryResult::Applied { .. }) && change.action.can_remove_trust() {
+        let is_applied = matches!(result, EntryResult::Applied { .. });
+        if is_applied && matches!(change.action, RobotAction::Reinstate { .. }) {
+            self.reinstated_count += 1;
+        }
+        if is_applied && change.action.can_remove_trust() {
             self.effective_at.get_or_insert_with(|| effective_at.into());
         }
         self.entries.push(EntryReport {
@@ -152,6 +161,18 @@ impl ChangeReport {
             action: change.action.get_name(),
             result,
         });
+    }
+
+    /// Keeps those of `planned_robots` whose entries were all applied. Call it after `add_entry`.
+    pub(crate) fn set_still_revoked(&mut self, mut planned_robots: Vec<StillRevokedRobot>) {
+        let unapplied_ids: HashSet<_> = self
+            .entries
+            .iter()
+            .filter(|entry| !matches!(entry.result, EntryResult::Applied { .. }))
+            .map(|entry| &entry.id)
+            .collect();
+        planned_robots.retain(|robot| !unapplied_ids.contains(&robot.id));
+        self.still_revoked = planned_robots;
     }
 
     /// `is_refused` says that no decision has another result than a refusal.

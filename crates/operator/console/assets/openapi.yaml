@@ -528,6 +528,10 @@ components:
         key_hash: { $ref: "#/components/schemas/Digest", description: For rotate_key }
         labels: { $ref: "#/components/schemas/Labels", description: "update_labels merges them, and set_labels replaces all" }
         remove: { $ref: "#/components/schemas/Names", description: The label keys that update_labels removes }
+    StillRevokedRobots:
+      type: array
+      description: The robots from which a revocation is lifted, while others keep them revoked
+      items: { type: object, required: [id, message], properties: { id: { type: string }, message: { type: string } } }
     UnappliedIds:
       type: array
       items:
@@ -556,7 +560,7 @@ components:
     Operation:
       type: object
       required:
-        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, not_applied, corrected_ids, revocations, robots, digests, report]
+        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report]
       properties:
         id: { type: string }
         state: { enum: [previewed, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation] }
@@ -569,6 +573,7 @@ components:
         is_verified: { type: boolean, description: Whether a quorum confirmed the selection }
         unverified_ids: { $ref: "#/components/schemas/Names", description: The IDs unless is_verified }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
+        still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }
         corrected_ids:
           type: array
           items: { type: object, required: [given, id], properties: { given: { type: string }, id: { type: string } } }
@@ -578,9 +583,11 @@ components:
         report: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Report" }] }
     Report:
       type: object
-      required: [applied_count, rejected_count, unknown_count, not_sent_count, not_applied, effective_at, decisions, entries]
+      required: [applied_count, rejected_count, unknown_count, not_sent_count, reinstated_count, still_revoked, not_applied, effective_at, decisions, entries]
       properties:
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
+        still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }
+        reinstated_count: { type: integer }
         not_sent_count: { type: integer }
         applied_count: { type: integer }
         rejected_count: { type: integer }

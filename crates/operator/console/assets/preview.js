@@ -12,7 +12,7 @@ import {
 } from "./dom.js";
 import { createPagedTable } from "./paging.js";
 import { formatLabels } from "./pages/robots.js";
-import { UNAPPLIED_COLUMNS } from "./progress.js";
+import { createStillRevokedTable, UNAPPLIED_COLUMNS } from "./progress.js";
 
 /** @typedef {(id: string, replacements: string[]) => void} ReplaceId */
 
@@ -60,6 +60,7 @@ export function createFindings(operation, replaceId) {
         ),
     corrections ? createAlert("neutral", `Letter case corrected: ${corrections}.`) : "",
     ...describeRevocations("Lifts the revocation of", operation.revocations),
+    createStillRevokedTable(operation.still_revoked),
     ...(notApplied.length > 0
       ? [createAlert("error", `${formatCount(notApplied.length, "ID")} will not be applied.`), table]
       : []),

@@ -13,6 +13,10 @@ export const UNAPPLIED_COLUMNS = {
   "Closest matches": (row) => row.suggestions?.join(", ") || null,
 };
 
+/** @param {Schemas["StillRevokedRobots"]} robots */
+export const createStillRevokedTable = (robots) =>
+  createPagedTable(robots, { "Stays revoked": (robot) => robot.id, Cause: UNAPPLIED_COLUMNS.Cause });
+
 /** @param {Schemas["Operation"]} operation */
 export function createProgress(operation) {
   const { state, change, report } = operation;
@@ -27,6 +31,7 @@ export function createProgress(operation) {
         ? createAlert("error", `The change is not kept on disk, so do not stop the console: ${storageError}`)
         : "",
       createPagedTable([...report.not_applied, ...rejections], UNAPPLIED_COLUMNS),
+      ...describeLift(report),
     ];
   }
   const badges = PROGRESS_STATES.map((step, index) =>
@@ -39,6 +44,17 @@ export function createProgress(operation) {
     createRow(...badges),
     state === "sending" ? createNote("Sending. The replicas have not confirmed the change yet.") : "",
     isRevoked ? createNote("No robot trusts these robots any more. Revocation does not stop them.") : "",
+    ...(report ? describeLift(report) : []),
+  ];
+}
+
+/** @param {Schemas["Report"]} report */
+function describeLift({ reinstated_count: reinstatedCount, still_revoked: robots }) {
+  if (robots.length === 0) return [];
+  const verb = robots.length === 1 ? "stays" : "stay";
+  return [
+    createAlert("neutral", `${reinstatedCount} reinstated, ${robots.length} ${verb} revoked.`),
+    createStillRevokedTable(robots),
   ];
 }
 
@@ -61,9 +77,16 @@ function describeFailure({ state, is_resending: isResending }, report) {
     case "refused":
       return `Refused: the replicas did not accept the change.${applied}`;
     default:
-      return `${report.rejected_count + report.not_applied.length} not applied, ${report.applied_count} applied.`;
+      return `${countRobots(report, "rejected") + report.not_applied.length} not applied, ${countRobots(report, "applied")} applied.`;
   }
 }
+
+/**
+ * A robot has one entry for each revocation that is lifted from it.
+ * @type {(report: Schemas["Report"], result: string) => number}
+ */
+const countRobots = ({ entries }, result) =>
+  new Set(entries.filter((entry) => entry.result === result).map(({ id }) => id)).size;
 
 /** @param {string} message */
 const linkDecisions = (message) =>

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use qlease_client::{
     ChangePlan, ChangeReport, CorrectedId, RevocationSummary, RobotOperation, RobotView, Selector,
-    UnappliedCause, UnappliedId,
+    StillRevokedRobot, UnappliedCause, UnappliedId,
 };
 use qlease_core::RobotId;
 use qlease_core::signing_key::generate_random_bytes;
@@ -81,6 +81,7 @@ pub(crate) struct Preview {
     #[serde(serialize_with = "serialize_first_robots")]
     pub(crate) robots: Vec<RobotView>,
     not_applied: Vec<UnappliedId>,
+    still_revoked: Vec<StillRevokedRobot>,
     corrected_ids: Vec<CorrectedId>,
     revocations: Vec<RevocationSummary>,
 }
@@ -116,6 +117,7 @@ impl Operation {
             is_verified: plan.is_verified,
             robots: plan.robots.clone(),
             not_applied: plan.not_applied.clone(),
+            still_revoked: plan.still_revoked.clone(),
             corrected_ids: plan.corrected_ids.clone(),
             revocations: plan.revocations.clone(),
             ..Preview::from_changes(plan.changes.iter())

@@ -103,7 +103,7 @@ test("a keyboard alone lifts exactly that revocation, starting from the recent c
   await tabTo(page.getByLabel("Reason"));
   await assertPageFits("lift");
   await page.keyboard.type("cleaned\n");
-  await waitForText("1 not applied");
+  await waitForText("2 reinstated, 1 stays revoked.");
   assert.deepEqual(listRevokedIds(), ["north-0001"]);
 });
 
@@ -113,7 +113,7 @@ test("a revocation can be lifted although another one covers all its robots", as
   await clickButton("Preview");
   await page.getByLabel("Reason").fill("withdrawn");
   await clickButton("Lift it; the robots stay revoked");
-  await waitForText("1 not applied");
+  await waitForText("0 reinstated, 1 stays revoked.");
   assert.equal((await callApi("/decisions?limit=1")).result[0].entries[0].action, "lift_revocation");
 });
 

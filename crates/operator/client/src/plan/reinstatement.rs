@@ -52,6 +52,15 @@ impl fmt::Display for RevocationSummary {
     }
 }
 
+/// A robot from which a revocation is lifted, while others keep it revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct StillRevokedRobot {
+    /// The robot.
+    pub id: RobotId,
+    /// Names the revocations that remain.
+    pub message: String,
+}
+
 impl Client {
     /// Returns the `robots` that no other revocation covers, and adds the others to `plan`.
     pub(super) async fn plan_reinstatement(
@@ -112,22 +121,24 @@ impl Client {
                 reinstated_robots.push((robot_id, record));
                 continue;
             }
-            plan.add_unapplied_id(
-                &robot_id,
-                UnappliedCause::OtherRevocation,
-                format!("robot stays revoked by {}", names.join(" and ")),
-            );
-            if can_record_lift {
-                plan.changes.extend((record.version..).zip(lifted).map(
-                    |(expected_version, revocation)| RobotChange {
-                        robot_id: robot_id.clone(),
-                        action: RobotAction::LiftRevocation {
-                            expected_version,
-                            digest: revocation.digest,
-                        },
-                    },
-                ));
+            let message = format!("robot stays revoked by {}", names.join(" and "));
+            if !can_record_lift || lifted.is_empty() {
+                plan.add_unapplied_id(&robot_id, UnappliedCause::OtherRevocation, message);
+                continue;
             }
+            plan.changes.extend((record.version..).zip(lifted).map(
+                |(expected_version, revocation)| RobotChange {
+                    robot_id: robot_id.clone(),
+                    action: RobotAction::LiftRevocation {
+                        expected_version,
+                        digest: revocation.digest,
+                    },
+                },
+            ));
+            plan.still_revoked.push(StillRevokedRobot {
+                id: robot_id,
+                message,
+            });
         }
         Ok(reinstated_robots)
     }
@@ -144,7 +155,7 @@ impl Client {
     }
 
     /// Describes the newest revocations, newest first.
-    async fn describe_revocations(
+    pub(crate) async fn describe_revocations(
         &self,
         robot_counts: BTreeMap<Revocation, usize>,
     ) -> Result<Vec<RevocationSummary>, ClientError> {

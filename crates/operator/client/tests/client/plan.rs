@@ -149,9 +149,19 @@ async fn lifting_one_revocation_keeps_a_robot_that_another_one_covers_revoked() 
             )
         };
         let report = lift_revocation(digests[1]).await.unwrap();
+        assert_eq!((report.reinstated_count, report.rejected_count), (1, 0));
+        let causes = Vec::from_iter(report.not_applied.iter().map(|unapplied| unapplied.cause));
         assert_eq!(
-            (report.not_applied[0].cause, report.rejected_count),
-            (UnappliedCause::OtherRevocation, 0)
+            (report.state, report.still_revoked.len(), causes),
+            if rules_version >= RulesVersion::V2 {
+                (ChangeState::Acknowledged, 1, vec![])
+            } else {
+                (
+                    ChangeState::Rejected,
+                    0,
+                    vec![UnappliedCause::OtherRevocation],
+                )
+            }
         );
         assert_eq!(list_active_ids(&cluster), "Twin north-02 north-03 twin");
         // Only rules version 2 records that the other revocation was lifted.

@@ -102,7 +102,9 @@ class OperationPage {
   replaceId = (oldId, replacements) => {
     const correctPreview = async () => {
       const { operation, robots } = await this.loadOperation();
-      const ids = [...robots, ...operation.not_applied].map(({ id }) => id).concat(operation.unverified_ids);
+      const ids = [...robots, ...operation.not_applied, ...operation.still_revoked]
+        .map(({ id }) => id)
+        .concat(operation.unverified_ids);
       const draft = {
         ...this.draft,
         ids: formatIds(ids.flatMap((id) => (id === oldId ? replacements : id))),

@@ -66,7 +66,10 @@ impl OperationTable {
 fn count_ids(operations: &[watch::Sender<Operation>]) -> usize {
     let operations = operations.iter().map(watch::Sender::borrow);
     operations
-        .map(|operation| operation.preview.robot_count + operation.preview.not_applied.len())
+        .map(|operation| {
+            let preview = &operation.preview;
+            preview.robot_count + preview.not_applied.len() + preview.still_revoked.len()
+        })
         .sum()
 }
 

@@ -1,6 +1,8 @@
 //! Converts the results of a submission to text and to an exit code.
 
-use qlease_client::{ChangeReport, ChangeState, CorrectedId, EntryResult, UnappliedId};
+use qlease_client::{
+    ChangeReport, ChangeState, CorrectedId, EntryResult, StillRevokedRobot, UnappliedId,
+};
 
 use crate::exit_code::CommandError;
 use crate::terminal::{escape_text, format_count, print_note, print_notes};
@@ -11,6 +13,14 @@ pub fn format_report(report: &ChangeReport) -> String {
         report.applied_count,
         format_count(report.entries.len(), "change")
     );
+    if !report.still_revoked.is_empty() {
+        let revoked_count = report.still_revoked.len();
+        let verb = if revoked_count == 1 { "stays" } else { "stay" };
+        text += &format!(
+            " {} reinstated, {revoked_count} {verb} revoked.",
+            report.reinstated_count
+        );
+    }
     if !report.not_applied.is_empty() {
         text += &format!(
             " Not applied to {}.",
@@ -31,9 +41,17 @@ pub fn print_selection_notes(corrected_ids: &[CorrectedId], not_applied: &[Unapp
     }
 }
 
+/// Names every robot that a lift leaves revoked, however many there are.
+pub fn print_still_revoked(robots: &[StillRevokedRobot]) {
+    for StillRevokedRobot { id, message } in robots {
+        print_note(format_args!("note: {id}: {message}"));
+    }
+}
+
 /// Prints the warnings and errors of `report`, and fails unless the change applies to every ID.
 pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
     print_selection_notes(&report.corrected_ids, &report.not_applied);
+    print_still_revoked(&report.still_revoked);
     let errors: Vec<_> = report
         .decisions
         .iter()

@@ -65,10 +65,28 @@ fn check_overlapping_revocations(cluster: &TestCluster) {
         cluster.list_ids(&format!("--revoked-by {label_digest}")),
         "r1 r3"
     );
-    assert_not_applied(
-        cluster,
-        &format!("reinstate --revoked-by {label_digest}"),
-        &format!("r1: robot stays revoked by decision {key_digest}"),
+    let explain_robot = || cluster.run_for_json("robot explain r1")["findings"][0].to_string();
+    let finding = explain_robot();
+    assert!(
+        finding.contains(&key_digest) && finding.contains(&label_digest),
+        "{finding}"
+    );
+    for (option, expected_text) in [
+        ("--reason test --dry-run", "Selected 1 robot"),
+        ("--reason test --yes", "1 reinstated, 1 stays revoked."),
+    ] {
+        let output = cluster.run_command(&format!(
+            "robot reinstate --revoked-by {label_digest} {option}"
+        ));
+        let output = output.assert_success();
+        assert!(output.stdout.contains(expected_text), "{}", output.stdout);
+        let note = format!("r1: robot stays revoked by decision {key_digest}");
+        assert!(output.stderr.contains(&note), "{}", output.stderr);
+    }
+    let finding = explain_robot();
+    assert!(
+        finding.contains(&key_digest) && !finding.contains(&label_digest),
+        "{finding}"
     );
     assert_eq!(cluster.list_ids("--status revoked"), "r1");
     apply_change(cluster, "reinstate r1");

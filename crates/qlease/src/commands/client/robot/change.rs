@@ -6,7 +6,7 @@ use qlease_registry::Labels;
 
 use super::inspect::{ROBOT_HEADER, format_robot};
 use super::selector::{SelectorArguments, merge_labels, parse_label};
-use crate::commands::client::report::print_selection_notes;
+use crate::commands::client::report::{print_selection_notes, print_still_revoked};
 use crate::commands::client::session::{DecisionArguments, OperatorSession};
 use crate::exit_code::CommandError;
 use crate::terminal::{format_count, format_preview, print_note, print_notes};
@@ -179,6 +179,7 @@ pub async fn change_robots(
     if !plan.changes.is_empty() {
         decision.confirmation.require_confirmation(|| {
             print_selection_notes(&plan.corrected_ids, &plan.not_applied);
+            print_still_revoked(&plan.still_revoked);
             format_plan(&plan, verb) + "?"
         })?;
     }
@@ -193,6 +194,7 @@ fn print_plan(plan: &ChangePlan, session: &OperatorSession) -> anyhow::Result<()
         format_plan(plan, "Selected") + ". Nothing was submitted."
     })?;
     print_selection_notes(&plan.corrected_ids, &plan.not_applied);
+    print_still_revoked(&plan.still_revoked);
     if !plan.not_applied.is_empty() {
         let id_count = format_count(plan.not_applied.len(), "ID");
         return Err(
