@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qlease_core::Height;
 use qlease_registry::SignedDecision;
-use qlease_replica::message::PeerMessage;
+use qlease_replica::message::{PeerMessage, TransferId};
 use rand::RngExt;
 
 use crate::consensus::create_conflicting_block;
@@ -79,13 +79,25 @@ pub fn rewrite_peer_message(
         PeerMessage::BulkDecisions(digests) if should_falsify_history() => {
             digests.iter_mut().for_each(|digest| digest.0[0] ^= 1);
         }
-        PeerMessage::OpenTransfer { credit, .. } | PeerMessage::Credit { credit, .. }
+        // The replica's own transfers stay intact, because it can misbehave only once it has caught
+        // up. It repeats each request in a transfer that it ignores, with unlimited credit or none.
+        PeerMessage::GetBlocks { .. }
+        | PeerMessage::GetChunk { .. }
+        | PeerMessage::GetDecisions(_)
             if should_falsify_history() =>
         {
-            *credit = u32::MAX
+            let unused_transfer = PeerMessage::OpenTransfer {
+                id: TransferId(u32::MAX),
+                credit: if behaviours.sample_value() {
+                    u32::MAX
+                } else {
+                    0
+                },
+            };
+            return vec![message.clone(), unused_transfer, message];
         }
         PeerMessage::CloseTransfer(_) if should_falsify_history() => {
-            message = PeerMessage::GetEpochChanges(Default::default());
+            return vec![message, PeerMessage::GetEpochChanges(Default::default())];
         }
         PeerMessage::ClockReply { time, .. } if behaviours.begin_action(Behaviour::FalsifyTime) => {
             *time = falsify_time(*time)

@@ -21,6 +21,8 @@ pub struct History {
     pub trust_intervals: Vec<TrustInterval>,
     /// The leases that watched robots accepted.
     pub lease_spans: Vec<LeaseSpan>,
+    /// When watched robots were in normal mode.
+    pub normal_periods: Vec<NormalPeriod>,
     /// Every site header that an honest robot accepted.
     pub accepted_headers: Vec<AcceptedHeader>,
     /// Everything that the replicas signed, if the run captured it.
@@ -41,6 +43,7 @@ impl History {
         self.final_states.extend(other.final_states);
         self.trust_intervals.extend(other.trust_intervals);
         self.lease_spans.extend(other.lease_spans);
+        self.normal_periods.extend(other.normal_periods);
         self.accepted_headers.extend(other.accepted_headers);
         if let Some(other_pool) = other.signature_pool {
             let pool = self.signature_pool.get_or_insert_default();
@@ -57,6 +60,7 @@ impl History {
     /// Sorts the records, and joins overlapping intervals and repeated headers.
     pub(crate) fn compact_records(&mut self) {
         self.lease_spans.sort();
+        self.normal_periods.sort();
         self.trust_intervals.sort();
         self.trust_intervals
             .dedup_by(|later, earlier| earlier.try_extend(later));
@@ -102,6 +106,17 @@ impl TrustInterval {
         }
         can_extend
     }
+}
+
+/// A period throughout which a robot did not limit its own speed for lack of a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct NormalPeriod {
+    /// The robot.
+    pub robot: u32,
+    /// The start of the period.
+    pub start_us: u64,
+    /// The end of the period.
+    pub end_us: u64,
 }
 
 /// Consecutive leases of one robot with the same grant.

@@ -1,9 +1,13 @@
 //! Reduces a stream of observations to a [`History`], and checks P2 on each one.
 
+use std::ops::Range;
+
 use hashbrown::HashMap;
 
 use crate::history::{HeaderKey, truncate_hash};
-use crate::{AcceptedHeader, CheckParameters, History, LeaseSpan, Promise, TrustInterval};
+use crate::{
+    AcceptedHeader, CheckParameters, History, LeaseSpan, NormalPeriod, Promise, TrustInterval,
+};
 
 /// Error of the caller's conversion from a robot's monotonic clock to true time.
 const CONVERSION_TOLERANCE_US: u64 = 1_000;
@@ -60,6 +64,7 @@ pub struct HistoryRecorder {
     robots: HashMap<u32, RobotState>,
     open_intervals: HashMap<(u32, u32, u16), TrustInterval>,
     open_spans: HashMap<u32, LeaseSpan>,
+    open_periods: HashMap<u32, NormalPeriod>,
     header_expiries: HashMap<HeaderKey, u64>,
     history: History,
 }
@@ -163,6 +168,26 @@ impl HistoryRecorder {
         }
     }
 
+    /// Records that `robot` was in normal mode during `period_us`, which follows its earlier periods.
+    pub fn record_normal_mode(&mut self, robot: u32, period_us: Range<u64>) {
+        if !self.is_robot_watched(robot) || period_us.is_empty() {
+            return;
+        }
+        let period = NormalPeriod {
+            robot,
+            start_us: period_us.start,
+            end_us: period_us.end,
+        };
+        let open = self.open_periods.entry(robot).or_insert(period);
+        if period.start_us <= open.end_us {
+            open.end_us = period.end_us;
+        } else {
+            self.history
+                .normal_periods
+                .push(std::mem::replace(open, period));
+        }
+    }
+
     /// Returns the history of everything recorded.
     pub fn finish(self) -> History {
         let mut history = self.history;
@@ -170,6 +195,9 @@ impl HistoryRecorder {
             .trust_intervals
             .extend(self.open_intervals.into_values());
         history.lease_spans.extend(self.open_spans.into_values());
+        history
+            .normal_periods
+            .extend(self.open_periods.into_values());
         for ((site, site_version, hash_prefix), latest_expiry_us) in self.header_expiries {
             history.accepted_headers.push(AcceptedHeader {
                 site,

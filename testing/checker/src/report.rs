@@ -34,6 +34,8 @@ pub struct RevocationTiming {
     pub last_trusted_at_us: Option<u64>,
     /// The latest `valid_until` of those checks. P3 is checked against this later time.
     pub last_valid_until_us: Option<u64>,
+    /// When the robot itself left normal mode, if it was in that mode at the submission.
+    pub slowed_at_us: Option<u64>,
     /// The latest expiry of a lease for the revoked grant that the signature pool yields.
     pub assembled_expiry_us: Option<u64>,
 }

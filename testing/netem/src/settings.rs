@@ -120,6 +120,8 @@ impl RadioConfig {
 pub struct UplinkConfig {
     /// Bit rate in each direction.
     pub capacity_mbit_s: f64,
+    /// The longest wait in the router's queue. A packet that would wait longer is lost.
+    pub queue_ms: f64,
     /// Largest random addition to the one-way delay, on top of the wide-area network's.
     pub jitter_ms: f64,
     /// Share of packets lost, on top of the wide-area network's.
@@ -134,6 +136,7 @@ impl UplinkConfig {
     /// An uplink without any impairment, as in both presets.
     pub const IDEAL: Self = Self {
         capacity_mbit_s: f64::INFINITY,
+        queue_ms: 250.0,
         jitter_ms: 0.0,
         loss_percent: 0.0,
         blocks_udp: false,
@@ -147,6 +150,7 @@ impl UplinkConfig {
                 self.capacity_mbit_s,
                 CAPACITY_RANGE_MBIT_S,
             ),
+            ("queue_ms", self.queue_ms, DELAY_RANGE_MS),
             ("jitter_ms", self.jitter_ms, DELAY_RANGE_MS),
             ("loss_percent", self.loss_percent, PERCENT_RANGE),
         ])

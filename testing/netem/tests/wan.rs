@@ -52,6 +52,20 @@ async fn uplink_capacity_limits_a_stream_and_jitter_keeps_its_order() {
     assert!(start.elapsed() >= Duration::from_millis(300));
 }
 
+#[test]
+fn full_uplink_queue_drops_datagrams_until_it_drains() {
+    let network = "{ uplink = { capacity_mbit_s = 8, queue_ms = 99.5 } }";
+    let network = NetworkConfig::try_from(network.parse::<toml::Value>().unwrap()).unwrap();
+    let wan = Wan::start(&network, &["north"], 1).unwrap();
+    let start = Instant::now();
+    for (offset_ms, expected_count) in [(0, 100), (30, 30)] {
+        let now = start + Duration::from_millis(offset_ms);
+        // With its headers, each datagram takes 1 ms.
+        let arrivals = (0..200).filter_map(|_| wan.schedule_datagram(REPLICA, SITE, now, 972));
+        assert_eq!(arrivals.count(), expected_count);
+    }
+}
+
 #[tokio::test]
 async fn one_way_partition_holds_data_until_the_last_unblock() {
     let (wan, mut client, mut server) = open_connection(r#""lan""#).await;

@@ -30,7 +30,7 @@ mod verifier;
 
 pub use client::{AgentClient, ClientError, Connection, EntryChallenge};
 pub use config::AgentConfig;
-pub use daemon::{AgentError, run_agent, run_agent_from_file};
+pub use daemon::{AgentError, ContactTracker, run_agent, run_agent_from_file};
 pub use gateways::{GatewayAddressError, GatewayResolver, bind_udp_socket};
 pub use join::{JoinState, request_enrolment};
 pub use probe::{GatewayProbe, ProbeError, probe_gateways};

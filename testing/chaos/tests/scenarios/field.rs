@@ -9,6 +9,11 @@ const P99: &str = "worst_site_renewal_p99_ms";
 fn run_scenario(name: &str, overrides: &str) -> Report {
     let overrides = format!("virtual_time = true\n{overrides}");
     let report = Scenario::read_file(&format!("field/{name}"), &overrides).run_without_violation();
+    report.assert_conditions("virtual_time = true");
+    assert!(
+        report.get_number("airtime_us_per_robot_s") > 0.0,
+        "the radio was not emulated"
+    );
     assert_eq!(report.get_array("warnings"), [""; 0]);
     report.assert_at_most("unacknowledged_decision_count", 0.0);
     assert!(report.get_number("eligible_robot_s") > 1000.0);

@@ -43,12 +43,12 @@ impl Scenario {
         Self(text.parse().unwrap())
     }
 
-    /// Reads `scenarios/NAME.toml`, and replaces the top-level keys that `overrides` has.
+    /// Reads `scenarios/NAME.toml`, and merges `overrides` into it as `--set` does.
     pub(crate) fn read_file(name: &str, overrides: &str) -> Self {
         let path =
             Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
-        let mut scenario = Self::parse(&fs::read_to_string(path).unwrap());
-        scenario.0.extend(Self::parse(overrides).0);
+        let merged = qlease_sim::Scenario::read_file(&path, &[overrides.into()]).unwrap();
+        let mut scenario = Self::parse(&merged.text);
         let divisor = std::env::var(DIVISOR_VARIABLE).map_or(1, |text| text.parse().unwrap());
         scenario
             .0
@@ -129,6 +129,17 @@ impl Report {
         value.unwrap_or_else(|| panic!("the report has no number at {path}"))
     }
 
+    /// Asserts that the scenario that ran has every value of the TOML text `conditions`.
+    #[track_caller]
+    pub(crate) fn assert_conditions(&self, conditions: &str) {
+        let expected = serde_json::to_value(conditions.parse::<Table>().unwrap()).unwrap();
+        let scenario = &self.0["scenario"];
+        assert!(
+            contains_value(scenario, &expected),
+            "{scenario} lacks {expected}"
+        );
+    }
+
     pub(crate) fn get_array(&self, key: &str) -> &[serde_json::Value] {
         self.0[key].as_array().unwrap()
     }
@@ -149,6 +160,20 @@ impl Report {
             value <= limit,
             "{path} is {value:e}, expected at most {limit}"
         );
+    }
+}
+
+fn contains_value(actual: &serde_json::Value, expected: &serde_json::Value) -> bool {
+    use serde_json::Value::{Array, Number, Object};
+    match (actual, expected) {
+        (_, Object(entries)) => entries
+            .iter()
+            .all(|(key, value)| contains_value(&actual[key], value)),
+        (Array(items), Array(values)) => values
+            .iter()
+            .all(|value| items.iter().any(|item| contains_value(item, value))),
+        (Number(number), Number(value)) => number.as_f64() == value.as_f64(),
+        _ => actual == expected,
     }
 }
 

@@ -90,6 +90,19 @@ fn notice_brings_trust_forward_and_distant_contacts_add_work() {
 }
 
 #[test]
+fn first_contacts_limit_the_speed_and_revoked_robots_slow_down() {
+    let report = create_scenario("decisions.bursts = [{ at_s = 1, duration_s = 2, count = 10 }]")
+        .check_promises();
+    // At least half of the contacts wait for the median, and few of those waits overlap.
+    let wait_ms =
+        report.get_number("contact_count") / 2.0 * report.get_number("contact_to_trust_p50_ms");
+    let expected_percent = wait_ms / report.get_number("eligible_robot_s") / 10.0;
+    assert!(report.get_number("limited_percent") > f64::max(0.5, expected_percent * 0.8));
+    report.assert_at_most("degraded_percent", 0.1);
+    assert!((1.0..3500.0).contains(&report.get_number("slowdown_after_submit_p99_ms")));
+}
+
+#[test]
 fn fault_that_needs_processes_is_refused() {
     let scenario = create_scenario(
         "faults = [{ at_s = 1, duration_s = 1, kind = 'full_disk', replicas = [0] }]",

@@ -20,7 +20,7 @@ fn assert_bounded_memory(report: &Report) {
 #[test]
 #[ignore = "takes 20 s"]
 fn robots_that_boot_together_do_not_renew_together() {
-    let overrides = "duration_s = 10\nfleet = { boot_spread_s = 0, warm_up_s = 0 }\ndecisions = {}";
+    let overrides = "duration_s = 10\nfleet = { boot_spread_s = 0, warm_up_s = 0 }\ndecisions.rate_per_minute = 0";
     let rates = Scenario::read_file("reference", overrides)
         .run_without_violation()
         .get_series("renewals_per_s", 4.0);
@@ -46,6 +46,7 @@ fn fleet_recovers_from_a_3_s_and_a_60_s_stall_with_bounded_memory() {
           { at_s = 2, kind = "pause", replicas = [0, 1, 2, 3, 4, 5, 6], duration_s = 3 },
           { at_s = 10, kind = "pause", replicas = [0, 1, 2, 3, 4, 5, 6], duration_s = 60 },
         ]
+        decisions.rate_per_minute = 0
         decisions.bursts = [{ at_s = 1, count = 50 }, { at_s = 69, duration_s = 2, count = 100 }]"#;
     let report = Scenario::read_file("reference", overrides).check_promises();
     assert_eq!(report.get_series("conservative_percent", 30.0)[0], 100.0);
@@ -58,7 +59,7 @@ fn fleet_recovers_from_a_3_s_and_a_60_s_stall_with_bounded_memory() {
 fn renewals_write_nothing_to_disk() {
     let overrides = r#"
         duration_s = 8
-        decisions = {}
+        decisions.rate_per_minute = 0
         faults = [{ at_s = 0, kind = "full_disk", replicas = [0, 1, 2, 3, 4, 5, 6] }]"#;
     let report = Scenario::read_file("reference", overrides).run_without_violation();
     assert_eq!(report.get_number("faults/0/evidence/refused_writes"), 0.0);
@@ -70,6 +71,7 @@ fn renewals_write_nothing_to_disk() {
 fn nothing_is_acknowledged_while_three_disks_are_full() {
     let overrides = r#"
         duration_s = 8
+        decisions.rate_per_minute = 0
         decisions.bursts = [{ at_s = 1, count = 50 }]
         faults = [{ at_s = 0, kind = "full_disk", replicas = [4, 5, 6], duration_s = 5 }]"#;
     let report = Scenario::read_file("reference", overrides).check_promises();

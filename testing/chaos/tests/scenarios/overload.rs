@@ -18,6 +18,22 @@ fn emptied_replica_rejoins_although_two_proposers_omit_its_nonces() {
     report.assert_at_most("faults/1/evidence/replica_recovery_ms", 10_000.0);
 }
 
+/// `check_promises` fails if a behaviour never acts, as when the replica cannot load its snapshot.
+#[test]
+#[ignore = "takes half a minute"]
+fn emptied_replica_with_false_history_rejoins_and_signs_stale_state() {
+    let scenario = "duration_s = 14
+        network = 'warehouse'
+        sites = [{ name = 'a', robot_count = 60 }]
+        decisions = { rate_per_minute = 120, bursts = [{ at_s = 10, duration_s = 3, count = 10 }] }
+        faults = [
+          { at_s = 0, kind = 'fill_history', duration_s = 4, decision_count = 2000 },
+          { at_s = 5, kind = 'crash', duration_s = 1, replicas = [1], disk = 'empty' },
+          { at_s = 5.5, kind = 'byzantine', replicas = [1], behaviours = ['false_history', 'sign_stale_state'] },
+        ]";
+    Scenario::parse(scenario).check_promises();
+}
+
 #[test]
 #[ignore = "takes half a minute"]
 fn exhausted_key_limit_affects_one_site_until_its_reset() {

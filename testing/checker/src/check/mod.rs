@@ -45,6 +45,7 @@ pub fn check_history(history: &History, parameters: &CheckParameters) -> CheckRe
     let decisions = group_records(&entries, |decision| decision.robot);
     let intervals = group_records(&history.trust_intervals, |interval| interval.target);
     let spans = group_records(&history.lease_spans, |span| span.robot);
+    let normal_periods = group_records(&history.normal_periods, |period| period.robot);
     let final_states = group_records(&history.final_states, |state| state.robot);
     // Clock error between hosts counts against the system.
     let revocation_bound_us = parameters
@@ -91,6 +92,10 @@ pub fn check_history(history: &History, parameters: &CheckParameters) -> CheckRe
                     acknowledged_at_us: removal.acknowledged_at_us,
                     last_trusted_at_us: trust.last_checked_at_us,
                     last_valid_until_us: trust.valid_until_us,
+                    slowed_at_us: revocation::find_slowdown(
+                        removal,
+                        get_group(&normal_periods, robot),
+                    ),
                     assembled_expiry_us,
                 });
             }

@@ -2,7 +2,7 @@
 
 use super::CheckParameters;
 use super::removal::Removal;
-use crate::{LeaseSpan, Promise, TrustInterval, ViolationLog};
+use crate::{LeaseSpan, NormalPeriod, Promise, TrustInterval, ViolationLog};
 
 /// The end of the trust that a removal took away.
 #[derive(Default)]
@@ -42,6 +42,20 @@ pub(super) fn check_trust(
         }
     }
     trust_end
+}
+
+/// Returns when a revoked robot left normal mode, or a reinstatement was submitted before that.
+pub(super) fn find_slowdown(revocation: &Removal<'_>, periods: &[&NormalPeriod]) -> Option<u64> {
+    let decision = revocation.decision;
+    let period = periods
+        .iter()
+        .find(|period| (period.start_us..period.end_us).contains(&decision.submitted_at_us))?;
+    // A revocation removes every zone alike.
+    Some(
+        period
+            .end_us
+            .min(revocation.find_end_time(decision.site, 0)?),
+    )
 }
 
 /// P1: no lease issued after the acknowledgement contains removed trust.

@@ -77,8 +77,8 @@ impl Wan {
             .map_err(io::Error::other)?;
         let create_site = |name: &str| {
             let site = network.get_site(name);
-            let [outbound, inbound] = [(); 2]
-                .map(|()| [(); 2].map(|()| Arc::new(Bottleneck::new(site.uplink.capacity_mbit_s))));
+            let [outbound, inbound] =
+                [(); 2].map(|()| [(); 2].map(|()| Arc::new(Bottleneck::new(&site.uplink))));
             Site {
                 location: site.location,
                 uplink: site.uplink,

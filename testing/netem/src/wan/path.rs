@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::lock_mutex;
+use crate::UplinkConfig;
 
 /// TCP payload of one packet at a 1,500-byte MTU.
 const SEGMENT_BYTES: usize = 1448;
@@ -19,6 +20,14 @@ const DATAGRAM_HEADER_BYTES: usize = 28;
 
 /// A lost segment is resent by a tail loss probe, two round trips later.
 const RETRANSMISSION_ONE_WAY_DELAYS: u32 = 4;
+
+/// What becomes of a packet that finds a queue full.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Overflow {
+    Drop,
+    /// The packet is lost, and its retransmission takes capacity after the queued data.
+    Retransmit,
+}
 
 #[derive(Debug)]
 pub(super) struct PathConditions {
@@ -54,13 +63,14 @@ impl Path {
 
     /// Reserves capacity for `byte_count` bytes sent at `now`, and returns when they arrive.
     pub(super) fn schedule_arrival(&self, now: Instant, byte_count: usize) -> Instant {
-        let (arrival, is_lost) = self.transmit_bytes(now, byte_count);
+        let (arrival, is_lost) = self.transmit_bytes(now, byte_count, Overflow::Retransmit);
         arrival + self.conditions.one_way_delay * RETRANSMISSION_ONE_WAY_DELAYS * is_lost.into()
     }
 
-    /// Like [`Self::schedule_arrival`], for a datagram. A lost one takes capacity too.
+    /// Like [`Self::schedule_arrival`], for a datagram. Returns `None` if it is lost.
     pub(super) fn schedule_datagram(&self, now: Instant, byte_count: usize) -> Option<Instant> {
-        let (arrival, is_lost) = self.transmit_bytes(now, byte_count + DATAGRAM_HEADER_BYTES);
+        let (arrival, is_lost) =
+            self.transmit_bytes(now, byte_count + DATAGRAM_HEADER_BYTES, Overflow::Drop);
         if self.is_blocked() {
             self.blocked_bytes
                 .fetch_add(byte_count as u64, Ordering::Relaxed);
@@ -74,20 +84,29 @@ impl Path {
     }
 
     /// Returns the arrival time, and whether a packet is lost.
-    fn transmit_bytes(&self, now: Instant, byte_count: usize) -> (Instant, bool) {
-        self.sent_bytes
-            .fetch_add(byte_count as u64, Ordering::Relaxed);
+    fn transmit_bytes(
+        &self,
+        now: Instant,
+        byte_count: usize,
+        overflow: Overflow,
+    ) -> (Instant, bool) {
         let conditions = &self.conditions;
-        let mut arrival = now;
+        let (mut arrival, mut has_overflowed) = (now, false);
         for bottleneck in &conditions.bottlenecks {
+            has_overflowed |= bottleneck.is_full(arrival);
+            if has_overflowed && overflow == Overflow::Drop {
+                return (arrival, true);
+            }
             arrival = bottleneck.reserve_capacity(arrival, byte_count);
         }
+        self.sent_bytes
+            .fetch_add(byte_count as u64, Ordering::Relaxed);
         let mut random = lock_mutex(&self.random);
         arrival += conditions.one_way_delay
             + Duration::from_secs_f64(random.random::<f64>() * conditions.jitter_ms / 1e3);
         let is_lost = (0..byte_count.div_ceil(SEGMENT_BYTES))
             .any(|_| random.random_bool(conditions.loss_percent / 100.0));
-        (arrival, is_lost)
+        (arrival, is_lost || has_overflowed)
     }
 
     /// Returns when `arrival` has passed and the path is not blocked.
@@ -109,15 +128,22 @@ impl Path {
 #[derive(Debug)]
 pub(super) struct Bottleneck {
     capacity_mbit_s: f64,
+    queue_duration: Duration,
     busy_until: Mutex<Instant>,
 }
 
 impl Bottleneck {
-    pub(super) fn new(capacity_mbit_s: f64) -> Self {
+    pub(super) fn new(uplink: &UplinkConfig) -> Self {
         Self {
-            capacity_mbit_s,
+            capacity_mbit_s: uplink.capacity_mbit_s,
+            queue_duration: Duration::from_secs_f64(uplink.queue_ms / 1e3),
             busy_until: Mutex::new(Instant::now()),
         }
+    }
+
+    fn is_full(&self, now: Instant) -> bool {
+        self.capacity_mbit_s.is_finite()
+            && *lock_mutex(&self.busy_until) > now + self.queue_duration
     }
 
     fn reserve_capacity(&self, earliest_start: Instant, byte_count: usize) -> Instant {

@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use qlease_core::{Digest, MonotonicTime, SiteId, TrustBundle};
 use qlease_observer::RenewalContext;
-use qlease_robot::{ConservativeReason, Event, MotionMode, Renewal, Robot, RobotConfig, Transmit};
+use qlease_robot::{
+    ConservativeReason, Event, MotionMode, PeerHandle, Renewal, Robot, RobotConfig, Transmit,
+};
+use smallvec::SmallVec;
 
 use super::availability::Availability;
 use super::context::WorkerContext;
-use super::neighbours::Neighbours;
+use super::neighbours::{Neighbours, VerdictSummary};
 use super::robot::RobotProfile;
 use crate::metrics::{BootCurve, Counter, Latency, RenewalTracker};
 use crate::time::RunTime;
@@ -26,6 +29,10 @@ pub(super) struct Application {
     profile: RobotProfile,
     booted_at: RunTime,
     next_check_at: RunTime,
+    /// When the planner's verdicts must be read again even without an event.
+    verdict_timeout: RunTime,
+    /// The agent's timeout after its latest input.
+    tracker_timeout: MonotonicTime,
     /// The core's timeout after its latest input.
     core_timeout: MonotonicTime,
     renewals: RenewalTracker,
@@ -59,6 +66,8 @@ impl Application {
             .expect("the settings, gateway count and trust bundle were validated");
         Self {
             booted_at: now,
+            verdict_timeout: RunTime::MAX,
+            tracker_timeout: MonotonicTime::MAX,
             core_timeout: core.poll_timeout(),
             next_check_at: find_next_check(&profile, now),
             renewals: RenewalTracker::new(core.get_next_renewal_time(), renewal_interval),
@@ -84,17 +93,17 @@ impl Application {
         context.call_core(self.profile.site, || {
             let transmit = self.core.poll_transmit();
             if transmit.is_none() {
-                self.core_timeout = self.core.poll_timeout();
+                self.core_timeout = self.core.poll_timeout().min(self.tracker_timeout);
             }
             transmit
         })
     }
 
-    pub(super) fn poll_timeout(&mut self) -> RunTime {
+    pub(super) fn poll_timeout(&self) -> RunTime {
         let core_timeout = self.profile.clock.find_true_time(self.core_timeout);
         core_timeout
             .min(self.next_check_at)
-            .min(self.neighbours.poll_timeout())
+            .min(self.verdict_timeout)
     }
 
     pub(super) fn poll_renewal_timeout(&self) -> RunTime {
@@ -104,11 +113,11 @@ impl Application {
     }
 
     pub(super) fn handle_timeout(&mut self, context: &mut WorkerContext, now: RunTime) {
-        self.neighbours
-            .update_contacts(context, &self.profile, &mut self.core, now);
         // After a suspend, the checks run before the core has seen that time has passed (R4).
         if self.next_check_at <= now {
             self.run_checks(context, now);
+        } else if self.verdict_timeout <= now {
+            self.update_verdicts(context, now, |_| true);
         }
         let reading = self.profile.read_clocks(context, now);
         if self.core_timeout <= reading.monotonic {
@@ -132,19 +141,62 @@ impl Application {
     }
 
     pub(super) fn handle_events(&mut self, context: &mut WorkerContext, now: RunTime) {
-        while let Some(event) = context.call_core(self.profile.site, || self.core.poll_event()) {
+        let monotonic = self.profile.read_clocks(context, now).monotonic;
+        let mut changed_handles = SmallVec::<[PeerHandle; 16]>::new();
+        let mut has_lease_changed = false;
+        while let Some(event) = context.call_core(self.profile.site, || {
+            self.neighbours
+                .tracker
+                .poll_event(&mut self.core, monotonic)
+        }) {
             match event {
                 Event::Renewed(renewal) => {
                     self.record_lease(context, now, &renewal);
                     self.record_renewal(context, now, &renewal);
+                    has_lease_changed = true;
                 }
-                Event::Peer(event) => {
-                    self.neighbours
-                        .check_one(context, &self.profile, &self.core, event.handle)
-                }
+                Event::Peer(event) => changed_handles.push(event.handle),
                 _ => tracing::debug!(robot = self.profile.index, at_s = now.as_seconds(), ?event),
             }
         }
+        self.tracker_timeout = self
+            .neighbours
+            .tracker
+            .advance_time(&mut self.core, monotonic);
+        if has_lease_changed || !changed_handles.is_empty() {
+            self.update_verdicts(context, context.clock.now(), |handle| {
+                has_lease_changed || changed_handles.contains(&handle)
+            });
+        }
+    }
+
+    fn update_verdicts(
+        &mut self,
+        context: &mut WorkerContext,
+        now: RunTime,
+        is_selected: impl Fn(PeerHandle) -> bool,
+    ) {
+        self.neighbours
+            .update_verdicts(context, &self.profile, &self.core, now, is_selected);
+        self.account_time(context, now);
+        self.apply_verdicts(context, now);
+    }
+
+    /// Call it only when the time up to `now` is accounted for.
+    fn apply_verdicts(&mut self, context: &WorkerContext, now: RunTime) -> VerdictSummary {
+        let summary = self.neighbours.summarize_verdicts(context, now);
+        self.availability.is_limited = summary.is_limited;
+        self.availability.distrusts_neighbour = summary.distrusted_count > 0;
+        self.verdict_timeout = summary.valid_until;
+        summary
+    }
+
+    fn account_time(&mut self, context: &mut WorkerContext, now: RunTime) {
+        let period = self.availability.account_time(&mut context.recorder, now);
+        let period_us = context.to_unix_us(period.start)..context.to_unix_us(period.end);
+        context
+            .history
+            .record_normal_mode(self.profile.index, period_us);
     }
 
     fn run_checks(&mut self, context: &mut WorkerContext, now: RunTime) {
@@ -158,10 +210,13 @@ impl Application {
             .fleet
             .eligibility
             .is_eligible(self.profile.index, now);
-        let (trusted_count, distrusted_count) =
-            self.neighbours
-                .check_all(context, &self.profile, &self.core, now);
-        self.availability.distrusts_neighbour = distrusted_count > 0;
+        self.neighbours
+            .check_surroundings(context, &self.profile, &mut self.core, now);
+        let VerdictSummary {
+            trusted_count,
+            distrusted_count,
+            ..
+        } = self.apply_verdicts(context, now);
         if self.availability.is_eligible {
             let (recorder, site) = (&mut context.recorder, self.profile.site);
             recorder.add_count(
@@ -188,7 +243,7 @@ impl Application {
     }
 
     fn update_motion_mode(&mut self, context: &mut WorkerContext, now: RunTime) {
-        self.availability.account_time(&mut context.recorder, now);
+        self.account_time(context, now);
         let monotonic = self.profile.read_clocks(context, now).monotonic;
         let mode = context.call_core(self.profile.site, || self.core.get_motion_mode(monotonic));
         self.availability.normal_until = match mode {
@@ -258,6 +313,9 @@ impl Application {
         now: RunTime,
         sample: Option<Duration>,
     ) {
+        context
+            .recorder
+            .add_count(self.profile.site, Counter::DueRenewals, 1);
         if context
             .fleet
             .eligibility

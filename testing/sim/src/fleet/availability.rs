@@ -1,5 +1,7 @@
 //! Accounts for one robot's time by eligibility and motion mode.
 
+use std::ops::Range;
+
 use crate::metrics::{Counter, ModeCounts, Recorder};
 use crate::time::RunTime;
 
@@ -12,6 +14,9 @@ pub(super) struct Availability {
     /// The true time at which the robot's lease ends, so a lapse between two checks counts exactly.
     pub(super) normal_until: RunTime,
     pub(super) is_eligible: bool,
+    /// Whether an eligible neighbour is untrusted.
+    pub(super) is_limited: bool,
+    /// Whether one is untrusted after the grace period of its contact.
     pub(super) distrusts_neighbour: bool,
 }
 
@@ -23,26 +28,35 @@ impl Availability {
             mode_counts: ModeCounts::default(),
             normal_until: RunTime::MIN,
             is_eligible: false,
+            is_limited: false,
             distrusts_neighbour: false,
         }
     }
 
-    /// Counts the time up to `now` under the current state.
-    pub(super) fn account_time(&mut self, recorder: &mut Recorder, now: RunTime) {
+    /// Counts the time up to `now` under the current state. Returns its part in normal mode.
+    pub(super) fn account_time(&mut self, recorder: &mut Recorder, now: RunTime) -> Range<RunTime> {
         let (start, end) = (self.accounted_until, now.max(self.accounted_until));
         let lapse = self.normal_until.clamp(start, end);
         let (elapsed_us, conservative_us) = ((end.0 - start.0) as u64, (end.0 - lapse.0) as u64);
         recorder.add_count(self.site, Counter::RunningUs, elapsed_us);
         recorder.add_count(self.site, Counter::NormalUs, elapsed_us - conservative_us);
         if self.is_eligible {
-            let degraded_us = if self.distrusts_neighbour {
-                elapsed_us
-            } else {
-                conservative_us
-            };
             recorder.add_count(self.site, Counter::EligibleUs, elapsed_us);
             recorder.add_count(self.site, Counter::ConservativeUs, conservative_us);
-            recorder.add_count(self.site, Counter::DegradedUs, degraded_us);
+            for (counter, has_distrust) in [
+                (Counter::DegradedUs, self.distrusts_neighbour),
+                (Counter::LimitedUs, self.is_limited),
+            ] {
+                recorder.add_count(
+                    self.site,
+                    counter,
+                    if has_distrust {
+                        elapsed_us
+                    } else {
+                        conservative_us
+                    },
+                );
+            }
         }
         for (period, is_conservative) in [(start..lapse, false), (lapse..end, true)] {
             if !period.is_empty() {
@@ -64,6 +78,7 @@ impl Availability {
             }
         }
         self.accounted_until = end;
+        start..lapse
     }
 
     /// Removes the robot from the mode series, because it stops running at `now`.

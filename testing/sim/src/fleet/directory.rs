@@ -115,7 +115,6 @@ pub(crate) fn raise_open_file_limit() -> std::io::Result<u64> {
     Ok(hard_limit)
 }
 
-#[derive(Clone)]
 pub(super) struct DirectoryEntry {
     pub(super) robot_id: RobotId,
     /// Derived at first use for a robot of another shard, because few of those are ever met.

@@ -47,7 +47,7 @@ struct RobotTimers {
 }
 
 impl RobotTimers {
-    fn set_timeouts(&mut self, slot: usize, robot: &mut SimulatedRobot, earliest: RunTime) {
+    fn set_timeouts(&mut self, slot: usize, robot: &SimulatedRobot, earliest: RunTime) {
         self.all
             .set_timeout(slot, robot.poll_timeout().max(earliest));
         self.renewals
@@ -198,7 +198,6 @@ impl RobotGroup {
     }
 
     fn arm_timer(&mut self, slot: usize, earliest: RunTime) {
-        self.timers
-            .set_timeouts(slot, &mut self.robots[slot], earliest);
+        self.timers.set_timeouts(slot, &self.robots[slot], earliest);
     }
 }

@@ -5,6 +5,7 @@
 
 mod application;
 mod availability;
+mod contact;
 mod context;
 mod cpu;
 mod directory;

@@ -1,174 +1,169 @@
-//! The part of a robot's application that senses neighbours and checks them.
+//! The planner of a robot. It senses neighbours at each check, and passes them to the agent's code.
+//!
+//! Each robot checks at its own phase, so two neighbours notice each other up to a check interval
+//! apart. Between checks the planner follows changed verdicts, as a subscriber of the agent does.
 
 use std::collections::VecDeque;
 use std::iter::Peekable;
-use std::ops::Range;
 use std::time::Duration;
 
-use qlease_checker::TrustObservation;
-use qlease_core::{MonotonicTime, ZoneId};
+use qlease_agent::ContactTracker;
 use qlease_robot::Robot;
-use qlease_robot::peer::{PairKeyRecord, PeerHandle, Verdict};
+use qlease_robot::peer::{PairKeyRecord, PeerHandle};
 use smallvec::SmallVec;
 
+use super::contact::Contact;
 use super::context::WorkerContext;
 use super::robot::RobotProfile;
-use crate::metrics::{Counter, Latency};
+use crate::metrics::Counter;
 use crate::time::RunTime;
 use crate::world::{Meeting, MeetingSchedule, RobotIndex, World};
 
-/// A robot is degraded if it does not trust an eligible neighbour after this much contact.
-const CONTACT_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// Contacts that are stored, and therefore prefetched, with the robot. It has ten on average.
-const INLINE_CONTACT_COUNT: usize = 20;
+const INLINE_CONTACT_COUNT: usize = 16;
+/// A cached pair key is imported this long before its meeting, which the peer may notice first.
+const IMPORT_LEAD_TIME: Duration = Duration::from_millis(200);
 
 pub(super) struct Neighbours {
+    /// The agent's contacts, which send what those of a real robot send.
+    pub(super) tracker: ContactTracker,
     meetings: Peekable<MeetingSchedule>,
     meeting_count: usize,
-    /// How long before a meeting its contact begins.
+    /// The meetings whose pair keys are imported, and which the planner has not yet sensed.
+    upcoming_meetings: VecDeque<Meeting>,
+    /// How long before a meeting the planner lists the peer as approaching.
     notice: Duration,
-    /// When the peers of early contacts come near, in order.
-    arrivals: VecDeque<(RunTime, RobotIndex)>,
-    /// The peer whose pair key was imported last.
-    imported_peer: Option<RobotIndex>,
     contacts: SmallVec<[Contact; INLINE_CONTACT_COUNT]>,
 }
 
-struct Contact {
-    peer: RobotIndex,
-    /// `None` if the core refused the contact, in which case the peer stays untrusted.
-    handle: Option<PeerHandle>,
-    /// From when the peer is near, or [`RunTime::MAX`] if it never is, to the end of the contact.
-    period: Range<RunTime>,
-    /// The zone in which the peer is, and for which it is checked.
-    zone: ZoneId,
-    zone_until: RunTime,
-    /// The `valid_until` of the latest verdict, if that was trusting.
-    trusted_until: Option<MonotonicTime>,
-    awaits_first_trust: bool,
+/// The verdicts for near, eligible neighbours.
+pub(super) struct VerdictSummary {
+    /// Whether one is untrusted.
+    pub(super) is_limited: bool,
+    /// The trusted ones, after the grace period of their contact.
+    pub(super) trusted_count: u64,
+    /// The untrusted ones, after the grace period of their contact.
+    pub(super) distrusted_count: u64,
+    /// When a verdict expires or the grace period of an untrusted neighbour ends.
+    pub(super) valid_until: RunTime,
 }
 
 impl Neighbours {
     pub(super) fn new(world: &World, robot: RobotIndex, now: RunTime) -> Self {
         Self {
+            tracker: ContactTracker::default(),
             meetings: world.schedule_meetings(robot, now).peekable(),
             meeting_count: 0,
+            upcoming_meetings: VecDeque::new(),
             notice: Duration::from_secs_f64(world.get_scenario().neighbours.notice_s),
-            arrivals: VecDeque::new(),
-            imported_peer: None,
             contacts: SmallVec::new(),
         }
     }
 
-    /// Returns when the next contact begins or its peer comes near.
-    pub(super) fn poll_timeout(&mut self) -> RunTime {
-        let start = self
-            .meetings
-            .peek()
-            .map(|meeting| meeting.start - self.notice);
-        let arrival = self.arrivals.front().map(|arrival| arrival.0);
-        start
-            .into_iter()
-            .chain(arrival)
-            .fold(RunTime::MAX, Ord::min)
-    }
-
-    /// Ends the contacts that are over, and begins and checks those that have started.
-    pub(super) fn update_contacts(
+    /// Senses the neighbours at `now` and checks them, like one call of `check_surroundings`.
+    pub(super) fn check_surroundings(
         &mut self,
         context: &mut WorkerContext,
         profile: &RobotProfile,
         core: &mut Robot,
         now: RunTime,
     ) {
-        while let Some(mut meeting) = self.poll_meeting(context, profile, core, now) {
-            self.end_contacts(context, profile, core, meeting.start - self.notice);
-            if !meeting.is_near {
-                meeting.start = RunTime::MAX;
-            } else if !self.notice.is_zero() {
-                self.arrivals.push_back((meeting.start, meeting.peer));
-            }
-            match self
-                .contacts
-                .iter_mut()
-                .find(|contact| contact.peer == meeting.peer)
-            {
-                Some(contact) => {
-                    let period = &mut contact.period;
-                    *period = period.start.min(meeting.start)..period.end.max(meeting.end);
-                }
-                None => {
-                    let mut contact = Contact::new(meeting);
-                    contact.begin(context, profile, core, now);
-                    self.contacts.push(contact);
-                    self.check_contacts(
-                        context,
-                        profile,
-                        core,
-                        now,
-                        self.contacts.len() - 1..self.contacts.len(),
-                    );
-                }
-            }
+        self.import_pair_keys(context, profile, core, now);
+        let has_changed = self.sense_contacts(context, profile, now);
+        let monotonic = profile.read_clocks(context, now).monotonic;
+        // A call with the same lists only renews the contacts' lifetime.
+        if has_changed || self.tracker.is_update_due(monotonic) {
+            let list_ids = |is_near: bool| {
+                let contacts = self.contacts.iter();
+                contacts
+                    .filter(move |contact| contact.is_near() == is_near)
+                    .map(|contact| &contact.robot_id)
+            };
+            context.call_core(profile.site, || {
+                self.tracker
+                    .update_contacts(core, monotonic, list_ids(true), list_ids(false))
+            });
         }
-        self.end_contacts(context, profile, core, now);
-        while let Some((_, peer)) = self.arrivals.pop_front_if(|arrival| arrival.0 <= now) {
-            if let Some(contact) = self.contacts.iter_mut().find(|other| other.peer == peer) {
-                contact.begin(context, profile, core, now);
-            }
-        }
+        self.update_verdicts(context, profile, core, now, |_| true);
+        let check_count = self.contacts.len() as u64;
+        context
+            .recorder
+            .add_count(profile.site, Counter::PeerChecks, check_count);
+        let untrusted_ids = self
+            .contacts
+            .iter()
+            .filter(|contact| contact.is_near() && contact.trusted_until.is_none())
+            .map(|contact| Some(&contact.robot_id));
+        let has_lease = core.get_motion_mode(monotonic).is_normal();
+        self.tracker
+            .record_untrusted(monotonic, untrusted_ids.filter(|_| has_lease));
     }
 
-    /// Checks every neighbour, and counts those that should be trusted by `now`: the trusted ones,
-    /// and the eligible ones that are not.
-    pub(super) fn check_all(
+    /// Reads the verdicts of the contacts whose handle is unknown or satisfies `is_selected`.
+    pub(super) fn update_verdicts(
         &mut self,
         context: &mut WorkerContext,
         profile: &RobotProfile,
         core: &Robot,
         now: RunTime,
-    ) -> (u64, u64) {
-        self.check_contacts(context, profile, core, now, 0..self.contacts.len());
-        let (mut trusted_count, mut distrusted_count) = (0, 0);
-        for contact in self.list_settled_contacts(now) {
-            if contact.trusted_until.is_some() {
-                trusted_count += 1;
-            } else if context.fleet.eligibility.is_eligible(contact.peer, now) {
-                distrusted_count += 1;
+        is_selected: impl Fn(PeerHandle) -> bool,
+    ) {
+        let mut contacts: SmallVec<[_; 2 * INLINE_CONTACT_COUNT]> = SmallVec::new();
+        for contact in &mut self.contacts {
+            if contact.handle.is_none_or(&is_selected) {
+                contact.update_zone(&context.fleet.world, now);
+                if contact.trusted_until.is_none() {
+                    contact.handle = self.tracker.get_handle(&contact.robot_id);
+                }
+                contacts.push((contact, None));
             }
         }
-        (trusted_count, distrusted_count)
+        let monotonic = profile.read_clocks(context, now).monotonic;
+        context.call_core(profile.site, || {
+            for (contact, deadline) in &mut contacts {
+                *deadline = contact.read_deadline(core, monotonic);
+            }
+        });
+        for (contact, deadline) in contacts {
+            let deadline = deadline.map(|deadline| profile.clock.find_true_time(deadline));
+            contact.record_verdict(context, profile, now, deadline);
+        }
     }
 
-    /// Checks the neighbour whose verdict the core reported as changed.
-    pub(super) fn check_one(
-        &mut self,
-        context: &mut WorkerContext,
-        profile: &RobotProfile,
-        core: &Robot,
-        handle: PeerHandle,
-    ) {
-        if let Some(index) = self
-            .contacts
-            .iter()
-            .position(|contact| contact.handle == Some(handle))
-        {
-            self.check_contacts(
-                context,
-                profile,
-                core,
-                context.clock.now(),
-                index..index + 1,
-            );
+    pub(super) fn summarize_verdicts(
+        &self,
+        context: &WorkerContext,
+        now: RunTime,
+    ) -> VerdictSummary {
+        let mut summary = VerdictSummary {
+            is_limited: false,
+            trusted_count: 0,
+            distrusted_count: 0,
+            valid_until: RunTime::MAX,
+        };
+        for contact in self.contacts.iter().filter(|contact| contact.is_near()) {
+            let grace_end = contact.get_grace_end();
+            if let Some(deadline) = contact.trusted_until {
+                summary.trusted_count += u64::from(grace_end <= now);
+                summary.valid_until = summary.valid_until.min(deadline);
+            } else if context.fleet.eligibility.is_eligible(contact.peer, now) {
+                summary.is_limited = true;
+                if grace_end <= now {
+                    summary.distrusted_count += 1;
+                } else {
+                    summary.valid_until = summary.valid_until.min(grace_end);
+                }
+            }
         }
+        summary
     }
 
     /// Counts the trusted ones among the admitted neighbours that should be trusted by `now`, and
     /// all of them.
     pub(super) fn count_trusted(&self, context: &WorkerContext, now: RunTime) -> (u32, u32) {
-        let admitted = self
-            .list_settled_contacts(now)
-            .filter(|contact| context.fleet.eligibility.is_admitted(contact.peer));
+        let admitted = self.contacts.iter().filter(|contact| {
+            contact.get_grace_end() <= now && context.fleet.eligibility.is_admitted(contact.peer)
+        });
         admitted.fold((0, 0), |(trusted, all), contact| {
             (
                 trusted + u32::from(contact.trusted_until.is_some()),
@@ -177,174 +172,59 @@ impl Neighbours {
         })
     }
 
-    /// Takes the next meeting if it has started. Its cached pair key is imported beforehand, because
-    /// the peer's first challenge can arrive before this robot begins the contact.
-    fn poll_meeting(
+    /// Returns whether the list of neighbours or of approaching robots has changed.
+    fn sense_contacts(
         &mut self,
         context: &mut WorkerContext,
         profile: &RobotProfile,
-        core: &mut Robot,
         now: RunTime,
-    ) -> Option<Meeting> {
-        let (peer, world) = (self.meetings.peek()?.peer, &context.fleet.world);
-        if self.imported_peer.replace(peer) != Some(peer)
-            && world.has_cached_pair_key(
-                [profile.index, peer],
-                world.get_scenario().robot.get_cached_peer_count_max(),
-                self.meeting_count,
-            )
-        {
-            let entry = context.fleet.directory.get_entry(peer);
-            let record = PairKeyRecord {
-                owner_key_hash: context.fleet.directory.get_key_hash(world, profile.index),
-                robot_id: entry.robot_id.clone(),
-                key_hash: context.fleet.directory.get_key_hash(world, peer),
-                secret: world.derive_pair_secret(profile.index, peer),
-            };
-            context.call_core(profile.site, || core.import_pair_key(&record));
-        }
-        let is_due = |meeting: &Meeting| meeting.start <= now + self.notice;
-        self.meetings
-            .next_if(is_due)
-            .inspect(|_| self.meeting_count += 1)
-    }
-
-    fn list_settled_contacts(&self, now: RunTime) -> impl Iterator<Item = &Contact> {
-        self.contacts
-            .iter()
-            .filter(move |contact| contact.period.start + CONTACT_GRACE_PERIOD <= now)
-    }
-
-    fn check_contacts(
-        &mut self,
-        context: &mut WorkerContext,
-        profile: &RobotProfile,
-        core: &Robot,
-        now: RunTime,
-        indexes: Range<usize>,
-    ) {
-        let contacts = &mut self.contacts[indexes];
-        for contact in contacts
-            .iter_mut()
-            .filter(|contact| contact.zone_until <= now)
-        {
-            (contact.zone, contact.zone_until) =
-                context.fleet.world.locate_robot(contact.peer, now);
-        }
-        let monotonic = profile.read_clocks(context, now).monotonic;
-        context.call_core(profile.site, || {
-            for contact in contacts.iter_mut() {
-                contact.trusted_until = match contact
-                    .handle
-                    .map(|handle| core.check_peer(monotonic, handle, contact.zone))
-                {
-                    Some(Verdict::Trusted { valid_until }) => Some(valid_until),
-                    _ => None,
-                };
-            }
-        });
-        context
-            .recorder
-            .add_count(profile.site, Counter::PeerChecks, contacts.len() as u64);
-        if context.fleet.eligibility.is_honest(profile.index) {
-            for contact in contacts {
-                contact.record_trust(context, profile, now);
+    ) -> bool {
+        let mut has_changed = false;
+        let is_sensed = |meeting: &mut Meeting| meeting.start <= now + self.notice;
+        while let Some(meeting) = self.upcoming_meetings.pop_front_if(is_sensed) {
+            let mut contacts = self.contacts.iter_mut();
+            if let Some(contact) = contacts.find(|contact| contact.peer == meeting.peer) {
+                contact.add_meeting(meeting);
+            } else {
+                let robot_id = &context.fleet.directory.get_entry(meeting.peer).robot_id;
+                self.contacts.push(Contact::new(meeting, robot_id.clone()));
+                has_changed = true;
             }
         }
-    }
-
-    fn end_contacts(
-        &mut self,
-        context: &mut WorkerContext,
-        profile: &RobotProfile,
-        core: &mut Robot,
-        time: RunTime,
-    ) {
         self.contacts.retain(|contact| {
-            if time <= contact.period.end {
-                return true;
+            let has_ended = contact.period.end < now;
+            if has_ended {
+                contact.record_end(context, profile, now);
             }
-            if let Some(handle) = contact.handle {
-                context.call_core(profile.site, || core.end_contact(handle));
-            }
-            if contact.awaits_first_trust
-                && contact.period.start + CONTACT_GRACE_PERIOD <= contact.period.end
-            {
-                contact.record_first_trust(context, profile, None);
-            }
-            false
+            has_changed |= has_ended || contact.try_mark_near(now);
+            !has_ended
         });
-    }
-}
-
-impl Contact {
-    fn new(meeting: Meeting) -> Self {
-        Self {
-            peer: meeting.peer,
-            handle: None,
-            period: meeting.start..meeting.end,
-            zone: ZoneId(0),
-            zone_until: RunTime::MIN,
-            trusted_until: None,
-            awaits_first_trust: true,
-        }
+        has_changed
     }
 
-    /// Tells the core of the peer: first as an early contact if it is not yet near.
-    fn begin(
+    fn import_pair_keys(
         &mut self,
         context: &mut WorkerContext,
         profile: &RobotProfile,
         core: &mut Robot,
         now: RunTime,
     ) {
-        let peer = context.fleet.directory.get_entry(self.peer).clone();
-        let monotonic = profile.read_clocks(context, now).monotonic;
-        let begin_contact = if now < self.period.start {
-            Robot::begin_early_contact
-        } else {
-            Robot::begin_contact
-        };
-        self.handle = context.call_core(profile.site, || {
-            begin_contact(core, monotonic, &peer.robot_id, peer.address).ok()
-        });
-    }
-
-    fn record_trust(&mut self, context: &mut WorkerContext, profile: &RobotProfile, now: RunTime) {
-        let Some(valid_until) = self.trusted_until else {
-            return;
-        };
-        context.history.record_trust(&TrustObservation {
-            observer: profile.index,
-            target: self.peer,
-            site: profile.site as u32,
-            zone: self.zone.0,
-            checked_at_us: context.to_unix_us(now),
-            valid_until_us: context.to_unix_us(profile.clock.find_true_time(valid_until)),
-        });
-        if std::mem::take(&mut self.awaits_first_trust) {
-            self.record_first_trust(context, profile, Some(now));
-        }
-    }
-
-    /// Records the time to trust if both robots were eligible throughout. Without `trusted_at`, the
-    /// contact ended untrusted and the sample is infinite.
-    fn record_first_trust(
-        &self,
-        context: &mut WorkerContext,
-        profile: &RobotProfile,
-        trusted_at: Option<RunTime>,
-    ) {
-        let (start, end) = (self.period.start, trusted_at.unwrap_or(self.period.end));
-        let eligibility = &context.fleet.eligibility;
-        if [profile.index, self.peer]
-            .into_iter()
-            .all(|robot| eligibility.stays_eligible(robot, start..end))
-        {
-            let sample = trusted_at.map(|time| time.duration_since(start));
-            context
-                .recorder
-                .record_latency(profile.site, Latency::ContactToTrust, start, sample);
+        let horizon = now + self.notice + IMPORT_LEAD_TIME;
+        while let Some(meeting) = self.meetings.next_if(|meeting| meeting.start <= horizon) {
+            let (peer, world, directory) =
+                (meeting.peer, &context.fleet.world, &context.fleet.directory);
+            let capacity = world.get_scenario().robot.get_cached_peer_count_max();
+            if world.has_cached_pair_key([profile.index, peer], capacity, self.meeting_count) {
+                let record = PairKeyRecord {
+                    owner_key_hash: directory.get_key_hash(world, profile.index),
+                    robot_id: directory.get_entry(peer).robot_id.clone(),
+                    key_hash: directory.get_key_hash(world, peer),
+                    secret: world.derive_pair_secret(profile.index, peer),
+                };
+                context.call_core(profile.site, || core.import_pair_key(&record));
+            }
+            self.meeting_count += 1;
+            self.upcoming_meetings.push_back(meeting);
         }
     }
 }

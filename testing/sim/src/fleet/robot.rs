@@ -71,8 +71,8 @@ impl SimulatedRobot {
         }
     }
 
-    pub(super) fn poll_timeout(&mut self) -> RunTime {
-        let (Power::On, Some(application)) = (self.power, &mut self.application) else {
+    pub(super) fn poll_timeout(&self) -> RunTime {
+        let (Power::On, Some(application)) = (self.power, &self.application) else {
             return self.next_transition_at;
         };
         let hook_timeout = self

@@ -44,6 +44,10 @@ pub(crate) enum Counter {
     EligibleUs,
     ConservativeUs,
     DegradedUs,
+    /// Like [`Self::DegradedUs`], but with the first 500 ms of each contact.
+    LimitedUs,
+    /// Renewals that were due, whether or not their robot was eligible.
+    DueRenewals,
     /// Time that robots waited for checks that ran more than [`CHECK_LAG_MAX`] late.
     LateUs,
     GatewayBytes,

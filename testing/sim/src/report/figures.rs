@@ -1,6 +1,6 @@
 //! The metrics of one site or the whole fleet, over one window or the whole run.
 
-use qlease_checker::{CheckReport, Filter, Summary};
+use qlease_checker::{CheckReport, Filter, RevocationTiming, Summary};
 use qlease_core::WallTime;
 use serde::Serialize;
 
@@ -21,6 +21,7 @@ pub struct Figures {
     pub renewal_p999_ms: Milliseconds,
     pub renewal_max_ms: Milliseconds,
     pub degraded_percent: f64,
+    pub limited_percent: f64,
     pub conservative_percent: f64,
     pub distrusted_neighbour_percent: f64,
     pub slowdown_count: u64,
@@ -38,6 +39,7 @@ pub struct Figures {
     pub contact_to_trust_p50_ms: Milliseconds,
     pub contact_to_trust_p99_ms: Milliseconds,
     pub trust_after_submit_p99_ms: Milliseconds,
+    pub slowdown_after_submit_p99_ms: Milliseconds,
     pub recovery_ms: Milliseconds,
     pub renewal_count: u64,
     pub scheduled_renewal_count: u64,
@@ -82,6 +84,7 @@ impl FigureSource<'_> {
             renewal_p999_ms: get_quantile(Latency::Renewal, 0.999),
             renewal_max_ms: get_quantile(Latency::Renewal, 1.0),
             degraded_percent: aggregate.compute_eligible_percent(Counter::DegradedUs),
+            limited_percent: aggregate.compute_eligible_percent(Counter::LimitedUs),
             conservative_percent: aggregate.compute_eligible_percent(Counter::ConservativeUs),
             distrusted_neighbour_percent: 100.0
                 * aggregate.compute_ratio(Counter::DistrustingChecks, Counter::SettledChecks),
@@ -99,7 +102,12 @@ impl FigureSource<'_> {
             decision_ack_max_ms: get_quantile(Latency::DecisionAck, 1.0),
             contact_to_trust_p50_ms: get_quantile(Latency::ContactToTrust, 0.5),
             contact_to_trust_p99_ms: get_quantile(Latency::ContactToTrust, 0.99),
-            trust_after_submit_p99_ms: self.compute_trust_after_submit_p99(site, window),
+            trust_after_submit_p99_ms: self.compute_revocation_p99(site, window, |revocation| {
+                Some(revocation.last_trusted_at_us.unwrap_or(0))
+            }),
+            slowdown_after_submit_p99_ms: self.compute_revocation_p99(site, window, |revocation| {
+                self.find_slowdown_if_connected(revocation)
+            }),
             recovery_ms: self.compute_recovery(site, window),
             renewal_count: aggregate.get_count(Counter::Renewals),
             scheduled_renewal_count: count_samples(Latency::Renewal),
@@ -131,7 +139,7 @@ impl FigureSource<'_> {
         })
     }
 
-    /// A site pays for its own gateways, and for the replicas in proportion to its renewals.
+    /// A site pays for its own gateways, and for the replicas by its share of scheduled renewals.
     fn compute_server_cpu(&self, site: Option<usize>, window: usize) -> Option<f64> {
         let count_renewals = |site| -> u64 {
             let aggregates = self
@@ -139,7 +147,7 @@ impl FigureSource<'_> {
                 .select_sites(site)
                 .filter_map(|site| site.windows.get(&window));
             aggregates
-                .map(|aggregate| aggregate.get_count(Counter::Renewals))
+                .map(|aggregate| aggregate.get_count(Counter::DueRenewals))
                 .sum()
         };
         let (mut replica_cpu_us, mut gateway_cpu_us) = (0, 0);
@@ -171,16 +179,36 @@ impl FigureSource<'_> {
         Milliseconds(times.fold(0.0, f64::max))
     }
 
-    fn compute_trust_after_submit_p99(&self, site: Option<usize>, window: usize) -> Milliseconds {
+    /// Returns when the revoked robot left normal mode, unless a fault affected it until then.
+    fn find_slowdown_if_connected(&self, revocation: &RevocationTiming) -> Option<u64> {
+        let slowed_at_us = revocation.slowed_at_us?;
+        let [start, end] = [revocation.submitted_at_us, slowed_at_us]
+            .map(|time_us| self.clock.to_run_time(WallTime(time_us)));
+        let mut periods = self
+            .world
+            .list_robot_faults(revocation.robot)
+            .map(|fault| fault.get_period());
+        periods
+            .all(|period| period.end <= start || end < period.start)
+            .then_some(slowed_at_us)
+    }
+
+    /// Returns the 99th percentile of the time from a revocation's submission to `find_end_us`.
+    fn compute_revocation_p99(
+        &self,
+        site: Option<usize>,
+        window: usize,
+        find_end_us: impl Fn(&RevocationTiming) -> Option<u64>,
+    ) -> Milliseconds {
         let mut histogram: Histogram = Histogram::default();
         for revocation in &self.check.revocations {
             let submitted_at = WallTime(revocation.submitted_at_us);
             if site.is_none_or(|site| site == revocation.site as usize)
                 && self.periods.windows[window].contains(&self.clock.to_run_time(submitted_at))
+                && let Some(end_us) = find_end_us(revocation)
             {
-                let last_trusted_at = WallTime(revocation.last_trusted_at_us.unwrap_or(0));
                 histogram.record(Some(
-                    last_trusted_at.saturating_duration_since(submitted_at),
+                    WallTime(end_us).saturating_duration_since(submitted_at),
                 ));
             }
         }

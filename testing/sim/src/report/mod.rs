@@ -40,6 +40,8 @@ pub struct Report {
     pub virtual_time: bool,
     /// The name of the emulated network.
     pub network: String,
+    /// The scenario as it ran, with every override applied.
+    pub scenario: toml::Table,
     /// Whether pair keys were cached.
     pub pair_keys: PairKeys,
     /// Number of robots that ran.
@@ -152,6 +154,7 @@ impl Report {
             duration_s: scenario.duration_s,
             virtual_time: scenario.virtual_time,
             network: scenario.network.get_name(),
+            scenario: scenario.text.parse().unwrap_or_default(),
             pair_keys: scenario.neighbours.pair_keys,
             robot_count,
             clock_error_ms: history.clock_error_us as f64 / 1e3,

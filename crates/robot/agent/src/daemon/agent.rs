@@ -10,10 +10,9 @@ use qlease_robot::peer::{ContactError, MessageAuthenticator, MessageError};
 use qlease_robot::{DatagramError, Event, Robot, TrafficClass, Transmit, Verdict};
 use tokio::sync::{Notify, watch};
 
-use super::contacts::{ConnectionId, Contacts};
-use super::limit_causes::LimitCauses;
+use super::contacts::ConnectionId;
 use super::motion::MotionReporter;
-use super::sensed_contacts::SensedContacts;
+use super::tracker::ContactTracker;
 use super::zone_names::{RobotState, ZoneNames};
 use crate::AgentConfig;
 use crate::protocol::{
@@ -59,11 +58,9 @@ impl SharedAgent {
                 conservative_speed_m_s: config.robot.conservative_speed_m_s,
                 robot,
                 state,
-                contacts: Contacts::default(),
-                sensed_contacts: SensedContacts::default(),
+                tracker: ContactTracker::default(),
                 zone_names: ZoneNames::new(generate_seed()),
                 reporter,
-                limit_causes: LimitCauses::default(),
             }),
         }
     }
@@ -81,9 +78,7 @@ impl SharedAgent {
         request: Request,
     ) -> Result<Response, RequestError> {
         let agent = &mut *self.lock();
-        let Agent {
-            robot, contacts, ..
-        } = agent;
+        let (robot, contacts) = (&mut agent.robot, &mut agent.tracker.contacts);
         match request {
             Request::GetMotion {} => Ok(Response::Motion(agent.get_motion(now))),
             Request::GetStatus {} => Ok(Response::Status(agent.build_status(now))),
@@ -125,7 +120,10 @@ impl SharedAgent {
                 let own_id = &self.greeting.robot_id;
                 let result =
                     agent.check_surroundings(now, own_id, &zone, &neighbours, &approaching);
-                agent.limit_causes.record_check(now, result.as_ref().ok());
+                agent
+                    .tracker
+                    .limit_causes
+                    .record_check(now, result.as_ref().ok());
                 result.map(Response::Surroundings)
             }
             Request::AuthenticateMessage { robot_id, payload } => {
@@ -164,6 +162,7 @@ impl SharedAgent {
     pub(super) fn handle_disconnect(&self, connection: ConnectionId) {
         let agent = &mut *self.lock();
         agent
+            .tracker
             .contacts
             .end_contacts(&mut agent.robot, connection, |_| true);
         self.contacts_changed.notify_one();
@@ -187,11 +186,9 @@ pub(super) struct Agent {
     pub(super) storage_error: Option<String>,
     pub(super) setup: SetupStatus,
     pub(super) conservative_speed_m_s: f64,
-    contacts: Contacts,
-    sensed_contacts: SensedContacts,
+    pub(super) tracker: ContactTracker,
     zone_names: ZoneNames,
     reporter: MotionReporter,
-    pub(super) limit_causes: LimitCauses,
 }
 
 /// The I/O that one call of [`Agent::advance_time`] asks for.
@@ -207,7 +204,8 @@ impl Agent {
         for record in self.robot.export_pair_keys() {
             robot.import_pair_key(&record);
         }
-        self.contacts
+        self.tracker
+            .contacts
             .restart_contacts(&mut robot, qlease_clock::read_monotonic_time());
         self.robot = robot;
     }
@@ -239,29 +237,12 @@ impl Agent {
     /// Does the work that is due, and publishes the resulting state.
     pub(super) fn advance_time(&mut self, clocks: ClockReading) -> Outputs {
         let now = clocks.monotonic;
-        self.robot
-            .set_surroundings_reason(now, self.limit_causes.get_reason(now));
         self.robot.handle_timeout(clocks);
         let mut has_new_epoch = false;
-        while let Some(event) = self.robot.poll_event() {
-            match event {
-                Event::EpochChanged(_) => has_new_epoch = true,
-                Event::PeerLocated {
-                    robot_id,
-                    address,
-                    gateway_index,
-                } => self.contacts.handle_address(
-                    &mut self.robot,
-                    now,
-                    &robot_id,
-                    gateway_index,
-                    address,
-                ),
-                _ => {}
-            }
+        while let Some(event) = self.tracker.poll_event(&mut self.robot, now) {
+            has_new_epoch |= matches!(event, Event::EpochChanged(_));
         }
-        self.sensed_contacts
-            .end_expired_contacts(&mut self.contacts, &mut self.robot, now);
+        let discovery_timeout = self.tracker.advance_time(&mut self.robot, now);
         let zone_request = self
             .zone_names
             .poll_request(now, &RobotState::new(&self.robot, now));
@@ -270,7 +251,6 @@ impl Agent {
             payload,
             class: TrafficClass::Control,
         });
-        let discovery_timeout = self.contacts.advance_discovery(&mut self.robot, now);
         self.reporter
             .record_mode(now, self.robot.get_motion_mode(now));
         let state = self.build_state(now);
@@ -305,14 +285,13 @@ impl Agent {
     ) -> Result<Surroundings, RequestError> {
         validate_arguments(zone, neighbours.len() + approaching.len())?;
         let is_peer = |robot_id: &&RobotId| *robot_id != own_id;
-        self.sensed_contacts.update_contacts(
-            &mut self.contacts,
+        self.tracker.update_contacts(
             &mut self.robot,
             now,
             neighbours.iter().flatten().filter(is_peer),
             approaching.iter().filter(is_peer),
         );
-        let peers = self.contacts.build_states(&self.robot, now);
+        let peers = self.tracker.contacts.build_states(&self.robot, now);
         let neighbours =
             Vec::from_iter(neighbours.iter().map(|id| id.as_ref().map(RobotId::as_str)));
         let context = CheckContext {
@@ -356,7 +335,7 @@ impl Agent {
     fn build_state(&self, now: MonotonicTime) -> Update {
         Update {
             motion: self.get_motion(now),
-            peers: self.contacts.build_states(&self.robot, now),
+            peers: self.tracker.contacts.build_states(&self.robot, now),
             zones: Some(self.build_zone_state()),
             conservative_speed_m_s: Some(self.conservative_speed_m_s),
         }
@@ -367,7 +346,7 @@ impl Agent {
         Status {
             motion,
             observe_only: self.reporter.is_observe_only,
-            limit_reason: self.limit_causes.get_reason(now),
+            limit_reason: self.tracker.limit_causes.get_reason(now),
             epoch: self.robot.get_trust_bundle().epoch,
             site_version: self.robot.get_site_version(),
             zones: self.list_admitted_zones(),

@@ -30,31 +30,39 @@ pub(super) struct LimitCauses(BTreeMap<Cause, Observation>);
 impl LimitCauses {
     /// Records the result of one check. An application applies the limit if there is none.
     pub(super) fn record_check(&mut self, now: MonotonicTime, result: Option<&Surroundings>) {
+        let untrusted = result
+            .iter()
+            .filter(|result| result.reason.is_none())
+            .flat_map(|result| &result.untrusted);
+        self.record_untrusted(now, untrusted.map(|neighbour| neighbour.robot_id.as_ref()));
+        let reason = match result.map(|surroundings| surroundings.reason) {
+            None => SurroundingsReason::InvalidCheck,
+            // Without a lease every neighbour is untrusted, and the robot core reports the reason.
+            Some(None | Some(LimitReason::Motion(_))) => return,
+            Some(Some(LimitReason::ZoneNotAdmitted)) => SurroundingsReason::ZoneNotAdmitted,
+            Some(Some(LimitReason::ZoneNamesUnavailable)) => {
+                SurroundingsReason::ZoneNamesUnavailable
+            }
+        };
+        self.record_cause(now, (reason, None));
+    }
+
+    /// Records a check with the untrusted neighbours `robot_ids`. `None` is an unidentified one.
+    pub(super) fn record_untrusted<'a>(
+        &mut self,
+        now: MonotonicTime,
+        robot_ids: impl Iterator<Item = Option<&'a RobotId>>,
+    ) {
         self.0.retain(|_, observation| {
             observation.expiry = observation.expiry.min(now + OMITTED_LIFETIME);
             now < observation.expiry
         });
-        let Some(surroundings) = result else {
-            return self.record_cause(now, (SurroundingsReason::InvalidCheck, None));
-        };
-        match surroundings.reason {
-            // Without a lease every neighbour is untrusted, and the robot core reports the reason.
-            Some(LimitReason::Motion(_)) => {}
-            Some(LimitReason::ZoneNotAdmitted) => {
-                self.record_cause(now, (SurroundingsReason::ZoneNotAdmitted, None));
-            }
-            Some(LimitReason::ZoneNamesUnavailable) => {
-                self.record_cause(now, (SurroundingsReason::ZoneNamesUnavailable, None));
-            }
-            None => {
-                for neighbour in &surroundings.untrusted {
-                    let reason = match neighbour.robot_id {
-                        Some(_) => SurroundingsReason::UntrustedNeighbour,
-                        None => SurroundingsReason::UnidentifiedNeighbour,
-                    };
-                    self.record_cause(now, (reason, neighbour.robot_id.clone()));
-                }
-            }
+        for robot_id in robot_ids {
+            let reason = match robot_id {
+                Some(_) => SurroundingsReason::UntrustedNeighbour,
+                None => SurroundingsReason::UnidentifiedNeighbour,
+            };
+            self.record_cause(now, (reason, robot_id.cloned()));
         }
     }
 

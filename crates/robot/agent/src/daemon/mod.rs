@@ -8,6 +8,7 @@ mod sensed_contacts;
 mod server;
 mod setup;
 mod storage;
+mod tracker;
 mod zone_names;
 
 use std::io;
@@ -27,6 +28,7 @@ use self::agent::SharedAgent;
 use self::server::Server;
 use self::setup::{FileWatcher, SetupTask};
 use self::storage::StateWriter;
+pub use self::tracker::ContactTracker;
 use crate::discovery::DiscoveryClient;
 use crate::gateways::{REMAINING_LOOKUP_TIMEOUT, open_socket};
 use crate::site_state::SiteState;

@@ -140,6 +140,7 @@ fn parse_request(agent: &SharedAgent, line: &str) -> Result<Request, String> {
         if value["method"] == "check_surroundings" {
             agent
                 .lock()
+                .tracker
                 .limit_causes
                 .record_check(read_monotonic_time(), None);
         }
