@@ -74,6 +74,13 @@ pub fn read_bounded_vec<R: io::Read, T: BorshDeserialize, const COUNT_MAX: usize
     reader: &mut R,
 ) -> io::Result<Vec<T>> {
     let count = read_element_count(reader, COUNT_MAX)?;
+    read_elements(reader, count)
+}
+
+pub(crate) fn read_elements<T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+    count: usize,
+) -> io::Result<Vec<T>> {
     let mut elements = Vec::with_capacity(count.min(PREALLOCATED_SIZE_MAX / size_of::<T>().max(1)));
     for _ in 0..count {
         elements.push(T::deserialize_reader(reader)?);

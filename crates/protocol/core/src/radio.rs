@@ -24,17 +24,13 @@ pub use self::update::{
     decode_lease_object, encode_lease_update,
 };
 use crate::codec::{self, DecodeError};
-use crate::{
-    ChainExtension, Epoch, GrantIndex, ReplicaId, RobotId, SiteId, SiteVersion, TimeNonce, WallTime,
-};
+use crate::{ChainExtension, Epoch, ReplicaId, RobotId, SiteId, SiteVersion, TimeNonce, WallTime};
 
 /// The largest UDP payload in bytes, which fits the IPv6 minimum MTU.
 pub const DATAGRAM_SIZE_MAX: usize = 1200;
 /// The IP traffic class of all datagrams: DSCP CS5, for signalling. RFC 8325 maps it to the video
 /// access category of Wi-Fi, so that a renewal does not queue behind a map download.
 pub const IP_TRAFFIC_CLASS: u32 = 40 << 2;
-/// The most grant indexes in a [`Hint`].
-pub const HINT_INDEX_COUNT_MAX: usize = 16;
 
 /// A datagram from a robot to a gateway. Its second byte, the type, is below 0x20.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -111,8 +107,6 @@ pub enum GatewayMessage {
     Refusal(Refusal) = 0x42,
     /// A new cookie for the robot's address.
     Cookie(CookieReply) = 0x43,
-    /// An unsolicited notice of removed grants.
-    Hint(Hint) = 0x44,
 }
 
 const FRAGMENT_TYPE: u8 = 0x40;
@@ -123,14 +117,13 @@ impl GatewayMessage {
         codec::decode(datagram, DATAGRAM_SIZE_MAX)
     }
 
-    /// Returns the ID of the request that this answers, or `None` for a hint.
-    pub fn get_request_id(&self) -> Option<u32> {
+    /// Returns the ID of the request that this answers.
+    pub fn get_request_id(&self) -> u32 {
         match self {
             Self::Fragment(Fragment { request_id, .. })
             | Self::Summary(Summary { request_id, .. })
             | Self::Refusal(Refusal { request_id, .. })
-            | Self::Cookie(CookieReply { request_id, .. }) => Some(*request_id),
-            Self::Hint(_) => None,
+            | Self::Cookie(CookieReply { request_id, .. }) => *request_id,
         }
     }
 }
@@ -188,13 +181,4 @@ pub struct CookieReply {
     pub cookie: Cookie,
     /// Whether the request's cookie was still valid. If not, the robot repeats the request.
     pub is_request_served: bool,
-}
-
-/// Suggests an early renewal. It never changes a verdict.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Hint {
-    /// A version that the gateway can serve and that includes the removals.
-    pub site_version: SiteVersion,
-    /// The removed grants, or none if there are more than [`HINT_INDEX_COUNT_MAX`].
-    pub removed: Vec<GrantIndex>,
 }

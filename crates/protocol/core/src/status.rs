@@ -1,9 +1,8 @@
-//! Advisory robot status and peer addresses, specified in `docs/protocol/gateway.md`.
+//! Advisory robot status, specified in `docs/protocol/gateway.md`.
 //!
 //! Robots report to their gateway, and operators read the reports from the gateways. Nothing here
 //! reaches a replica or changes a lease or a verdict.
 
-mod datagram;
 mod mode;
 mod reason;
 
@@ -13,10 +12,6 @@ use core::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-pub use self::datagram::{
-    ObserveOnlyReport, Report, ReportKey, StatusQuery, StatusReply, StatusRequest, Welcome,
-    is_status_datagram,
-};
 pub use self::mode::{ReportedMode, merge_reports};
 pub use self::reason::{ConservativeReason, SlowdownReason, SurroundingsReason};
 use crate::{RobotId, SiteVersion};
@@ -42,6 +37,15 @@ pub struct RobotStatus {
     pub mode_duration_ms: u64,
     /// The version of the robot's newest lease.
     pub site_version: Option<SiteVersion>,
+}
+
+/// One status report. The robot's session authenticates it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// The content.
+    pub status: RobotStatus,
+    /// Whether the robot enforces no speed limit. `status` is then the one that it would have.
+    pub is_observe_only: bool,
 }
 
 /// A robot's latest report to one gateway.

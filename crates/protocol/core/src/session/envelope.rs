@@ -7,15 +7,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
-use super::{SessionReply, SessionRequest};
-use crate::Digest;
+use super::{SessionReply, SessionRequest, Welcome};
 use crate::codec::{self, DecodeError};
 use crate::radio::{Cookie, DATAGRAM_SIZE_MAX};
+use crate::{Digest, Statement};
 
 const REQUEST_TYPE: u8 = 0x01;
 const REPLY_TYPE: u8 = 0x45;
 /// HMAC-SHA-256 truncated to 96 bits. A guess can only be tested by sending it.
 const TAG_SIZE: usize = 12;
+
+pub(super) type SessionTag = [u8; TAG_SIZE];
+
+/// The largest encoded [`SessionReply`] in bytes, without a format version.
+pub(super) const REPLY_BODY_SIZE_MAX: usize = DATAGRAM_SIZE_MAX - 2 - TAG_SIZE;
 
 /// The largest encoded [`SessionRequest`] in bytes, without a format version.
 pub const REQUEST_BODY_SIZE_MAX: usize =
@@ -95,7 +100,7 @@ pub struct SessionKey {
 }
 
 impl SessionKey {
-    /// Derives the key from the ML-KEM shared secret of a [`Welcome`](crate::status::Welcome).
+    /// Derives the key from the ML-KEM shared secret of a [`Welcome`].
     pub fn new(shared_secret: &[u8; 32]) -> Self {
         let key = Digest::compute("qlease/session-key", shared_secret);
         let id = Digest::compute("qlease/session-id", shared_secret);
@@ -126,17 +131,39 @@ impl SessionKey {
     pub fn verify_datagram(&self, datagram: &[u8]) -> bool {
         datagram
             .split_last_chunk::<TAG_SIZE>()
-            .is_some_and(|(content, tag)| {
-                let mac = self.mac.clone().chain_update(content);
-                mac.verify_truncated_left(tag).is_ok()
-            })
+            .is_some_and(|(content, tag)| self.verify_tag(content, tag))
+    }
+
+    /// Computes the tag that shows that `welcome` comes with this key.
+    pub fn compute_welcome_tag(&self, welcome: &Welcome) -> SessionTag {
+        self.compute_tag(&welcome.to_signed_bytes())
+    }
+
+    /// Verifies the result of [`Self::compute_welcome_tag`] in constant time.
+    pub fn verify_welcome(&self, welcome: &Welcome, tag: &SessionTag) -> bool {
+        self.verify_tag(&welcome.to_signed_bytes(), tag)
     }
 
     fn write_datagram(&self, content: &impl BorshSerialize, output: &mut Vec<u8>) {
         let start = output.len();
         codec::encode_into(content, output);
-        let mac = self.mac.clone().chain_update(&output[start..]);
-        output.extend_from_slice(&mac.finalize().into_bytes()[..TAG_SIZE]);
+        let tag = self.compute_tag(&output[start..]);
+        output.extend_from_slice(&tag);
+    }
+
+    fn compute_tag(&self, content: &[u8]) -> SessionTag {
+        let digest = self
+            .mac
+            .clone()
+            .chain_update(content)
+            .finalize()
+            .into_bytes();
+        core::array::from_fn(|index| digest[index])
+    }
+
+    fn verify_tag(&self, content: &[u8], tag: &SessionTag) -> bool {
+        let mac = self.mac.clone().chain_update(content);
+        mac.verify_truncated_left(tag).is_ok()
     }
 }
 
@@ -147,7 +174,16 @@ impl core::fmt::Debug for SessionKey {
 }
 
 fn decode_body<T: BorshDeserialize>(expected_type: u8, datagram: &[u8]) -> Result<T, DecodeError> {
-    let content = &datagram[..datagram.len().saturating_sub(TAG_SIZE)];
+    decode_typed(
+        expected_type,
+        &datagram[..datagram.len().saturating_sub(TAG_SIZE)],
+    )
+}
+
+pub(super) fn decode_typed<T: BorshDeserialize>(
+    expected_type: u8,
+    content: &[u8],
+) -> Result<T, DecodeError> {
     let (type_byte, body) = codec::decode::<(u8, T)>(content, DATAGRAM_SIZE_MAX - TAG_SIZE)?;
     if type_byte != expected_type {
         return Err(DecodeError::Malformed(alloc::format!(

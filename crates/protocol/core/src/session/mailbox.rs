@@ -1,0 +1,324 @@
+//! The batches that robots send to a gateway for their peers, and the deliveries that they get back.
+
+use alloc::vec;
+use alloc::vec::Vec;
+use core::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize, io};
+
+use super::envelope::{REPLY_BODY_SIZE_MAX, REQUEST_BODY_SIZE_MAX};
+use crate::codec::create_data_error;
+use crate::radio::Membership;
+use crate::status::Report;
+use crate::{ChainExtension, MonotonicTime, ReplicaId, RobotId, SiteVersion};
+
+/// The largest step of a key exchange in bytes: an ML-KEM-512 public key and its framing.
+pub const EXCHANGE_SIZE_MAX: usize = 896;
+/// The largest sum of [`BatchItem::get_size`] in a [`Batch`]. Its other fields take at most 58 bytes.
+pub const BATCH_ITEMS_SIZE_MAX: usize = REQUEST_BODY_SIZE_MAX - 58;
+/// The largest sum of [`DeliveryItem::get_size`] in a [`Delivery`]. Its other fields take at most 5 bytes.
+pub const DELIVERY_ITEMS_SIZE_MAX: usize = REPLY_BODY_SIZE_MAX - 5;
+
+/// The first byte of a proof or a batch item has a [`ProofKind`] in its two lowest bits, and these.
+const HAS_CONTACT_FLAG: u8 = 0x04;
+const EXCHANGE_FLAG: u8 = 0x08;
+const NEEDS_GRANT_FLAG: u8 = 0x10;
+
+/// What a robot has for its peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// The send time, for [`Delivery::echo`].
+    pub timestamp: RelayTimestamp,
+    /// The shortest interval between deliveries that requests and answers may cause.
+    pub spacing_ms: u16,
+    /// The robot's certified version, under which the gateway proves grants.
+    pub site_version: SiteVersion,
+    /// Acknowledges this gateway's [`DeliveryItem::Removed`] items up to this version.
+    pub notice_version: SiteVersion,
+    /// The bitmap of the replicas whose chain values for `site_version` the next delivery should have.
+    pub chain_signers: u16,
+    /// The robot's status, if a report is due.
+    pub report: Option<Report>,
+    /// The fields that all proofs in `items` cover.
+    pub stamp: ProofStamp,
+    /// The items, which keep their order for each peer.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+    pub items: Vec<BatchItem>,
+}
+
+/// One entry of a [`Batch`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BatchItem {
+    /// The recipient.
+    pub peer: RobotId,
+    /// Whether the sender's next delivery should have the grant of `peer`.
+    pub needs_grant: bool,
+    /// What `peer` gets.
+    pub content: BatchContent,
+}
+
+/// What one robot sends to another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BatchContent {
+    /// A key proof.
+    Proof(KeyProof),
+    /// A step of a key exchange, of at most [`EXCHANGE_SIZE_MAX`] bytes.
+    Exchange(Vec<u8>),
+}
+
+/// The fields that are equal in all key proofs of a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProofStamp {
+    /// The low 32 bits of the sender's lower bound on true time.
+    pub time_ms: u32,
+    /// The nonce for application messages to the sender.
+    pub nonce: [u8; 8],
+    /// The low byte of the version of the sender's grant.
+    pub grant_version_byte: u8,
+}
+
+/// Shows that the sender held the pair key at the time of its [`ProofStamp`] (R9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyProof {
+    /// Why the proof was sent.
+    pub kind: ProofKind,
+    /// Whether the sender has a contact with the recipient, so that refreshes follow.
+    pub has_contact: bool,
+    /// The MAC under the pair key.
+    pub tag: [u8; 12],
+}
+
+/// Why a [`KeyProof`] was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum ProofKind {
+    /// The sender needs a proof in return.
+    Request = 0,
+    /// A request that follows an unanswered one.
+    Retransmission = 1,
+    /// The reply to a request.
+    Answer = 2,
+    /// Replaces a proof that is still valid, so a gateway may hold it.
+    Refresh = 3,
+}
+
+/// What a gateway has for a robot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    /// The timestamp of the robot's latest batch, advanced by the time since its arrival. Its age is a
+    /// round-trip sample.
+    pub echo: Option<RelayTimestamp>,
+    /// The items.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+    pub items: Vec<DeliveryItem>,
+}
+
+/// One entry of a [`Delivery`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum DeliveryItem {
+    /// A key proof from `peer`.
+    Proof {
+        peer: RobotId,
+        stamp: ProofStamp,
+        proof: KeyProof,
+    },
+    /// A step of a key exchange from `peer`.
+    Exchange {
+        peer: RobotId,
+        #[borsh(serialize_with = "write_payload", deserialize_with = "read_payload")]
+        payload: Vec<u8>,
+    },
+    /// A peer's grant.
+    Grant(Membership),
+    /// The gateway's claim that `peer`, which may be the recipient, has no grant in `site_version`.
+    Removed {
+        peer: RobotId,
+        site_version: SiteVersion,
+    },
+    /// The newest chain values of the attestations of `site_version`.
+    ChainValues {
+        site_version: SiteVersion,
+        #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+        links: Vec<(ReplicaId, ChainExtension)>,
+    },
+}
+
+/// A wrapping time on the robot's clock, in units of 100 microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayTimestamp(u16);
+
+impl RelayTimestamp {
+    const UNIT_US: u64 = 100;
+
+    /// Creates the timestamp of `now`.
+    pub fn new(now: MonotonicTime) -> Self {
+        Self((now.as_micros() / Self::UNIT_US) as u16)
+    }
+
+    /// Returns the timestamp that is `duration` later.
+    pub fn add_duration(self, duration: Duration) -> Self {
+        Self(
+            self.0
+                .wrapping_add((duration.as_micros() as u64 / Self::UNIT_US) as u16),
+        )
+    }
+
+    /// Computes the age at `now`, or `None` for a timestamp in the future.
+    pub fn compute_age(self, now: MonotonicTime) -> Option<Duration> {
+        let unit_count = Self::new(now).0.wrapping_sub(self.0).cast_signed();
+        Some(Duration::from_micros(
+            u64::try_from(unit_count).ok()? * Self::UNIT_US,
+        ))
+    }
+}
+
+impl BatchItem {
+    /// Returns the encoded size in bytes.
+    pub fn get_size(&self) -> usize {
+        borsh::object_length(self).expect("a batch item has an encoding")
+    }
+}
+
+impl DeliveryItem {
+    /// Returns the encoded size in bytes.
+    pub fn get_size(&self) -> usize {
+        borsh::object_length(self).expect("a delivery item has an encoding")
+    }
+}
+
+impl BorshSerialize for BatchItem {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = NEEDS_GRANT_FLAG * u8::from(self.needs_grant);
+        self.peer.serialize(writer)?;
+        match &self.content {
+            BatchContent::Proof(proof) => (flags | proof.get_flags(), proof.tag).serialize(writer),
+            BatchContent::Exchange(payload) => {
+                (flags | EXCHANGE_FLAG).serialize(writer)?;
+                write_payload(payload, writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for BatchItem {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (peer, flags) = <(RobotId, u8)>::deserialize_reader(reader)?;
+        let content = match flags & !NEEDS_GRANT_FLAG {
+            EXCHANGE_FLAG => BatchContent::Exchange(read_payload(reader)?),
+            flags => BatchContent::Proof(KeyProof::read_after_flags(flags, reader)?),
+        };
+        Ok(Self {
+            peer,
+            needs_grant: flags & NEEDS_GRANT_FLAG != 0,
+            content,
+        })
+    }
+}
+
+impl KeyProof {
+    fn get_flags(&self) -> u8 {
+        self.kind as u8 | (HAS_CONTACT_FLAG * u8::from(self.has_contact))
+    }
+
+    fn read_after_flags(flags: u8, reader: &mut impl io::Read) -> io::Result<Self> {
+        Ok(Self {
+            kind: borsh::from_slice(&[flags & !HAS_CONTACT_FLAG])?,
+            has_contact: flags & HAS_CONTACT_FLAG != 0,
+            tag: BorshDeserialize::deserialize_reader(reader)?,
+        })
+    }
+}
+
+impl BorshSerialize for KeyProof {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.get_flags(), self.tag).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for KeyProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read_after_flags(u8::deserialize_reader(reader)?, reader)
+    }
+}
+
+/// Writes a list with a length of one byte.
+fn write_list<W: io::Write>(elements: &[impl BorshSerialize], writer: &mut W) -> io::Result<()> {
+    u8::try_from(elements.len())
+        .map_err(create_data_error)?
+        .serialize(writer)?;
+    elements
+        .iter()
+        .try_for_each(|element| element.serialize(writer))
+}
+
+fn read_list<R: io::Read, T: BorshDeserialize>(reader: &mut R) -> io::Result<Vec<T>> {
+    let count = u8::deserialize_reader(reader)?;
+    crate::codec::read_elements(reader, count.into())
+}
+
+fn write_payload<W: io::Write>(payload: &[u8], writer: &mut W) -> io::Result<()> {
+    (payload.len() as u16).serialize(writer)?;
+    writer.write_all(payload)
+}
+
+fn read_payload<R: io::Read>(reader: &mut R) -> io::Result<Vec<u8>> {
+    let size = usize::from(u16::deserialize_reader(reader)?);
+    if size > EXCHANGE_SIZE_MAX {
+        return Err(create_data_error(format_args!(
+            "key exchange payload has {size} bytes, the limit is {EXCHANGE_SIZE_MAX}"
+        )));
+    }
+    let mut payload = vec![0; size];
+    reader.read_exact(&mut payload)?;
+    Ok(payload)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::session::{SessionReply, SessionRequest};
+    use crate::status::{ConservativeReason, RobotStatus, SlowdownReason};
+
+    #[test]
+    fn item_size_limits_fill_a_datagram_exactly() {
+        let status = RobotStatus {
+            conservative_reason: Some(SlowdownReason::Renewal(ConservativeReason::NoGrant)),
+            mode_duration_ms: 0,
+            site_version: Some(SiteVersion(1)),
+        };
+        let batch = Batch {
+            report: Some(Report {
+                status,
+                is_observe_only: false,
+            }),
+            ..Batch::default()
+        };
+        let delivery = Delivery {
+            echo: Some(RelayTimestamp(0)),
+            items: Vec::new(),
+        };
+        assert_eq!(
+            borsh::object_length(&SessionRequest::Batch(batch)).unwrap() + BATCH_ITEMS_SIZE_MAX,
+            REQUEST_BODY_SIZE_MAX
+        );
+        assert_eq!(
+            borsh::object_length(&SessionReply::Delivery(delivery)).unwrap()
+                + DELIVERY_ITEMS_SIZE_MAX,
+            REPLY_BODY_SIZE_MAX
+        );
+    }
+
+    #[test]
+    fn every_valid_flag_byte_has_one_encoding() {
+        let valid_flags = (0..=u8::MAX).filter(|&flags| {
+            // The last 12 bytes are a tag, or a payload with its length.
+            let bytes = [&[1, b'a', flags, 10][..], &[0; 11]].concat();
+            borsh::from_slice::<BatchItem>(&bytes)
+                .inspect(|item| assert_eq!(borsh::to_vec(item).unwrap(), bytes))
+                .is_ok()
+        });
+        assert!(valid_flags.eq((0x00..=0x08).chain(0x10..=0x18)));
+    }
+}
