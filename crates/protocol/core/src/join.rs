@@ -6,10 +6,11 @@
 use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
+use sha2::Sha256;
 
 use crate::codec::read_bounded_vec;
-use crate::status::ReportKey;
 use crate::{Digest, RobotId, Statement};
 
 /// The most requests that one gateway stores.
@@ -33,15 +34,23 @@ impl JoinSecret {
             robot,
             key_hash,
         };
+        let digest = self.create_mac(&claim).finalize().into_bytes();
         JoinRequest {
-            tag: ReportKey::new(self.0.0).compute_tag(&claim),
+            tag: core::array::from_fn(|index| digest[index]),
             claim,
         }
     }
 
     /// Returns whether a holder of this secret created `request`.
     pub fn verify_request(&self, request: &JoinRequest) -> bool {
-        ReportKey::new(self.0.0).verify_tag(&request.claim, &request.tag)
+        let mac = self.create_mac(&request.claim);
+        mac.verify_truncated_left(&request.tag).is_ok()
+    }
+
+    fn create_mac(&self, claim: &JoinClaim) -> Hmac<Sha256> {
+        Hmac::<Sha256>::new_from_slice(&self.0.0)
+            .expect("HMAC accepts a key of any length")
+            .chain_update(claim.to_signed_bytes())
     }
 }
 

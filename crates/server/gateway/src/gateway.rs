@@ -6,6 +6,7 @@ use std::sync::Arc;
 use qlease_config::UdpConfig;
 use qlease_core::exposure::{AgeRange, WitnessRecord};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
+use qlease_core::status::ReportedStatus;
 use qlease_core::{MonotonicTime, ReplicaId, RobotId, SiteId, TrustBundle, codec};
 
 use crate::catalog::Catalog;
@@ -121,7 +122,7 @@ impl Gateway {
         outcome
     }
 
-    /// Runs the timers that are due, and writes hints and time replies into `outbox`.
+    /// Runs the timers that are due, and writes deliveries and time replies into `outbox`.
     pub fn handle_timeout(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
         self.subscriber.handle_timeout(now);
         self.responder.handle_timeout(now, &self.catalog, outbox);
@@ -140,6 +141,11 @@ impl Gateway {
     /// Returns whether `replica` has exceeded its budget, so that its connection must stay closed.
     pub fn is_feed_suspended(&self, replica: ReplicaId) -> bool {
         self.subscriber.is_suspended(replica)
+    }
+
+    /// Returns the latest status report of every robot, in any order.
+    pub fn list_reports(&self, now: MonotonicTime) -> Vec<(RobotId, ReportedStatus)> {
+        self.responder.sessions.lock().list_reports(now, None)
     }
 
     /// Returns the robots whose key several processes have recently used at once.

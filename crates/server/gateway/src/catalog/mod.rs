@@ -1,5 +1,6 @@
 //! Everything that the gateway can serve. The subscriber writes it and responders read it.
 
+mod deletions;
 mod epochs;
 mod offer;
 mod site;
@@ -8,9 +9,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use indexmap::IndexSet;
-use qlease_core::radio::ObjectId;
+use qlease_core::feed::SiteUpdate;
+use qlease_core::radio::{Membership, ObjectId};
 use qlease_core::{
-    Digest, Epoch, MerkleTree, MonotonicTime, ReplicaId, SignedTime, SiteId, SiteVersion,
+    Digest, Epoch, Grant, MerkleTree, MonotonicTime, ReplicaId, SignedTime, SiteId, SiteVersion,
     TimeCertificate, TimeNonce, Timing, TrustBundle,
 };
 
@@ -30,6 +32,8 @@ const RETAINED_LEAF_COUNT_MAX: u64 = 1 << 20;
 /// A change to the catalog.
 #[derive(Debug)]
 pub(crate) enum Publication {
+    /// An update that a correct replica has committed, before its certificate.
+    Committed(SiteUpdate),
     /// A newer certified version. Its attestations follow.
     Site(SiteTransition),
     /// The attestations of the current version: at least a quorum, in replica order.
@@ -105,6 +109,7 @@ impl Catalog {
 
     pub(crate) fn apply_publication(&mut self, now: MonotonicTime, publication: Publication) {
         match publication {
+            Publication::Committed(update) => self.site.record_committed_update(update),
             Publication::Site(transition) => self.site.apply_transition(now, transition),
             Publication::Attestations {
                 candidates,
@@ -158,6 +163,20 @@ impl Catalog {
     pub(crate) fn find_offer_of_version(&self, version: SiteVersion) -> Option<&Offer> {
         self.iter_offers(MonotonicTime::ZERO)
             .find(|offer| offer.version == version)
+    }
+
+    /// Proves the current `grant` under the version of `offer`, unless it has changed since.
+    pub(crate) fn prove_grant(&self, offer: &Offer, grant: &Grant) -> Option<Membership> {
+        let proof = offer.tree.create_proof(grant.index);
+        if offer.version != self.site.get_version() {
+            let header = self.site.headers(offer.version..=offer.version).next()?;
+            header.verify_grant(grant, &proof).ok()?;
+        }
+        Some(Membership {
+            site_version: offer.version,
+            grant: grant.clone(),
+            proof,
+        })
     }
 
     /// Iterates over the retained offers that were current at `start` or later, newest first.

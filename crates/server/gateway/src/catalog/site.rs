@@ -6,10 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use qlease_core::feed::SiteUpdate;
 use qlease_core::radio::HEADER_COUNT_MAX;
 use qlease_core::{
     Grant, GrantIndex, GrantTree, MonotonicTime, RobotId, SiteHeader, SiteId, SiteVersion,
 };
+
+use super::deletions::DeletionLog;
 
 /// The most retained headers: a full window before the oldest superseded offer.
 const RETAINED_HEADER_COUNT_MAX: usize = 2 * HEADER_COUNT_MAX;
@@ -44,7 +47,10 @@ pub(crate) struct Site {
     pub(crate) id: SiteId,
     /// The newest version whose removal set is not empty.
     pub(crate) last_removal_version: SiteVersion,
+    pub(crate) deletions: DeletionLog,
     pub(super) tree: Arc<GrantTree>,
+    /// The newest version that `deletions` covers.
+    committed_version: SiteVersion,
     grants: HashMap<RobotId, Grant>,
     robots: HashMap<GrantIndex, RobotId>,
     /// Consecutive and never empty, oldest first.
@@ -60,6 +66,8 @@ impl Site {
         Self {
             id,
             last_removal_version: SiteVersion(0),
+            deletions: DeletionLog::default(),
+            committed_version: SiteVersion(0),
             tree: Arc::default(),
             grants: HashMap::new(),
             robots: HashMap::new(),
@@ -69,6 +77,14 @@ impl Site {
 
     pub(crate) fn get_grant(&self, robot: &RobotId) -> Option<&Grant> {
         self.grants.get(robot)
+    }
+
+    /// Finds the certified or a later version in which `robot` has no grant.
+    pub(crate) fn find_removal_version(&self, robot: &RobotId) -> Option<SiteVersion> {
+        match self.get_grant(robot) {
+            Some(_) => self.deletions.find_uncertified(robot),
+            None => Some(self.get_version()),
+        }
     }
 
     pub(crate) fn find_grant(&self, index: GrantIndex) -> Option<&Grant> {
@@ -119,17 +135,48 @@ impl Site {
         record.map_or(self.get_oldest_version(), |record| record.header.version)
     }
 
+    /// Records the deletions of `update`. After a missing version or a grant that changes its index,
+    /// the certified grants no longer say whom an index belongs to, so they wait for the certificate.
+    pub(super) fn record_committed_update(&mut self, update: SiteUpdate) {
+        let (version, changes) = (
+            update.header.version,
+            GrantChanges::from_iter(update.changes),
+        );
+        let has_new_index = |grant: &Grant| {
+            self.get_grant(&grant.robot)
+                .is_some_and(|certified| certified.index != grant.index)
+        };
+        if version != self.committed_version.next() || changes.values().flatten().any(has_new_index)
+        {
+            return;
+        }
+        let deleted_robots = changes.iter().filter_map(|(index, grant)| {
+            let robot = self.robots.get(index)?;
+            grant
+                .as_ref()
+                .is_none_or(|grant| grant.robot != *robot)
+                .then(|| robot.clone())
+        });
+        self.deletions
+            .record_uncertified(deleted_robots.collect(), version);
+        self.committed_version = version;
+    }
+
     pub(crate) fn apply_transition(&mut self, now: MonotonicTime, transition: SiteTransition) {
+        let mut deleted_robots = Vec::new();
         let mut recent_until = now + RECENT_DURATION;
         if transition.is_snapshot {
             recent_until = MonotonicTime::ZERO;
             self.grants.clear();
-            self.robots.clear();
+            deleted_robots.extend(self.robots.drain().map(|(_, robot)| robot));
+            // The order of notices must not depend on the hasher's random seed.
+            deleted_robots.sort_unstable();
         }
         // All deletions come first, because a robot may have moved to a lower index.
         for index in transition.changes.keys() {
             if let Some(robot) = self.robots.remove(index) {
                 self.grants.remove(&robot);
+                deleted_robots.push(robot);
             }
         }
         for grant in transition.changes.into_values().flatten() {
@@ -143,6 +190,10 @@ impl Site {
                 recent_until,
             });
         }
+        deleted_robots.retain(|robot| !self.grants.contains_key(robot));
+        self.deletions
+            .record_certified(deleted_robots, self.get_version());
+        self.committed_version = self.committed_version.max(self.get_version());
     }
 
     fn append_header(&mut self, record: HeaderRecord) {

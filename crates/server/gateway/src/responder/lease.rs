@@ -9,7 +9,7 @@ use qlease_core::radio::{
 };
 use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
 
-use super::grants::{append_changed_grants, prove_grant};
+use super::grants::append_changed_grants;
 use super::reply::Reply;
 use super::sources::SourceKey;
 use crate::Outbox;
@@ -91,7 +91,7 @@ pub(super) fn serve_lease(
         object,
     );
     if let Some(held_version) = query.site_version {
-        append_changed_grants(&catalog.site, offer, held_version, contact_grants, object);
+        append_changed_grants(catalog, offer, held_version, contact_grants, object);
     }
 
     let mut summary = reply.send_fragments(offer.compute_object_id(signers), object, outbox)?;
@@ -120,7 +120,7 @@ fn find_named_offer<'a>(
         return None;
     };
     let (offer, signers) = catalog.find_offer(now, object_id)?;
-    prove_grant(&catalog.site, offer, grant).map(|_| (offer, signers))
+    catalog.prove_grant(offer, grant).map(|_| (offer, signers))
 }
 
 /// Chooses every header after `held_version` if they fit the window (R10). Otherwise the robot

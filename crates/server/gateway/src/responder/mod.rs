@@ -1,12 +1,11 @@
 //! The robot side of the gateway: answers datagrams from the catalog.
 //!
 //! A reply is a function of the request and the catalog, so a retry costs no replica any work. The
-//! only state for each robot is its session, its rate limit and whether it gets hints.
+//! only state for each robot is its session and its rate limit.
 
 mod cookie;
 mod discovery;
 mod grants;
-mod hints;
 mod lease;
 mod reply;
 mod session;
@@ -19,21 +18,19 @@ use parking_lot::Mutex;
 use qlease_config::UdpConfig;
 use qlease_core::discovery::is_discovery_request;
 use qlease_core::radio::{
-    Cookie, CookieReply, GatewayMessage, Query, RefusalReason, Request, RobotMessage, Selection,
+    Cookie, CookieReply, GatewayMessage, Query, RefusalReason, Request, RobotMessage,
 };
-use qlease_core::session::{RenewalOptions, is_session_datagram};
-use qlease_core::status::{StatusQuery, StatusRequest, is_status_datagram};
+use qlease_core::session::{RenewalOptions, is_handshake_datagram, is_session_datagram};
 use qlease_core::{MonotonicTime, TimeNonce};
 
 use self::cookie::{CookieKey, CookieStatus};
 pub(crate) use self::discovery::DiscoveryState;
-use self::hints::HintSender;
 use self::reply::Reply;
 use self::sources::{SourceKey, SourceTable};
 use self::time::TimeService;
 use crate::catalog::Catalog;
 use crate::contact_history::ContactHistory;
-use crate::sessions::{Sender, SessionTable};
+use crate::sessions::SessionTable;
 use crate::status_table::StatusTable;
 use crate::{AddressPair, Outbox};
 
@@ -42,9 +39,9 @@ use crate::{AddressPair, Outbox};
 pub enum Outcome {
     /// It sent all or part of a lease update.
     Lease,
-    /// It sent all or part of a time certificate or an epoch change, or contacts' grants.
+    /// It sent all or part of a time certificate or an epoch change.
     Object,
-    /// It processed a status request.
+    /// It processed a hello, a keep-alive, a report or a discovery request.
     Status,
     /// It sent a refusal.
     Refusal,
@@ -54,9 +51,9 @@ pub enum Outcome {
     RateLimited,
     /// The datagram was malformed, so it sent nothing.
     Malformed,
-    /// It queued peer datagrams for their recipients.
+    /// It queued the items of a batch for their recipients.
     Relay,
-    /// A session datagram was forged, replayed, of an unknown session or needed a grant.
+    /// A session datagram was forged, replayed or of an unknown session.
     Unauthenticated,
 }
 
@@ -64,7 +61,6 @@ pub enum Outcome {
 pub(crate) struct Responder {
     cookie_key: CookieKey,
     sources: SourceTable,
-    hints: HintSender,
     time: TimeService,
     /// Shared by all responders.
     status_table: Arc<Mutex<StatusTable>>,
@@ -85,7 +81,6 @@ impl Responder {
             sessions,
             cookie_key: CookieKey::new(seed),
             sources: SourceTable::new(config.rate_limit_per_ip),
-            hints: HintSender::default(),
             time: TimeService::default(),
             status_table,
             object_buffer: Vec::new(),
@@ -104,8 +99,8 @@ impl Responder {
             self.handle_session_datagram(now, catalog, address, datagram, outbox)
         } else if is_discovery_request(datagram) {
             self.handle_discovery_request(now, catalog, address, datagram, outbox)
-        } else if is_status_datagram(datagram) {
-            self.handle_status_request(now, catalog, address, datagram, outbox)
+        } else if is_handshake_datagram(datagram) {
+            self.handle_hello(now, catalog, address, datagram, outbox)
         } else {
             self.handle_object_request(now, catalog, address, datagram, outbox)
         };
@@ -125,11 +120,7 @@ impl Responder {
         if self.time.has_new_batch(catalog) {
             return Some(MonotonicTime::ZERO);
         }
-        let timeouts = [
-            self.hints.poll_timeout(&catalog.site),
-            self.sessions.lock().poll_timeout(),
-        ];
-        timeouts.into_iter().flatten().min()
+        self.sessions.lock().poll_timeout(catalog)
     }
 
     pub(crate) fn handle_timeout(
@@ -140,9 +131,9 @@ impl Responder {
     ) {
         self.time
             .send_ready_replies(now, catalog, &mut self.sources, outbox);
-        self.hints
-            .send_due_hints(now, &catalog.site, &self.sources, outbox);
-        self.sessions.lock().send_due_batches(now, outbox);
+        self.sessions
+            .lock()
+            .send_due_deliveries(now, catalog, outbox);
     }
 
     fn handle_object_request(
@@ -164,34 +155,6 @@ impl Responder {
         self.serve_plain_request(now, reply, request.cookie, outbox, |responder, outbox| {
             let options = RenewalOptions::default();
             responder.serve_object(now, catalog, &request, &options, reply, outbox)
-        })
-    }
-
-    fn handle_status_request(
-        &mut self,
-        now: MonotonicTime,
-        catalog: &Catalog,
-        destination: AddressPair,
-        datagram: &[u8],
-        outbox: &mut Outbox,
-    ) -> Result<Outcome, Outcome> {
-        let request = StatusRequest::decode(datagram).map_err(|_| Outcome::Malformed)?;
-        let reply = Reply {
-            destination,
-            source: SourceKey::Address(destination.remote),
-            request_id: request.request_id,
-            selection: Selection::All,
-        };
-        // Another sender at the robot's address could exhaust any rate limit for hellos. None is
-        // needed: a cookie and a welcome together are smaller than a hello, and cost one hash.
-        if matches!(request.query, StatusQuery::Hello { .. }) {
-            self.send_cookie(now, reply, true, outbox);
-            self.serve_status(now, catalog, None, request.query, reply, outbox);
-            return Ok(Outcome::Status);
-        }
-        self.serve_plain_request(now, reply, request.cookie, outbox, |responder, outbox| {
-            responder.serve_status(now, catalog, None, request.query, reply, outbox);
-            Outcome::Status
         })
     }
 
@@ -249,30 +212,7 @@ impl Responder {
         Ok(outcome)
     }
 
-    fn serve_status(
-        &self,
-        now: MonotonicTime,
-        catalog: &Catalog,
-        sender: Option<&Sender>,
-        query: StatusQuery,
-        reply: Reply,
-        outbox: &mut Outbox,
-    ) {
-        let source = reply.destination.remote;
-        let message = self.status_table.lock().handle_query(
-            now,
-            &catalog.site,
-            source,
-            sender,
-            reply.request_id,
-            query,
-        );
-        if let Some(message) = message {
-            reply.send_message(&message, outbox);
-        }
-    }
-
-    /// Sends an object or a refusal, and subscribes a robot that renews to hints.
+    /// Sends an object or a refusal.
     fn serve_object(
         &mut self,
         now: MonotonicTime,
@@ -282,31 +222,11 @@ impl Responder {
         reply: Reply,
         outbox: &mut Outbox,
     ) -> Outcome {
-        let result = self.serve_request(now, catalog, request, options, reply, outbox);
-        if let Err(reason) = result {
-            reply.send_refusal(reason, outbox);
-        }
-        self.hints.detect_stall(now, catalog);
-        // A robot probes all its gateways, and needs the hints of only one.
-        let is_subscriber = match reply.source {
-            SourceKey::Session(_) => result.is_ok() && request.selection != Selection::Probe,
-            SourceKey::Address(_) => matches!(result, Ok(_) | Err(RefusalReason::Unchanged)),
-        };
-        if let (Query::Lease(query), true) = (&request.query, is_subscriber) {
-            let duration = catalog.timing.get_lease_duration() * u32::from(!options.declines_hints);
-            let is_new =
-                self.sources
-                    .subscribe_source(now, reply.source, reply.destination, duration);
-            if let (true, SourceKey::Address(address)) = (is_new, reply.source) {
-                self.status_table.lock().record_renewal_source(
-                    now,
-                    &catalog.site,
-                    &query.robot,
-                    address,
-                );
-            }
-        }
-        result.unwrap_or(Outcome::Refusal)
+        self.serve_request(now, catalog, request, options, reply, outbox)
+            .unwrap_or_else(|reason| {
+                reply.send_refusal(reason, outbox);
+                Outcome::Refusal
+            })
     }
 
     fn serve_request(

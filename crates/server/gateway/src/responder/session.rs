@@ -5,14 +5,14 @@ use std::hint::black_box;
 use qlease_core::MonotonicTime;
 use qlease_core::radio::Selection;
 use qlease_core::session::{
-    SessionHeader, SessionId, SessionReply, SessionRequest, decode_unverified_request,
+    HandshakeReply, Hello, SessionHeader, SessionId, SessionReply, SessionRequest,
+    decode_unverified_request,
 };
-use qlease_core::status::StatusReply;
 
 use super::cookie::CookieStatus;
 use super::reply::Reply;
 use super::sources::SourceKey;
-use super::{Outcome, Responder, grants};
+use super::{Outcome, Responder};
 use crate::catalog::Catalog;
 use crate::sessions::{AuthenticationError, Sender};
 use crate::{AddressPair, Outbox};
@@ -32,6 +32,34 @@ impl Responder {
         for source in session_ids.map(SourceKey::Session) {
             black_box(self.sources.is_within_limit(now, source));
         }
+    }
+
+    /// Another sender at the robot's address could exhaust any rate limit for hellos. None is needed:
+    /// a cookie and a welcome together are smaller than a hello, and cost one hash.
+    pub(super) fn handle_hello(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        destination: AddressPair,
+        datagram: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<Outcome, Outcome> {
+        let hello = Hello::decode(datagram).map_err(|_| Outcome::Malformed)?;
+        let reply = Reply {
+            destination,
+            source: SourceKey::Address(destination.remote),
+            request_id: hello.request_id,
+            selection: Selection::All,
+        };
+        self.send_cookie(now, reply, true, outbox);
+        if let Some(welcome) = self
+            .sessions
+            .lock()
+            .open_session(now, &catalog.site, &hello)
+        {
+            reply.send_message(&welcome, outbox);
+        }
+        Ok(Outcome::Status)
     }
 
     pub(super) fn handle_session_datagram(
@@ -56,26 +84,25 @@ impl Responder {
         let sender = result.map_err(|error| {
             if error == AuthenticationError::UnknownSession {
                 let request_id = header.session_id.to_request_id();
-                reply.send_message(&StatusReply::UnknownKey { request_id }, outbox);
+                reply.send_message(&HandshakeReply::UnknownSession { request_id }, outbox);
             }
             Outcome::Unauthenticated
         })?;
         if cookie_status == CookieStatus::Outdated {
             self.send_cookie(now, reply, true, outbox);
         }
-        // Relay traffic has a separate rate limit, so that it never costs the robot a renewal.
-        if let SessionRequest::Relay(items, timestamp) = request {
-            let mut sessions = self.sessions.lock();
-            return Ok(if !sender.has_grant {
-                Outcome::Unauthenticated
-            } else if sessions.relay_items(now, &catalog.site, &sender, items, timestamp, outbox) {
-                Outcome::Relay
-            } else {
-                Outcome::RateLimited
-            });
+        // Batches have a separate rate limit, so that they never cost the robot a renewal.
+        if let SessionRequest::Batch(batch) = request {
+            let is_within_limit = self
+                .sessions
+                .lock()
+                .forward_batch(now, catalog, sender, batch, outbox);
+            return is_within_limit
+                .then_some(Outcome::Relay)
+                .ok_or(Outcome::RateLimited);
         }
         self.serve_within_limit(now, reply.source, outbox, |responder, outbox| {
-            responder.serve_session_request(now, catalog, &sender, request, reply, outbox)
+            responder.serve_session_request(now, catalog, sender, request, reply, outbox)
         })
     }
 
@@ -83,7 +110,7 @@ impl Responder {
         &mut self,
         now: MonotonicTime,
         catalog: &Catalog,
-        sender: &Sender,
+        sender: Sender,
         request: SessionRequest,
         reply: Reply,
         outbox: &mut Outbox,
@@ -91,10 +118,15 @@ impl Responder {
         let mut send_reply = |body| self.sessions.lock().send_reply(sender, &body, outbox);
         match request {
             SessionRequest::Object { request, options } => {
+                if sender.removal_version.is_some() {
+                    self.sessions
+                        .lock()
+                        .queue_own_notice(now, catalog, sender, outbox);
+                }
                 return self.serve_object(now, catalog, &request, &options, reply, outbox);
             }
-            SessionRequest::Status { query, .. } => {
-                self.serve_status(now, catalog, Some(sender), query, reply, outbox)
+            SessionRequest::Report(report) => {
+                self.sessions.lock().store_report(now, sender, report)
             }
             SessionRequest::KeepAlive { needs_confirmation } => {
                 if needs_confirmation {
@@ -103,19 +135,12 @@ impl Responder {
             }
             SessionRequest::Contacts(report) => {
                 send_reply(SessionReply::ContactsStored(report.report_id));
-                let history = self.get_contact_history();
-                history.store_report(now, &sender.robot, report);
+                let robot = self.sessions.lock().find_robot(sender);
+                if let Some(robot) = robot {
+                    self.get_contact_history().store_report(now, &robot, report);
+                }
             }
-            // The remaining requests are for members of the site.
-            _ if !sender.has_grant => return Outcome::Unauthenticated,
-            SessionRequest::GetGrants {
-                site_version,
-                robots,
-            } => {
-                grants::prove_grants(catalog, site_version, &robots, send_reply);
-                return Outcome::Object;
-            }
-            SessionRequest::Relay(..) => unreachable!("the caller forwards relay items"),
+            SessionRequest::Batch(_) => unreachable!("the caller forwards batches"),
         }
         Outcome::Status
     }
@@ -128,7 +153,6 @@ fn create_reply(
 ) -> Reply {
     let (request_id, selection) = match request {
         SessionRequest::Object { request, .. } => (request.request_id, request.selection),
-        SessionRequest::Status { request_id, .. } => (*request_id, Selection::All),
         _ => (header.session_id.to_request_id(), Selection::All),
     };
     Reply {

@@ -1,4 +1,4 @@
-//! The state kept for each source of requests: its rate limit and hint subscription.
+//! The state kept for each source of requests: its rate limit and failover.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -9,8 +9,6 @@ use qlease_core::MonotonicTime;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::session::SessionId;
-
-use crate::AddressPair;
 
 /// The cost of one reply datagram. 50 a second is four times what a robot needs to download a full
 /// certificate every second.
@@ -48,18 +46,13 @@ pub(super) struct Source {
     catch_up_budget: TokenBucket,
     /// Whether the next reply is charged to `catch_up_budget`.
     is_catching_up: bool,
-    /// The source gets hints until this time.
-    subscribed_until: MonotonicTime,
-    /// The addresses of the last renewal.
-    subscriber: Option<AddressPair>,
     failover_started_at: MonotonicTime,
 }
 
 impl Source {
     /// Whether the entry is equivalent to a new one.
     fn is_idle(&self, now: MonotonicTime) -> bool {
-        self.subscribed_until
-            .max(self.failover_started_at + FAILOVER_INTERVAL_MIN)
+        (self.failover_started_at + FAILOVER_INTERVAL_MIN)
             .max(self.budget.get_ready_time(Duration::ZERO))
             .max(self.catch_up_budget.get_ready_time(Duration::ZERO))
             <= now
@@ -119,31 +112,6 @@ impl SourceTable {
             *started_at = now;
         }
         now < *started_at + FAILOVER_DURATION
-    }
-
-    /// Subscribes `key` to hints at `address` for `duration`, and returns whether the subscription is new.
-    pub(super) fn subscribe_source(
-        &mut self,
-        now: MonotonicTime,
-        key: SourceKey,
-        address: AddressPair,
-        duration: Duration,
-    ) -> bool {
-        let index = self.find_or_insert_source(now, key);
-        self.sources[index].subscriber = Some(address);
-        std::mem::replace(&mut self.sources[index].subscribed_until, now + duration) <= now
-    }
-
-    /// Iterates over the sources that renewed here recently.
-    pub(super) fn iter_subscribers(
-        &self,
-        now: MonotonicTime,
-    ) -> impl Iterator<Item = (SourceKey, AddressPair)> {
-        let sources = self
-            .sources
-            .iter()
-            .filter(move |(_, source)| now < source.subscribed_until);
-        sources.filter_map(|(key, source)| Some((*key, source.subscriber?)))
     }
 
     /// Returns the key of the entry that has the budget of `key`.
@@ -222,21 +190,10 @@ mod tests {
         for port in 0..50_000 {
             let now = MonotonicTime::from_millis(port.into());
             let address = SocketAddr::from(([127, 0, 0, 1], port));
-            assert!(table.subscribe_source(
-                now,
-                SourceKey::Address(address),
-                address.into(),
-                Duration::from_secs(1)
-            ));
+            table.charge_reply(now, SourceKey::Address(address), 50 * DATAGRAM_SIZE_MAX);
         }
-        assert_eq!(
-            table
-                .iter_subscribers(MonotonicTime::from_millis(49_999))
-                .count(),
-            1000
-        );
         assert!(
-            table.sources.len() < 3000,
+            (1000..3000).contains(&table.sources.len()),
             "{} entries",
             table.sources.len()
         );

@@ -170,8 +170,10 @@ impl FeedDriver {
         let mut has_work_for_responders = false;
         let mut catalog = self.shared.catalog.write();
         for publication in publications {
-            has_work_for_responders |=
-                matches!(publication, Publication::Site(_) | Publication::Time(_));
+            has_work_for_responders |= matches!(
+                publication,
+                Publication::Committed(_) | Publication::Site(_) | Publication::Time(_)
+            );
             catalog.apply_publication(now, publication);
         }
         self.shared.metrics.record_catalog(now, &catalog);

@@ -139,7 +139,7 @@ impl Server {
         let sockets = bind_sockets(config.listen_address, config.udp.thread_count.max(1))
             .map_err(|error| RuntimeError::Bind(config.listen_address, error))?;
         if let Err(error) = check_buffer_sizes(&sockets[0]) {
-            tracing::warn!(%error, "bursts of requests or hints may be dropped");
+            tracing::warn!(%error, "bursts of requests or deliveries may be dropped");
         }
         let local_address = sockets[0].local_addr()?;
         let listener = Listener::bind(local_address, &identity).await?;

@@ -67,7 +67,8 @@ impl RobotMetrics {
             let answers = fetch_all_reports(self.list_addresses(&shared), &identity).await;
             let is_complete = !answers.is_empty() && answers.iter().all(Option::is_some);
             let now = read_monotonic_time();
-            let own_reports = shared.status_table.lock().list_reports(now, None);
+            let sessions = shared.status_table.lock().get_sessions();
+            let own_reports = sessions.lock().list_reports(now, None);
             let mut reports = BTreeMap::from_iter(own_reports);
             merge_reports(&mut reports, answers.into_iter().flatten().flatten());
             let members = shared.catalog.read().site.list_robots();

@@ -21,7 +21,7 @@ use crate::{AddressPair, Outbox};
 const SOCKET_BUFFER_SIZE: usize = 8 << 20;
 
 /// The smallest limit in bytes that is not reported. Linux's usual 212,992 hold about 500 datagrams,
-/// fewer than the requests or hints of one large site.
+/// fewer than the requests or deliveries of one large site.
 const SOCKET_BUFFER_SIZE_MIN: usize = 4 << 20;
 
 /// The most datagrams in one segmented message, whose size must stay below 64 KiB.

@@ -159,9 +159,8 @@ impl StatusServer {
         SiteStatusResponse {
             site_version,
             robots: includes_reports.then(|| {
-                status_table
-                    .lock()
-                    .list_reports(now, request.robot.as_ref())
+                let sessions = status_table.lock().get_sessions();
+                sessions.lock().list_reports(now, request.robot.as_ref())
             }),
         }
     }

@@ -63,7 +63,7 @@ impl WorkerHandle {
         Ok((handle, result))
     }
 
-    /// Makes the thread look at the catalog, for hints and time replies to send.
+    /// Makes the thread look at the catalog, for notices and time replies to send.
     pub(super) fn wake(&self) {
         // The only possible error is an overflow of the counter, in which case it is readable.
         let _ = self.0.event.write(1);

@@ -22,8 +22,8 @@ pub(super) struct CloneDetector {
 }
 
 impl CloneDetector {
-    /// Records an authentic datagram that is no replay.
-    pub(super) fn record_instance(&mut self, now: MonotonicTime, instance_id: u32) {
+    /// Records an authentic datagram that is no replay, and returns whether its instance is new.
+    pub(super) fn record_instance(&mut self, now: MonotonicTime, instance_id: u32) -> bool {
         let index = self.instances.iter().position(|(id, _)| *id == instance_id);
         let start_time = index.map_or(now, |index| self.instances.remove(index).1);
         // A newer instance is evidence once. It returns to the list if it still runs.
@@ -44,6 +44,7 @@ impl CloneDetector {
             });
         }
         self.instances.push((instance_id, start_time));
+        index.is_none()
     }
 
     pub(super) fn is_key_cloned(&self, now: MonotonicTime) -> bool {

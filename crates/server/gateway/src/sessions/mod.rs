@@ -3,7 +3,8 @@
 //! Only the key of a grant opens a session, and a robot has one. That bounds the table.
 
 mod clones;
-mod relay;
+mod forwarding;
+mod mailbox;
 mod replay;
 
 use std::collections::BTreeSet;
@@ -15,32 +16,34 @@ use hashbrown::HashMap;
 use ml_kem::Encapsulate;
 use ml_kem::ml_kem_512::EncapsulationKey;
 use qlease_core::grant::compute_robot_key_hash;
-use qlease_core::session::{SessionHeader, SessionId, SessionKey, SessionReply};
-use qlease_core::status::{ReportKey, StatusReply, Welcome};
+use qlease_core::session::{
+    HandshakeReply, Hello, SessionHeader, SessionId, SessionKey, SessionReply, Welcome,
+};
+use qlease_core::status::{Report, ReportedStatus};
 use qlease_core::{Digest, MonotonicTime, RobotId, SiteVersion};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use self::clones::CloneDetector;
-use self::relay::RelayState;
+use self::forwarding::{MailboxDeadlines, SenderState};
+use self::mailbox::Mailbox;
 use self::replay::ReplayFilter;
 use crate::catalog::Site;
 use crate::{AddressPair, Outbox};
 
 /// How long the state of a robot without a grant outlives its last datagram.
-pub(crate) const RETENTION_DURATION: Duration = Duration::from_secs(600);
+const RETENTION_DURATION: Duration = Duration::from_secs(600);
 
-/// How long after its last session datagram a robot's address is used: five keep-alive intervals.
+/// How long after its last session datagram a robot's address is used.
 const ADDRESS_LIFETIME: Duration = Duration::from_secs(15);
 
 /// The robot that sent an authentic session datagram.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Sender {
-    pub(crate) session_id: SessionId,
-    pub(crate) robot: RobotId,
-    /// A revoked robot keeps its session, so that it can learn and report why it is slow.
-    pub(crate) has_grant: bool,
-    pub(crate) address: AddressPair,
+    session_id: SessionId,
+    /// A version in which the robot has no grant. It keeps its session, to learn and report that.
+    pub(crate) removal_version: Option<SiteVersion>,
+    address: AddressPair,
 }
 
 /// Why a session datagram has no [`Sender`].
@@ -60,35 +63,40 @@ struct Session {
     key: SessionKey,
     /// The newest version in which the robot is known to have a grant. It saves renewals a cache miss.
     granted_version: Option<SiteVersion>,
-    report_key: ReportKey,
     /// Retained so that a repeated hello costs one hash and no encapsulation.
     ciphertext: Box<[u8; 768]>,
-    last_report_sequence: u64,
+    /// The latest report, with its arrival time.
+    report: Option<(MonotonicTime, Report)>,
     replay_filter: ReplayFilter,
     clone_detector: CloneDetector,
     last_use_time: MonotonicTime,
-    /// The arrival time and source of the latest session datagram.
-    last_datagram: Option<(MonotonicTime, AddressPair)>,
+    /// The source of the latest session datagram.
+    address: Option<AddressPair>,
     /// Until when the robot is known to send to this host's own IP address, and not to a translated one.
     addressed_directly_until: MonotonicTime,
-    relay: RelayState,
+    sent: SenderState,
+    mailbox: Mailbox,
 }
 
 impl Session {
-    /// Returns whether the robot has a grant, or `None` if its key was replaced.
-    fn check_grant(&self, site: &Site) -> Option<bool> {
-        if self.granted_version == Some(site.get_version()) {
-            return Some(true);
+    /// Returns a version in which the robot has no grant, if there is one. Fails if its key was replaced.
+    fn check_grant(&mut self, site: &Site) -> Result<Option<SiteVersion>, AuthenticationError> {
+        let version = site.get_version();
+        if self.granted_version != Some(version) {
+            match site.get_grant(&self.robot) {
+                Some(grant) if grant.key_hash == self.key_hash => {
+                    self.granted_version = Some(version)
+                }
+                Some(_) => return Err(AuthenticationError::UnknownSession),
+                None => return Ok(Some(version)),
+            }
         }
-        match site.get_grant(&self.robot) {
-            Some(grant) => (grant.key_hash == self.key_hash).then_some(true),
-            None => Some(false),
-        }
+        Ok(site.deletions.find_uncertified(&self.robot))
     }
 
-    fn get_recent_datagram(&self, now: MonotonicTime) -> Option<(MonotonicTime, AddressPair)> {
-        self.last_datagram
-            .filter(|(arrival_time, _)| now < *arrival_time + ADDRESS_LIFETIME)
+    fn get_recent_address(&self, now: MonotonicTime) -> Option<AddressPair> {
+        self.address
+            .filter(|_| now < self.last_use_time + ADDRESS_LIFETIME)
     }
 }
 
@@ -98,8 +106,9 @@ pub(crate) struct SessionTable {
     pub(crate) listen_ip: Option<IpAddr>,
     sessions: HashMap<SessionId, Session>,
     session_ids: HashMap<RobotId, SessionId>,
-    /// The sessions with relay items to deliver, by the deadline of their batch.
-    relay_deadlines: BTreeSet<(MonotonicTime, SessionId)>,
+    deadlines: MailboxDeadlines,
+    /// How many of the site's deletions have had their notices queued.
+    notified_deletion_count: usize,
     encapsulation_seed: Digest,
     next_sweep_time: MonotonicTime,
 }
@@ -110,21 +119,21 @@ impl SessionTable {
             listen_ip: None,
             sessions: HashMap::new(),
             session_ids: HashMap::new(),
-            relay_deadlines: BTreeSet::new(),
+            deadlines: BTreeSet::new(),
+            notified_deletion_count: 0,
             encapsulation_seed: Digest::compute("qlease/status-seed", &seed),
             next_sweep_time: MonotonicTime::ZERO,
         }
     }
 
-    /// Returns the welcome for a hello, if `robot` has a grant for `public_key`.
+    /// Returns the welcome for `hello`, if its robot has a grant for its key.
     pub(crate) fn open_session(
         &mut self,
         now: MonotonicTime,
         site: &Site,
-        request_id: u32,
-        robot: &RobotId,
-        public_key: &[u8; 800],
-    ) -> Option<StatusReply> {
+        hello: &Hello,
+    ) -> Option<HandshakeReply> {
+        let (robot, public_key) = (&hello.robot, &*hello.public_key);
         let key_hash = site.get_grant(robot)?.key_hash;
         if key_hash != compute_robot_key_hash(public_key) {
             return None;
@@ -135,15 +144,13 @@ impl SessionTable {
         }
         let session = self.find_session(site, robot)?;
         let welcome = Welcome {
-            request_id,
-            last_sequence: session
-                .last_report_sequence
-                .max(session.replay_filter.get_highest_sequence()),
+            request_id: hello.request_id,
+            last_sequence: session.replay_filter.get_highest_sequence(),
         };
-        Some(StatusReply::Welcome {
+        Some(HandshakeReply::Welcome {
             welcome,
             ciphertext: session.ciphertext.clone(),
-            tag: session.report_key.compute_tag(&welcome),
+            tag: session.key.compute_welcome_tag(&welcome),
         })
     }
 
@@ -155,7 +162,7 @@ impl SessionTable {
                 session.key.clone(),
                 session.replay_filter.get_highest_sequence(),
                 session.clone_detector.is_key_cloned(session.last_use_time),
-                session.last_datagram,
+                session.address,
                 session.robot.as_str().len(),
             ));
         }
@@ -171,10 +178,8 @@ impl SessionTable {
         datagram: &[u8],
     ) -> Result<Sender, AuthenticationError> {
         let session = self.sessions.get_mut(&header.session_id);
-        let (has_grant, session) = session
-            .and_then(|session| Some((session.check_grant(site)?, session)))
-            .ok_or(AuthenticationError::UnknownSession)?;
-        session.granted_version = has_grant.then(|| site.get_version());
+        let session = session.ok_or(AuthenticationError::UnknownSession)?;
+        let removal_version = session.check_grant(site)?;
         if !session.key.verify_datagram(datagram) {
             return Err(AuthenticationError::InvalidTag);
         }
@@ -191,45 +196,54 @@ impl SessionTable {
         } else if now < session.addressed_directly_until {
             return Err(AuthenticationError::Forwarded);
         }
-        session
+        if session
             .clone_detector
-            .record_instance(now, header.instance_id);
-        (session.last_use_time, session.last_datagram) = (now, Some((now, address)));
+            .record_instance(now, header.instance_id)
+        {
+            session.mailbox.clear_sent_grants();
+        }
+        (session.last_use_time, session.address) = (now, Some(address));
         Ok(Sender {
             session_id: header.session_id,
-            robot: session.robot.clone(),
-            has_grant,
+            removal_version,
             address,
         })
     }
 
-    /// Returns whether a report of `robot` is new, or `None` if it is not authentic.
-    pub(crate) fn authenticate_report(
-        &mut self,
-        now: MonotonicTime,
-        site: &Site,
-        robot: &RobotId,
-        sequence: u64,
-        is_authentic: impl FnOnce(&ReportKey) -> bool,
-    ) -> Option<bool> {
-        let session = self
-            .find_session(site, robot)
-            .filter(|session| is_authentic(&session.report_key))?;
-        let is_new = sequence > session.last_report_sequence;
-        if is_new {
-            (session.last_use_time, session.last_report_sequence) = (now, sequence);
-        }
-        Some(is_new)
+    pub(crate) fn find_robot(&self, sender: Sender) -> Option<RobotId> {
+        Some(self.sessions.get(&sender.session_id)?.robot.clone())
     }
 
-    /// Returns the arrival time and source of the latest session datagram of `robot`, if it is recent.
-    pub(crate) fn find_recent_datagram(
-        &mut self,
+    pub(crate) fn store_report(&mut self, now: MonotonicTime, sender: Sender, report: Report) {
+        if let Some(session) = self.sessions.get_mut(&sender.session_id) {
+            session.report = Some((now, report));
+        }
+    }
+
+    /// Returns the latest report of `robot`, or of every robot.
+    pub(crate) fn list_reports(
+        &self,
         now: MonotonicTime,
-        site: &Site,
-        robot: &RobotId,
-    ) -> Option<(MonotonicTime, AddressPair)> {
-        self.find_session(site, robot)?.get_recent_datagram(now)
+        robot: Option<&RobotId>,
+    ) -> Vec<(RobotId, ReportedStatus)> {
+        let convert_session = |session: &Session| {
+            let (arrival_time, report) = session.report?;
+            let status = ReportedStatus {
+                age_ms: now.saturating_duration_since(arrival_time).as_millis() as u64,
+                status: report.status,
+                is_observe_only: report.is_observe_only,
+                is_key_cloned: session.clone_detector.is_key_cloned(now),
+            };
+            Some((session.robot.clone(), status))
+        };
+        match robot {
+            Some(robot) => Vec::from_iter(
+                self.session_ids
+                    .get(robot)
+                    .and_then(|id| convert_session(self.sessions.get(id)?)),
+            ),
+            None => self.sessions.values().filter_map(convert_session).collect(),
+        }
     }
 
     /// Returns the robots whose key several processes have recently used at once.
@@ -242,7 +256,7 @@ impl SessionTable {
     }
 
     /// Sends `reply`, which must fit one datagram, to `recipient`.
-    pub(crate) fn send_reply(&self, recipient: &Sender, reply: &SessionReply, outbox: &mut Outbox) {
+    pub(crate) fn send_reply(&self, recipient: Sender, reply: &SessionReply, outbox: &mut Outbox) {
         if let Some(session) = self.sessions.get(&recipient.session_id) {
             outbox.write_burst(recipient.address, |output| {
                 session.key.encode_reply(reply, output)
@@ -252,9 +266,8 @@ impl SessionTable {
 
     /// Finds the session of `robot`, unless its key was replaced.
     fn find_session(&mut self, site: &Site, robot: &RobotId) -> Option<&mut Session> {
-        self.sessions
-            .get_mut(self.session_ids.get(robot)?)
-            .filter(|session| session.check_grant(site).is_some())
+        let session = self.sessions.get_mut(self.session_ids.get(robot)?)?;
+        session.check_grant(site).is_ok().then_some(session)
     }
 
     fn insert_session(
@@ -276,16 +289,16 @@ impl SessionTable {
             robot: robot.clone(),
             key_hash,
             key: SessionKey::new(&shared_secret.into()),
-            report_key: ReportKey::new(shared_secret.into()),
             ciphertext: Box::new(ciphertext.into()),
-            last_report_sequence: Welcome::SESSION_SEQUENCE_MIN,
+            report: None,
             replay_filter: ReplayFilter::default(),
             clone_detector: CloneDetector::default(),
             last_use_time: now,
-            last_datagram: None,
+            address: None,
             granted_version: None,
             addressed_directly_until: MonotonicTime::ZERO,
-            relay: RelayState::default(),
+            sent: SenderState::default(),
+            mailbox: Mailbox::default(),
         };
         let session_id = session.key.get_id();
         if let Some(previous_id) = self.session_ids.insert(robot.clone(), session_id) {
@@ -301,7 +314,7 @@ impl SessionTable {
         }
         self.next_sweep_time = now + RETENTION_DURATION;
         self.sessions.retain(|_, session| {
-            session.check_grant(site) == Some(true)
+            session.check_grant(site) == Ok(None)
                 || now < session.last_use_time + RETENTION_DURATION
         });
         self.session_ids

@@ -220,6 +220,12 @@ impl Subscriber {
                 result => result?,
             },
             FeedMessage::Update(update) => {
+                if self.site_sync.count_other_senders(replica, &update)
+                    == self.bundle.get_fault_count_max()
+                {
+                    self.publications
+                        .push_back(Publication::Committed(update.clone()));
+                }
                 self.site_sync.insert_update(replica, update);
                 return self.advance_site();
             }

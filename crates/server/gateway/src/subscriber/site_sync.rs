@@ -103,6 +103,16 @@ impl SiteSync {
         self.certified_hashes.retain(predicate);
     }
 
+    /// Counts the replicas other than `replica` from which an update equal to `update` is queued.
+    pub(super) fn count_other_senders(&self, replica: ReplicaId, update: &SiteUpdate) -> usize {
+        let sources = (0..).map(ReplicaId).zip(&self.sources);
+        sources
+            .filter(|(sender, source)| {
+                *sender != replica && source.updates.iter().any(|(_, queued)| queued == update)
+            })
+            .count()
+    }
+
     pub(super) fn insert_update(&mut self, replica: ReplicaId, update: SiteUpdate) {
         if update.header.version <= self.version {
             return;

@@ -203,6 +203,11 @@ impl Harness {
 
     /// Runs the timers for `duration_ms`, and returns what the robot's address received.
     pub(crate) fn advance_time(&mut self, duration_ms: u64) -> Vec<GatewayMessage> {
+        let outbox = self.run_timers(duration_ms);
+        self.decode_datagrams(&outbox)
+    }
+
+    pub(crate) fn run_timers(&mut self, duration_ms: u64) -> Outbox {
         let end = self.now + Duration::from_millis(duration_ms);
         let mut outbox = Outbox::default();
         while let Some(timeout) = self
@@ -214,7 +219,7 @@ impl Harness {
             self.gateway.handle_timeout(self.now, &mut outbox);
         }
         self.now = end;
-        self.decode_datagrams(&outbox)
+        outbox
     }
 
     pub(crate) fn create_request(&self, query: Query, selection: Selection) -> Request {
@@ -259,7 +264,6 @@ impl Harness {
                 GatewayMessage::Fragment(fragment) => bytes.extend(fragment.payload),
                 GatewayMessage::Summary(summary) => return Ok(Response { summary, bytes }),
                 GatewayMessage::Refusal(refusal) => return Err(refusal.reason),
-                GatewayMessage::Hint(hint) => panic!("unexpected {hint:?}"),
             }
         }
         assert_ne!(request.cookie, self.cookie, "the gateway did not answer");

@@ -1,13 +1,11 @@
-//! Lease updates, retransmission and hints.
+//! Lease updates and retransmission.
 
-use qlease_core::radio::{
-    FRAGMENT_PAYLOAD_SIZE, GatewayMessage, Hint, RefusalReason, Request, RobotMessage, Selection,
-};
-use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion, codec};
+use qlease_core::radio::{FRAGMENT_PAYLOAD_SIZE, RefusalReason, Request, Selection};
+use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion};
 use qlease_fixtures::create_grant;
-use qlease_gateway::{AddressPair, NotReady, Outbox};
+use qlease_gateway::NotReady;
 
-use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
+use crate::harness::{ALL, Harness, TestRobot};
 
 #[test]
 fn unchanged_site_renews_with_one_summary() {
@@ -151,67 +149,6 @@ fn object_is_not_retransmitted_with_a_changed_grant() {
         .unwrap();
     assert_ne!(response.summary.object_id, object_id);
     assert!(response.bytes.is_empty());
-}
-
-#[test]
-fn removal_is_hinted_twice_to_recent_robots_only() {
-    let mut harness = Harness::with_grants();
-    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
-    harness.revoke_grants(5..6);
-    let expected = GatewayMessage::Hint(Hint {
-        site_version: SiteVersion(2),
-        removed: vec![GrantIndex(5)],
-    });
-    assert_eq!(harness.advance_time(1000), vec![expected; 2]);
-    harness.revoke_grants(10..30);
-    let expected = GatewayMessage::Hint(Hint {
-        site_version: SiteVersion(3),
-        removed: Vec::new(),
-    });
-    assert_eq!(harness.advance_time(5000), vec![expected; 2]);
-    harness.revoke_grants(6..7);
-    assert_eq!(harness.advance_time(1000), []);
-}
-
-#[test]
-fn incident_hints_are_coalesced_and_omit_no_removal() {
-    let mut harness = Harness::with_grants();
-    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
-    let mut messages = Vec::new();
-    for index in 0..40 {
-        harness.revoke_grants(index..index + 1);
-        messages.extend(harness.advance_time(STEP_MS));
-    }
-    messages.extend(harness.advance_time(1000));
-    assert!(messages.len() <= 16, "{} hints", messages.len());
-    for index in (0..40).map(GrantIndex) {
-        let hints = messages.iter().filter(|message| matches!(message, GatewayMessage::Hint(hint) if hint.removed.contains(&index)));
-        assert_eq!(hints.count(), 2, "grant {index}");
-    }
-}
-
-#[test]
-fn replies_and_hints_leave_from_the_local_address_of_the_last_renewal() {
-    let mut harness = Harness::with_grants();
-    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
-    let request = harness.create_request(TestRobot::new(3).create_query(), Selection::All);
-    let datagram = codec::encode(&RobotMessage::Request(request));
-    let source = AddressPair {
-        remote: harness.address,
-        local_ip: Some([192, 0, 2, 2].into()),
-    };
-    let (mut replies, mut hints) = (Outbox::default(), Outbox::default());
-    harness
-        .gateway
-        .handle_datagram(harness.now, source, &datagram, &mut replies);
-    harness.revoke_grants(5..6);
-    harness.gateway.handle_timeout(harness.now, &mut hints);
-    for outbox in [replies, hints] {
-        let mut destinations =
-            Vec::from_iter(outbox.iter_chunks(1).map(|(destination, _)| destination));
-        destinations.dedup();
-        assert_eq!(destinations, [source]);
-    }
 }
 
 #[test]

@@ -1,0 +1,359 @@
+//! Moves the items of batches into the mailboxes of their recipients, with the grants and removal
+//! notices that belong to them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use qlease_core::rate_limit::TokenBucket;
+use qlease_core::session::{
+    Batch, BatchContent, BatchItem, DeliveryItem, ProofKind, ProofStamp, SessionId, SessionReply,
+};
+use qlease_core::{MonotonicTime, RobotId, SiteVersion};
+
+use super::mailbox::{KEY_PROOF_LIFETIME, Urgency};
+use super::{Sender, Session, SessionTable};
+use crate::Outbox;
+use crate::catalog::Catalog;
+
+/// With the next two, a robot can send 1,000 key proofs or 55 key exchange steps a second, or ask for
+/// 200 grants. 100 contacts that each last 4 s need at most 250, 50 and 25.
+const ITEM_COST: Duration = Duration::from_millis(1);
+const EXCHANGE_BYTE_COST: Duration = Duration::from_micros(20);
+const GRANT_COST: Duration = Duration::from_millis(4);
+const BURST_CAPACITY: Duration = Duration::from_secs(2);
+
+/// The most deliveries for each call, so that those of a large site alternate with renewals.
+const DELIVERY_COUNT_MAX: usize = 128;
+
+/// What a robot has sent.
+#[derive(Debug, Default)]
+pub(super) struct SenderState {
+    budget: TokenBucket,
+    /// The recipient of each key proof that may still give trust, oldest first. `budget` bounds it.
+    proof_recipients: VecDeque<(MonotonicTime, SessionId)>,
+}
+
+/// The sessions whose mailboxes have a deadline, by that deadline.
+pub(super) type MailboxDeadlines = BTreeSet<(MonotonicTime, SessionId)>;
+
+/// Changes mailboxes, and keeps their deadlines indexed.
+struct MailboxWriter<'a> {
+    now: MonotonicTime,
+    catalog: &'a Catalog,
+    deadlines: &'a mut MailboxDeadlines,
+    outbox: &'a mut Outbox,
+}
+
+impl SessionTable {
+    /// Queues the items of `batch`, and returns whether all were within the sender's rate limit.
+    pub(crate) fn forward_batch(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        sender: Sender,
+        batch: Batch,
+        outbox: &mut Outbox,
+    ) -> bool {
+        self.queue_notices(now, catalog, outbox);
+        let mut writer = MailboxWriter {
+            now,
+            catalog,
+            deadlines: &mut self.deadlines,
+            outbox,
+        };
+        let Some(session) = self.sessions.get_mut(&sender.session_id) else {
+            return true;
+        };
+        if !session.sent.try_charge_cost(now, ITEM_COST) {
+            return false;
+        }
+        session.report = batch.report.map(|report| (now, report)).or(session.report);
+        session.sent.remove_expired_proofs(now);
+        writer.update_mailbox(session, |_, session| {
+            session.mailbox.record_batch(now, &batch)
+        });
+        if sender.removal_version.is_some() {
+            self.queue_own_notice(now, catalog, sender, outbox);
+            return true;
+        }
+        for item in batch.items {
+            let recipient_id = self.session_ids.get(&item.peer);
+            let [session, recipient] = match recipient_id {
+                Some(id) if *id != sender.session_id => {
+                    self.sessions.get_disjoint_mut([&sender.session_id, id])
+                }
+                _ => [self.sessions.get_mut(&sender.session_id), None],
+            };
+            let session = session.expect("forwarding removes no session");
+            if !session.sent.try_charge_cost(now, compute_cost(&item)) {
+                return false;
+            }
+            writer.forward_item(session, recipient, batch.stamp, item);
+        }
+        true
+    }
+
+    /// Tells `sender` that it has no grant, if that is so.
+    pub(crate) fn queue_own_notice(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        sender: Sender,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(site_version) = sender.removal_version
+            && let Some(session) = self.sessions.get_mut(&sender.session_id)
+        {
+            let item = DeliveryItem::Removed {
+                peer: session.robot.clone(),
+                site_version,
+            };
+            let mut writer = MailboxWriter {
+                now,
+                catalog,
+                deadlines: &mut self.deadlines,
+                outbox,
+            };
+            writer.queue_item(session, item, Urgency::Spaced);
+        }
+    }
+
+    /// Returns when [`Self::send_due_deliveries`] is next due.
+    pub(crate) fn poll_timeout(&self, catalog: &Catalog) -> Option<MonotonicTime> {
+        if self.notified_deletion_count < catalog.site.deletions.get_count() {
+            return Some(MonotonicTime::ZERO);
+        }
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub(crate) fn send_due_deliveries(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        outbox: &mut Outbox,
+    ) {
+        self.queue_notices(now, catalog, outbox);
+        let mut writer = MailboxWriter {
+            now,
+            catalog,
+            deadlines: &mut self.deadlines,
+            outbox,
+        };
+        for _ in 0..DELIVERY_COUNT_MAX {
+            let Some((_, session_id)) = writer
+                .deadlines
+                .first()
+                .filter(|(deadline, _)| *deadline <= now)
+            else {
+                return;
+            };
+            match self.sessions.get_mut(session_id) {
+                Some(session) => writer.update_mailbox(session, MailboxWriter::send_deliveries),
+                None => drop(writer.deadlines.pop_first()),
+            }
+        }
+    }
+
+    /// Queues a notice of each new deletion for the robot itself, and for the holders of its proofs.
+    fn queue_notices(&mut self, now: MonotonicTime, catalog: &Catalog, outbox: &mut Outbox) {
+        let deletions = &catalog.site.deletions;
+        let notified_count =
+            std::mem::replace(&mut self.notified_deletion_count, deletions.get_count());
+        let mut writer = MailboxWriter {
+            now,
+            catalog,
+            deadlines: &mut self.deadlines,
+            outbox,
+        };
+        for (robot, version) in deletions.iter_after(notified_count) {
+            let Some(session) = self
+                .session_ids
+                .get(robot)
+                .and_then(|id| self.sessions.get_mut(id))
+            else {
+                continue;
+            };
+            session.sent.remove_expired_proofs(now);
+            let holder_ids = session.sent.proof_recipients.drain(..).map(|(_, id)| id);
+            for session_id in BTreeSet::from_iter(holder_ids.chain([session.key.get_id()])) {
+                if let Some(session) = self.sessions.get_mut(&session_id) {
+                    writer.update_mailbox(session, |_, session| {
+                        session.mailbox.push_notice(now, robot, *version)
+                    });
+                }
+            }
+        }
+    }
+}
+
+impl MailboxWriter<'_> {
+    /// An item for a robot without a session or a recent address is dropped.
+    fn forward_item(
+        &mut self,
+        sender: &mut Session,
+        recipient: Option<&mut Session>,
+        stamp: ProofStamp,
+        item: BatchItem,
+    ) {
+        let site = &self.catalog.site;
+        let (urgency, is_request) = match &item.content {
+            BatchContent::Exchange(_) => (Urgency::Immediate, true),
+            BatchContent::Proof(proof) => match proof.kind {
+                ProofKind::Request | ProofKind::Retransmission => (Urgency::Spaced, true),
+                ProofKind::Answer => (Urgency::Spaced, false),
+                ProofKind::Refresh => (Urgency::Held, false),
+            },
+        };
+        let (removal_version, recipient) =
+            match recipient.and_then(|session| Some((session.check_grant(site).ok()?, session))) {
+                Some((removal_version, session)) => (removal_version, Some(session)),
+                None => (site.find_removal_version(&item.peer), None),
+            };
+        if let Some(site_version) = removal_version {
+            return self.refuse_item(
+                sender,
+                item.peer,
+                site_version,
+                urgency.max(Urgency::Spaced),
+            );
+        }
+        if item.needs_grant {
+            // No answer follows the other items, so the grant cannot wait for one.
+            self.queue_grant(
+                sender,
+                &item.peer,
+                true,
+                if is_request {
+                    Urgency::Held
+                } else {
+                    Urgency::Spaced
+                },
+            );
+        }
+        let Some(recipient) =
+            recipient.filter(|session| session.get_recent_address(self.now).is_some())
+        else {
+            return;
+        };
+        let peer = sender.robot.clone();
+        if is_request {
+            self.queue_grant(recipient, &peer, false, urgency);
+        }
+        let item = match item.content {
+            BatchContent::Exchange(payload) => DeliveryItem::Exchange { peer, payload },
+            BatchContent::Proof(proof) => {
+                sender
+                    .sent
+                    .proof_recipients
+                    .push_back((self.now, recipient.key.get_id()));
+                DeliveryItem::Proof { peer, stamp, proof }
+            }
+        };
+        self.queue_item(recipient, item, urgency);
+    }
+
+    fn refuse_item(
+        &mut self,
+        sender: &mut Session,
+        peer: RobotId,
+        site_version: SiteVersion,
+        urgency: Urgency,
+    ) {
+        // A gateway that is behind the sender has nothing to tell it.
+        if site_version >= sender.mailbox.site_version {
+            self.queue_item(
+                sender,
+                DeliveryItem::Removed { peer, site_version },
+                urgency,
+            );
+        }
+    }
+
+    /// Queues the grant of `peer`. Unless `is_requested`, each robot process gets it once.
+    fn queue_grant(
+        &mut self,
+        recipient: &mut Session,
+        peer: &RobotId,
+        is_requested: bool,
+        urgency: Urgency,
+    ) {
+        let (catalog, mailbox) = (self.catalog, &mut recipient.mailbox);
+        let Some(grant) = catalog.site.get_grant(peer) else {
+            return;
+        };
+        if !(mailbox.record_sent_grant(grant.index) || is_requested)
+            || mailbox.contains_grant(grant.index)
+        {
+            return;
+        }
+        // The recipient must renew before it can verify a grant that has changed since its version.
+        let membership = [mailbox.site_version, catalog.site.get_version()]
+            .into_iter()
+            .find_map(|version| {
+                catalog.prove_grant(catalog.find_offer_of_version(version)?, grant)
+            });
+        if let Some(membership) = membership {
+            self.queue_item(recipient, DeliveryItem::Grant(membership), urgency);
+        }
+    }
+
+    fn queue_item(&mut self, recipient: &mut Session, item: DeliveryItem, urgency: Urgency) {
+        self.update_mailbox(recipient, |writer, session| {
+            let size = item.get_size();
+            if !session.mailbox.has_capacity(size) {
+                writer.send_deliveries(session);
+            }
+            session.mailbox.push_item(writer.now, item, size, urgency);
+        });
+    }
+
+    fn send_deliveries(&mut self, session: &mut Session) {
+        let address = session.get_recent_address(self.now);
+        session
+            .mailbox
+            .take_deliveries(self.now, self.catalog, |delivery| {
+                if let Some(address) = address {
+                    let reply = SessionReply::Delivery(delivery);
+                    self.outbox
+                        .write_burst(address, |output| session.key.encode_reply(&reply, output));
+                }
+            });
+    }
+
+    fn update_mailbox(
+        &mut self,
+        session: &mut Session,
+        update: impl FnOnce(&mut Self, &mut Session),
+    ) {
+        let previous = session.mailbox.get_deadline();
+        update(self, session);
+        let current = session.mailbox.get_deadline();
+        if current != previous {
+            let session_id = session.key.get_id();
+            if let Some(deadline) = previous {
+                self.deadlines.remove(&(deadline, session_id));
+            }
+            self.deadlines
+                .extend(current.map(|deadline| (deadline, session_id)));
+        }
+    }
+}
+
+impl SenderState {
+    fn try_charge_cost(&mut self, now: MonotonicTime, cost: Duration) -> bool {
+        self.budget.try_charge_cost(now, cost, BURST_CAPACITY)
+    }
+
+    fn remove_expired_proofs(&mut self, now: MonotonicTime) {
+        let is_expired = |(time, _): &mut (MonotonicTime, _)| *time + KEY_PROOF_LIFETIME <= now;
+        while self.proof_recipients.pop_front_if(is_expired).is_some() {}
+    }
+}
+
+fn compute_cost(item: &BatchItem) -> Duration {
+    let exchange_size = match &item.content {
+        BatchContent::Proof(_) => 0,
+        BatchContent::Exchange(payload) => payload.len() as u32,
+    };
+    ITEM_COST + EXCHANGE_BYTE_COST * exchange_size + GRANT_COST * item.needs_grant.into()
+}

@@ -1,0 +1,214 @@
+//! What waits for one robot, and when it leaves.
+//!
+//! A mailbox is sent when its first item is due or when it is full. It therefore holds at most one
+//! datagram of items, and no sender can displace or delay the items of another.
+
+use std::time::Duration;
+
+use qlease_core::session::{
+    Batch, DELIVERY_ITEMS_SIZE_MAX, Delivery, DeliveryItem, RelayTimestamp,
+};
+use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
+
+use crate::catalog::Catalog;
+
+/// The longest wait of any item. With a refresh every 1.1 s it leaves a robot time for a repair.
+const HOLD_DURATION_MAX: Duration = Duration::from_millis(500);
+/// How long a key proof gives trust (R9). After that, its recipient needs no notice.
+pub(super) const KEY_PROOF_LIFETIME: Duration = Duration::from_secs(3);
+/// The delay of a notice's repetition: longer than a 50 ms roaming gap.
+const NOTICE_REPEAT_DELAY: Duration = Duration::from_millis(60);
+/// An older timestamp no longer describes the radio's queue, and is not echoed.
+const ECHO_AGE_MAX: Duration = Duration::from_millis(1500);
+/// Grant indexes share a bit of [`Mailbox::sent_grants`] modulo this, which bounds it to 2 kB.
+const SENT_GRANT_BIT_COUNT: u32 = 1 << 14;
+
+/// When an item makes its mailbox due, earliest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    Immediate,
+    /// The recipient's batch spacing after its previous delivery.
+    Spaced,
+    /// After [`HOLD_DURATION_MAX`].
+    Held,
+}
+
+/// A removal notice, which every delivery has until the robot acknowledges it.
+#[derive(Debug)]
+struct Notice {
+    peer: RobotId,
+    site_version: SiteVersion,
+    first_send_time: Option<MonotonicTime>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Mailbox {
+    /// The version under which the robot can verify grants.
+    pub(super) site_version: SiteVersion,
+    items: Vec<DeliveryItem>,
+    items_size: usize,
+    item_deadline: Option<MonotonicTime>,
+    notices: Vec<Notice>,
+    last_send_time: MonotonicTime,
+    spacing: Duration,
+    /// The arrival time and the timestamp of the robot's latest batch.
+    last_batch: Option<(MonotonicTime, RelayTimestamp)>,
+    chain_signers: u16,
+    /// The bitmap of the grant indexes that the robot's process has been sent.
+    sent_grants: Vec<u8>,
+}
+
+impl Mailbox {
+    /// Applies the fields of the robot's own `batch` that concern its deliveries.
+    pub(super) fn record_batch(&mut self, now: MonotonicTime, batch: &Batch) {
+        self.last_batch = Some((now, batch.timestamp));
+        self.spacing = Duration::from_millis(batch.spacing_ms.into()).min(HOLD_DURATION_MAX);
+        (self.site_version, self.chain_signers) = (batch.site_version, batch.chain_signers);
+        self.notices.retain(|notice| {
+            notice.first_send_time.is_none() || notice.site_version > batch.notice_version
+        });
+    }
+
+    /// Records that the robot is sent the grant at `index`, and returns whether that is the first time.
+    pub(super) fn record_sent_grant(&mut self, index: GrantIndex) -> bool {
+        let (byte_index, mask) = (
+            (index.0 % SENT_GRANT_BIT_COUNT / 8) as usize,
+            1 << (index.0 % 8),
+        );
+        if self.sent_grants.len() <= byte_index {
+            self.sent_grants
+                .resize((byte_index + 1).next_power_of_two(), 0);
+        }
+        let is_new = self.sent_grants[byte_index] & mask == 0;
+        self.sent_grants[byte_index] |= mask;
+        is_new
+    }
+
+    pub(super) fn clear_sent_grants(&mut self) {
+        self.sent_grants.clear();
+    }
+
+    pub(super) fn contains_grant(&self, index: GrantIndex) -> bool {
+        self.items.iter().any(
+            |item| matches!(item, DeliveryItem::Grant(membership) if membership.grant.index == index),
+        )
+    }
+
+    pub(super) fn has_capacity(&self, item_size: usize) -> bool {
+        self.items_size + item_size <= DELIVERY_ITEMS_SIZE_MAX
+    }
+
+    pub(super) fn push_item(
+        &mut self,
+        now: MonotonicTime,
+        item: DeliveryItem,
+        item_size: usize,
+        urgency: Urgency,
+    ) {
+        self.items.push(item);
+        self.items_size += item_size;
+        self.advance_deadline(now, urgency);
+    }
+
+    /// Replaces what waits from `peer` with the notice that it has no grant in `site_version`.
+    pub(super) fn push_notice(
+        &mut self,
+        now: MonotonicTime,
+        peer: &RobotId,
+        site_version: SiteVersion,
+    ) {
+        self.items.retain(
+            |item| !matches!(item, DeliveryItem::Proof { peer: sender, .. } if sender == peer),
+        );
+        self.notices.push(Notice {
+            peer: peer.clone(),
+            site_version,
+            first_send_time: None,
+        });
+        self.advance_deadline(now, Urgency::Immediate);
+    }
+
+    /// Returns when [`Self::take_deliveries`] is due.
+    pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
+        // A long spacing shows a queue on the radio. The next delivery then replaces the repetition.
+        let repeat_time = self
+            .notices
+            .last()
+            .and_then(|notice| Some(notice.first_send_time? + NOTICE_REPEAT_DELAY))
+            .filter(|&time| time > self.last_send_time && self.spacing < NOTICE_REPEAT_DELAY);
+        self.item_deadline.into_iter().chain(repeat_time).min()
+    }
+
+    /// Passes the content to `send_delivery`, in one datagram unless notices need more.
+    pub(super) fn take_deliveries(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        mut send_delivery: impl FnMut(Delivery),
+    ) {
+        (self.item_deadline, self.last_send_time) = (None, now);
+        let echo = self.last_batch.and_then(|(arrival_time, timestamp)| {
+            let age = now.saturating_duration_since(arrival_time);
+            (age <= ECHO_AGE_MAX).then(|| timestamp.add_duration(age))
+        });
+        let (mut items, mut size) = (
+            std::mem::take(&mut self.items),
+            std::mem::take(&mut self.items_size),
+        );
+        self.notices.retain_mut(|notice| {
+            now < *notice.first_send_time.get_or_insert(now) + KEY_PROOF_LIFETIME
+        });
+        for notice in &self.notices {
+            let item = DeliveryItem::Removed {
+                peer: notice.peer.clone(),
+                site_version: notice.site_version,
+            };
+            if items.contains(&item) {
+                continue;
+            }
+            if size + item.get_size() > DELIVERY_ITEMS_SIZE_MAX {
+                send_delivery(Delivery {
+                    echo,
+                    items: std::mem::take(&mut items),
+                });
+                size = 0;
+            }
+            size += item.get_size();
+            items.push(item);
+        }
+        if let Some(item) = self.create_chain_values(catalog)
+            && size + item.get_size() <= DELIVERY_ITEMS_SIZE_MAX
+        {
+            self.chain_signers = 0;
+            items.push(item);
+        }
+        send_delivery(Delivery { echo, items });
+    }
+
+    fn advance_deadline(&mut self, now: MonotonicTime, urgency: Urgency) {
+        let deadline = match urgency {
+            Urgency::Immediate => now,
+            Urgency::Spaced => now.max(self.last_send_time + self.spacing),
+            Urgency::Held => now + HOLD_DURATION_MAX,
+        };
+        self.item_deadline = Some(
+            self.item_deadline
+                .map_or(deadline, |other| other.min(deadline)),
+        );
+    }
+
+    fn create_chain_values(&self, catalog: &Catalog) -> Option<DeliveryItem> {
+        if self.chain_signers == 0 {
+            return None;
+        }
+        let offer = catalog.find_offer_of_version(self.site_version)?;
+        let links = offer
+            .iter_links()
+            .filter(|(replica, _)| self.chain_signers >> replica.0 & 1 == 1);
+        let links = Vec::from_iter(links);
+        (!links.is_empty()).then_some(DeliveryItem::ChainValues {
+            site_version: self.site_version,
+            links,
+        })
+    }
+}

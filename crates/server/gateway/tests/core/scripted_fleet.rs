@@ -1,0 +1,221 @@
+//! Scripted robots with sessions. Robot `i` has the grant index and the source port `i`.
+
+use std::net::SocketAddr;
+
+use ml_kem::ml_kem_512::DecapsulationKey;
+use ml_kem::{Decapsulate, KeyExport};
+use qlease_core::Grant;
+use qlease_core::grant::compute_robot_key_hash;
+use qlease_core::radio::GatewayMessage;
+use qlease_core::session::{
+    Batch, BatchContent, BatchItem, Delivery, DeliveryItem, HandshakeReply, Hello, KeyProof,
+    ProofKind, SessionHeader, SessionKey, SessionReply, SessionRequest, decode_unverified_reply,
+};
+use qlease_fixtures::{TestCluster, create_grant};
+use qlease_gateway::{AddressPair, Outbox, Outcome};
+
+use crate::harness::{ALL, Harness};
+
+pub(crate) struct ScriptedFleet {
+    pub(crate) harness: Harness,
+    pub(crate) sessions: Vec<(SessionKey, SessionHeader)>,
+    /// The deliveries that no call has returned yet, each with its recipient.
+    deliveries: Vec<(u32, Delivery)>,
+}
+
+impl ScriptedFleet {
+    /// Creates version 1 of a site in which every robot has sent a keep-alive.
+    pub(crate) fn new(robot_count: u32) -> Self {
+        let mut harness = Harness::new(TestCluster::new(1));
+        let grants = (0..robot_count).map(|index| create_keyed_grant(index, index));
+        let update = harness.commit_version(0..0, grants);
+        harness.publish_update(ALL, &update);
+        let mut fleet = Self {
+            harness,
+            sessions: Vec::new(),
+            deliveries: Vec::new(),
+        };
+        for index in 0..robot_count {
+            let session = fleet.open_session(index, index).unwrap();
+            fleet.sessions.push(session);
+            fleet.send_request(
+                index,
+                &SessionRequest::KeepAlive {
+                    needs_confirmation: false,
+                },
+            );
+        }
+        fleet
+    }
+
+    pub(crate) fn open_session(
+        &mut self,
+        index: u32,
+        key_seed: u32,
+    ) -> Option<(SessionKey, SessionHeader)> {
+        let private_key = create_key(key_seed);
+        let hello = Hello {
+            request_id: 1,
+            robot: create_grant(index).robot,
+            public_key: Box::new(private_key.encapsulation_key().to_bytes().into()),
+        };
+        let (_, replies) = self.send_datagram(index, &hello.encode());
+        assert!(replies.concat().len() < hello.encode().len());
+        let (
+            Ok(GatewayMessage::Cookie(reply)),
+            Ok(HandshakeReply::Welcome {
+                welcome,
+                ciphertext,
+                tag,
+            }),
+        ) = (
+            GatewayMessage::decode(&replies[0]),
+            HandshakeReply::decode(replies.get(1)?),
+        )
+        else {
+            panic!("expected a cookie and a welcome");
+        };
+        let key = SessionKey::new(&private_key.decapsulate(&(*ciphertext).into()).into());
+        assert!(key.verify_welcome(&welcome, &tag));
+        let header = SessionHeader {
+            session_id: key.get_id(),
+            instance_id: 0,
+            sequence: welcome.last_sequence,
+            cookie: reply.cookie,
+            destination_hash: 0,
+        };
+        Some((key, header))
+    }
+
+    pub(crate) fn encode_request(&mut self, index: u32, request: &SessionRequest) -> Vec<u8> {
+        let (key, header) = &mut self.sessions[index as usize];
+        header.sequence += 1;
+        key.encode_request(*header, request)
+    }
+
+    /// Returns the replies other than deliveries.
+    pub(crate) fn send_datagram(&mut self, port: u32, datagram: &[u8]) -> (Outcome, Vec<Vec<u8>>) {
+        let (harness, mut outbox) = (&mut self.harness, Outbox::default());
+        let outcome = harness.gateway.handle_datagram(
+            harness.now,
+            create_address(port),
+            datagram,
+            &mut outbox,
+        );
+        (outcome, self.receive_datagrams(&outbox))
+    }
+
+    pub(crate) fn send_request(&mut self, index: u32, request: &SessionRequest) -> Outcome {
+        let datagram = self.encode_request(index, request);
+        self.send_datagram(index, &datagram).0
+    }
+
+    pub(crate) fn send_batch(&mut self, index: u32, batch: Batch) -> Outcome {
+        self.send_request(index, &SessionRequest::Batch(batch))
+    }
+
+    pub(crate) fn send_items(
+        &mut self,
+        index: u32,
+        items: impl IntoIterator<Item = BatchItem>,
+    ) -> Outcome {
+        self.send_batch(
+            index,
+            Batch {
+                items: Vec::from_iter(items),
+                ..Batch::default()
+            },
+        )
+    }
+
+    pub(crate) fn send_proof(&mut self, sender: u32, recipient: u32, kind: ProofKind) {
+        self.send_items(sender, [create_proof_item(recipient, kind)]);
+    }
+
+    pub(crate) fn take_deliveries(&mut self, duration_ms: u64) -> Vec<(u32, Delivery)> {
+        let outbox = self.harness.run_timers(duration_ms);
+        self.receive_datagrams(&outbox);
+        self.deliveries.sort_by_key(|(recipient, _)| *recipient);
+        std::mem::take(&mut self.deliveries)
+    }
+
+    /// Runs for `duration_ms`, and compares each delivery's recipient and items with `expected`.
+    #[track_caller]
+    pub(crate) fn assert_deliveries(&mut self, duration_ms: u64, expected: &[&str]) {
+        let deliveries = self.take_deliveries(duration_ms);
+        let actual = Vec::from_iter(deliveries.iter().map(|(recipient, delivery)| {
+            let items = Vec::from_iter(delivery.items.iter().map(describe_item));
+            format!("{recipient}: {}", items.join(", ").replace("robot-", ""))
+        }));
+        assert_eq!(actual, expected);
+    }
+
+    fn receive_datagrams(&mut self, outbox: &Outbox) -> Vec<Vec<u8>> {
+        let mut others = Vec::new();
+        for (destination, datagram) in outbox.iter_chunks(1) {
+            let index = destination.remote.port();
+            assert_eq!(destination, create_address(index.into()));
+            if let Ok(SessionReply::Delivery(delivery)) = decode_unverified_reply(datagram) {
+                assert!(
+                    self.sessions[usize::from(index)]
+                        .0
+                        .verify_datagram(datagram)
+                );
+                self.deliveries.push((index.into(), delivery));
+            } else {
+                others.push(datagram.to_vec());
+            }
+        }
+        others
+    }
+}
+
+pub(crate) fn create_keyed_grant(index: u32, key_seed: u32) -> Grant {
+    Grant {
+        key_hash: compute_robot_key_hash(&create_key(key_seed).encapsulation_key().to_bytes()),
+        ..create_grant(index)
+    }
+}
+
+pub(crate) fn create_proof_item(recipient: u32, kind: ProofKind) -> BatchItem {
+    BatchItem {
+        peer: create_grant(recipient).robot,
+        needs_grant: false,
+        content: BatchContent::Proof(KeyProof {
+            kind,
+            has_contact: true,
+            tag: [7; 12],
+        }),
+    }
+}
+
+fn create_key(seed: u32) -> DecapsulationKey {
+    DecapsulationKey::from_seed([seed as u8; 64].into())
+}
+
+/// Each robot uses another local address of the gateway, from which its datagrams must leave.
+fn create_address(port: u32) -> AddressPair {
+    AddressPair {
+        remote: SocketAddr::from(([127, 0, 0, 1], port as u16)),
+        local_ip: Some([192, 0, 2, port as u8].into()),
+    }
+}
+
+fn describe_item(item: &DeliveryItem) -> String {
+    match item {
+        DeliveryItem::Proof { peer, proof, .. } => format!("{:?} {peer}", proof.kind),
+        DeliveryItem::Exchange { peer, .. } => format!("Exchange {peer}"),
+        DeliveryItem::Grant(membership) => format!(
+            "Grant {} v{}",
+            membership.grant.robot, membership.site_version
+        ),
+        DeliveryItem::Removed { peer, site_version } => format!("Removed {peer} v{site_version}"),
+        DeliveryItem::ChainValues {
+            site_version,
+            links,
+        } => {
+            let links = links.iter().map(|(replica, link)| (replica.0, link.index));
+            format!("ChainValues {:?} v{site_version}", Vec::from_iter(links))
+        }
+    }
+}
