@@ -39,15 +39,16 @@ pub struct RobotSettings {
     pub conservative_speed_m_s: f64,
     /// The time between two requests for quorum time (R7). Each costs as much as one certificate.
     pub quorum_time_interval_s: u32,
-    /// Whether to renew early when a gateway hints that a neighbour was revoked.
+    /// Has no effect. It is accepted so that existing configuration files load.
+    #[serde(skip_serializing)]
     pub renew_on_hint: bool,
-    /// How datagrams reach peers.
-    #[serde(skip_serializing_if = "PeerRouting::is_default")]
+    /// Has no effect, like `renew_on_hint`.
+    #[serde(skip_serializing)]
     pub peer_routing: PeerRouting,
-    /// Whether to use spare airtime for early work: hinted renewals, early contacts, and fresher
-    /// leases and key proofs where the robot observes roaming gaps.
+    /// Has no effect, like `renew_on_hint`.
+    #[serde(skip_serializing)]
     pub use_spare_airtime: bool,
-    /// The most peers whose pair keys and grants are kept, at about 170 bytes each. It exceeds the
+    /// The most peers whose pair keys and grants are kept, at about 150 bytes each. It exceeds the
     /// limit of 256 contacts. `None` means 1,024, with which a robot fits 256 KiB.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cached_peer_count_max: Option<u16>,
@@ -66,25 +67,15 @@ impl Default for RobotSettings {
     }
 }
 
-/// Whether key proofs travel directly or through a gateway. `journal/relay.md` compares them.
+/// The accepted values of [`RobotSettings::peer_routing`].
+#[allow(missing_docs, reason = "no variant has an effect")]
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerRouting {
-    /// Directly, unless the peer does not answer, or the robot has many contacts on a congested radio.
     #[default]
     Automatic,
-    /// Never through a gateway, which spares gateways that load. It is not the default, because it
-    /// fails behind NAT or client isolation and needs more frames. Use it if gateways are short of CPU.
     Direct,
-    /// In batches through a gateway even on an idle radio, which saves frames. It is not the default,
-    /// because it delays first trust and loads the gateway. Use it if other traffic shares the channel.
     Relay,
-}
-
-impl PeerRouting {
-    fn is_default(&self) -> bool {
-        *self == Self::default()
-    }
 }
 
 /// Why a [`RobotConfig`] is refused.

@@ -1,11 +1,7 @@
 //! Reasons for which a robot discards a datagram.
 
-use core::net::SocketAddr;
-
 use qlease_core::codec::DecodeError;
 use qlease_core::{RobotId, SiteVersion, VerifyError};
-
-use crate::peer::PeerError;
 
 /// Why a datagram was discarded. The robot recovers by itself, so a caller only logs or counts it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -13,14 +9,10 @@ use crate::peer::PeerError;
 pub enum DatagramError {
     #[error("cannot decode datagram: {0}")]
     Decode(#[from] DecodeError),
-    #[error("hint comes from {0}, which is not a configured gateway")]
-    UnknownGateway(SocketAddr),
     #[error("tag of a session datagram verifies under no gateway's key")]
     UnknownSession,
     #[error("gateway sent an invalid object: {0}")]
     Object(#[from] ObjectError),
-    #[error("peer datagram was dropped: {0}")]
-    Peer(#[from] PeerError),
 }
 
 /// Why a lease update, time certificate or epoch change is rejected.

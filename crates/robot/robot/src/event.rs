@@ -16,18 +16,12 @@ const QUEUE_LENGTH_MAX: usize = 4096;
 /// A datagram to send.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transmit {
-    /// A gateway or a peer. An IPv4 peer never has an IPv4-mapped IPv6 address here.
+    /// One of the gateways.
     pub destination: SocketAddr,
     /// The UDP payload.
     pub payload: Vec<u8>,
     /// Why it is sent.
     pub class: TrafficClass,
-}
-
-/// Converts an IPv4-mapped IPv6 address, as a dual-stack socket reports it, to the IPv4 address.
-pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
-    address.set_ip(address.ip().to_canonical());
-    address
 }
 
 /// A change in the robot's state.
@@ -47,13 +41,15 @@ pub enum Event {
     EpochChanged(Arc<TrustBundle>),
     /// The verdicts of a contact may have changed.
     Peer(PeerEvent),
-    /// A gateway answered [`Robot::request_peer_address`](crate::Robot::request_peer_address).
+    /// Every gateway reports that the robot has no grant, so its lease and all its verdicts have ended.
+    LeaseWithdrawn,
+    /// The answer to [`Robot::request_peer_address`](crate::Robot::request_peer_address).
     PeerLocated {
         /// The peer.
         robot_id: RobotId,
-        /// One address at which the peer may be reachable.
+        /// A placeholder, because peers are reached through the gateways.
         address: SocketAddr,
-        /// The gateway that claims so. A caller that limits its candidates does so for each gateway.
+        /// Always 0.
         gateway_index: usize,
     },
 }
@@ -61,8 +57,8 @@ pub enum Event {
 /// An accepted lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Renewal {
-    /// When the renewal was due, or `None` for an additional one: at boot, after a hint or after a
-    /// short lease.
+    /// When the renewal was due, or `None` for an additional one: at boot, after a short lease or
+    /// from the chain values of a delivery.
     pub scheduled_at: Option<MonotonicTime>,
     /// The clock reading that came with the last datagram.
     pub verified_at: MonotonicTime,

@@ -10,30 +10,29 @@
 
 extern crate alloc;
 
-mod budget;
 mod config;
 mod error;
 mod event;
-mod locator;
 mod motion;
 pub mod peer;
 mod renewal;
 mod reporter;
 mod robot;
 mod session;
+mod traffic;
 mod transfer;
 #[cfg(feature = "udp")]
 pub mod udp;
 mod view;
 
-pub use budget::TrafficClass;
 pub use config::{ConfigError, GATEWAY_COUNT_MAX, PeerRouting, RobotConfig, RobotSettings};
 pub use error::{DatagramError, ObjectError};
 pub use event::{Event, Renewal, Transmit};
-pub use locator::LOCATED_ADDRESS_COUNT_MAX;
 pub use motion::{ConservativeReason, MotionMode, SurroundingsReason};
 pub use peer::{
-    DistrustReason, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, RobotKey, Verdict,
+    DistrustReason, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, Proximity, RobotKey,
+    Verdict,
 };
 pub use robot::Robot;
+pub use traffic::TrafficClass;
 pub use view::MembershipError;

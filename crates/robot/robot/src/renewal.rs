@@ -1,7 +1,7 @@
 //! The robot's client of the gateways. It obtains quorum time (R7), follows epoch changes (R11) and
 //! renews the lease (R4), with at most one [`Transfer`] for each of the three.
 
-mod clock;
+pub(crate) mod clock;
 mod schedule;
 mod verifier;
 
@@ -11,7 +11,7 @@ use core::net::SocketAddr;
 use core::time::Duration;
 
 use qlease_core::lease::compute_deadline;
-use qlease_core::radio::{GatewayMessage, Hint, OBJECT_SIZE_MAX, Query, RefusalReason};
+use qlease_core::radio::{GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason};
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{
     ClockReading, Digest, Lease, MonotonicTime, TimeCertificate, TimeNonce, TrustBundle, WallTime,
@@ -19,13 +19,15 @@ use qlease_core::{
 };
 use rand::RngExt;
 
-use self::clock::{QuorumClock, TimeBound};
+pub(crate) use self::clock::TimeBounds;
+use self::clock::{QuorumClock, UpperBound};
 use self::schedule::Schedule;
 use self::verifier::LeaseVerifier;
 use crate::event::Outbox;
-use crate::transfer::{BACKUP_DELAY, Channel, GatewayMapping, Object, Outcome, Transfer};
+use crate::traffic::policy::BACKUP_DELAY;
+use crate::transfer::{ChainLinks, Channel, GatewayMapping, Object, Outcome, Transfer};
 use crate::view::CertifiedChange;
-use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig, TrafficClass};
+use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig};
 
 /// The lifetime of a transfer of time or of an epoch change. An older nonce would cost half of every
 /// lease, and the claim of a newer epoch may be false. Either transfer starts again if still needed.
@@ -38,6 +40,7 @@ const OFFSET_DRIFT_PER_RENEWAL_US: i128 = 1000;
 pub(crate) struct LeaseChange {
     /// Zero if the certificate had already expired.
     pub(crate) valid_until: MonotonicTime,
+    pub(crate) issue_time: WallTime,
     pub(crate) site_change: Option<CertifiedChange>,
 }
 
@@ -47,12 +50,9 @@ pub(crate) struct RenewalClient {
     timeout: MonotonicTime,
     failure_reason: ConservativeReason,
     transfers: Vec<Transfer>,
-    /// The lease transfer is an early probe, which becomes a download only if it finds no queue.
-    is_probing: bool,
-    link_probed_at: MonotonicTime,
     pub(crate) channel: Channel,
     schedule: Schedule,
-    clock: QuorumClock,
+    pub(crate) clock: QuorumClock,
     verifier: LeaseVerifier,
     /// Whether the last object was an epoch change.
     is_following_epochs: bool,
@@ -76,8 +76,6 @@ impl RenewalClient {
             timeout: now,
             failure_reason: ConservativeReason::Starting,
             transfers: Vec::new(),
-            is_probing: false,
-            link_probed_at: now,
             schedule: Schedule::new(now, &mut channel, timing.get_renewal_interval()),
             channel,
             clock: QuorumClock::new(now, timing, refresh_interval),
@@ -101,13 +99,6 @@ impl RenewalClient {
 
     pub(crate) fn export_lease(&self) -> Option<Lease> {
         self.verifier.export_lease()
-    }
-
-    pub(crate) fn has_gateway(&self, address: SocketAddr) -> bool {
-        self.channel
-            .links
-            .iter()
-            .any(|link| link.has_address(address))
     }
 
     /// Replaces the gateways without interrupting a transfer. Returns `None` if they are the same.
@@ -143,14 +134,7 @@ impl RenewalClient {
 
     #[inline]
     pub(crate) fn poll_timeout(&self) -> MonotonicTime {
-        self.timeout.min(self.get_link_probe_time())
-    }
-
-    /// Returns when a probe tests whether silent peers mean a gap of the robot's own link.
-    fn get_link_probe_time(&self) -> MonotonicTime {
-        Some(self.channel.budget.get_link_silence_time())
-            .filter(|time| *time > self.link_probed_at)
-            .unwrap_or(MonotonicTime::MAX)
+        self.timeout
     }
 
     /// Starts the transfers and sends the requests that are due.
@@ -167,7 +151,9 @@ impl RenewalClient {
             self.clock.begin_measurement();
             self.start_transfer(now, Query::Time { nonce });
         }
-        self.start_lease_transfer(now);
+        if self.get_lease_due_time() <= now {
+            self.start_transfer(now, Query::Lease(self.verifier.create_query()));
+        }
         for transfer in &mut self.transfers {
             transfer.next_scheduled_at = self.schedule.get_next_scheduled_time();
             transfer.handle_timeout(now, &mut self.channel, outbox);
@@ -178,28 +164,41 @@ impl RenewalClient {
         self.timeout = self.compute_timeout();
     }
 
-    /// Handles a hint of a version that the robot lacks. Returns whether it is within the rate limits.
-    pub(crate) fn handle_hint(
-        &mut self,
-        now: MonotonicTime,
-        hint: &Hint,
-        is_relevant: bool,
-    ) -> bool {
-        let is_admitted = self.schedule.admit_hint(now, hint.site_version);
-
-        if is_admitted && is_relevant && self.channel.budget.permits_early_work(now) {
-            self.schedule
-                .schedule_hinted_renewal(now, &mut self.channel, hint);
+    /// Makes a renewal due, unless one is under way or the robot has had too many of these.
+    pub(crate) fn request_renewal(&mut self, now: MonotonicTime) {
+        if !self.is_renewing() {
+            self.schedule.request_renewal(now);
             self.timeout = self.compute_timeout();
         }
-        is_admitted
     }
 
-    /// Renews at once, because a new contact presents a grant that an admitted hint named.
-    pub(crate) fn request_renewal(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
-        self.schedule.schedule_immediate_renewal(now);
-        self.timeout = now;
-        self.handle_timeout(now, outbox);
+    /// Returns the bitmap of the replicas whose chain values a batch asks for.
+    pub(crate) fn request_chain_values(&self, now: MonotonicTime) -> u16 {
+        if self.schedule.needs_chain_values(now) {
+            self.verifier.get_signers()
+        } else {
+            0
+        }
+    }
+
+    /// Applies the chain values of a delivery, if they extend the lease.
+    pub(crate) fn extend_lease(
+        &mut self,
+        now: ClockReading,
+        outbox: &mut Outbox,
+        gateway_index: usize,
+        links: ChainLinks,
+    ) -> Option<LeaseChange> {
+        if self.is_renewing() || !self.schedule.needs_chain_values(now.monotonic) {
+            return None;
+        }
+        let object = Object {
+            bytes: Vec::new(),
+            links,
+        };
+        let change = self.accept_lease(now, outbox, gateway_index, object).ok()?;
+        self.timeout = self.compute_timeout();
+        Some(change)
     }
 
     /// Handles a gateway's reply. One that answers no current request is ignored.
@@ -213,12 +212,8 @@ impl RenewalClient {
             return Ok(None);
         };
         let transfer = &mut self.transfers[transfer_index];
-        let is_probe = self.is_probing && matches!(transfer.get_query(), Query::Lease(_));
-        let is_summary = matches!(message, GatewayMessage::Summary(_));
         let mut result = Ok(None);
         match transfer.handle_reply(now.monotonic, &mut self.channel, gateway_index, message) {
-            None if is_probe && is_summary => self.finish_probe(now.monotonic, true),
-            Some(Outcome::Refused(_)) if is_probe => self.finish_probe(now.monotonic, false),
             None => {}
             Some(Outcome::Refused(reason)) => self.handle_refusal(now.monotonic, reason),
             Some(Outcome::Complete(object)) => {
@@ -241,7 +236,7 @@ impl RenewalClient {
 
     /// Finds the indexes of the transfer and the gateway whose request `message` answers.
     fn find_request(&self, message: &GatewayMessage) -> Option<(usize, usize)> {
-        let request_id = message.get_request_id()?;
+        let request_id = message.get_request_id();
         let mut transfers = self.transfers.iter().enumerate();
         transfers.find_map(|(index, transfer)| Some((index, transfer.find_gateway(request_id)?)))
     }
@@ -278,14 +273,14 @@ impl RenewalClient {
         }
         match transfer.get_query() {
             Query::Lease(_) => {
-                return self
-                    .accept_lease(now, outbox, transfer, gateway_index, object)
-                    .map(Some);
+                let change = self.accept_lease(now, outbox, gateway_index, object)?;
+                self.select_primary(now.monotonic, transfer, gateway_index, change.issue_time);
+                return Ok(Some(change));
             }
             Query::Time { nonce } => {
                 let certificate: TimeCertificate = codec::decode(&object.bytes, OBJECT_SIZE_MAX)?;
                 let latest_time = certificate.verify(self.verifier.get_bundle(), *nonce)?;
-                let bound = TimeBound {
+                let bound = UpperBound {
                     nonce_created_at: transfer.get_start_time(),
                     latest_time,
                 };
@@ -310,44 +305,45 @@ impl RenewalClient {
         Ok(None)
     }
 
+    /// A gateway that is slow or serves stale leases is not asked first next time.
+    fn select_primary(
+        &mut self,
+        now: MonotonicTime,
+        transfer: &Transfer,
+        gateway_index: usize,
+        issue_time: WallTime,
+    ) {
+        let duration = now.saturating_duration_since(transfer.get_start_time());
+        let is_slow = gateway_index == self.channel.primary_index && duration > BACKUP_DELAY;
+        let is_stale = self.measure_staleness(now, issue_time) > BACKUP_DELAY;
+        self.channel.primary_index =
+            (gateway_index + usize::from(is_slow || is_stale)) % self.channel.links.len();
+    }
+
     fn accept_lease(
         &mut self,
         now: ClockReading,
         outbox: &mut Outbox,
-        transfer: &Transfer,
         gateway_index: usize,
         object: Object,
     ) -> Result<LeaseChange, ObjectError> {
         let (lease, site_change) = self.verifier.apply_update(object)?;
         let (certificate, site_version) = (lease.certificate, lease.membership.site_version);
         let grant_version = lease.membership.grant.version;
-        self.clock
-            .discard_disproved_bound(now.monotonic, certificate.get_issue_time());
+        let issue_time = certificate.get_issue_time();
+        self.clock.record_signed_time(now.monotonic, issue_time);
         // R4: the deadline is fixed here, once, on the monotonic clock.
         let latest_now = self.clock.compute_latest_time(now);
         let valid_until =
             compute_deadline(certificate.get_expiry(), latest_now, now.monotonic).ok();
         let scheduled_at =
             self.schedule
-                .record_lease(now.monotonic, &mut self.channel, site_version, valid_until);
-
-        // A gateway that is slow or serves stale leases is not asked first next time.
-        let duration = now
-            .monotonic
-            .saturating_duration_since(transfer.get_start_time());
-        if self.failure_reason == ConservativeReason::GatewayUnreachable {
-            self.channel.budget.record_silence(now.monotonic, duration);
-        }
-        let is_slow = gateway_index == self.channel.primary_index && duration > BACKUP_DELAY;
-        let is_stale =
-            self.measure_staleness(now.monotonic, certificate.get_issue_time()) > BACKUP_DELAY;
-        self.channel.primary_index =
-            (gateway_index + usize::from(is_slow || is_stale)) % self.channel.links.len();
-
+                .record_lease(now.monotonic, &mut self.channel, valid_until);
         let Some(valid_until) = valid_until else {
             self.failure_reason = ConservativeReason::ExpiredOnArrival;
             return Ok(LeaseChange {
                 valid_until: MonotonicTime::ZERO,
+                issue_time,
                 site_change,
             });
         };
@@ -356,7 +352,7 @@ impl RenewalClient {
             scheduled_at,
             verified_at: now.monotonic,
             valid_until,
-            issue_time: certificate.get_issue_time(),
+            issue_time,
             expiry: certificate.get_expiry(),
             epoch: self.channel.epoch,
             site_version,
@@ -367,6 +363,7 @@ impl RenewalClient {
         }));
         Ok(LeaseChange {
             valid_until,
+            issue_time,
             site_change,
         })
     }
@@ -380,46 +377,6 @@ impl RenewalClient {
         });
         self.arrival_offset_min_us = Some(offset_min_us);
         Duration::from_micros(u64::try_from(offset_us - offset_min_us).unwrap_or(u64::MAX))
-    }
-
-    /// Starts the renewal or the probe that is due. An early transfer serves a renewal that becomes
-    /// due while it runs.
-    fn start_lease_transfer(&mut self, now: MonotonicTime) {
-        let mut is_probe_due = self.schedule.take_probe(now, &self.channel.budget);
-        if self.get_link_probe_time() <= now {
-            self.link_probed_at = now;
-            is_probe_due = true;
-        }
-        let is_due = self.schedule.get_due_time() <= now;
-        self.is_probing &= !is_due;
-        if self.schedule.is_renewal_required(now) {
-            self.channel.lease_class = TrafficClass::Renewal;
-        } else if !self.is_renewing() {
-            self.channel.lease_class = TrafficClass::Early;
-        }
-        if (is_due || is_probe_due) && self.clock.has_bound() && !self.is_renewing() {
-            let query = Query::Lease(self.verifier.create_query());
-            let mut transfer = Transfer::new(now, &self.channel, query);
-            self.is_probing = !is_due;
-            if is_due {
-                self.schedule.record_start();
-            }
-            if !is_due || self.channel.budget.requires_probe(now) {
-                transfer.begin_with_probe();
-            }
-            self.transfers.push(transfer);
-        }
-    }
-
-    /// Ends an early probe that found no fresher chain values, unless a new certificate is
-    /// available and the airtime for it is spare.
-    fn finish_probe(&mut self, now: MonotonicTime, has_certificate: bool) {
-        let budget = &self.channel.budget;
-        self.is_probing = false;
-        if !has_certificate || !budget.permits_early_download(now) {
-            self.transfers
-                .retain(|transfer| !matches!(transfer.get_query(), Query::Lease(_)));
-        }
     }
 
     fn start_transfer(&mut self, now: MonotonicTime, query: Query) {
@@ -458,11 +415,7 @@ impl RenewalClient {
                 .poll_timeout()
                 .min(compute_transfer_deadline(transfer))
         });
-        let due_times = [
-            self.get_time_due_time(),
-            self.get_lease_due_time(),
-            self.schedule.get_probe_time(),
-        ];
+        let due_times = [self.get_time_due_time(), self.get_lease_due_time()];
         transfer_timeouts
             .chain(due_times)
             .fold(self.schedule.get_next_scheduled_time(), Ord::min)

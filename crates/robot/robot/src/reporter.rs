@@ -1,35 +1,25 @@
-//! Sends advisory status reports to the primary gateway, for operators to read.
+//! Sends advisory status reports to a gateway, for operators to read.
 //!
 //! Reports are not acknowledged. A change of motion mode is reported twice, and any state is repeated
 //! at the report interval.
 
 use core::mem::{Discriminant, discriminant};
-use core::time::Duration;
 
+use qlease_core::MonotonicTime;
+use qlease_core::session::SessionRequest;
 use qlease_core::status::{
-    ConservativeReason, ObserveOnlyReport, REPORT_INTERVAL, Report, ReportKey, RobotStatus,
-    SlowdownReason, StatusQuery, SurroundingsReason,
+    ConservativeReason, REPORT_INTERVAL, Report, RobotStatus, SlowdownReason, SurroundingsReason,
 };
-use qlease_core::{MonotonicTime, RobotId};
 
+use crate::TrafficClass;
 use crate::event::Outbox;
 use crate::renewal::RenewalClient;
-use crate::session::Sequenced;
+use crate::traffic::policy::{MODE_REPORT_DELAY, REFRESH_AGE_MAX};
 use crate::transfer::Channel;
 use crate::view::SiteView;
 
-/// The window in which a change of mode is reported starts after this delay and has this length. A
-/// fleet that recovers from an outage renews first, and does not report all at once.
-const CHANGE_DELAY: Duration = Duration::from_millis(500);
-
-/// How far the sequence number of an [`ObserveOnlyReport`] is ahead of the [`Report`] that follows
-/// it. A gateway that has accepted one ignores this many further plain reports as replays, so a
-/// lost datagram cannot make the robot appear to enforce its limit.
-const OBSERVE_ONLY_SEQUENCE_OFFSET: u64 = 1000;
-
 #[derive(Debug)]
 pub(crate) struct StatusReporter {
-    robot_id: RobotId,
     pub(crate) is_observe_only: bool,
     pub(crate) surroundings_reason: Option<SurroundingsReason>,
     next_report_time: MonotonicTime,
@@ -42,9 +32,8 @@ pub(crate) struct StatusReporter {
 
 impl StatusReporter {
     /// Creates a reporter with a random phase.
-    pub(crate) fn new(now: MonotonicTime, robot_id: RobotId, channel: &mut Channel) -> Self {
+    pub(crate) fn new(now: MonotonicTime, channel: &mut Channel) -> Self {
         Self {
-            robot_id,
             is_observe_only: false,
             surroundings_reason: None,
             next_report_time: now + REPORT_INTERVAL - channel.sample_delay(REPORT_INTERVAL / 2),
@@ -74,79 +63,76 @@ impl StatusReporter {
         renewal: &mut RenewalClient,
         outbox: &mut Outbox,
     ) {
-        let reason = if now >= view.get_valid_until() {
-            Some(SlowdownReason::Renewal(renewal.get_failure_reason()))
-        } else {
-            self.surroundings_reason.map(SlowdownReason::Surroundings)
-        };
-        let mode = reason.as_ref().map(discriminant);
+        let mode = self
+            .get_reason(now, view, renewal)
+            .as_ref()
+            .map(discriminant);
         let channel = &mut renewal.channel;
         self.has_lease = now < view.get_valid_until();
         if self.mode != mode {
             (self.mode, self.mode_start_time) = (mode, now);
             self.next_report_time = self
                 .next_report_time
-                .min(now + CHANGE_DELAY + channel.sample_delay(CHANGE_DELAY));
+                .min(now + MODE_REPORT_DELAY + channel.sample_delay(MODE_REPORT_DELAY));
             self.is_repeat_due = true;
         }
         if now < self.next_report_time {
             return;
         }
-        // The random interval after a repeat spreads the phases that an outage has aligned.
-        let is_repeat_due = core::mem::take(&mut self.is_repeat_due);
-        self.next_report_time = now
-            + if is_repeat_due {
-                CHANGE_DELAY + channel.sample_delay(REPORT_INTERVAL / 2)
-            } else {
-                REPORT_INTERVAL
-            };
-        let status = RobotStatus {
-            conservative_reason: reason,
-            mode_duration_ms: now
-                .saturating_duration_since(self.mode_start_time)
-                .as_millis() as u64,
-            site_version: view.get_version(),
-        };
+        let request = SessionRequest::Report(self.take_report(now, view, renewal));
         // A revoked robot can open no session, but an existing one with another gateway still works.
+        let channel = &mut renewal.channel;
         let (before, from_primary) = channel.links.split_at_mut(channel.primary_index);
-        for link in from_primary.iter_mut().chain(before) {
-            if let Some(session) = &mut link.session.reports {
-                for query in self.create_queries(session, status).into_iter().flatten() {
-                    link.send_status_query(outbox, query);
-                }
-                return;
-            }
+        let mut links = from_primary.iter_mut().chain(before);
+        if let Some(link) = links.find(|link| link.session.is_open()) {
+            link.send_in_session(outbox, &request, TrafficClass::Control);
         }
     }
 
-    /// Returns the reports of `status`.
-    fn create_queries(
-        &self,
-        session: &mut Sequenced<ReportKey>,
-        status: RobotStatus,
-    ) -> [Option<StatusQuery>; 2] {
-        let mut report = Report {
-            robot: self.robot_id.clone(),
-            sequence: session.allocate_sequence(),
-            status,
-        };
-        let mut observe_only_query = None;
-        if self.is_observe_only {
-            let observed = ObserveOnlyReport(Report {
-                sequence: report.sequence.saturating_add(OBSERVE_ONLY_SEQUENCE_OFFSET),
-                ..report.clone()
-            });
-            observe_only_query = Some(StatusQuery::ObserveOnlyReport {
-                tag: session.key.compute_tag(&observed),
-                report: observed,
-            });
-            // A gateway that knows only plain reports gets the mode in which the robot really moves.
-            report.status.conservative_reason = None;
+    /// Returns the periodic report for a departing batch, if it would be due before the next one.
+    pub(crate) fn take_early_report(
+        &mut self,
+        now: MonotonicTime,
+        view: &SiteView,
+        renewal: &mut RenewalClient,
+    ) -> Option<Report> {
+        (!self.is_repeat_due && self.next_report_time <= now + REFRESH_AGE_MAX)
+            .then(|| self.take_report(now, view, renewal))
+    }
+
+    fn take_report(
+        &mut self,
+        now: MonotonicTime,
+        view: &SiteView,
+        renewal: &mut RenewalClient,
+    ) -> Report {
+        // The random interval after a repeat spreads the phases that an outage has aligned.
+        self.next_report_time = now
+            + if core::mem::take(&mut self.is_repeat_due) {
+                MODE_REPORT_DELAY + renewal.channel.sample_delay(REPORT_INTERVAL / 2)
+            } else {
+                REPORT_INTERVAL
+            };
+        let mode_duration = now.saturating_duration_since(self.mode_start_time);
+        Report {
+            status: RobotStatus {
+                conservative_reason: self.get_reason(now, view, renewal),
+                mode_duration_ms: mode_duration.as_millis() as u64,
+                site_version: view.get_version(),
+            },
+            is_observe_only: self.is_observe_only,
         }
-        let tag = session.key.compute_tag(&report);
-        [
-            observe_only_query,
-            Some(StatusQuery::Report { report, tag }),
-        ]
+    }
+
+    fn get_reason(
+        &self,
+        now: MonotonicTime,
+        view: &SiteView,
+        renewal: &RenewalClient,
+    ) -> Option<SlowdownReason> {
+        if now >= view.get_valid_until() {
+            return Some(SlowdownReason::Renewal(renewal.get_failure_reason()));
+        }
+        self.surroundings_reason.map(SlowdownReason::Surroundings)
     }
 }

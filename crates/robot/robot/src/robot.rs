@@ -6,18 +6,18 @@ mod gateway_session;
 use alloc::sync::Arc;
 use core::net::SocketAddr;
 
-use qlease_core::radio::{GatewayMessage, Hint};
-use qlease_core::session::is_session_datagram;
-use qlease_core::status::{StatusReply, is_status_datagram};
+use qlease_core::radio::GatewayMessage;
+use qlease_core::session::{
+    CONTACT_GRANT_COUNT_MAX, HandshakeReply, is_handshake_datagram, is_session_datagram,
+};
 use qlease_core::{
-    ClockReading, Digest, Grant, Lease, MonotonicTime, RobotId, SiteId, SiteVersion, TrustBundle,
+    ClockReading, Digest, Grant, Lease, MonotonicTime, SiteId, SiteVersion, TrustBundle,
 };
 
 use self::contact_log::ContactLog;
-use crate::budget::AirtimeBudget;
 use crate::config::check_gateway_limit;
-use crate::event::{Outbox, canonicalize_address};
-use crate::peer::{PeerContext, PeerSet, Route, is_peer_datagram};
+use crate::event::Outbox;
+use crate::peer::{PeerContext, PeerSet};
 use crate::renewal::{LeaseChange, RenewalClient};
 use crate::reporter::StatusReporter;
 use crate::session::SessionClient;
@@ -42,7 +42,7 @@ pub struct Robot {
     pub(crate) outbox: Outbox,
     pub(crate) peers: PeerSet,
     pub(crate) contact_log: ContactLog,
-    renewal: RenewalClient,
+    pub(crate) renewal: RenewalClient,
     reporter: StatusReporter,
     sessions: SessionClient,
     settings: RobotSettings,
@@ -51,7 +51,7 @@ pub struct Robot {
 impl Robot {
     /// Creates a robot without a lease.
     ///
-    /// `seed` must be secret and new at every start, because the nonces of R7 and R9 derive from it.
+    /// `seed` must be secret and new at every start, because nonces and pair keys derive from it.
     pub fn new(
         config: RobotConfig,
         key: RobotKey,
@@ -81,27 +81,16 @@ impl Robot {
             renewal_seed,
             now.monotonic,
         );
-        let mut robot = Self {
+        Ok(Self {
             view: SiteView::new(&config.trust_bundle.timing),
             outbox: Outbox::default(),
             contact_log: ContactLog::new(now.monotonic, &config.robot_id),
-            reporter: StatusReporter::new(
-                now.monotonic,
-                config.robot_id.clone(),
-                &mut renewal.channel,
-            ),
+            reporter: StatusReporter::new(now.monotonic, &mut renewal.channel),
             sessions: SessionClient::new(now.monotonic, config.robot_id.clone(), key.clone()),
             renewal,
-            peers: PeerSet::new(
-                config.robot_id,
-                key,
-                peer_seed,
-                config.settings.get_cached_peer_count_max(),
-            ),
+            peers: PeerSet::new(&config, key, peer_seed),
             settings: config.settings,
-        };
-        robot.peers.set_routing(robot.settings.peer_routing);
-        Ok(robot)
+        })
     }
 
     /// Replaces the gateways, of which there may be none. The lease, the contacts and the state of
@@ -112,10 +101,10 @@ impl Robot {
         addresses: &[SocketAddr],
     ) -> Result<(), ConfigError> {
         check_gateway_limit(addresses)?;
-        if self.renewal.set_gateways(now, addresses).is_some() {
+        if let Some(mapping) = self.renewal.set_gateways(now, addresses) {
             self.sessions.update_timeout(&self.renewal.channel);
-            self.peers.set_routing(self.settings.peer_routing);
-            self.update_relay_gateways();
+            self.peers.remap_gateways(&mapping);
+            self.update_open_gateways();
         }
         Ok(())
     }
@@ -132,13 +121,6 @@ impl Robot {
             .set_quorum_time_interval(now, settings.quorum_time_interval_s);
         self.peers
             .set_cached_peer_count_max(settings.get_cached_peer_count_max());
-        if settings.peer_routing != self.settings.peer_routing {
-            self.peers.set_routing(settings.peer_routing);
-            self.update_relay_gateways();
-        }
-        if settings.use_spare_airtime != self.settings.use_spare_airtime {
-            self.renewal.channel.budget = AirtimeBudget::new(settings.use_spare_airtime);
-        }
         self.settings = settings;
         Ok(())
     }
@@ -176,55 +158,45 @@ impl Robot {
         }
         MotionMode::Conservative {
             speed_limit_m_s: self.settings.conservative_speed_m_s,
-            reason: self.renewal.get_failure_reason(),
+            reason: if self.peers.is_lease_withdrawn() {
+                ConservativeReason::NoGrant
+            } else {
+                self.renewal.get_failure_reason()
+            },
         }
     }
 
     /// Reports how far a time daemon has slewed the monotonic clock, from any fixed origin. Where
     /// one runs, call this before each [`Self::handle_datagram`] and [`Self::handle_timeout`], so
-    /// that a false time source cannot invalidate the bound on true time (R7).
+    /// that a false time source cannot invalidate the bounds on true time (R7).
     pub fn handle_clock_slew(&mut self, offset_us: i64) {
         self.renewal.record_slew_offset(offset_us);
     }
 
-    /// Handles a datagram from a gateway or a peer. An error leaves every verdict unchanged.
+    /// Handles a datagram from a gateway. An error leaves every verdict unchanged.
     pub fn handle_datagram(
         &mut self,
         now: ClockReading,
         source: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DatagramError> {
-        if is_peer_datagram(datagram) {
-            let (peers, mut context) = self.borrow_peers(now.monotonic);
-            peers.handle_datagram(
-                &mut context,
-                &Route::Direct(canonicalize_address(source)),
-                datagram,
-            )?;
-            self.start_requested_renewal(now.monotonic);
-            return Ok(());
-        }
         if is_session_datagram(datagram) {
-            return self.handle_session_datagram(now.monotonic, source, datagram);
+            return self.handle_session_datagram(now, source, datagram);
         }
-        if is_status_datagram(datagram) {
-            self.handle_status_reply(now.monotonic, source, &StatusReply::decode(datagram)?);
+        let channel = &mut self.renewal.channel;
+        if is_handshake_datagram(datagram) {
+            let reply = HandshakeReply::decode(datagram)?;
+            self.sessions
+                .handle_reply(now.monotonic, channel, source, &reply);
+            self.update_open_gateways();
             return Ok(());
         }
         let message = GatewayMessage::decode(datagram)?;
         if let GatewayMessage::Cookie(reply) = &message {
-            self.sessions
-                .handle_cookie(&mut self.renewal.channel, source, reply);
-            self.update_relay_gateways();
+            self.sessions.handle_cookie(channel, source, reply);
+            self.update_open_gateways();
         }
-        let result = match message {
-            GatewayMessage::Hint(hint) => return self.handle_hint(now.monotonic, source, &hint),
-            reply => self.renewal.handle_reply(now, &mut self.outbox, reply),
-        };
-        if self.renewal.channel.budget.take_link_return() {
-            self.peers.handle_link_return();
-        }
-        if let Some(change) = result? {
+        if let Some(change) = self.renewal.handle_reply(now, &mut self.outbox, message)? {
             self.apply_lease_change(now.monotonic, change);
         }
         Ok(())
@@ -235,12 +207,11 @@ impl Robot {
         self.sessions
             .handle_timeout(now.monotonic, &mut self.renewal.channel, &mut self.outbox);
         if self.renewal.poll_timeout() <= now.monotonic {
-            self.update_renewal_options(now.monotonic);
+            self.peers.discard_expired(now.monotonic);
+            self.update_renewal_options();
         }
         self.renewal.handle_timeout(now.monotonic, &mut self.outbox);
-        let (peers, mut context) = self.borrow_peers(now.monotonic);
-        peers.handle_timeout(&mut context);
-        self.send_peer_requests(now.monotonic);
+        self.send_batches(now.monotonic);
         self.report_status(now.monotonic);
         self.report_contacts(now.monotonic);
     }
@@ -249,14 +220,12 @@ impl Robot {
     pub fn poll_timeout(&self) -> MonotonicTime {
         self.renewal
             .poll_timeout()
-            .min(self.peers.poll_timeout(&self.renewal.channel.budget))
+            .min(self.peers.poll_timeout())
             .min(self.sessions.poll_timeout())
-            .min(self.peers.poll_relay_timeout())
-            .min(self.peers.poll_grant_request_timeout())
             .min(self.reporter.poll_timeout(&self.view))
     }
 
-    /// Returns the part of [`Self::poll_timeout`] that concerns gateways. A caller that runs many
+    /// Returns the part of [`Self::poll_timeout`] that concerns renewals. A caller that runs many
     /// robots on one thread can use it to serve renewals first.
     pub fn poll_renewal_timeout(&self) -> MonotonicTime {
         self.renewal.poll_timeout()
@@ -304,41 +273,22 @@ impl Robot {
         self.renewal.get_trust_bundle()
     }
 
-    /// Asks the gateways once for the address of `robot_id`. Answers arrive as [`Event::PeerLocated`].
-    /// The caller repeats the request until one does, because the first may only fetch a cookie.
-    pub fn request_peer_address(&mut self, robot_id: &RobotId) {
-        crate::locator::request_address(&mut self.renewal.channel, &mut self.outbox, robot_id);
-    }
-
     /// Assembles the newest lease, which may have expired, for an offline verifier such as a lift.
     pub fn export_lease(&self) -> Option<Lease> {
         self.renewal.export_lease()
     }
 
-    fn handle_hint(
-        &mut self,
-        now: MonotonicTime,
-        source: SocketAddr,
-        hint: &Hint,
-    ) -> Result<(), DatagramError> {
-        if !self.renewal.has_gateway(source) {
-            return Err(DatagramError::UnknownGateway(source));
+    /// Names the contacts' grants, whose replacements come with the next certificate.
+    fn update_renewal_options(&mut self) {
+        if !self.renewal.is_renewing() {
+            let indexes = &mut self.renewal.channel.renewal_options.contact_grants;
+            indexes.clear();
+            indexes.extend(
+                self.peers
+                    .iter_contact_grants()
+                    .take(CONTACT_GRANT_COUNT_MAX),
+            );
         }
-        if self.settings.renew_on_hint && Some(hint.site_version) > self.view.get_version() {
-            // After losing a zone itself, the robot needs a new proof for its neighbours.
-            let own_index = self.get_grant().map(|grant| grant.index);
-            let is_relevant = hint.removed.is_empty()
-                || hint
-                    .removed
-                    .iter()
-                    .any(|&index| Some(index) == own_index || self.peers.is_in_contact_with(index));
-            if self.renewal.handle_hint(now, hint, is_relevant) {
-                let is_renewing = self.renewal.is_renewing();
-                let (peers, mut context) = self.borrow_peers(now);
-                peers.record_hint(&mut context, hint, is_renewing);
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn apply_lease_change(&mut self, now: MonotonicTime, change: LeaseChange) {
@@ -346,16 +296,17 @@ impl Robot {
             let (peers, mut context) = self.borrow_peers(now);
             peers.handle_site_change(&mut context, &site_change);
             let contact_grants = core::mem::take(&mut site_change.contact_grants);
-            self.contact_log
-                .record_site_version(now, site_change.membership.site_version);
             self.view.apply_change(now, site_change);
-            self.renewal.channel.budget.record_certificate();
             let (peers, mut context) = self.borrow_peers(now);
-            peers.install_replaced_grants(&mut context, contact_grants);
+            for membership in contact_grants {
+                peers.handle_grant(&mut context, None, membership);
+            }
         }
-        self.view.set_valid_until(change.valid_until);
-        let (peers, mut context) = self.borrow_peers(now);
-        peers.handle_renewal(&mut context);
+        let (peers, context) = self.borrow_peers(now);
+        peers.handle_renewal(&context, change.issue_time);
+        if !self.peers.is_lease_withdrawn() {
+            self.view.set_valid_until(change.valid_until);
+        }
         self.report_status(now);
     }
 
@@ -371,12 +322,15 @@ impl Robot {
     }
 
     pub(crate) fn borrow_peers(&mut self, now: MonotonicTime) -> (&mut PeerSet, PeerContext<'_>) {
+        let is_revoked = self.view.get_valid_until() <= now
+            && self.renewal.get_failure_reason() == ConservativeReason::NoGrant;
         let context = PeerContext {
             now,
-            view: &self.view,
+            time_bounds: self.renewal.clock.compute_bounds(now),
+            has_grant: self.view.get_version().is_some() && !is_revoked,
+            view: &mut self.view,
             outbox: &mut self.outbox,
-            is_grant_denied: self.renewal.get_failure_reason() == ConservativeReason::NoGrant,
-            budget: &mut self.renewal.channel.budget,
+            traffic: &mut self.renewal.channel.traffic,
         };
         (&mut self.peers, context)
     }

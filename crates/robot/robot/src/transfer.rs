@@ -16,18 +16,12 @@ use qlease_core::radio::{GatewayMessage, Query, RefusalReason};
 use qlease_core::{ChainExtension, MonotonicTime, ReplicaId};
 
 pub(crate) use self::channel::{Channel, GatewayLink, GatewayMapping};
-pub(crate) use self::exchange::compute_backoff;
-use self::exchange::{Exchange, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, RECOVERY_SPREAD, State};
-use crate::budget::Path;
+use self::exchange::{Exchange, State};
 use crate::event::Outbox;
-
-/// Half of the renewal budget, which leaves the other half for a download from a backup.
-pub(crate) const BACKUP_DELAY: Duration = Duration::from_millis(150);
-/// A second download starts only when the first has run for this many of the second gateway's round
-/// trips. On an idle radio that is at once; on a congested one the first download finishes earlier.
-const SECOND_DOWNLOAD_ROUND_TRIP_COUNT: u32 = 4;
-/// Consecutive timeouts after which a gateway is reported as unreachable.
-const UNREACHABLE_TIMEOUT_COUNT: u32 = 3;
+use crate::traffic::policy::{
+    BACKUP_DELAY, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, RECOVERY_SPREAD, RENEWAL_TIMEOUT,
+    SECOND_DOWNLOAD_ROUND_TRIP_COUNT,
+};
 
 /// The chain values of a summary.
 pub(crate) type ChainLinks = Vec<(ReplicaId, ChainExtension)>;
@@ -71,7 +65,7 @@ impl Transfer {
                 Exchange::new(
                     index,
                     State::Standby,
-                    now + BACKUP_DELAY.max(channel.budget.compute_queue_allowance(Path::Gateway)),
+                    now + BACKUP_DELAY.max(channel.traffic.compute_renewal_timeout(index, 0)),
                 )
             }
         });
@@ -81,15 +75,6 @@ impl Transfer {
             recovery_at: None,
             next_scheduled_at: MonotonicTime::MAX,
             exchanges: exchanges.collect(),
-        }
-    }
-
-    /// Makes the first request a probe, which selects no fragments.
-    pub(crate) fn begin_with_probe(&mut self) {
-        for exchange in &mut self.exchanges {
-            exchange.state = State::Standby;
-            // The download takes two round trips, so the backups wait twice as long.
-            exchange.deadline += exchange.deadline.saturating_duration_since(self.started_at);
         }
     }
 
@@ -114,7 +99,7 @@ impl Transfer {
     pub(crate) fn is_every_gateway_unreachable(&self) -> bool {
         self.exchanges
             .iter()
-            .all(|exchange| exchange.timeout_count >= UNREACHABLE_TIMEOUT_COUNT)
+            .all(|exchange| exchange.timeout_count >= RENEWAL_TIMEOUT.backoff_threshold)
     }
 
     #[cfg(feature = "udp")]
@@ -208,7 +193,6 @@ impl Transfer {
     /// Defers the first download after an outage to a random time. Returns whether that is after `now`.
     fn defer_recovery(&mut self, now: MonotonicTime, channel: &mut Channel, index: usize) -> bool {
         let start = *self.recovery_at.get_or_insert_with(|| {
-            channel.budget.record_outage_end(now);
             if self.next_scheduled_at <= now + RECOVERY_SPREAD {
                 self.next_scheduled_at
             } else {

@@ -1,21 +1,19 @@
 //! What a robot knows about its site: the lease deadline, a window of certified headers (R10) and
-//! its own recent proofs.
+//! its own grant.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use core::time::Duration;
 
 use qlease_core::radio::{HEADER_COUNT_MAX, HeaderEntry, Membership};
-use qlease_core::{MonotonicTime, RemovalSet, SiteVersion, Timing};
+use qlease_core::{MonotonicTime, SiteVersion, Timing};
 
-/// Headers kept regardless of age, so that a peer that cannot renew stays verifiable in a quiet site.
+/// Headers kept regardless of age, because a gateway may know only an old version of an idle robot.
 const WINDOW_LENGTH_MIN: usize = 16;
 /// A peer's proof can be one whole update older than this robot's version.
 const WINDOW_LENGTH_MAX: usize = HEADER_COUNT_MAX;
 /// The most grant indexes in the window's removal sets (40 kB): all robots of the largest site.
 const WINDOW_REMOVAL_COUNT_MAX: usize = 10_000;
-/// The most own proofs. Scheduled and hinted renewals yield about seven in the retention time.
-const MEMBERSHIP_COUNT_MAX: usize = 16;
 
 /// Why a peer's proof does not hold under this robot's certificate (R10).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,12 +47,11 @@ pub(crate) struct CertifiedChange {
 #[derive(Debug)]
 pub(crate) struct SiteView {
     valid_until: MonotonicTime,
-    /// How long a superseded header or proof is kept: a verifier's version can be one lease old, and
-    /// the newest proof that is not after it one lease older.
+    /// How long a superseded header is kept, so that a proof under it can still be checked.
     retention: Duration,
-    /// Consecutive headers with their arrival times. The last has the version of the last membership.
+    /// Consecutive headers with their arrival times. The last has the version of `membership`.
     headers: VecDeque<(MonotonicTime, HeaderEntry)>,
-    memberships: VecDeque<(MonotonicTime, Membership)>,
+    membership: Option<Membership>,
 }
 
 impl SiteView {
@@ -63,7 +60,7 @@ impl SiteView {
             valid_until: MonotonicTime::ZERO,
             retention: 2 * (timing.get_lease_duration() + timing.get_drift_allowance()),
             headers: VecDeque::new(),
-            memberships: VecDeque::new(),
+            membership: None,
         }
     }
 
@@ -83,23 +80,9 @@ impl SiteView {
             .map(|membership| membership.site_version)
     }
 
-    /// Returns the oldest version at which a proof can be checked.
-    pub(crate) fn get_oldest_version(&self) -> Option<SiteVersion> {
-        let version_lag = self.headers.len().checked_sub(1)? as u64;
-        Some(SiteVersion(
-            self.get_version()?.0.saturating_sub(version_lag),
-        ))
-    }
-
     /// Returns the robot's grant and proof in the newest certified version.
     pub(crate) fn get_own_membership(&self) -> Option<&Membership> {
-        self.memberships.back().map(|(_, membership)| membership)
-    }
-
-    /// Selects the robot's newest proof that is not after `verifier_version`.
-    pub(crate) fn select_membership(&self, verifier_version: SiteVersion) -> Option<&Membership> {
-        let mut memberships = self.memberships.iter().map(|(_, membership)| membership);
-        memberships.rfind(|membership| membership.site_version <= verifier_version)
+        self.membership.as_ref()
     }
 
     /// Checks that `membership` carries over to the newest certified version (R10).
@@ -127,36 +110,21 @@ impl SiteView {
         Ok(())
     }
 
-    /// Iterates over the removal sets after `version`, which must be in the window, newest first.
-    pub(crate) fn iter_removals_after(
-        &self,
-        version: SiteVersion,
-    ) -> impl Iterator<Item = &RemovalSet> {
-        let version_lag = self
-            .get_version()
-            .map_or(0, |newest| newest.0.saturating_sub(version.0));
-        self.headers
-            .iter()
-            .rev()
-            .take(version_lag as usize)
-            .map(|(_, header)| &header.removals)
-    }
-
     /// Advances to the version of `change` and discards what is no longer needed.
     pub(crate) fn apply_change(&mut self, now: MonotonicTime, change: CertifiedChange) {
         if change.has_gap {
             self.headers.clear();
         }
         for header in change.headers {
-            push_bounded(&mut self.headers, (now, header), WINDOW_LENGTH_MAX);
+            if self.headers.len() == WINDOW_LENGTH_MAX {
+                self.headers.pop_front();
+            }
+            self.headers.push_back((now, header));
         }
-        push_bounded(
-            &mut self.memberships,
-            (now, change.membership),
-            MEMBERSHIP_COUNT_MAX,
-        );
-        discard_superseded(&mut self.headers, now - self.retention, WINDOW_LENGTH_MIN);
-        discard_superseded(&mut self.memberships, now - self.retention, 1);
+        self.membership = Some(change.membership);
+        while self.headers.len() > WINDOW_LENGTH_MIN && self.headers[1].0 < now - self.retention {
+            self.headers.pop_front();
+        }
 
         let mut removal_count: usize = self
             .headers
@@ -167,23 +135,5 @@ impl SiteView {
             removal_count -= self.headers[0].1.removals.len();
             self.headers.pop_front();
         }
-    }
-}
-
-fn push_bounded<T>(entries: &mut VecDeque<T>, entry: T, length_max: usize) {
-    if entries.len() == length_max {
-        entries.pop_front();
-    }
-    entries.push_back(entry);
-}
-
-/// Discards the entries whose successor arrived before `cutoff`, down to `length_min` entries.
-fn discard_superseded<T>(
-    entries: &mut VecDeque<(MonotonicTime, T)>,
-    cutoff: MonotonicTime,
-    length_min: usize,
-) {
-    while entries.len() > length_min && entries[1].0 < cutoff {
-        entries.pop_front();
     }
 }

@@ -1,15 +1,14 @@
 //! The peer methods of [`Robot`].
 
-use core::net::SocketAddr;
+use core::net::{Ipv4Addr, SocketAddr};
 
 use qlease_core::{MonotonicTime, RobotId, ZoneId, ZoneSet};
 
 use super::{
     ContactError, DistrustReason, MessageAuthenticator, MessageError, PairKeyRecord, PeerHandle,
-    PeerStatistics, Verdict,
+    PeerStatistics, Proximity, Verdict,
 };
-use crate::Robot;
-use crate::event::canonicalize_address;
+use crate::{Event, Robot};
 
 /// What a robot knows of a trusted peer, for all zones at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,45 +34,74 @@ impl PeerLease<'_> {
 }
 
 impl Robot {
-    /// Starts to authenticate the robot `robot_id` at `address`, and keeps doing so until
-    /// [`Self::end_contact`]. The peer need not do the same.
+    /// Starts to authenticate the robot `robot_id`, and keeps doing so until [`Self::end_contact`].
+    /// The peer need not do the same. If it already has, it may be trusted at once.
     ///
-    /// Calling it again returns the same handle and updates the address. A wrong address leaves
-    /// the peer untrusted; it cannot make another robot trusted.
+    /// Calling it again returns the same handle. A contact that was once near stays so.
+    pub fn open_contact(
+        &mut self,
+        now: MonotonicTime,
+        robot_id: &RobotId,
+        proximity: Proximity,
+    ) -> Result<PeerHandle, ContactError> {
+        let (peers, context) = self.borrow_peers(now);
+        peers.open_contact(&context, robot_id, proximity)
+    }
+
+    /// Does [`Self::open_contact`] for a near robot. The address is ignored.
     pub fn begin_contact(
         &mut self,
         now: MonotonicTime,
         robot_id: &RobotId,
-        address: SocketAddr,
+        _address: SocketAddr,
     ) -> Result<PeerHandle, ContactError> {
-        let (peers, mut context) = self.borrow_peers(now);
-        peers.begin_contact(&mut context, robot_id, canonicalize_address(address), false)
+        self.open_contact(now, robot_id, Proximity::Near)
     }
 
-    /// Does [`Self::begin_contact`] for a robot that is approaching and may never come near, so that
-    /// it is already trusted if it does. Such a contact uses only spare airtime until
-    /// [`Self::begin_contact`] is called for it, and ends if a near robot needs its slot.
-    ///
-    /// A contact that has already begun keeps its priority.
+    /// Does [`Self::open_contact`] for an approaching robot. The address is ignored.
     pub fn begin_early_contact(
         &mut self,
         now: MonotonicTime,
         robot_id: &RobotId,
-        address: SocketAddr,
+        _address: SocketAddr,
     ) -> Result<PeerHandle, ContactError> {
-        let (peers, mut context) = self.borrow_peers(now);
-        peers.begin_contact(&mut context, robot_id, canonicalize_address(address), true)
+        self.open_contact(now, robot_id, Proximity::Approaching)
+    }
+
+    /// Queues an [`Event::PeerLocated`] with an address for [`Self::begin_contact`]. It sends nothing.
+    pub fn request_peer_address(&mut self, robot_id: &RobotId) {
+        self.outbox.push_event(Event::PeerLocated {
+            robot_id: robot_id.clone(),
+            address: (Ipv4Addr::UNSPECIFIED, 0).into(),
+            gateway_index: 0,
+        });
     }
 
     /// Stops sending to the peer. Its pair key and grant stay cached.
     pub fn end_contact(&mut self, handle: PeerHandle) {
-        self.record_contact_end(handle);
-        self.peers.end_contact(handle);
+        if let Some(neighbour) = self.peers.neighbours.get_mut(handle)
+            && let Some(contact) = neighbour.contact.take()
+            && contact.proximity == Proximity::Near
+        {
+            self.contact_log.record_contact(&neighbour.robot_id);
+        }
+    }
+
+    /// Records for operators that `robot_id` is near, although the robot has no contact with it. Call
+    /// it about once a second.
+    pub fn record_unlocated_contact(&mut self, robot_id: &RobotId) {
+        self.contact_log.record_contact(robot_id);
     }
 
     /// Returns the handle of the contact with `robot_id`.
     pub fn find_contact(&self, robot_id: &RobotId) -> Option<PeerHandle> {
-        self.peers.contacts.find_by_robot_id(robot_id)
+        Some(
+            self.peers
+                .neighbours
+                .find_neighbour(robot_id)?
+                .contact?
+                .handle,
+        )
     }
 
     /// Returns whether the peer is trusted in `zone` at `now`. It reads local state only.
@@ -90,9 +118,9 @@ impl Robot {
         now: MonotonicTime,
         handle: PeerHandle,
     ) -> Result<PeerLease<'_>, DistrustReason> {
-        let contact = self
+        let neighbour = self
             .peers
-            .contacts
+            .neighbours
             .get(handle)
             .ok_or(DistrustReason::NoContact)?;
         let certificate_deadline = self.view.get_valid_until();
@@ -100,8 +128,8 @@ impl Robot {
             return Err(DistrustReason::NoCertificate);
         }
         Ok(PeerLease {
-            zones: contact.get_zones(&self.peers.endpoint.cache, now)?,
-            valid_until: certificate_deadline.min(contact.key_proof_deadline),
+            zones: neighbour.get_zones(&self.peers.cache, now)?,
+            valid_until: certificate_deadline.min(neighbour.proof_deadline),
         })
     }
 
@@ -137,12 +165,13 @@ impl Robot {
 
     /// Returns the pair keys to persist. Grants are not persisted: R10 would discard them.
     pub fn export_pair_keys(&self) -> impl Iterator<Item = PairKeyRecord> {
-        self.peers.endpoint.cache.iter().filter_map(|entry| {
+        self.peers.cache.iter().filter_map(|entry| {
+            let key = entry.key.get_pair_key()?;
             Some(PairKeyRecord {
-                owner_key_hash: self.peers.endpoint.own_key.key.get_key_hash(),
-                robot_id: entry.get_robot_id()?.clone(),
-                key_hash: entry.get_key().peer_key_hash,
-                secret: *entry.get_key().secret,
+                owner_key_hash: self.peers.identity.key.get_key_hash(),
+                robot_id: entry.get_robot_id().clone(),
+                key_hash: key.peer_key_hash,
+                secret: *key.secret,
             })
         })
     }
@@ -156,6 +185,6 @@ impl Robot {
 
     /// Returns the counters of the peer protocol.
     pub fn get_peer_statistics(&self) -> PeerStatistics {
-        self.peers.endpoint.statistics
+        self.peers.statistics
     }
 }

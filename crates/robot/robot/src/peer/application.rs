@@ -1,17 +1,27 @@
 //! Authentication of the application's own messages, such as positions and intents.
 //!
 //! An authenticator covers the receiver's latest nonce, so a message cannot be delayed past that
-//! nonce's 3 s or replayed into another contact, and no clocks are compared.
+//! nonce's 3 s or replayed after a restart, and no clocks are compared.
+
+use alloc::collections::VecDeque;
+use core::time::Duration;
 
 use qlease_core::MonotonicTime;
+use rand::RngExt;
+use rand_chacha::ChaCha20Rng;
 
+use super::cache::GrantState;
 use super::{DistrustReason, KEY_PROOF_LIFETIME, MessageError, PeerHandle, PeerSet};
 
 /// Length of the truncated HMAC-SHA-256: 128 bits, the strength of ML-KEM-512.
 const TAG_BYTES: usize = 16;
 type Tag = [u8; TAG_BYTES];
 
-/// Its first byte differs from the format version that starts a session message.
+/// 64 random bits. They need only differ from the robot's other nonces.
+type Nonce = [u8; 8];
+/// Batches share a nonce for this long, which bounds the nonces that a verification tries.
+const NONCE_REUSE_DURATION: Duration = Duration::from_millis(100);
+
 const MESSAGE_DOMAIN: &[u8] = b"qlease/message\0";
 
 /// What the application sends with a message: a sequence number and a tag.
@@ -37,6 +47,56 @@ impl MessageAuthenticator {
     }
 }
 
+/// The robot's unexpired nonces with their creation times, newest first.
+#[derive(Default)]
+pub(super) struct IssuedNonces(VecDeque<(MonotonicTime, Nonce)>);
+
+impl IssuedNonces {
+    pub(super) fn issue_nonce(&mut self, now: MonotonicTime, rng: &mut ChaCha20Rng) -> Nonce {
+        let newest = self.0.front();
+        if newest.is_none_or(|&(created_at, _)| created_at + NONCE_REUSE_DURATION <= now) {
+            self.0.truncate(self.iter_unexpired(now).count());
+            self.0.push_front((now, rng.random()));
+        }
+        self.0[0].1
+    }
+
+    fn iter_unexpired(&self, now: MonotonicTime) -> impl Iterator<Item = (MonotonicTime, Nonce)> {
+        let nonces = self.0.iter().copied();
+        nonces.take_while(move |&(created_at, _)| now < created_at + KEY_PROOF_LIFETIME)
+    }
+}
+
+/// The last message that was verified from one peer.
+#[derive(Default)]
+pub(super) struct ReplayWindow {
+    sequence: u64,
+    verified_at: MonotonicTime,
+    /// Messages under an earlier nonce precede the peer's latest reboot.
+    nonce_time_min: MonotonicTime,
+}
+
+impl ReplayWindow {
+    /// Accepts each message at most once, and in order. The sequence of a peer that has rebooted is
+    /// lower, which a nonce that is newer than the last message shows to be no replay.
+    fn admit_message(
+        &mut self,
+        now: MonotonicTime,
+        nonce_time: MonotonicTime,
+        sequence: u64,
+    ) -> Result<(), MessageError> {
+        let is_lower = sequence <= self.sequence;
+        if nonce_time < self.nonce_time_min || is_lower && nonce_time <= self.verified_at {
+            return Err(MessageError::Replayed);
+        }
+        if is_lower {
+            self.nonce_time_min = nonce_time;
+        }
+        (self.sequence, self.verified_at) = (sequence, now);
+        Ok(())
+    }
+}
+
 impl PeerSet {
     pub(super) fn authenticate_message(
         &mut self,
@@ -44,27 +104,26 @@ impl PeerSet {
         handle: PeerHandle,
         payload: &[u8],
     ) -> Result<MessageAuthenticator, MessageError> {
-        let contact = self.contacts.get(handle).ok_or(DistrustReason::NoContact)?;
-        let endpoint = &mut self.endpoint;
-        let entry = &endpoint.cache[contact.get_entry().ok_or(MessageError::NoPeerNonce)?];
-        // Whoever answers at the contact's address is linked to it, and may be another robot.
-        match entry.get_robot_id() {
-            Some(robot_id) if *robot_id == contact.robot_id => {}
-            Some(_) => return Err(DistrustReason::IdentityMismatch.into()),
-            None => return Err(DistrustReason::NoGrant.into()),
-        }
-        let confirmed_nonce = contact.session.peer_nonces.get_confirmed(now);
-        let nonce = confirmed_nonce
-            .or(entry.peer_nonce)
+        let neighbour = self
+            .neighbours
+            .get(handle)
+            .ok_or(DistrustReason::NoContact)?;
+        let proof = neighbour.newest_proof.filter(|proof| now < proof.deadline);
+        let (proof, key) = proof
+            .zip(neighbour.get_pair_key(&self.cache))
             .ok_or(MessageError::NoPeerNonce)?;
+        // Only a grant shows that an imported key belongs to the robot with this ID.
+        if matches!(neighbour.get_grant(&self.cache), GrantState::Unknown) {
+            return Err(DistrustReason::NoGrant.into());
+        }
         // Following the clock keeps the sequence increasing across a restart of the process.
-        endpoint.last_message_sequence = now
+        self.last_message_sequence = now
             .as_micros()
-            .max(endpoint.last_message_sequence.saturating_add(1));
-        let sequence = endpoint.last_message_sequence.to_le_bytes();
-        let tag = entry.get_key().compute_tag(
-            &endpoint.own_key.key.get_key_hash(),
-            &[MESSAGE_DOMAIN, &nonce, &sequence, payload],
+            .max(self.last_message_sequence.saturating_add(1));
+        let sequence = self.last_message_sequence.to_le_bytes();
+        let tag = key.compute_tag(
+            &self.identity.key.get_key_hash(),
+            &[MESSAGE_DOMAIN, &proof.stamp.stamp.nonce, &sequence, payload],
         );
         Ok(MessageAuthenticator::from_parts(sequence, &tag))
     }
@@ -76,35 +135,30 @@ impl PeerSet {
         payload: &[u8],
         authenticator: MessageAuthenticator,
     ) -> Result<(), MessageError> {
-        let contact = self
-            .contacts
+        let neighbour = self
+            .neighbours
             .get_mut(handle)
             .ok_or(DistrustReason::NoContact)?;
-        let key =
-            self.endpoint.cache[contact.get_entry().ok_or(DistrustReason::NoKeyProof)?].get_key();
-        let own_key_hash = self.endpoint.own_key.key.get_key_hash();
+        let key = neighbour
+            .get_pair_key(&self.cache)
+            .ok_or(DistrustReason::NoKeyProof)?;
+        let own_key_hash = self.identity.key.get_key_hash();
         let (sequence, tag) = authenticator.to_parts();
-        let nonces = &mut contact.session.nonces;
-        let issued = nonces
-            .iter()
-            .filter(|issued| now < issued.created_at + KEY_PROOF_LIFETIME)
-            .find(|issued| {
+        let (nonce_time, _) = self
+            .nonces
+            .iter_unexpired(now)
+            .find(|(_, nonce)| {
                 key.verify_tag(
                     &own_key_hash,
-                    &[MESSAGE_DOMAIN, &issued.nonce, &sequence, payload],
+                    &[MESSAGE_DOMAIN, nonce, &sequence, payload],
                     &tag,
                 )
             })
             .ok_or(MessageError::InvalidAuthenticator)?;
-        let sequence = u64::from_le_bytes(sequence);
-        if sequence <= issued.highest_sequence {
-            return Err(MessageError::Replayed);
-        }
-        // An earlier message may be bound to another nonce. A future nonce starts from zero again,
-        // because the sequence of a peer that has rebooted is lower.
-        for issued in nonces.iter_mut() {
-            issued.highest_sequence = issued.highest_sequence.max(sequence);
-        }
-        Ok(())
+        // The window outlasts every present nonce, even if the contact ends.
+        neighbour.retained_until = now + KEY_PROOF_LIFETIME;
+        neighbour
+            .messages
+            .admit_message(now, nonce_time, u64::from_le_bytes(sequence))
     }
 }

@@ -22,7 +22,7 @@ pub enum MessageError {
     /// The sender is not trusted, or the receiver is not a contact whose key a grant has named.
     #[error(transparent)]
     Untrusted(#[from] DistrustReason),
-    /// The receiver has sent no nonce, so it has not begun a contact with this robot yet.
+    /// The robot holds no fresh key proof of the receiver, which carries its nonce.
     #[error("the peer has not sent a nonce yet")]
     NoPeerNonce,
     /// The message was altered, is from or for another robot, or is older than 3 s.
@@ -33,22 +33,22 @@ pub enum MessageError {
     Replayed,
 }
 
-/// Why a peer datagram was dropped.
+/// Why a delivered item was dropped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PeerError {
-    /// The datagram is not a peer message.
+    /// The payload is not a key exchange message.
     #[error(transparent)]
     Decode(#[from] DecodeError),
-    /// No pair key and nonce of this robot verifies the tag.
+    /// No key for that peer verifies the tag.
     #[error("no pair key verifies the tag")]
     InvalidTag,
     /// The public key is malformed or is the robot's own.
     #[error("invalid ML-KEM public key")]
     InvalidPublicKey,
-    /// The message belongs to no step in progress. Duplicates cause this in normal operation.
-    #[error("the message matches no request in progress")]
-    UnexpectedMessage,
-    /// The source has exceeded its rate of key exchange requests.
+    /// The key proof has expired, or is no newer than one from the same gateway.
+    #[error("the key proof is not fresh")]
+    StaleProof,
+    /// The peer or the gateway has exceeded its rate of requests.
     #[error("the source exceeded its request rate")]
     RateLimited,
 }

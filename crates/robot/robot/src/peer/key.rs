@@ -1,6 +1,5 @@
 //! A robot's long-term ML-KEM-512 key, and the symmetric key that two robots share.
 
-use alloc::vec::Vec;
 use core::fmt;
 
 use hkdf::Hkdf;
@@ -8,14 +7,14 @@ use hmac::{Hmac, KeyInit, Mac};
 use ml_kem::ml_kem_512::DecapsulationKey;
 use ml_kem::{Decapsulate, KeyExport};
 use qlease_core::grant::compute_robot_key_hash;
-use qlease_core::{Digest, RobotId, codec};
+use qlease_core::{Digest, RobotId};
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
-use super::message::{Nonce, PeerMessage, PublicKey, SessionMessage, Tag};
-
 /// Length of an ML-KEM-512 public key (FIPS 203).
 pub const PUBLIC_KEY_BYTES: usize = 800;
+
+pub(super) type PublicKey = [u8; PUBLIC_KEY_BYTES];
 
 /// A robot's private key. Its grant holds the hash of the public key.
 ///
@@ -79,23 +78,6 @@ pub struct PairKeyRecord {
 }
 
 impl PairKeyRecord {
-    /// Computes the [`SessionMessage::key_id`] of the peer's messages.
-    pub fn compute_key_id(&self) -> u32 {
-        compute_key_id(&self.key_hash)
-    }
-
-    /// Encodes `message` with a key ID and tag, as the robot with `own_key_hash` sends it.
-    /// [`Robot`](crate::Robot) does this itself; the method is for protocol tests.
-    pub fn encode_session(
-        &self,
-        own_key_hash: &Digest,
-        message: SessionMessage,
-        answered_nonce: Option<&Nonce>,
-    ) -> Vec<u8> {
-        self.to_pair_key()
-            .encode_session(own_key_hash, message, answered_nonce)
-    }
-
     pub(super) fn to_pair_key(&self) -> PairKey {
         PairKey::new(self.key_hash, Zeroizing::new(self.secret))
     }
@@ -128,28 +110,6 @@ impl PairKey {
             peer_key_hash,
             secret,
         }
-    }
-
-    pub(super) fn get_peer_key_id(&self) -> u32 {
-        compute_key_id(&self.peer_key_hash)
-    }
-
-    pub(super) fn encode_session(
-        &self,
-        own_key_hash: &Digest,
-        mut message: SessionMessage,
-        answered_nonce: Option<&Nonce>,
-    ) -> Vec<u8> {
-        message.key_id = compute_key_id(own_key_hash);
-        let mut datagram = codec::encode(&PeerMessage::Session(message, Tag::default()));
-        let (body, tag): (_, &mut Tag) = datagram
-            .split_last_chunk_mut()
-            .expect("the encoding ends with the tag");
-        *tag = self.compute_tag(
-            own_key_hash,
-            &[body, answered_nonce.map_or(&[], |nonce| nonce)],
-        );
-        datagram
     }
 
     /// Computes the tag of an outbound message, which is the concatenation of `parts`.
@@ -211,11 +171,6 @@ pub(super) fn derive_secret<const LENGTH: usize>(
 
 pub(super) fn encode_public_key(private_key: &DecapsulationKey) -> PublicKey {
     private_key.encapsulation_key().to_bytes().into()
-}
-
-/// The ID selects the pair key at the receiver. It is not unique; the tag decides between collisions.
-fn compute_key_id(sender_key_hash: &Digest) -> u32 {
-    u32::from_le_bytes(sender_key_hash.get_prefix())
 }
 
 fn expand_seed(seed: &[u8; 32]) -> DecapsulationKey {

@@ -1,84 +1,207 @@
-//! Handling of datagrams from other robots.
+//! Key proofs and key exchange messages that a gateway delivers.
 
-mod authentication;
-mod key_exchange;
-mod session;
-
+use qlease_core::lease::compute_deadline;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
-use qlease_core::{MonotonicTime, codec};
+use qlease_core::session::{DeliveryItem, KeyProof, ProofKind, ProofStamp};
+use qlease_core::{MonotonicTime, RobotId, codec};
 
-use self::authentication::TaggedBody;
-use super::PeerError;
-use super::message::PeerMessage;
-use super::reply_limit::ReplyKind;
-use super::route::{Route, Urgency};
+use super::cache::{KeyState, PeerCache};
+use super::neighbour::{AnswerKey, Neighbour, ReceivedProof};
+use super::proof::FullStamp;
 use super::set::{PeerContext, PeerSet};
+use super::table::NeighbourTable;
+use super::{ExchangeMessage, KEY_PROOF_LIFETIME, PeerError, PeerEventKind};
+use crate::traffic::policy::{ANSWER_INTERVAL, EXCHANGE_INTERVAL};
+
+/// Peers without a contact or a verified proof for which one gateway can make the robot keep state,
+/// at about 2 KiB each.
+const UNVERIFIED_PEER_COUNT_MAX: usize = 32;
 
 impl PeerSet {
-    pub(crate) fn handle_datagram(
+    /// Handles one item of a delivery. An invalid one is counted, and does not affect the others.
+    pub(crate) fn handle_item(
         &mut self,
         context: &mut PeerContext<'_>,
-        source: &Route,
-        datagram: &[u8],
+        gateway: usize,
+        item: DeliveryItem,
+    ) {
+        let result = match item {
+            DeliveryItem::Proof { peer, stamp, proof } => {
+                self.handle_proof(context, gateway, &peer, stamp, proof)
+            }
+            DeliveryItem::Exchange { peer, payload } => codec::decode(&payload, DATAGRAM_SIZE_MAX)
+                .map_err(PeerError::from)
+                .and_then(|message| self.handle_exchange(context, gateway, &peer, Some(&message))),
+            DeliveryItem::Grant(membership) => {
+                return self.handle_grant(context, Some(gateway), membership);
+            }
+            DeliveryItem::Removed { peer, site_version } => {
+                return self.handle_notice(context, gateway, &peer, site_version);
+            }
+            DeliveryItem::ChainValues { .. } => return,
+        };
+        self.statistics.dropped_datagram_count += u64::from(result.is_err());
+    }
+
+    fn handle_proof(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        gateway: usize,
+        peer: &RobotId,
+        stamp: ProofStamp,
+        proof: KeyProof,
     ) -> Result<(), PeerError> {
-        let result = self.dispatch_datagram(context, source, datagram);
-        self.endpoint.statistics.dropped_datagram_count += u64::from(result.is_err());
+        let now = context.now;
+        let latest_now = context.time_bounds.ok_or(PeerError::StaleProof)?.latest;
+        let stamp = FullStamp::expand_time(stamp, latest_now);
+        // R9: the deadline depends on the proof's time, and not on its arrival.
+        let deadline = compute_deadline(stamp.get_time() + KEY_PROOF_LIFETIME, latest_now, now)
+            .map_err(|_| PeerError::StaleProof)?;
+        let Some(key) = self.find_proof_key(gateway, peer, stamp, proof) else {
+            if matches!(proof.kind, ProofKind::Request | ProofKind::Retransmission) {
+                self.handle_exchange(context, gateway, peer, None)?;
+            }
+            return Err(PeerError::InvalidTag);
+        };
+        let (cache, gateway_count) = (&mut self.cache, self.timers.len());
+        let (neighbour, _) = self
+            .neighbours
+            .find_or_insert(peer, || Neighbour::new(peer, cache, gateway_count));
+        neighbour.retained_until = now + KEY_PROOF_LIFETIME;
+        let mailbox = &mut neighbour.mailboxes[gateway];
+        if mailbox.notice.is_some() || stamp.get_time() <= mailbox.proof_time {
+            return Err(PeerError::StaleProof);
+        }
+        let is_paired = key == AnswerKey::Paired || neighbour.adopt_candidate(cache, gateway);
+        self.statistics.key_exchange_count += u64::from(is_paired && key == AnswerKey::Candidate);
+        let mut result = Ok(());
+        if neighbour.needs_answer(context, gateway, proof.kind) {
+            let mailbox = &mut neighbour.mailboxes[gateway];
+            result = mailbox.charge_reply(now, ANSWER_INTERVAL);
+            mailbox.due_answer = mailbox.due_answer.or(result.is_ok().then_some(key));
+        }
+        if is_paired {
+            let received = ReceivedProof {
+                stamp,
+                deadline,
+                refresh_gateway: proof.has_contact.then_some(gateway),
+            };
+            neighbour.accept_proof(context, cache, gateway, received);
+        }
+        neighbour.schedule_batches(context, cache, &mut self.timers);
         result
     }
 
-    fn dispatch_datagram(
-        &mut self,
-        context: &mut PeerContext<'_>,
-        source: &Route,
-        datagram: &[u8],
-    ) -> Result<(), PeerError> {
-        if matches!(source, Route::Relay(..))
-            && !self.try_acquire_reply(context.now, source, ReplyKind::Relayed)
-        {
-            return Err(PeerError::RateLimited);
+    /// Returns the key of `peer` under which `proof` verifies.
+    fn find_proof_key(
+        &self,
+        gateway: usize,
+        peer: &RobotId,
+        stamp: FullStamp,
+        proof: KeyProof,
+    ) -> Option<AnswerKey> {
+        let is_valid = |key| stamp.verify_proof(key, &self.identity, proof);
+        let neighbour = self.neighbours.find_neighbour(peer);
+        let entry = neighbour.map_or_else(|| self.cache.find_entry(peer), |known| known.entry);
+        let pair_key = entry.and_then(|entry| self.cache[entry].key.get_pair_key());
+        if pair_key.is_some_and(is_valid) {
+            return Some(AnswerKey::Paired);
         }
-        match codec::decode(datagram, DATAGRAM_SIZE_MAX)? {
-            PeerMessage::Session(message, tag) => {
-                let body = &datagram[..datagram.len() - tag.len()];
-                let Some(sender) = self.verify_sender(
-                    source,
-                    &TaggedBody {
-                        message: &message,
-                        body,
-                        tag,
-                    },
-                ) else {
-                    if let (Some(challenge), None) = (message.challenge, message.echo) {
-                        let payload = codec::encode(&PeerMessage::UnknownKey(challenge.nonce));
-                        self.endpoint
-                            .send_datagram(context, source, payload, Urgency::NEW_CONTACT);
-                    }
-                    return Err(PeerError::InvalidTag);
-                };
-                self.handle_session(context, source, &sender, message);
-                if context.budget.take_link_return() {
-                    self.handle_link_return();
-                }
-                Ok(())
-            }
-            PeerMessage::UnknownKey(nonce) => self.handle_unknown_key(context, source, &nonce),
-            PeerMessage::ExchangeRequest(request) => {
-                self.handle_exchange_request(context, source, request)
-            }
-            PeerMessage::ExchangeReply(reply) => {
-                self.handle_exchange_reply(context, source, &reply)
-            }
-        }
+        is_valid(neighbour?.mailboxes[gateway].get_candidate()?).then_some(AnswerKey::Candidate)
     }
 
-    /// Charges one large reply to the contact at `source`, or to the limit of unknown sources.
-    fn try_acquire_reply(&mut self, now: MonotonicTime, source: &Route, kind: ReplyKind) -> bool {
-        match self.contacts.iter_at_mut(source).next() {
-            Some(contact) => contact.get_reply_limit_mut(source).try_acquire(now, kind),
-            None => self
-                .endpoint
-                .unknown_source_limits
-                .try_acquire(now, source, kind),
+    /// Handles `message`, or without one starts an exchange. Neither is authenticated, so the pair key
+    /// and the proofs that the robot holds stay as they are.
+    fn handle_exchange(
+        &mut self,
+        context: &PeerContext<'_>,
+        gateway: usize,
+        peer: &RobotId,
+        message: Option<&ExchangeMessage>,
+    ) -> Result<(), PeerError> {
+        let (now, cache, gateway_count) = (context.now, &mut self.cache, self.timers.len());
+        if self.neighbours.find_neighbour(peer).is_none() {
+            check_unverified_limit(&mut self.neighbours, cache, now, gateway)?;
+        }
+        let (neighbour, _) = self.neighbours.find_or_insert(peer, || Neighbour {
+            unverified_source: Some(gateway),
+            ..Neighbour::new(peer, cache, gateway_count)
+        });
+        neighbour.retained_until = now + KEY_PROOF_LIFETIME;
+        let mailbox = &mut neighbour.mailboxes[gateway];
+        mailbox.charge_reply(now, EXCHANGE_INTERVAL)?;
+        let keys = self.identity.get_kem_keys();
+        let window = context.compute_reply_window(gateway);
+        let exchange = mailbox.open_exchange(now);
+        let replies = match message {
+            Some(message) => exchange.handle_message(keys, window, message)?,
+            None => [exchange.request_exchange(keys, window), None],
+        };
+        if exchange.get_candidate().is_some() {
+            mailbox.due_answer = Some(AnswerKey::Candidate);
+        }
+        for reply in replies.iter().flatten() {
+            self.timers[gateway].push_reply(neighbour.create_exchange_item(cache, reply));
+        }
+        neighbour.schedule_batches(context, cache, &mut self.timers);
+        Ok(())
+    }
+}
+
+fn check_unverified_limit(
+    neighbours: &mut NeighbourTable,
+    cache: &mut PeerCache,
+    now: MonotonicTime,
+    gateway: usize,
+) -> Result<(), PeerError> {
+    neighbours.discard_expired(now, cache);
+    let is_unverified = |neighbour: &&Neighbour| neighbour.unverified_source == Some(gateway);
+    if neighbours.iter().filter(is_unverified).count() >= UNVERIFIED_PEER_COUNT_MAX {
+        return Err(PeerError::RateLimited);
+    }
+    Ok(())
+}
+
+impl Neighbour {
+    /// Makes the candidate from `gateway` the pair key, if a verified grant has its key hash (R9).
+    fn adopt_candidate(&mut self, cache: &mut PeerCache, gateway: usize) -> bool {
+        let mailbox = &mut self.mailboxes[gateway];
+        let (Some(entry), Some(candidate)) = (self.entry, mailbox.get_candidate()) else {
+            return false;
+        };
+        let entry = &mut cache[entry];
+        let is_granted = entry.grant.get_index().is_some()
+            && *entry.key.get_key_hash() == candidate.peer_key_hash;
+        if is_granted {
+            entry.key = KeyState::Paired(candidate.clone());
+            mailbox.exchange = None;
+        }
+        is_granted
+    }
+
+    fn accept_proof(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        cache: &PeerCache,
+        gateway: usize,
+        proof: ReceivedProof,
+    ) {
+        let was_trusted = self.get_zones(cache, context.now).is_ok();
+        let (mailbox, time) = (&mut self.mailboxes[gateway], proof.stamp.get_time());
+        (mailbox.proof_time, mailbox.proof_deadline) = (time, proof.deadline);
+        self.proof_deadline = self.proof_deadline.max(proof.deadline);
+        self.unverified_source = None;
+        if self
+            .newest_proof
+            .is_none_or(|newest| newest.stamp.get_time() < time)
+        {
+            self.newest_proof = Some(proof);
+        }
+        self.finish_request(context, cache, gateway);
+        if was_trusted {
+            context.push_event(self, PeerEventKind::Renewed);
+        } else if self.get_zones(cache, context.now).is_ok() {
+            context.push_event(self, PeerEventKind::Authenticated);
         }
     }
 }

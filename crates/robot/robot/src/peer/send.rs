@@ -1,130 +1,211 @@
-//! The requests that a robot sends to a contact: a key exchange step, or a challenge that may also
-//! request a proof.
+//! Collects what is due for all neighbours into one batch for a gateway.
 
 use alloc::vec::Vec;
-use core::time::Duration;
 
-use qlease_core::codec;
+use qlease_core::session::{BatchContent, BatchItem, ProofKind, ProofStamp};
+use qlease_core::{MonotonicTime, SiteVersion, codec};
 
-use super::contact::Contact;
-use super::exchange::Initiator;
-use super::key::PairKey;
-use super::message::{Challenge, Nonce, PeerMessage, SessionMessage, Timestamp};
-use super::route::Urgency;
-use super::set::{Endpoint, PeerContext};
-use super::state::ContactState;
+use super::ExchangeMessage;
+use super::cache::PeerCache;
+use super::neighbour::{AnswerKey, Neighbour};
+use super::proof::FullStamp;
+use super::set::{PeerContext, PeerSet};
+use crate::traffic::policy::{REFRESH_AGE_MAX, REFRESH_AGE_MIN};
 
-/// An exchange starts again after this long without a reply, which exceeds a round trip through
-/// full queues.
-const EXCHANGE_RESTART_TIMEOUT: Duration = Duration::from_millis(1400);
+/// The items for one gateway. They may need several datagrams.
+pub(crate) struct OutboundBatch {
+    pub(crate) gateway: usize,
+    pub(crate) notice_version: SiteVersion,
+    pub(crate) stamp: ProofStamp,
+    pub(crate) items: Vec<BatchItem>,
+}
 
-impl Endpoint {
-    /// Sends the request that `contact` needs next, and starts its retransmission timer.
-    pub(super) fn send_request(&mut self, context: &mut PeerContext<'_>, contact: &mut Contact) {
-        let urgency = self.compute_urgency(context.now, contact);
-        contact.session.request_class = urgency.class;
-        self.statistics.retransmission_count += u64::from(contact.state.get_attempts().count > 0);
-        if matches!(
-            contact.state,
-            ContactState::KeyMissing | ContactState::Responding
-        ) {
-            let initiator = Initiator::new(&mut self.rng);
-            contact.state.start_exchange(initiator, contact.is_leader);
-        }
-        let payload = self
-            .encode_exchange_request(context, contact)
-            .or_else(|| self.encode_challenge(context, contact));
-        let route = self.select_route(context, contact, urgency);
-        if let Some(payload) = payload {
-            self.send_datagram(context, &route, payload, urgency);
-        }
-        contact.schedule_retransmission(context);
-        contact.record_route(context.now, &route);
+/// When the next batch leaves for one gateway.
+#[derive(Default)]
+pub(super) struct BatchTimer {
+    /// No later than the time at which some neighbour needs a batch.
+    due_at: MonotonicTime,
+    /// The end of the spacing after the previous batch.
+    not_before: MonotonicTime,
+    /// Replies in key exchanges. Each fills a datagram, so they ignore the spacing.
+    replies: Vec<BatchItem>,
+}
+
+impl BatchTimer {
+    pub(super) fn schedule_batch(&mut self, due_at: MonotonicTime) {
+        self.due_at = self.due_at.min(due_at);
     }
 
-    /// Sends the own proof for which the peer of `contact` has been waiting, if the robot has it now.
-    pub(super) fn send_deferred_proof(
-        &mut self,
-        context: &mut PeerContext<'_>,
-        contact: &mut Contact,
-    ) {
-        let request = contact.session.deferred_peer_request;
-        if let Some(entry) = contact.get_entry()
-            && let Some(membership) = request.and_then(|request| context.select_proof(request))
-        {
-            contact.session.deferred_peer_request = None;
-            let message = SessionMessage {
-                membership: Some(membership),
-                ..SessionMessage::default()
-            };
-            let payload = self.encode_session(self.cache[entry].get_key(), message, None);
-            let route = self.select_route(context, contact, Urgency::NEW_CONTACT);
-            self.send_datagram(context, &route, payload, Urgency::NEW_CONTACT);
-        }
+    pub(super) fn push_reply(&mut self, reply: BatchItem) {
+        self.replies.push(reply);
+        (self.due_at, self.not_before) = Default::default();
     }
 
-    /// Builds a challenge that the caller sends to `contact` now.
-    pub(super) fn issue_challenge(
-        &mut self,
-        context: &PeerContext<'_>,
-        contact: &mut Contact,
-    ) -> Challenge {
+    fn get_timeout(&self) -> MonotonicTime {
+        self.due_at.max(self.not_before)
+    }
+}
+
+impl PeerSet {
+    /// Returns when [`Self::pop_batch`] is next due.
+    #[inline]
+    pub(crate) fn poll_timeout(&self) -> MonotonicTime {
+        let timeouts = self.timers.iter().map(BatchTimer::get_timeout);
+        timeouts.fold(MonotonicTime::MAX, Ord::min)
+    }
+
+    /// Returns the next batch that is due.
+    pub(crate) fn pop_batch(&mut self, context: &PeerContext<'_>) -> Option<OutboundBatch> {
         let now = context.now;
-        let proof_request = self.build_proof_request(context, contact);
-        let session = &mut contact.session;
-        session.grant_query.handle_transmission(now, proof_request);
-        session.last_sent_at = now;
-        session.sent_version_byte = self.grant_version_byte;
-        Challenge {
-            nonce: session.nonces.issue_nonce(now, &mut self.rng),
-            timestamp: Timestamp::new(now),
-            proof_request,
+        while let Some(gateway) = self
+            .timers
+            .iter()
+            .position(|timer| timer.get_timeout() <= now)
+        {
+            self.timers[gateway].due_at = MonotonicTime::MAX;
+            let mut items = core::mem::take(&mut self.timers[gateway].replies);
+            // The next lease restarts the timers.
+            let Some(bounds) = context.time_bounds.filter(|_| context.has_grant) else {
+                continue;
+            };
+            self.schedule_all(context);
+            if items.is_empty() && now < self.timers[gateway].due_at {
+                continue;
+            }
+            let nonce = self.nonces.issue_nonce(now, &mut self.rng);
+            let stamp = FullStamp::new(bounds.earliest, nonce, self.own_grant.version as u8);
+            self.collect_items(context, gateway, stamp, &mut items);
+            if !items.is_empty() {
+                self.timers[gateway].not_before =
+                    now + context.traffic.compute_batch_spacing(gateway);
+                return Some(OutboundBatch {
+                    gateway,
+                    notice_version: self.notice_sources[gateway].acknowledged_version,
+                    stamp: stamp.stamp,
+                    items,
+                });
+            }
+        }
+        None
+    }
+
+    pub(super) fn schedule_all(&mut self, context: &PeerContext<'_>) {
+        for neighbour in self.neighbours.iter() {
+            neighbour.schedule_batches(context, &self.cache, &mut self.timers);
         }
     }
 
-    /// Completes `message` with its key ID, grant version and tag.
-    pub(super) fn encode_session(
+    /// Makes the next timeout plan all batches again.
+    pub(crate) fn restart_timers(&mut self) {
+        for timer in &mut self.timers {
+            timer.schedule_batch(MonotonicTime::ZERO);
+        }
+    }
+
+    fn collect_items(
+        &mut self,
+        context: &PeerContext<'_>,
+        gateway: usize,
+        stamp: FullStamp,
+        items: &mut Vec<BatchItem>,
+    ) {
+        let (now, cache) = (context.now, &self.cache);
+        self.timers[gateway].due_at = MonotonicTime::MAX;
+        // One exchange starts in each batch, so the spacing paces a robot without pair keys.
+        let mut may_start_exchange = items.is_empty();
+        for neighbour in self.neighbours.iter_mut() {
+            let answer = neighbour.mailboxes[gateway].due_answer.take();
+            if answer.is_none() && neighbour.contact.is_none() {
+                continue;
+            }
+            let pair_key = neighbour.get_pair_key(cache);
+            let request = neighbour.plan_request(context, cache).filter(|request| {
+                (request.gateway == gateway && request.due_at <= now)
+                    && (pair_key.is_some() || core::mem::take(&mut may_start_exchange))
+            });
+            let kind = if let Some(request) = request {
+                Some(neighbour.start_request(context, request, pair_key.is_none()))
+            } else if answer.is_some() {
+                Some(ProofKind::Answer)
+            } else {
+                let is_due = neighbour.proof_sent_at + REFRESH_AGE_MIN <= now
+                    && neighbour.select_refresh_gateway(context, cache) == Some(gateway);
+                is_due.then_some(ProofKind::Refresh)
+            };
+            self.statistics.retransmission_count +=
+                u64::from(kind == Some(ProofKind::Retransmission));
+            if request.is_some() && pair_key.is_none() {
+                let message = neighbour.mailboxes[gateway]
+                    .open_exchange(now)
+                    .continue_exchange(
+                        self.identity.get_kem_keys(),
+                        context.compute_reply_window(gateway),
+                    );
+                items
+                    .extend(message.map(|message| neighbour.create_exchange_item(cache, &message)));
+            }
+            let key = match answer {
+                Some(AnswerKey::Candidate) => {
+                    neighbour.mailboxes[gateway].get_candidate().or(pair_key)
+                }
+                _ => pair_key.or_else(|| neighbour.mailboxes[gateway].get_candidate()),
+            };
+            if let (Some(kind), Some(key)) = (kind, key) {
+                let proof =
+                    stamp.create_proof(key, &self.identity, kind, neighbour.contact.is_some());
+                items.push(neighbour.create_item(cache, BatchContent::Proof(proof)));
+                neighbour.proof_sent_at = now;
+            }
+            neighbour.schedule_batches(context, cache, &mut self.timers);
+        }
+    }
+}
+
+impl Neighbour {
+    /// Advances `timers` to this neighbour's next answer, request and refresh.
+    pub(super) fn schedule_batches(
         &self,
-        key: &PairKey,
-        mut message: SessionMessage,
-        answered_nonce: Option<&Nonce>,
-    ) -> Vec<u8> {
-        message.grant_version_byte = self.grant_version_byte;
-        key.encode_session(&self.own_key.key.get_key_hash(), message, answered_nonce)
-    }
-
-    fn encode_exchange_request(
-        &mut self,
         context: &PeerContext<'_>,
-        contact: &mut Contact,
-    ) -> Option<Vec<u8>> {
-        let ContactState::Initiating {
-            initiator,
-            attempts,
-            ..
-        } = &mut contact.state
-        else {
-            return None;
-        };
-        if attempts.compute_silence(context.now) >= EXCHANGE_RESTART_TIMEOUT {
-            initiator.restart_exchange(&mut self.rng);
+        cache: &PeerCache,
+        timers: &mut [BatchTimer],
+    ) {
+        for (mailbox, timer) in self.mailboxes.iter().zip(&mut *timers) {
+            if mailbox.due_answer.is_some() {
+                timer.schedule_batch(context.now);
+            }
         }
-        let request =
-            initiator.build_request(self.own_key.get_expanded(), Timestamp::new(context.now))?;
-        Some(codec::encode(&PeerMessage::ExchangeRequest(request)))
+        if let Some(request) = self.plan_request(context, cache) {
+            timers[request.gateway].schedule_batch(request.due_at);
+        }
+        if let Some(gateway) = self.select_refresh_gateway(context, cache) {
+            timers[gateway].schedule_batch(self.proof_sent_at + REFRESH_AGE_MAX);
+        }
     }
 
-    fn encode_challenge(
-        &mut self,
+    pub(super) fn create_exchange_item(
+        &self,
+        cache: &PeerCache,
+        message: &ExchangeMessage,
+    ) -> BatchItem {
+        self.create_item(cache, BatchContent::Exchange(codec::encode(message)))
+    }
+
+    fn create_item(&self, cache: &PeerCache, content: BatchContent) -> BatchItem {
+        BatchItem {
+            peer: self.robot_id.clone(),
+            needs_grant: self.needs_grant(cache),
+            content,
+        }
+    }
+
+    /// Returns `None` if the peer gets no refreshes.
+    fn select_refresh_gateway(
+        &self,
         context: &PeerContext<'_>,
-        contact: &mut Contact,
-    ) -> Option<Vec<u8>> {
-        let message = SessionMessage {
-            challenge: Some(self.issue_challenge(context, contact)),
-            ..SessionMessage::default()
-        };
-        let linked_key = contact.get_entry().map(|entry| self.cache[entry].get_key());
-        let key = contact.get_pending_key().or(linked_key)?;
-        Some(self.encode_session(key, message, None))
+        cache: &PeerCache,
+    ) -> Option<usize> {
+        self.contact?;
+        self.get_pair_key(cache)?;
+        self.select_gateway(context, None)
     }
 }

@@ -1,29 +1,31 @@
 //! All peer state of one robot, and its inputs from the application and from lease renewal.
 
 use alloc::boxed::Box;
+use alloc::vec::Vec;
 use core::cell::OnceCell;
 use core::fmt;
-use core::net::SocketAddr;
 
-use qlease_core::{GrantIndex, MonotonicTime, RobotId};
-use rand::{Rng, SeedableRng};
+use qlease_core::{ClusterId, GrantIndex, MonotonicTime, RobotId, SiteVersion, WallTime};
+use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use zeroize::Zeroizing;
 
-use super::cache::{EntryIndex, GrantChange, PeerCache};
-use super::contact::{CONTACT_COUNT_MAX, Contact, ContactTable};
-use super::exchange::{KemKeys, Responders};
-use super::gateway_grants::GrantRequests;
-use super::grant::GrantQuery;
-use super::hint::HintedRemovals;
-use super::reply_limit::UnknownSourceLimits;
-use super::route::Router;
-use super::state::ContactState;
-use super::subtree::SubtreeCache;
+use super::application::IssuedNonces;
+use super::cache::{KeyState, PeerCache};
+use super::exchange::{KemKeys, ReplyWindow};
+use super::neighbour::{AnswerKey, Contact, Mailbox, Neighbour, Proximity};
+use super::notice::NoticeSource;
+use super::request::RequestState;
+use super::send::BatchTimer;
+use super::table::{CONTACT_COUNT_MAX, NeighbourTable};
 use super::{ContactError, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, RobotKey};
-use crate::Event;
-use crate::budget::AirtimeBudget;
 use crate::event::Outbox;
-use crate::view::{CertifiedChange, SiteView};
+use crate::renewal::TimeBounds;
+use crate::traffic::TrafficControl;
+use crate::traffic::policy::{REFRESH_AGE_MIN, REPAIR_MARGIN};
+use crate::transfer::GatewayMapping;
+use crate::view::SiteView;
+use crate::{Event, RobotConfig};
 
 /// Counters of the peer protocol since the robot started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,260 +34,238 @@ pub struct PeerStatistics {
     pub key_exchange_count: u64,
     /// Peer grants whose proof was verified.
     pub verified_grant_count: u64,
-    /// Requests sent again after a timeout.
+    /// Requests that were sent because an answer or a refresh was overdue.
     pub retransmission_count: u64,
-    /// Datagrams dropped with a [`PeerError`](super::PeerError).
+    /// Delivered items that were dropped with a [`PeerError`](super::PeerError).
     pub dropped_datagram_count: u64,
 }
 
 pub(crate) struct PeerSet {
-    pub(super) contacts: ContactTable,
-    pub(super) endpoint: Endpoint,
+    pub(super) neighbours: NeighbourTable,
+    pub(super) cache: PeerCache,
+    pub(super) identity: Identity,
+    pub(super) own_grant: OwnGrant,
+    /// By gateway index.
+    pub(super) timers: Vec<BatchTimer>,
+    /// By gateway index.
+    pub(super) notice_sources: Vec<NoticeSource>,
+    pub(super) nonces: IssuedNonces,
+    pub(super) last_message_sequence: u64,
+    /// Whether a gateway has claimed something that only a newer certificate can show.
+    pub(crate) needs_renewal: bool,
+    pub(super) rng: ChaCha20Rng,
+    pub(super) statistics: PeerStatistics,
 }
 
 impl fmt::Debug for PeerSet {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "PeerSet({:?})", self.endpoint.statistics)
+        write!(formatter, "PeerSet({:?})", self.statistics)
     }
 }
 
-/// The state that all contacts share.
-pub(super) struct Endpoint {
-    pub(super) cache: PeerCache,
-    pub(super) subtrees: SubtreeCache,
+/// Who the robot is.
+pub(super) struct Identity {
     pub(super) robot_id: RobotId,
-    pub(super) own_key: OwnKey,
-    pub(super) responders: Responders,
-    pub(super) rng: ChaCha20Rng,
-    pub(super) unknown_source_limits: UnknownSourceLimits,
-    pub(super) router: Router,
-    pub(super) grant_requests: GrantRequests,
-    pub(super) contact_count: u32,
-    /// `contact_count` without the contacts with approaching robots.
-    pub(super) near_contact_count: u32,
-    pub(super) last_message_sequence: u64,
-    /// The low byte of the robot's own grant version.
-    pub(super) grant_version_byte: u8,
-    pub(super) hinted_removals: HintedRemovals,
-    pub(super) statistics: PeerStatistics,
-}
-
-/// The robot's key, expanded on the first key exchange.
-pub(super) struct OwnKey {
+    pub(super) cluster: ClusterId,
     pub(super) key: RobotKey,
-    expanded: OnceCell<Box<KemKeys>>,
+    encapsulation_seed: Zeroizing<[u8; 32]>,
+    /// Expanded at the first key exchange.
+    kem_keys: OnceCell<Box<KemKeys>>,
 }
 
-impl OwnKey {
-    pub(super) fn get_expanded(&self) -> &KemKeys {
-        self.expanded
-            .get_or_init(|| Box::new(KemKeys::new(&self.key)))
+impl Identity {
+    pub(super) fn get_kem_keys(&self) -> &KemKeys {
+        self.kem_keys
+            .get_or_init(|| Box::new(KemKeys::new(&self.key, &self.encapsulation_seed)))
     }
+}
+
+/// The version of the robot's grant, and the first site version in which the robot saw it.
+#[derive(Default)]
+pub(super) struct OwnGrant {
+    pub(super) version: u64,
+    pub(super) held_since: SiteVersion,
 }
 
 /// The parts of the robot that the peer protocol reads and writes during one call.
 pub(crate) struct PeerContext<'a> {
     pub(crate) now: MonotonicTime,
-    pub(crate) view: &'a SiteView,
+    /// Without them the robot sends and accepts no proof (R9).
+    pub(crate) time_bounds: Option<TimeBounds>,
+    /// False before the first lease, and once a revoked robot's lease has ended.
+    pub(crate) has_grant: bool,
+    pub(crate) view: &'a mut SiteView,
     pub(crate) outbox: &'a mut Outbox,
-    pub(crate) budget: &'a mut AirtimeBudget,
-    /// A gateway's latest claim is that the robot has no grant.
-    pub(crate) is_grant_denied: bool,
+    pub(crate) traffic: &'a mut TrafficControl,
 }
 
 impl PeerContext<'_> {
-    /// Returns whether challenges are useful. A robot needs a header to verify a grant, and a revoked
-    /// robot gets no certificate under which it could trust anyone.
-    pub(super) fn can_verify_peers(&self) -> bool {
-        self.view.get_version().is_some()
-            && !(self.is_grant_denied && self.view.get_valid_until() < self.now)
+    /// Reports a change of `neighbour`, if it is a contact.
+    pub(super) fn push_event(&mut self, neighbour: &Neighbour, kind: PeerEventKind) {
+        if let Some(Contact { handle, .. }) = neighbour.contact {
+            self.outbox
+                .push_event(Event::Peer(PeerEvent { handle, kind }));
+        }
     }
 
-    pub(super) fn push_event(&mut self, contact: &Contact, kind: PeerEventKind) {
-        self.outbox.push_event(Event::Peer(PeerEvent {
-            handle: contact.handle,
-            kind,
-        }));
+    pub(super) fn compute_reply_window(&self, gateway: usize) -> ReplyWindow {
+        self.now..self.now + self.traffic.compute_request_timeout(gateway, 0)
     }
 }
 
 impl PeerSet {
-    pub(crate) fn new(
-        robot_id: RobotId,
-        key: RobotKey,
-        seed: [u8; 32],
-        cached_peer_count_max: usize,
-    ) -> Self {
+    pub(crate) fn new(config: &RobotConfig, key: RobotKey, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let endpoint = Endpoint {
-            cache: PeerCache::new(rng.next_u64(), cached_peer_count_max),
-            unknown_source_limits: UnknownSourceLimits::new(rng.next_u64()),
-            robot_id,
-            own_key: OwnKey {
-                key,
-                expanded: OnceCell::new(),
-            },
-            subtrees: SubtreeCache::default(),
-            responders: Responders::default(),
-            rng,
-            router: Router::default(),
-            grant_requests: GrantRequests::default(),
-            contact_count: 0,
-            near_contact_count: 0,
-            last_message_sequence: 0,
-            grant_version_byte: 0,
-            hinted_removals: HintedRemovals::default(),
-            statistics: PeerStatistics::default(),
-        };
+        let gateways = || config.gateways.iter();
         Self {
-            contacts: ContactTable::default(),
-            endpoint,
+            neighbours: NeighbourTable::default(),
+            cache: PeerCache::new(rng.next_u64(), config.settings.get_cached_peer_count_max()),
+            identity: Identity {
+                robot_id: config.robot_id.clone(),
+                cluster: config.trust_bundle.cluster,
+                key,
+                encapsulation_seed: Zeroizing::new(rng.random()),
+                kem_keys: OnceCell::new(),
+            },
+            own_grant: OwnGrant::default(),
+            timers: gateways().map(|_| BatchTimer::default()).collect(),
+            notice_sources: gateways().map(|_| NoticeSource::default()).collect(),
+            nonces: IssuedNonces::default(),
+            last_message_sequence: 0,
+            needs_renewal: false,
+            rng,
+            statistics: PeerStatistics::default(),
         }
     }
 
     pub(crate) fn set_cached_peer_count_max(&mut self, count_max: usize) {
-        self.endpoint.cache.entry_count_max = count_max;
+        self.cache.entry_count_max = count_max;
     }
 
-    /// Drops the cached grants that do not carry over to the newly certified version (R10).
-    pub(crate) fn handle_site_change(
-        &mut self,
-        context: &mut PeerContext<'_>,
-        change: &CertifiedChange,
-    ) {
-        let change = if change.has_gap {
-            GrantChange::HeaderGap
-        } else {
-            GrantChange::Removed {
-                headers: &change.headers,
-                version: change.membership.site_version,
-            }
-        };
-        self.apply_grant_change(context, change);
-    }
-
-    /// Exchanges the proofs that a new site version or a new own proof has made useful, and starts
-    /// the contacts that waited for a certificate.
-    pub(crate) fn handle_renewal(&mut self, context: &mut PeerContext<'_>) {
-        let endpoint = &mut self.endpoint;
-        endpoint.subtrees.expire_changes(context.now);
-        let own_membership = context.view.get_own_membership();
-        endpoint.grant_version_byte = own_membership.map_or(0, |own| own.grant.version as u8);
-        let has_ignored_proof = endpoint
-            .hinted_removals
-            .clear_decided_hints(context.view.get_version());
-        for contact in self.contacts.iter_mut() {
-            endpoint.send_deferred_proof(context, contact);
-            endpoint.request_missing_grant(context, contact);
-            if has_ignored_proof {
-                contact.session.grant_query = GrantQuery::None;
-            }
-            if contact.send_at == MonotonicTime::MAX {
-                contact.schedule_opening(context);
-            } else if matches!(contact.state, ContactState::Idle)
-                && context.now < contact.key_proof_deadline
-            {
-                contact.send_at = endpoint.compute_challenge_time(context, contact);
+    /// Follows a change of the gateways' indexes. Proofs from a removed gateway last until they expire.
+    pub(crate) fn remap_gateways(&mut self, mapping: &GatewayMapping) {
+        mapping.remap_items(&mut self.timers, |_| BatchTimer::default());
+        mapping.remap_items(&mut self.notice_sources, |_| NoticeSource::default());
+        for neighbour in self.neighbours.iter_mut() {
+            mapping.remap_items(&mut neighbour.mailboxes, |_| Mailbox::default());
+            neighbour.request = RequestState::READY;
+            if let Some(proof) = &mut neighbour.newest_proof {
+                proof.refresh_gateway = None;
             }
         }
-        self.handle_timeout(context);
     }
 
-    /// Iterates over the robot ID of each contact, with the index of its verified grant.
-    pub(crate) fn iter_contact_grants(
-        &self,
-    ) -> impl Iterator<Item = (&RobotId, Option<GrantIndex>)> {
-        let cache = &self.endpoint.cache;
-        self.contacts
-            .iter()
-            .map(|contact| (&contact.robot_id, contact.get_grant(cache).get_index()))
+    /// Handles a new lease, whose certificate has `issue_time`.
+    pub(crate) fn handle_renewal(&mut self, context: &PeerContext<'_>, issue_time: WallTime) {
+        let Some(membership) = context.view.get_own_membership() else {
+            return;
+        };
+        let is_first = self.own_grant.held_since == SiteVersion::default();
+        if is_first || membership.grant.version != self.own_grant.version {
+            self.own_grant = OwnGrant {
+                version: membership.grant.version,
+                held_since: membership.site_version,
+            };
+            // The version byte of a proof tells each contact to fetch the new grant.
+            for neighbour in self
+                .neighbours
+                .iter_mut()
+                .filter(|peer| peer.contact.is_some())
+            {
+                if let Some(gateway) = neighbour.select_gateway(context, None) {
+                    let due_answer = &mut neighbour.mailboxes[gateway].due_answer;
+                    due_answer.get_or_insert(AnswerKey::Paired);
+                }
+            }
+        }
+        self.review_notices(context.now, membership.site_version, issue_time);
+        self.schedule_all(context);
     }
 
-    /// Returns whether a contact holds the grant at `index`.
-    pub(crate) fn is_in_contact_with(&self, index: GrantIndex) -> bool {
-        self.iter_contact_grants()
-            .any(|(_, held)| held == Some(index))
+    /// Discards the state that has expired.
+    pub(crate) fn discard_expired(&mut self, now: MonotonicTime) {
+        self.neighbours.discard_expired(now, &mut self.cache);
     }
 
-    pub(super) fn begin_contact(
+    /// Iterates over the indexes of the contacts' verified grants.
+    pub(crate) fn iter_contact_grants(&self) -> impl Iterator<Item = GrantIndex> {
+        let contacts = self.neighbours.iter_contacts();
+        contacts.filter_map(|(neighbour, _)| neighbour.get_grant(&self.cache).get_index())
+    }
+
+    pub(crate) fn iter_near_robots(&self) -> impl Iterator<Item = &RobotId> {
+        self.neighbours
+            .iter_contacts()
+            .filter(|(_, contact)| contact.proximity == Proximity::Near)
+            .map(|(neighbour, _)| &neighbour.robot_id)
+    }
+
+    pub(super) fn open_contact(
         &mut self,
-        context: &mut PeerContext<'_>,
+        context: &PeerContext<'_>,
         robot_id: &RobotId,
-        address: SocketAddr,
-        is_approaching: bool,
+        proximity: Proximity,
     ) -> Result<PeerHandle, ContactError> {
-        if *robot_id == self.endpoint.robot_id {
+        if *robot_id == self.identity.robot_id {
             return Err(ContactError::OwnRobotId(robot_id.clone()));
         }
-        let existing = self.contacts.find_by_robot_id(robot_id);
-        if existing.is_none() && !is_approaching {
-            self.free_contact_slot();
+        let existing = self.neighbours.find_neighbour_mut(robot_id);
+        if let Some(contact) = existing.and_then(|neighbour| neighbour.contact.as_mut()) {
+            if proximity == Proximity::Near {
+                contact.proximity = proximity;
+            }
+            return Ok(contact.handle);
         }
-        let endpoint = &mut self.endpoint;
-        let contact = match existing.and_then(|handle| self.contacts.get_mut(handle)) {
-            Some(contact) => contact,
-            None => self
-                .contacts
-                .insert(robot_id, address, endpoint.robot_id < *robot_id)?,
-        };
-        endpoint.contact_count += u32::from(existing.is_none());
-        let has_new_address = existing.is_none() || contact.session.address != address;
-        let has_arrived = contact.is_approaching && !is_approaching;
-        endpoint.near_contact_count += u32::from(has_arrived);
-        contact.is_approaching &= is_approaching;
-        if has_new_address {
-            let entry = endpoint.cache.find_by_robot_id(robot_id);
-            contact.session.address = address;
-            contact.adopt_key(&mut endpoint.cache, entry);
+        self.free_contact_slot(proximity)?;
+        let (cache, gateway_count) = (&mut self.cache, self.timers.len());
+        let (neighbour, handle) = self
+            .neighbours
+            .find_or_insert(robot_id, || Neighbour::new(robot_id, cache, gateway_count));
+        neighbour.contact = Some(Contact { handle, proximity });
+        (neighbour.request, neighbour.unverified_source) = (RequestState::READY, None);
+        // An earlier answer said that no refreshes follow, which the next batch corrects.
+        neighbour.proof_sent_at = neighbour.proof_sent_at.min(context.now - REFRESH_AGE_MIN);
+        // After a proof this old, the peer has probably ended its own contact.
+        if let Some(proof) = &mut neighbour.newest_proof
+            && proof.deadline < context.now + 3 * REPAIR_MARGIN
+        {
+            proof.refresh_gateway = None;
         }
-        let handle = contact.handle;
-        if has_new_address || has_arrived {
-            contact.schedule_opening(context);
-            contact.send_at += endpoint.compute_opening_allowance(context, contact);
-            self.handle_timeout(context);
-        }
+        neighbour.schedule_batches(context, cache, &mut self.timers);
         Ok(handle)
     }
 
-    pub(super) fn end_contact(&mut self, handle: PeerHandle) {
-        if let Some(mut contact) = self.contacts.remove(handle) {
-            contact.adopt_key(&mut self.endpoint.cache, None);
-            self.endpoint.contact_count -= 1;
-            self.endpoint.near_contact_count -= u32::from(!contact.is_approaching);
-        }
-    }
-
     pub(super) fn import_pair_key(&mut self, record: &PairKeyRecord) {
-        let cache = &mut self.endpoint.cache;
-        let own_key_hash = self.endpoint.own_key.key.get_key_hash();
-        if record.owner_key_hash == own_key_hash
-            && record.key_hash != own_key_hash
-            && let Some(entry) = cache.import_key(record.to_pair_key(), &record.robot_id)
-        {
-            self.relink_contact(entry);
+        let own_key_hash = self.identity.key.get_key_hash();
+        if record.owner_key_hash != own_key_hash || record.key_hash == own_key_hash {
+            return;
         }
-    }
-
-    /// Links the contact with the robot ID of `entry` to that entry.
-    pub(super) fn relink_contact(&mut self, entry: EntryIndex) {
-        let cache = &mut self.endpoint.cache;
-        if let Some(robot_id) = cache[entry].get_robot_id()
-            && let Some(handle) = self.contacts.find_by_robot_id(robot_id)
-            && let Some(contact) = self.contacts.get_mut(handle)
-            && contact.get_entry() != Some(entry)
-        {
-            contact.adopt_key(cache, Some(entry));
-            contact.send_at = MonotonicTime::ZERO;
-        }
-    }
-
-    /// Ends one contact with an approaching robot if the table is full.
-    fn free_contact_slot(&mut self) {
-        if self.endpoint.contact_count as usize == CONTACT_COUNT_MAX {
-            let approaching = self.contacts.iter().find(|contact| contact.is_approaching);
-            if let Some(handle) = approaching.map(|contact| contact.handle) {
-                self.end_contact(handle);
+        let (cache, key) = (&mut self.cache, KeyState::Paired(record.to_pair_key()));
+        match cache.find_entry(&record.robot_id) {
+            None => _ = cache.insert_entry(&record.robot_id, key),
+            Some(entry) => {
+                if matches!(cache[entry].key, KeyState::Unpaired(hash) if hash == record.key_hash) {
+                    cache[entry].key = key;
+                }
             }
         }
+        if let Some(neighbour) = self.neighbours.find_neighbour_mut(&record.robot_id) {
+            neighbour.entry = cache.pin_entry(&record.robot_id);
+        }
+    }
+
+    /// Makes room for a contact. In a full table, a near robot displaces an approaching one.
+    fn free_contact_slot(&mut self, proximity: Proximity) -> Result<(), ContactError> {
+        if self.neighbours.iter_contacts().count() < CONTACT_COUNT_MAX {
+            return Ok(());
+        }
+        let is_displaced = |contact: &mut Contact| {
+            (contact.proximity, proximity) == (Proximity::Approaching, Proximity::Near)
+        };
+        let mut neighbours = self.neighbours.iter_mut();
+        neighbours
+            .find_map(|neighbour| neighbour.contact.take_if(is_displaced))
+            .map(drop)
+            .ok_or(ContactError::TooManyContacts)
     }
 }

@@ -39,13 +39,14 @@ pub enum DistrustReason {
     /// The peer has presented no grant that holds under the current certificate.
     #[error("the peer has presented no valid grant")]
     NoGrant,
-    /// The peer's grant was in a removal set: it was revoked, moved, or lost a zone or its key.
+    /// The peer's grant was in a removal set: it was revoked, moved, or lost a zone or its key. Or
+    /// the gateways that delivered its key proofs report that.
     #[error("the peer's grant was removed")]
     GrantRemoved,
-    /// The robot at the contact's address holds a grant for another robot ID.
+    /// Not reported by this version, which binds each key to a robot ID before it uses it.
     #[error("the peer's grant names another robot")]
     IdentityMismatch,
-    /// The peer has answered no nonce of the last 3 s.
+    /// The peer has made no key proof in the last 3 s.
     #[error("the peer has not proved possession of its key in the last 3 s")]
     NoKeyProof,
     /// The peer's grant does not include the zone.
@@ -68,8 +69,9 @@ pub struct PeerEvent {
 pub enum PeerEventKind {
     /// The peer now has both a verified grant and a fresh key proof, or has a new grant.
     Authenticated,
-    /// An authenticated peer answered another nonce, which extends its verdicts.
+    /// An authenticated peer sent another key proof, which extends its verdicts.
     Renewed,
-    /// The peer's grant was in a removal set, or was discarded after a header gap (R10).
+    /// The peer's grant was in a removal set, or was discarded after a header gap (R10). Or a gateway
+    /// retracted its key proofs, which can end or shorten the verdicts.
     GrantRemoved,
 }

@@ -1,31 +1,57 @@
-//! The robot's upper bound on true time (R7).
+//! The robot's bounds on true time: the upper one ends leases (R7), and the lower one dates key proofs (R9).
 
 use core::time::Duration;
 
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{ClockReading, MonotonicTime, Timing, WallTime};
 
-use crate::transfer::{Channel, compute_backoff};
+use crate::traffic::compute_backoff;
+use crate::transfer::Channel;
 
 /// Apart from reported slew, the monotonic clock is assumed to lose at most one part in this many:
 /// 500 ppm.
 const RATE_ERROR_DIVISOR: u32 = 2000;
+/// It is assumed to gain at most one part in this many: 1,000 ppm.
+const RATE_GAIN_DIVISOR: u32 = 1000;
+/// Bounds that are further apart leave a key proof too little of its lifetime.
+const BOUND_DISTANCE_MAX: Duration = Duration::from_millis(800);
 /// Slew is counted in steps of at least this, so that reading errors do not accumulate.
 const SLEW_STEP_US_MIN: i64 = 1000;
 /// The longest delay before an imprecise measurement is first repeated. It doubles each time.
 const REPEAT_DELAY_INITIAL: Duration = Duration::from_secs(8);
-/// Robots refresh on multiples of this in quorum time, so that their nonces share batches and the
-/// replicas' signing rate does not grow with the fleet.
-const REFRESH_ALIGNMENT: Duration = Duration::from_secs(10);
+/// The robots of a site refresh at one instant in each such period, so that their nonces share batches
+/// and the replicas' signing rate does not grow with the fleet. Each site has its own instant.
+const REFRESH_ALIGNMENT: Duration = Duration::from_secs(30);
+
+/// True time is between these two.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TimeBounds {
+    pub(crate) earliest: WallTime,
+    pub(crate) latest: WallTime,
+}
+
+/// True time was at least `earliest_time` when the monotonic clock read `received_at`.
+#[derive(Clone, Copy, Debug)]
+struct LowerBound {
+    received_at: MonotonicTime,
+    earliest_time: WallTime,
+}
+
+impl LowerBound {
+    fn extrapolate_to(&self, now: MonotonicTime) -> WallTime {
+        let elapsed = now.saturating_duration_since(self.received_at);
+        self.earliest_time + elapsed - elapsed / RATE_GAIN_DIVISOR
+    }
+}
 
 /// True time was at most `latest_time` when the monotonic clock read `nonce_created_at`.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct TimeBound {
-    pub(super) nonce_created_at: MonotonicTime,
-    pub(super) latest_time: WallTime,
+pub(crate) struct UpperBound {
+    pub(crate) nonce_created_at: MonotonicTime,
+    pub(crate) latest_time: WallTime,
 }
 
-impl TimeBound {
+impl UpperBound {
     fn extrapolate_to(&self, now: MonotonicTime) -> WallTime {
         let elapsed = now.saturating_duration_since(self.nonce_created_at);
         self.latest_time + elapsed + elapsed / RATE_ERROR_DIVISOR
@@ -33,12 +59,16 @@ impl TimeBound {
 }
 
 #[derive(Debug)]
-pub(super) struct QuorumClock {
-    bound: Option<TimeBound>,
+pub(crate) struct QuorumClock {
+    bound: Option<UpperBound>,
+    lower_bound: LowerBound,
     drift_allowance: Duration,
     refresh_interval: Duration,
     refresh_at: MonotonicTime,
-    imprecise_measurement_count: u32,
+    /// When the measurement is repeated if it proves imprecise.
+    repeat_at: MonotonicTime,
+    /// Consecutive measurements that were repetitions.
+    repeat_count: u32,
     /// The highest slew offset since a loss was last counted.
     slew_offset_us: i64,
     /// The time lost to slew since the latest measurement began.
@@ -57,10 +87,15 @@ impl QuorumClock {
     pub(super) fn new(now: MonotonicTime, timing: &Timing, refresh_interval: Duration) -> Self {
         Self {
             bound: None,
+            lower_bound: LowerBound {
+                received_at: now,
+                earliest_time: WallTime::ZERO,
+            },
             drift_allowance: timing.get_drift_allowance(),
             refresh_interval,
             refresh_at: now,
-            imprecise_measurement_count: 0,
+            repeat_at: MonotonicTime::MAX,
+            repeat_count: 0,
             slew_offset_us: i64::MIN,
             measurement_slew_loss: Duration::ZERO,
         }
@@ -83,13 +118,23 @@ impl QuorumClock {
         quorum_time.max(now.wall + self.drift_allowance)
     }
 
-    /// Adds each fall of `offset_us` to the bound. A rise is not subtracted.
+    /// Computes both bounds, which do not depend on the wall clock. `None` before the first quorum time.
+    pub(crate) fn compute_bounds(&self, now: MonotonicTime) -> Option<TimeBounds> {
+        Some(TimeBounds {
+            earliest: self.lower_bound.extrapolate_to(now),
+            latest: self.bound?.extrapolate_to(now),
+        })
+    }
+
+    /// Adds each fall of `offset_us` to the upper bound, and subtracts each rise from the lower one.
     pub(super) fn record_slew_offset(&mut self, offset_us: i64) {
         let loss_us = self.slew_offset_us.saturating_sub(offset_us);
         if (0..SLEW_STEP_US_MIN).contains(&loss_us) {
             return;
         }
         self.slew_offset_us = offset_us;
+        let gain = Duration::from_micros(loss_us.min(0).unsigned_abs());
+        self.lower_bound.earliest_time = self.lower_bound.earliest_time - gain;
         let loss = Duration::from_micros(loss_us.try_into().unwrap_or(0));
         self.measurement_slew_loss = self.measurement_slew_loss.saturating_add(loss);
         if let Some(bound) = &mut self.bound {
@@ -102,28 +147,42 @@ impl QuorumClock {
         self.measurement_slew_loss = Duration::ZERO;
     }
 
-    /// Discards the bound if a correct replica's clock has already read `signed_time` or later and
-    /// that contradicts it. The monotonic clock has then lost time, as in a paused virtual machine.
-    pub(super) fn discard_disproved_bound(&mut self, now: MonotonicTime, signed_time: WallTime) {
+    /// Notes that a correct replica's clock has read `signed_time` or later. That can raise the lower
+    /// bound. It discards an upper bound that it contradicts, as after a pause of a virtual machine.
+    pub(crate) fn record_signed_time(&mut self, now: MonotonicTime, signed_time: WallTime) {
         let earliest_time = signed_time - REPLICA_CLOCK_ERROR;
-        if self
-            .bound
-            .take_if(|bound| bound.extrapolate_to(now) < earliest_time)
-            .is_some()
-        {
-            self.refresh_at = now;
+        if self.lower_bound.extrapolate_to(now) < earliest_time {
+            self.lower_bound = LowerBound {
+                received_at: now,
+                earliest_time,
+            };
+        }
+        match self.compute_bounds(now) {
+            Some(bounds) if bounds.latest < earliest_time => {
+                (self.bound, self.refresh_at) = (None, now)
+            }
+            Some(bounds) if bounds.earliest + BOUND_DISTANCE_MAX < bounds.latest => {
+                self.refresh_at = self.refresh_at.min(self.repeat_at);
+            }
+            _ => {}
         }
     }
 
     /// Keeps the smaller of `measured` and the current bound, and schedules the next measurement.
-    pub(super) fn record_bound(
+    pub(crate) fn record_bound(
         &mut self,
         now: ClockReading,
         channel: &mut Channel,
-        mut measured: TimeBound,
+        mut measured: UpperBound,
     ) {
         let median_time = measured.latest_time - REPLICA_CLOCK_ERROR;
-        self.discard_disproved_bound(now.monotonic, median_time);
+        let is_repeat = self.refresh_at == self.repeat_at;
+        self.repeat_count = if is_repeat {
+            self.repeat_count.saturating_add(1)
+        } else {
+            0
+        };
+        self.record_signed_time(now.monotonic, median_time);
         measured.latest_time += self.measurement_slew_loss;
         let is_first = self.bound.is_none();
         let bounds = self.bound.into_iter().chain([measured]);
@@ -136,26 +195,33 @@ impl QuorumClock {
             .saturating_duration_since(measured.nonce_created_at);
         let is_imprecise = duration > 2 * self.drift_allowance
             && self.compute_latest_time(now) > now.wall + self.drift_allowance;
-        let delay_max = if is_imprecise {
-            let repeat_count = self.imprecise_measurement_count;
-            self.imprecise_measurement_count = repeat_count.saturating_add(1);
-            compute_backoff(REPEAT_DELAY_INITIAL, repeat_count, self.refresh_interval)
-        } else {
-            self.imprecise_measurement_count = 0;
-            self.refresh_interval
-        };
+        let (now, interval) = (now.monotonic, self.refresh_interval);
+        let repeat_delay = compute_backoff(REPEAT_DELAY_INITIAL, self.repeat_count, interval);
+        self.repeat_at = self.sample_refresh_time(now, channel, repeat_delay, repeat_delay / 4);
         // The first delay is fully random, which spreads out a fleet that booted together.
-        let jitter_max = if is_first && !is_imprecise {
-            delay_max
+        let jitter_max = if is_first { interval } else { interval / 4 };
+        self.refresh_at = if is_imprecise {
+            self.repeat_at
         } else {
-            delay_max / 4
+            self.sample_refresh_time(now, channel, interval, jitter_max)
         };
-        let mut delay = delay_max - channel.sample_delay(jitter_max);
-        if delay > REFRESH_ALIGNMENT {
-            let refresh_time = measured.extrapolate_to(now.monotonic + delay);
-            delay -= Duration::from_micros(refresh_time.0 % REFRESH_ALIGNMENT.as_micros() as u64);
+    }
+
+    fn sample_refresh_time(
+        &self,
+        now: MonotonicTime,
+        channel: &mut Channel,
+        delay_max: Duration,
+        jitter_max: Duration,
+    ) -> MonotonicTime {
+        let delay = delay_max - channel.sample_delay(jitter_max);
+        if delay <= REFRESH_ALIGNMENT {
+            return now + delay;
         }
-        self.refresh_at = now.monotonic + delay;
+        // The lower bounds of a site's robots agree more closely than their upper bounds.
+        let time = self.lower_bound.extrapolate_to(now) + delay;
+        let shifted_time = time + Duration::from_millis(channel.site.0.into());
+        now + delay - Duration::from_micros(shifted_time.0 % REFRESH_ALIGNMENT.as_micros() as u64)
     }
 }
 
@@ -167,7 +233,7 @@ mod tests {
     fn compute_bound_error_us(get_offset_us: impl Fn(i64) -> i64) -> i64 {
         const END_US: i64 = 300_000_000;
         let mut clock = QuorumClock::new(MonotonicTime::ZERO, &Timing::default(), Duration::MAX);
-        clock.bound = Some(TimeBound {
+        clock.bound = Some(UpperBound {
             nonce_created_at: MonotonicTime::ZERO,
             latest_time: WallTime::ZERO,
         });

@@ -1,4 +1,4 @@
-//! Records which robots were near, and reports them in spare airtime (`docs/exposure.md`).
+//! Records which robots were near, and reports them (`docs/exposure.md`).
 //!
 //! It has no timer of its own, because every renewal calls it.
 
@@ -8,11 +8,13 @@ use core::time::Duration;
 
 use qlease_core::exposure::{CONTACT_REPORT_INTERVAL, ContactReport, RobotIdHash};
 use qlease_core::session::SessionRequest;
-use qlease_core::{MonotonicTime, RobotId, SiteVersion};
+use qlease_core::{MonotonicTime, RobotId};
 
 use crate::TrafficClass;
 use crate::event::Outbox;
-use crate::transfer::{Channel, compute_backoff};
+use crate::traffic::compute_backoff;
+use crate::traffic::policy::CONTACT_REPORT_TIMEOUT;
+use crate::transfer::Channel;
 
 /// The most contacts in a report, with which it fits a datagram.
 const REPORT_CONTACT_COUNT_MAX: usize = 256;
@@ -22,13 +24,6 @@ const ENDED_CONTACT_COUNT_MAX: usize = REPORT_CONTACT_COUNT_MAX / 2;
 const INTERVAL_DURATION_MIN: Duration = Duration::from_secs(3);
 /// The most bytes of unacknowledged reports: four minutes at 2.5 new contacts a second.
 const QUEUE_SIZE_MAX: usize = 3 << 10;
-/// The first retransmission timeout. It doubles up to the report interval.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A renewal that advances this many site versions indicates a burst of decisions, whose downloads fill
-/// the radio before a queue shows.
-const BURST_VERSION_COUNT: u64 = 3;
-/// How long reports are deferred after such a renewal.
-const BURST_DEFERRAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct ContactLog {
@@ -40,7 +35,6 @@ pub(crate) struct ContactLog {
     /// Unacknowledged reports with the end of their interval, oldest first.
     queue: VecDeque<(MonotonicTime, ContactReport)>,
     next_send_time: MonotonicTime,
-    site_version: Option<SiteVersion>,
     unacknowledged_send_count: u32,
     /// Selects the gateway. Robots start at different ones, which divides the memory between them.
     gateway_offset: u8,
@@ -63,13 +57,6 @@ impl ContactLog {
             Ok(_) => {}
             Err(_) if self.contacts.len() == REPORT_CONTACT_COUNT_MAX => self.is_truncated = true,
             Err(index) => self.contacts.insert(index, hash),
-        }
-    }
-
-    pub(crate) fn record_site_version(&mut self, now: MonotonicTime, version: SiteVersion) {
-        let previous = self.site_version.replace(version).unwrap_or(version);
-        if version.0.saturating_sub(previous.0) >= BURST_VERSION_COUNT {
-            self.next_send_time = self.next_send_time.max(now + BURST_DEFERRAL);
         }
     }
 
@@ -99,7 +86,7 @@ impl ContactLog {
         self.queue.shrink_to_fit();
     }
 
-    /// Sends the oldest report, if the radio has spare airtime.
+    /// Sends the oldest report, if it is due.
     pub(crate) fn send_due_report(
         &mut self,
         now: MonotonicTime,
@@ -109,7 +96,7 @@ impl ContactLog {
         let Some((end_time, report)) = self.queue.front_mut() else {
             return;
         };
-        if now < self.next_send_time || !channel.budget.permits_early_work(now) {
+        if now < self.next_send_time {
             return;
         }
         let links = channel.links.iter_mut();
@@ -124,7 +111,7 @@ impl ContactLog {
         open_links[index].send_in_session(outbox, &request, TrafficClass::Early);
         self.next_send_time = now
             + compute_backoff(
-                ACKNOWLEDGEMENT_TIMEOUT,
+                CONTACT_REPORT_TIMEOUT,
                 self.unacknowledged_send_count,
                 CONTACT_REPORT_INTERVAL,
             );

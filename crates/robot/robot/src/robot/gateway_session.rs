@@ -1,139 +1,68 @@
-//! Passes what gateways send in and about their sessions to the other parts of the robot.
+//! Connects the gateway sessions to the other parts of the robot: batches go out, and deliveries come in.
 
 use alloc::vec::Vec;
 use core::net::SocketAddr;
 
-use qlease_core::MonotonicTime;
 use qlease_core::session::{
-    CONTACT_GRANT_COUNT_MAX, RelayItem, RelayTimestamp, SessionReply, SessionRequest,
-    decode_unverified_reply,
+    BATCH_ITEMS_SIZE_MAX, Batch, BatchContent, BatchItem, Delivery, DeliveryItem, ProofKind,
+    RelayTimestamp, SessionReply, SessionRequest, decode_unverified_reply,
 };
-use qlease_core::status::StatusReply;
+use qlease_core::{ClockReading, MonotonicTime};
 
 use super::Robot;
-use crate::peer::{RelayOptions, Route};
-use crate::{DatagramError, TrafficClass, locator};
+use crate::{DatagramError, TrafficClass};
 
 impl Robot {
-    /// Sets what the next renewal asks for besides the lease.
-    pub(super) fn update_renewal_options(&mut self, now: MonotonicTime) {
-        if self.renewal.is_renewing() {
-            return;
-        }
-        let is_congested = self.renewal.channel.budget.is_congested(now);
-        let options = &mut self.renewal.channel.renewal_options;
-        let indexes = self
-            .peers
-            .iter_contact_grants()
-            .filter_map(|(_, index)| index);
-        options.contact_grants.clear();
-        options
-            .contact_grants
-            .extend(indexes.take(CONTACT_GRANT_COUNT_MAX));
-        options.declines_hints = is_congested || !self.settings.renew_on_hint;
-    }
-
-    /// Renews at once if a peer's proof is waiting for that.
-    pub(super) fn start_requested_renewal(&mut self, now: MonotonicTime) {
-        if self.peers.take_renewal_request() {
-            self.update_renewal_options(now);
-            self.renewal.request_renewal(now, &mut self.outbox);
-        }
-    }
-
-    pub(super) fn handle_status_reply(
-        &mut self,
-        now: MonotonicTime,
-        source: SocketAddr,
-        reply: &StatusReply,
-    ) {
+    /// Tells traffic control which gateways have a session.
+    pub(super) fn update_open_gateways(&mut self) {
         let channel = &mut self.renewal.channel;
-        if let StatusReply::Location {
-            request_id,
-            robot,
-            addresses,
-        } = reply
-        {
-            return locator::handle_location(
-                channel,
-                &mut self.outbox,
-                *request_id,
-                robot,
-                addresses,
-            );
-        }
-        self.sessions.handle_reply(now, channel, source, reply);
-        self.update_relay_gateways();
+        let links = &channel.links;
+        let mut gateways = Vec::from_iter(0..links.len());
+        gateways.retain(|&index| links[index].session.is_open());
+        gateways.sort_by_key(|&index| links[index].address);
+        channel.traffic.set_open_gateways(gateways);
+        self.peers.restart_timers();
     }
 
-    /// Orders the gateways by address, so that all of a robot's peers prefer the same one and their
-    /// datagrams share its batches.
-    pub(super) fn update_relay_gateways(&mut self) {
-        let links = (0..).zip(&self.renewal.channel.links);
-        let mut open_links = Vec::from_iter(links.filter(|(_, link)| link.session.is_open()));
-        open_links.sort_by_key(|(_, link)| link.address);
-        self.peers
-            .set_relay_gateways(open_links.into_iter().map(|(index, _)| index));
-    }
-
-    /// Sends the relay batches and the request for grants that are due.
-    pub(super) fn send_peer_requests(&mut self, now: MonotonicTime) {
-        while let (peers, mut context) = self.borrow_peers(now)
-            && let Some(batch) = peers.pop_relay_batch(&mut context)
+    pub(super) fn send_batches(&mut self, now: MonotonicTime) {
+        while self.peers.poll_timeout() <= now
+            && let (peers, context) = self.borrow_peers(now)
+            && let Some(mut outbound) = peers.pop_batch(&context)
         {
-            let link = &mut self.renewal.channel.links[usize::from(batch.gateway_index)];
-            link.send_in_session(
-                &mut self.outbox,
-                &SessionRequest::Relay(batch.items, RelayTimestamp::new(now)),
-                batch.class,
-            );
-        }
-        let (peers, context) = self.borrow_peers(now);
-        if let Some((request, request_count)) = peers.pop_grant_request(&context) {
-            let links = self.renewal.channel.links.iter_mut();
-            let mut open_links = Vec::from_iter(links.filter(|link| link.session.is_open()));
-            if let Some(index) = request_count.checked_rem(open_links.len()) {
-                open_links[index].send_in_session(
-                    &mut self.outbox,
-                    &request,
-                    TrafficClass::NewContact,
-                );
+            let mut chain_signers = self.renewal.request_chain_values(now);
+            let mut report = self
+                .reporter
+                .take_early_report(now, &self.view, &mut self.renewal);
+            let channel = &mut self.renewal.channel;
+            let spacing = channel.traffic.compute_batch_spacing(outbound.gateway);
+            while !outbound.items.is_empty() {
+                let items = take_datagram_items(&mut outbound.items);
+                let class = classify_items(&items);
+                let batch = Batch {
+                    timestamp: RelayTimestamp::new(now),
+                    spacing_ms: spacing.as_millis() as u16,
+                    site_version: self.view.get_version().unwrap_or_default(),
+                    notice_version: outbound.notice_version,
+                    chain_signers: core::mem::take(&mut chain_signers),
+                    report: report.take(),
+                    stamp: outbound.stamp,
+                    items,
+                };
+                let link = &mut channel.links[outbound.gateway];
+                link.send_in_session(&mut self.outbox, &SessionRequest::Batch(batch), class);
             }
-        }
-    }
-
-    fn handle_relay_items(
-        &mut self,
-        now: MonotonicTime,
-        gateway_index: usize,
-        items: Vec<RelayItem>,
-    ) {
-        let (peers, mut context) = self.borrow_peers(now);
-        for item in items {
-            let options = RelayOptions {
-                gateway_index: gateway_index as u8,
-                batching_delay_ms: item.batching_delay_ms,
-            };
-            // The peer statistics count an invalid item. It does not affect the others.
-            peers
-                .handle_datagram(
-                    &mut context,
-                    &Route::Relay(item.peer, options),
-                    &item.payload,
-                )
-                .ok();
         }
     }
 
     pub(super) fn handle_session_datagram(
         &mut self,
-        now: MonotonicTime,
+        now: ClockReading,
         source: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DatagramError> {
         // Two links have one key if a faulty gateway passed the hello on to another.
         let mut links = self.renewal.channel.links.iter_mut();
-        let gateway_index = links
+        let gateway = links
             .position(|link| {
                 link.has_address(source) && link.session.authenticate_datagram(datagram)
             })
@@ -141,23 +70,58 @@ impl Robot {
         match decode_unverified_reply(datagram)? {
             SessionReply::Confirmation => {}
             SessionReply::ContactsStored(id) => self.contact_log.handle_acknowledgement(id),
-            SessionReply::Grants(grants) => {
+            SessionReply::Delivery(delivery) => self.handle_delivery(now, gateway, delivery),
+        }
+        Ok(())
+    }
+
+    fn handle_delivery(&mut self, clocks: ClockReading, gateway: usize, delivery: Delivery) {
+        let now = clocks.monotonic;
+        if let Some(round_trip) = delivery.echo.and_then(|echo| echo.compute_age(now)) {
+            let traffic = &mut self.renewal.channel.traffic;
+            traffic.record_round_trip(gateway, round_trip);
+        }
+        for item in delivery.items {
+            let DeliveryItem::ChainValues {
+                site_version,
+                links,
+            } = item
+            else {
                 let (peers, mut context) = self.borrow_peers(now);
-                peers.accept_gateway_grants(&mut context, grants);
-            }
-            SessionReply::Relay(items, echo) => {
-                if let Some(round_trip) = echo.and_then(|echo| echo.compute_age(now)) {
-                    self.renewal.channel.budget.record_relay_round_trip(
-                        now,
-                        gateway_index,
-                        round_trip,
-                    );
-                }
-                self.handle_relay_items(now, gateway_index, items)
+                peers.handle_item(&mut context, gateway, item);
+                continue;
+            };
+            if Some(site_version) == self.view.get_version()
+                && let Some(change) =
+                    self.renewal
+                        .extend_lease(clocks, &mut self.outbox, gateway, links)
+            {
+                self.apply_lease_change(now, change);
             }
         }
-        self.start_requested_renewal(now);
-        self.send_peer_requests(now);
-        Ok(())
+        if core::mem::take(&mut self.peers.needs_renewal) {
+            self.renewal.request_renewal(now);
+        }
+        self.send_batches(now);
+    }
+}
+
+/// Removes as many items from the front of `items` as fit one datagram.
+fn take_datagram_items(items: &mut Vec<BatchItem>) -> Vec<BatchItem> {
+    let mut size = 0;
+    let item_count = items.iter().position(|item| {
+        size += item.get_size();
+        size > BATCH_ITEMS_SIZE_MAX
+    });
+    let remainder = items.split_off(item_count.unwrap_or(items.len()).max(1));
+    core::mem::replace(items, remainder)
+}
+
+fn classify_items(items: &[BatchItem]) -> TrafficClass {
+    let is_refresh = |item: &BatchItem| matches!(item.content, BatchContent::Proof(proof) if proof.kind == ProofKind::Refresh);
+    if items.iter().all(is_refresh) {
+        TrafficClass::ExpiringProof
+    } else {
+        TrafficClass::NewContact
     }
 }

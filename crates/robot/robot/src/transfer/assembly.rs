@@ -2,7 +2,6 @@
 
 use alloc::vec::Vec;
 
-use qlease_core::MonotonicTime;
 use qlease_core::radio::{FRAGMENT_COUNT_MAX, FragmentMask, ObjectId, Selection};
 
 use super::{ChainLinks, Object};
@@ -14,7 +13,6 @@ pub(super) struct Assembly {
     /// The payloads by index. A missing one is empty.
     payloads: Vec<Vec<u8>>,
     links: Option<ChainLinks>,
-    pub(super) first_fragment_at: Option<MonotonicTime>,
 }
 
 impl Assembly {
@@ -24,7 +22,6 @@ impl Assembly {
             object_id,
             payloads,
             links: None,
-            first_fragment_at: None,
         }
     }
 
@@ -55,16 +52,9 @@ impl Assembly {
         }
     }
 
-    pub(super) fn count_missing_fragments(&self) -> usize {
-        self.payloads
-            .iter()
-            .filter(|payload| payload.is_empty())
-            .count()
-    }
-
     /// Returns the object once every fragment and the summary have arrived.
     pub(super) fn take_object(&mut self) -> Option<Object> {
-        if self.count_missing_fragments() > 0 {
+        if self.payloads.iter().any(Vec::is_empty) {
             return None;
         }
         Some(Object {

@@ -1,4 +1,4 @@
-//! What outlives a transfer: each gateway's cookie, session and round-trip estimate.
+//! What outlives a transfer: each gateway's cookie and session, and traffic control.
 
 use alloc::vec::Vec;
 use core::net::SocketAddr;
@@ -11,16 +11,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::RobotConfig;
-use crate::budget::{AirtimeBudget, TrafficClass};
 use crate::event::Outbox;
 use crate::session::LinkSession;
-
-/// The reply timeout before the first round-trip sample.
-const REPLY_TIMEOUT_INITIAL: Duration = Duration::from_millis(60);
-/// Above the 99th percentile of a healthy Wi-Fi round trip, whose tail the variance underestimates.
-pub(super) const REPLY_TIMEOUT_MIN: Duration = Duration::from_millis(30);
-/// The length of a full access point queue. A timeout costs only a probe, so it need not be longer.
-pub(super) const REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(250);
+use crate::traffic::{TrafficClass, TrafficControl};
 
 /// The robot's links to all of its gateways.
 #[derive(Debug)]
@@ -35,9 +28,7 @@ pub(crate) struct Channel {
     request_id_seed: Digest,
     /// Constant during a lease transfer, because the object's bytes depend on them.
     pub(crate) renewal_options: RenewalOptions,
-    pub(crate) budget: AirtimeBudget,
-    /// The class of the current lease transfer.
-    pub(crate) lease_class: TrafficClass,
+    pub(crate) traffic: TrafficControl,
 }
 
 impl Channel {
@@ -57,8 +48,7 @@ impl Channel {
             random,
             request_id_seed,
             renewal_options: RenewalOptions::default(),
-            budget: AirtimeBudget::new(config.settings.use_spare_airtime),
-            lease_class: TrafficClass::Renewal,
+            traffic: TrafficControl::new(config.gateways.len()),
         }
     }
 
@@ -72,6 +62,7 @@ impl Channel {
         mapping.remap_items(&mut self.links, |index| {
             GatewayLink::new(addresses[index], self.request_id_seed)
         });
+        self.traffic.remap_gateways(&mapping);
         let primary_index = mapping
             .0
             .iter()
@@ -86,10 +77,10 @@ impl Channel {
         Duration::from_micros(self.random.random_range(0..=maximum.as_micros() as u64))
     }
 
-    /// Finds the index of the gateway whose session, status queries or latest request have `request_id`.
+    /// Finds the index of the gateway whose session, hello or latest request have `request_id`.
     pub(crate) fn find_link(&self, source: SocketAddr, request_id: u32) -> Option<usize> {
         self.links.iter().position(|link| {
-            [link.last_request_id, Some(link.status_request_id)].contains(&Some(request_id))
+            [link.last_request_id, Some(link.hello_request_id)].contains(&Some(request_id))
                 || link.has_address(source) && link.session.has_request_id(request_id)
         })
     }
@@ -105,10 +96,7 @@ impl Channel {
         let request_id = self.random.random();
         let link = &mut self.links[gateway_index];
         link.last_request_id = Some(request_id);
-        let class = match query {
-            Query::Lease(_) => self.lease_class,
-            _ => TrafficClass::Renewal,
-        };
+        let class = TrafficClass::Renewal;
         let request = Request {
             request_id,
             cookie: link.cookie,
@@ -156,50 +144,26 @@ pub(crate) struct GatewayLink {
     pub(crate) cookie: Cookie,
     pub(crate) session: LinkSession,
     pub(crate) instance_id: u32,
-    /// The ID of every status query. It identifies the gateway and excludes off-path senders.
-    pub(crate) status_request_id: u32,
+    /// The ID of every hello. It identifies the gateway and excludes off-path senders.
+    pub(crate) hello_request_id: u32,
     last_request_id: Option<u32>,
-    /// The smoothed round-trip time and its mean deviation.
-    round_trip: Option<(Duration, Duration)>,
 }
 
 impl GatewayLink {
     fn new(address: SocketAddr, request_id_seed: Digest) -> Self {
-        let digest = Digest::compute("qlease/status-request-id", &(request_id_seed, address));
+        let digest = Digest::compute("qlease/hello-request-id", &(request_id_seed, address));
         Self {
-            status_request_id: u32::from_le_bytes(digest.get_prefix()),
+            hello_request_id: u32::from_le_bytes(digest.get_prefix()),
             instance_id: u32::from_le_bytes(request_id_seed.get_prefix()),
             session: LinkSession::default(),
             address,
             cookie: Cookie::default(),
             last_request_id: None,
-            round_trip: None,
         }
     }
 
     pub(crate) fn has_address(&self, address: SocketAddr) -> bool {
         let canonicalize = |address: SocketAddr| (address.ip().to_canonical(), address.port());
         canonicalize(self.address) == canonicalize(address)
-    }
-
-    /// Updates the estimate with the gains of RFC 6298.
-    pub(super) fn record_round_trip(&mut self, sample: Duration) {
-        let sample = sample.min(REPLY_TIMEOUT_MAX);
-        self.round_trip = Some(match self.round_trip {
-            // Samples come only once per renewal. Without the restart at a much shorter sample, one
-            // congested moment would delay loss detection for a minute.
-            Some((mean, deviation)) if sample * 4 >= mean => (
-                (mean * 7 + sample) / 8,
-                (deviation * 3 + mean.abs_diff(sample)) / 4,
-            ),
-            _ => (sample, sample / 2),
-        });
-    }
-
-    pub(super) fn compute_reply_timeout(&self) -> Duration {
-        self.round_trip
-            .map_or(REPLY_TIMEOUT_INITIAL, |(mean, deviation)| {
-                (mean + 4 * deviation).clamp(REPLY_TIMEOUT_MIN, REPLY_TIMEOUT_MAX)
-            })
     }
 }

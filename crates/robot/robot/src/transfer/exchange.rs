@@ -11,33 +11,17 @@ use qlease_core::radio::{GatewayMessage, ObjectId, Query, RefusalReason, Selecti
 use smallvec::SmallVec;
 
 use super::assembly::Assembly;
-use super::channel::{Channel, REPLY_TIMEOUT_MAX, REPLY_TIMEOUT_MIN};
+use super::channel::Channel;
 use super::{Object, Outcome};
-use crate::budget::{Path, SampleSource};
 use crate::event::Outbox;
+use crate::traffic::compute_backoff;
+use crate::traffic::policy::{
+    IDLE_POLL_DELAY_MAX, OUTAGE_FAILURE_COUNT, OUTAGE_POLL_DELAY_MAX, PENDING_TIMEOUT,
+    POLL_DELAY_INITIAL, RENEWAL_TIMEOUT, REORDER_TIMEOUT,
+};
 
 /// Requests whose replies are still accepted. They span more than a round trip through full queues.
 const REQUEST_COUNT_MAX: usize = 8;
-/// The last fragments to arrive show jitter and loss more than the rate of the radio.
-const UNMEASURED_FRAGMENT_COUNT: u8 = 2;
-/// The interval of probes to each gateway during a roaming gap, where they use no airtime.
-const GAP_PROBE_INTERVAL: Duration = Duration::from_millis(20);
-/// Timeouts before the exponential backoff starts. They cover a lost datagram and a roaming gap.
-const FAST_TIMEOUT_COUNT: u32 = 3;
-/// The delay after the first refusal or invalid object. It doubles with each further one.
-const POLL_DELAY_INITIAL: Duration = Duration::from_millis(25);
-/// The longest delay between polls during an outage, which bounds the time to recover from it.
-const OUTAGE_POLL_DELAY_MAX: Duration = Duration::from_millis(300);
-/// Refusals, about 300 ms, after which every robot of the site is waiting for the same certificate.
-const OUTAGE_FAILURE_COUNT: u32 = 4;
-/// Spreads their downloads at the end of the outage. It is the airtime of 185 certificates.
-pub(super) const RECOVERY_SPREAD: Duration = Duration::from_millis(650);
-/// Makes the first delay after a denial of the grant 800 ms.
-const DENIED_FAILURE_COUNT_MIN: u32 = 5;
-/// The longest delay between polls that only an operator's action can make succeed.
-pub(super) const IDLE_POLL_DELAY_MAX: Duration = Duration::from_millis(1500);
-/// Covers a gateway's batching of time nonces and its round trip to the replicas.
-pub(super) const PENDING_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 struct SentRequest {
@@ -150,25 +134,10 @@ impl Exchange {
             is_probe,
             is_answered: false,
         });
-        // On a channel that has been idle, the first timeout more likely means loss than a queue.
-        let may_be_queued = self.timeout_count > 0 || channel.budget.is_congested(now);
-        let allowance =
-            channel.budget.compute_queue_allowance(Path::Gateway) * u32::from(may_be_queued);
-        let timeout = channel.links[self.gateway_index]
-            .compute_reply_timeout()
-            .max(REPLY_TIMEOUT_MIN / 2 + allowance);
-        let doubling_count = if channel.budget.is_congested(now) {
-            self.timeout_count
-        } else {
-            self.timeout_count.saturating_sub(FAST_TIMEOUT_COUNT)
-        };
-        self.state = State::AwaitingReply;
-        self.deadline = now
-            + if channel.budget.is_link_silent(now) && self.timeout_count >= FAST_TIMEOUT_COUNT {
-                GAP_PROBE_INTERVAL
-            } else {
-                compute_backoff(timeout, doubling_count, REPLY_TIMEOUT_MAX.max(timeout))
-            };
+        let timeout = channel
+            .traffic
+            .compute_renewal_timeout(self.gateway_index, self.timeout_count);
+        self.schedule_request(State::AwaitingReply, now + timeout);
     }
 
     /// Handles a reply to one of this exchange's requests.
@@ -178,24 +147,13 @@ impl Exchange {
         channel: &mut Channel,
         message: GatewayMessage,
     ) -> Option<Outcome> {
-        let request = self.record_reply(now, channel, message.get_request_id()?)?;
-        let reorder_timeout = channel.links[self.gateway_index].compute_reply_timeout() / 2;
-        let reorder_timeout = reorder_timeout.min(channel.budget.compute_jitter_max());
+        let request = self.record_reply(now, channel, message.get_request_id())?;
         match message {
             GatewayMessage::Fragment(fragment) => {
-                self.schedule_request(State::Incomplete, now + reorder_timeout);
+                self.schedule_request(State::Incomplete, now + REORDER_TIMEOUT);
                 let assembly =
                     self.select_assembly(&request, fragment.object_id, fragment.count)?;
-                let first_fragment_at = *assembly.first_fragment_at.get_or_insert(now);
                 assembly.insert_fragment(fragment.index, fragment.payload);
-                if request.object_id.is_none()
-                    && assembly.count_missing_fragments() == usize::from(UNMEASURED_FRAGMENT_COUNT)
-                {
-                    channel.budget.record_download(
-                        fragment.count - UNMEASURED_FRAGMENT_COUNT,
-                        now.saturating_duration_since(first_fragment_at),
-                    );
-                }
                 assembly.take_object().map(Outcome::Complete)
             }
             GatewayMessage::Summary(summary) if summary.fragment_count == 0 => {
@@ -209,7 +167,7 @@ impl Exchange {
                 let has_fragments =
                     !request.is_probe && request.object_id.is_none_or(|id| id == object_id);
                 let assembly = if has_fragments {
-                    self.schedule_request(State::Incomplete, now + reorder_timeout);
+                    self.schedule_request(State::Incomplete, now + REORDER_TIMEOUT);
                     self.select_assembly(&request, object_id, count)?
                 } else {
                     self.handle_bare_summary(now, &request);
@@ -229,9 +187,7 @@ impl Exchange {
                 self.handle_cookie_rejection(now, channel);
                 None
             }
-            GatewayMessage::Refusal(_) | GatewayMessage::Cookie(_) | GatewayMessage::Hint(_) => {
-                None
-            }
+            GatewayMessage::Refusal(_) | GatewayMessage::Cookie(_) => None,
         }
     }
 
@@ -266,13 +222,10 @@ impl Exchange {
         if !core::mem::replace(&mut request.is_answered, true) {
             self.latest_round_trip = now
                 .saturating_duration_since(request.sent_at)
-                .min(2 * REPLY_TIMEOUT_MAX);
-            channel.links[self.gateway_index].record_round_trip(self.latest_round_trip);
-            channel.budget.record_round_trip(
-                now,
-                SampleSource::Gateway(self.gateway_index),
-                self.latest_round_trip,
-            );
+                .min(2 * RENEWAL_TIMEOUT.maximum);
+            channel
+                .traffic
+                .record_round_trip(self.gateway_index, self.latest_round_trip);
         }
         channel.links[self.gateway_index].session.record_reply();
         self.timeout_count = 0;
@@ -300,7 +253,7 @@ impl Exchange {
             }
             RefusalReason::NoGrant | RefusalReason::UnknownSite => {
                 // In an incident hundreds of revoked robots poll, so they skip the short delays.
-                self.failure_count = self.failure_count.max(DENIED_FAILURE_COUNT_MIN);
+                self.failure_count = self.failure_count.max(OUTAGE_FAILURE_COUNT + 1);
                 self.schedule_poll(now, channel, IDLE_POLL_DELAY_MAX);
             }
             RefusalReason::Unchanged
@@ -356,15 +309,4 @@ impl Exchange {
         self.state = state;
         self.deadline = deadline;
     }
-}
-
-/// Doubles `initial` `doubling_count` times, up to `maximum`.
-pub(crate) fn compute_backoff(
-    initial: Duration,
-    doubling_count: u32,
-    maximum: Duration,
-) -> Duration {
-    initial
-        .saturating_mul(2_u32.saturating_pow(doubling_count))
-        .min(maximum)
 }

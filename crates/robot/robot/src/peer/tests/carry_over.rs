@@ -1,8 +1,9 @@
 //! R10: when a verified grant stays valid under a later certificate.
 
 use qlease_core::ZoneId;
+use qlease_core::session::DeliveryItem;
 
-use super::site::Site;
+use super::site::{Message, Site};
 use crate::{DistrustReason, Event, PeerEventKind, Verdict};
 
 #[test]
@@ -25,8 +26,8 @@ fn revoked_peer_is_distrusted_from_the_next_renewal() {
     }
     site.renew_lease(0);
     site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
-    for datagram in site.sent.clone() {
-        site.deliver_datagram(&datagram);
+    for message in site.sent.clone() {
+        site.deliver_message(message);
         site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
     }
     site.advance_ms(5000);
@@ -56,11 +57,19 @@ fn revocation_applies_to_cached_peers_that_are_not_contacts() {
 #[test]
 fn proof_from_before_a_revocation_is_rejected_at_first_contact() {
     let mut site = Site::with_trusted_pair(3);
+    let item = DeliveryItem::Grant(site.create_membership(2));
     site.revoke_robot(2);
     site.renew_lease(0);
     site.begin_mutual_contact(0, 2);
+    site.deliver_message(Message {
+        sender: 2,
+        receiver: 0,
+        gateway: 0,
+        item,
+    });
     site.advance_ms(200);
-    site.assert_distrust(0, 2, DistrustReason::GrantRemoved);
+    site.assert_distrust(0, 2, DistrustReason::NoKeyProof);
+    assert_eq!(site.robots[0].get_peer_statistics().verified_grant_count, 1);
 }
 
 #[test]
@@ -79,13 +88,11 @@ fn header_gap_discards_cached_grants() {
 }
 
 #[test]
-fn peer_that_lost_a_zone_regains_the_others_with_its_next_proof() {
+fn peer_that_lost_a_zone_regains_the_others_with_its_new_grant() {
     let mut site = Site::with_trusted_pair(2);
     site.change_grant(1, |grant| grant.zones.remove(ZoneId(1)));
     site.renew_lease(0);
-    site.advance_ms(100);
     site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
-    site.renew_lease(1);
     site.advance_ms(20);
     site.assert_trust(0, 1);
     assert_eq!(
@@ -103,20 +110,21 @@ fn admission_takes_effect_once_both_robots_have_renewed() {
             assert!(!site.check_zone(0, 1, ZoneId(9)).is_trusted());
             site.renew_lease(robot);
             site.assert_trust(0, 1);
-            site.advance_ms(50);
+            site.advance_ms(150);
         }
         assert!(site.check_zone(0, 1, ZoneId(9)).is_trusted());
     }
 }
 
 #[test]
-fn robots_at_different_site_versions_trust_each_other() {
+fn grant_under_a_later_version_causes_a_renewal() {
     let mut site = Site::new(2);
     site.revoke_robot(10);
-    site.renew_lease(0);
-    site.revoke_robot(11);
     site.renew_lease(1);
     site.begin_mutual_contact(0, 1);
+    site.advance_ms(50);
+    assert!(site.robots[0].peers.needs_renewal && !site.robots[1].peers.needs_renewal);
+    site.renew_lease(0);
     site.advance_ms(50);
     site.assert_mutual_trust(0, 1);
 }

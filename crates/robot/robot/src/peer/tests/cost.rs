@@ -6,7 +6,7 @@ use std::time::Instant;
 use qlease_core::Digest;
 
 use super::site::{Site, ZONE, create_key, get_id};
-use crate::peer::{PairKeyRecord, PeerSet};
+use crate::peer::PairKeyRecord;
 
 const PEER_COUNT: usize = 1000;
 const CONTACT_COUNT: usize = 10;
@@ -17,12 +17,15 @@ fn create_busy_site() -> Site {
     site.link_delay = std::time::Duration::ZERO;
     for peer in 1..=PEER_COUNT {
         site.begin_mutual_contact(0, peer);
-        site.advance_ms(7);
+        site.advance_ms(50);
         site.assert_trust(0, peer);
         if peer > CONTACT_COUNT {
             site.end_mutual_contact(0, peer - CONTACT_COUNT);
         }
         while site.robots[0].poll_event().is_some() {}
+        site.sent.clear();
+        // Contacts begin at the usual 2.5 a second.
+        site.now = site.now + std::time::Duration::from_millis(350);
     }
     site
 }
@@ -39,7 +42,8 @@ fn peer_state_fits_192_kib() {
 #[test]
 fn pair_keys_of_ten_thousand_robots_fit_2_mib() {
     let key = create_key(0);
-    let mut peers = PeerSet::new(get_id(0), key.clone(), [0; 32], 12_000);
+    let mut peers = Site::new(1).robots.remove(0).peers;
+    peers.set_cached_peer_count_max(12_000);
     let measurement = allocation_counter::measure(|| {
         for index in 1..=10_000 {
             let key_hash = Digest::compute("test peer", &index);
@@ -51,7 +55,7 @@ fn pair_keys_of_ten_thousand_robots_fit_2_mib() {
             });
         }
     });
-    assert_eq!(peers.endpoint.cache.iter().count(), 10_000);
+    assert_eq!(peers.cache.iter().count(), 10_000);
     assert!(measurement.bytes_current <= 2 << 20, "{measurement:?}");
 }
 

@@ -2,30 +2,63 @@
 
 use std::time::Duration;
 
-use qlease_core::{ZoneId, codec};
+use qlease_core::ZoneId;
+use qlease_core::session::DeliveryItem;
+use qlease_core::timing::REPLICA_CLOCK_ERROR;
 
-use super::site::{Datagram, Site, ZONE, create_key, get_address, get_id};
-use crate::peer::message::PeerMessage;
+use super::site::{Message, Site, ZONE, create_key, create_robot, get_id};
 use crate::peer::{CONTACT_COUNT_MAX, ContactError, KEY_PROOF_LIFETIME};
-use crate::{DistrustReason, PairKeyRecord, Verdict};
+use crate::{DistrustReason, PairKeyRecord, Proximity, Verdict};
 
 #[test]
-fn key_proof_ends_three_seconds_after_nonce_creation_despite_late_answer() {
+fn r9_key_proof_ends_three_seconds_after_it_was_made_despite_a_delay() {
     let mut site = Site::with_trusted_pair(2);
     site.end_mutual_contact(0, 1);
-    site.link_delay = Duration::from_millis(200);
-    let valid_until = site.now.monotonic + KEY_PROOF_LIFETIME;
-    site.begin_contact(0, 1);
+    site.advance_ms(3000);
+    site.link_delay = Duration::from_millis(900);
+    let lifetime_end = site.now.monotonic + KEY_PROOF_LIFETIME;
+    site.begin_mutual_contact(0, 1);
     site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
-    site.advance_ms(500);
-    site.is_lost = Box::new(|_| true);
-    site.advance_ms(2499);
-    assert_eq!(
-        site.check_zone(0, 1, ZONE),
-        Verdict::Trusted { valid_until }
-    );
     site.advance_ms(1);
+    site.filter = Box::new(|_| false);
+    site.advance_ms(2850);
+    let Verdict::Trusted { valid_until } = site.check_zone(0, 1, ZONE) else {
+        panic!("expected trust");
+    };
+    assert!(valid_until <= lifetime_end - 2 * REPLICA_CLOCK_ERROR);
+    site.advance_ms(50);
     site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
+}
+
+#[test]
+fn r9_proof_for_a_time_after_the_upper_bound_is_rejected() {
+    let mut site = Site::new(2);
+    let mut clocks = site.now;
+    clocks.wall += Duration::from_millis(500);
+    site.robots[1] = create_robot(1, create_key(1), clocks);
+    site.renew_lease(1);
+    site.begin_contact(0, 1);
+    site.advance_ms(2000);
+    assert!(
+        site.sent
+            .iter()
+            .any(|sent| sent.is_proof() && sent.sender == 1)
+    );
+    site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
+}
+
+#[test]
+fn r9_slewed_clock_does_not_postdate_proofs() {
+    let mut site = Site::with_trusted_pair(2);
+    site.robots[1].handle_clock_slew(0);
+    let (now, clock) = (site.now, &mut site.robots[1].renewal.clock);
+    clock.record_signed_time(now.monotonic, now.wall);
+    // In 12 s of true time, a time daemon adds 1 s to the monotonic clock.
+    site.robots[1].handle_clock_slew(1_000_000);
+    let clock = &site.robots[1].renewal.clock;
+    let bounds = clock.compute_bounds(now.monotonic + Duration::from_secs(13));
+    let true_time = now.wall + Duration::from_secs(12);
+    assert!((true_time - 2 * REPLICA_CLOCK_ERROR..true_time).contains(&bounds.unwrap().earliest));
 }
 
 #[test]
@@ -57,58 +90,55 @@ fn grant_gives_no_trust_in_other_zones() {
 }
 
 #[test]
-fn replayed_and_reflected_datagrams_prove_nothing() {
+fn replayed_and_reflected_items_prove_nothing() {
     let mut site = Site::with_trusted_pair(2);
-    site.is_lost = Box::new(|_| true);
+    site.filter = Box::new(|_| false);
+    site.robots.pop();
     site.advance_ms(3000);
-    for datagram in site.sent.clone() {
-        site.deliver_datagram(&Datagram {
-            sender: 1,
+    for (gateway, message) in [0, 1].into_iter().cycle().zip(site.sent.clone()) {
+        let mut message = Message {
             receiver: 0,
-            ..datagram
-        });
+            gateway,
+            ..message
+        };
+        message.set_claimed_sender(1);
+        site.deliver_message(message);
         site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
     }
 }
 
 #[test]
-fn robot_does_not_answer_its_own_reflected_challenge() {
-    let mut site = Site::with_trusted_pair(2);
-    site.end_mutual_contact(0, 1);
-    site.begin_contact_at(0, 1, 0);
-    site.advance_ms(1000);
-    site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
+fn altered_grant_is_rejected() {
+    let alterations: [fn(&mut qlease_core::Grant); 2] = [
+        |grant| grant.zones.insert(ZoneId(7)),
+        |grant| grant.key_hash = create_key(2).get_key_hash(),
+    ];
+    for alter_grant in alterations {
+        let mut site = Site::new(2);
+        site.filter = Box::new(move |message| {
+            if let DeliveryItem::Grant(membership) = &mut message.item {
+                alter_grant(&mut membership.grant);
+            }
+            true
+        });
+        site.begin_contact(0, 1);
+        site.advance_ms(200);
+        site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
+        assert_eq!(site.robots[0].get_peer_statistics().verified_grant_count, 0);
+    }
 }
 
 #[test]
-fn grant_of_another_robot_is_rejected() {
+fn r9_key_of_another_robot_gives_no_trust() {
     let mut site = Site::new(3);
-    site.inject_lease(2, 0, site.create_membership(1));
-    site.begin_contact_at(0, 1, 2);
-    site.advance_ms(200);
-    site.assert_distrust(0, 1, DistrustReason::NoGrant);
-}
-
-#[test]
-fn grant_with_an_added_zone_is_rejected() {
-    let mut site = Site::new(2);
-    let mut membership = site.create_membership(1);
-    membership.grant.zones.insert(ZoneId(7));
-    site.inject_lease(1, 0, membership);
+    site.substitute_robot(1, 2);
     site.begin_contact(0, 1);
-    site.advance_ms(200);
-    site.assert_distrust(0, 1, DistrustReason::NoGrant);
-}
-
-#[test]
-fn wrong_address_gives_no_trust_until_it_is_corrected() {
-    let mut site = Site::new(3);
-    let handle = site.begin_contact_at(0, 1, 2);
-    site.advance_ms(200);
-    site.assert_distrust(0, 1, DistrustReason::IdentityMismatch);
-    assert_eq!(site.begin_contact(0, 1), handle);
-    site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
-    site.advance_ms(200);
+    for _ in 0..500 {
+        site.advance_ms(1);
+        site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
+    }
+    site.filter = Box::new(|_| true);
+    site.advance_ms(1100);
     site.assert_trust(0, 1);
 }
 
@@ -121,7 +151,9 @@ fn pair_key_is_bound_to_both_key_hashes() {
         ..stolen
     });
     site.end_mutual_contact(0, 1);
-    site.begin_contact_at(0, 1, 2);
+    site.advance_ms(3000);
+    site.substitute_robot(1, 2);
+    site.begin_contact(0, 1);
     for _ in 0..200 {
         site.advance_ms(1);
         assert!(!site.check_zone(0, 1, ZONE).is_trusted());
@@ -129,7 +161,7 @@ fn pair_key_is_bound_to_both_key_hashes() {
 }
 
 #[test]
-fn imported_key_under_a_wrong_id_gives_no_trust() {
+fn r9_key_proof_of_another_key_does_not_carry_over_to_a_grant() {
     let mut site = Site::with_trusted_pair(3);
     site.end_mutual_contact(0, 1);
     let record = site.robots[0].export_pair_keys().next().unwrap();
@@ -137,9 +169,20 @@ fn imported_key_under_a_wrong_id_gives_no_trust() {
         robot_id: get_id(2),
         ..record
     });
-    site.begin_contact_at(0, 2, 1);
+    site.substitute_robot(2, 1);
+    let mut substitute = std::mem::replace(&mut site.filter, Box::new(|_| true));
+    site.filter = Box::new(move |message| substitute(message) && message.is_proof());
+    site.begin_contact(0, 2);
     site.advance_ms(200);
-    site.assert_distrust(0, 2, DistrustReason::IdentityMismatch);
+    site.assert_distrust(0, 2, DistrustReason::NoGrant);
+    let item = DeliveryItem::Grant(site.create_membership(2));
+    site.deliver_message(Message {
+        sender: 2,
+        receiver: 0,
+        gateway: 0,
+        item,
+    });
+    site.assert_distrust(0, 2, DistrustReason::NoKeyProof);
 }
 
 #[test]
@@ -147,8 +190,10 @@ fn previous_key_is_distrusted_after_rotation() {
     let mut site = Site::with_trusted_pair(2);
     site.change_grant(1, |grant| grant.key_hash = create_key(99).get_key_hash());
     site.renew_all();
-    site.advance_ms(4000);
-    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+    for _ in 0..4000 {
+        assert!(!site.check_zone(0, 1, ZONE).is_trusted());
+        site.advance_ms(1);
+    }
     site.restart_robot(1, create_key(99));
     site.begin_contact(1, 0);
     site.advance_ms(300);
@@ -156,26 +201,32 @@ fn previous_key_is_distrusted_after_rotation() {
 }
 
 #[test]
-fn altered_session_datagrams_are_dropped() {
+fn every_field_of_a_proof_is_authenticated() {
     let mut site = Site::with_trusted_pair(2);
-    for original in site.sent.clone() {
-        let is_session = original.payload[1] < 0xa0;
-        for index in 0..original.payload.len() {
-            let mut datagram = original.clone();
-            datagram.payload[index] ^= 1;
-            assert!(
-                !(site.deliver_datagram(&datagram) && is_session),
-                "byte {index} is not authenticated"
-            );
-            datagram.payload.truncate(index);
-            assert!(
-                !site.deliver_datagram(&datagram),
-                "{index} bytes were accepted"
-            );
+    site.filter = Box::new(|_| false);
+    site.advance_ms(3000);
+    let mut sent = site.sent.iter().cloned();
+    let original = sent
+        .rfind(|message| message.is_proof() && message.sender == 1)
+        .unwrap();
+    for field_index in 0..6 {
+        let mut message = original.clone();
+        let DeliveryItem::Proof { stamp, proof, .. } = &mut message.item else {
+            unreachable!()
+        };
+        match field_index {
+            0 => stamp.time_ms += 1,
+            1 => stamp.nonce[7] ^= 1,
+            2 => stamp.grant_version_byte ^= 1,
+            3 => proof.kind = qlease_core::session::ProofKind::Answer,
+            4 => proof.has_contact = false,
+            _ => proof.tag[11] ^= 1,
         }
+        site.deliver_message(message);
+        site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
     }
-    site.advance_ms(5000);
-    site.assert_mutual_trust(0, 1);
+    site.deliver_message(original);
+    site.assert_trust(0, 1);
 }
 
 #[test]
@@ -197,7 +248,7 @@ fn handle_of_an_ended_contact_stays_untrusted() {
 fn invalid_contacts_are_refused() {
     let mut site = Site::new(1);
     let mut begin_contact =
-        |peer| site.robots[0].begin_contact(site.now.monotonic, &get_id(peer), get_address(peer));
+        |peer| site.robots[0].open_contact(site.now.monotonic, &get_id(peer), Proximity::Near);
     assert_eq!(begin_contact(0), Err(ContactError::OwnRobotId(get_id(0))));
     assert!((1..=CONTACT_COUNT_MAX).all(|peer| begin_contact(peer).is_ok()));
     assert_eq!(
@@ -223,10 +274,7 @@ fn pair_key_from_before_the_own_key_rotation_gives_no_trust() {
         key_hash,
         ..peer_record
     });
-    site.is_lost = Box::new(|datagram| {
-        let message = codec::decode(&datagram.payload, usize::MAX);
-        matches!(message, Ok(PeerMessage::ExchangeRequest(_)))
-    });
+    site.filter = Box::new(|message| !message.is_exchange());
     site.begin_contact(0, 1);
     site.advance_ms(500);
     site.assert_distrust(0, 1, DistrustReason::NoKeyProof);

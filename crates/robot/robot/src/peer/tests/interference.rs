@@ -1,218 +1,175 @@
-//! Forged and replayed datagrams do not affect the contacts between honest robots.
+//! One faulty gateway or peer does not affect the contacts between honest robots.
 
 use std::time::Duration;
 
 use qlease_core::codec;
-use qlease_core::radio::DATAGRAM_SIZE_MAX;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+use qlease_core::session::DeliveryItem;
 
-use super::site::{Datagram, Site, ZONE, create_key, get_id};
-use crate::peer::message::{
-    Challenge, ExchangeMessage, ExchangePayload, PeerMessage, SessionMessage, Timestamp,
-};
+use super::site::{Message, Site, ZONE, create_key, create_robot, get_id};
+use crate::peer::ExchangeMessage;
 
-/// An address at which no robot runs.
-const UNENROLLED_HOST: usize = 900;
-
-impl Site {
-    fn inject_payload(&mut self, sender: usize, receiver: usize, payload: Vec<u8>) {
-        self.deliver_datagram(&Datagram {
-            sender,
-            receiver,
-            payload,
-        });
-    }
-
-    /// Answers `challenge` of robot 0 in the name of robot 1.
-    fn inject_answer(&mut self, challenge: &Challenge, echo: Timestamp) {
-        let pair_key = self.robots[1].export_pair_keys().next().unwrap();
-        let answer = SessionMessage {
-            echo: Some(echo),
-            grant_version_byte: self.create_membership(1).grant.version as u8,
-            ..SessionMessage::default()
-        };
-        let payload =
-            pair_key.encode_session(&pair_key.owner_key_hash, answer, Some(&challenge.nonce));
-        self.inject_payload(1, 0, payload);
-    }
-
-    /// Iterates over the messages from `sender` to `receiver`, newest first.
-    fn iter_messages(&self, sender: usize, receiver: usize) -> impl Iterator<Item = PeerMessage> {
-        self.sent
-            .iter()
-            .rev()
-            .filter(move |datagram| (datagram.sender, datagram.receiver) == (sender, receiver))
-            .map(|datagram| codec::decode(&datagram.payload, DATAGRAM_SIZE_MAX).unwrap())
-    }
-
-    /// Runs until robot 0 opens an exchange with robot 1, and returns that datagram and its challenge.
-    fn wait_for_opening(&mut self) -> (Vec<u8>, Challenge) {
-        self.sent.clear();
-        while self.iter_messages(0, 1).next().is_none() {
-            self.advance_ms(1);
-        }
-        let message = self.iter_messages(0, 1).next().unwrap();
-        let PeerMessage::Session(
-            SessionMessage {
-                challenge: Some(challenge),
-                ..
-            },
-            _,
-        ) = message
-        else {
-            panic!("expected a challenge, got {message:?}");
-        };
-        (codec::encode(&message), challenge)
-    }
-}
-
-#[test]
-fn false_timestamps_of_a_host_without_a_key_delay_no_contact() {
-    let mut site = Site::new(6);
-    site.begin_contact(0, UNENROLLED_HOST);
-    site.advance_ms(500);
-    let Some(PeerMessage::ExchangeRequest(request)) = site.iter_messages(0, UNENROLLED_HOST).next()
-    else {
-        panic!("expected an exchange request");
+fn create_exchange(sender: usize, receiver: usize, message: &ExchangeMessage) -> Message {
+    let item = DeliveryItem::Exchange {
+        peer: get_id(sender),
+        payload: codec::encode(message),
     };
-    for _ in 0..3 {
-        let reply = PeerMessage::ExchangeReply(ExchangeMessage {
-            exchange_id: request.exchange_id,
-            timestamp: Timestamp::new(site.now.monotonic - Duration::from_secs(5)),
-            payload: ExchangePayload::Ciphertext(Box::new([0; 768])),
+    Message {
+        sender,
+        receiver,
+        gateway: 0,
+        item,
+    }
+}
+
+#[test]
+fn gateway_that_answers_with_its_own_key_blocks_no_first_contact() {
+    for (faulty_gateway, is_mutual) in [(0, false), (0, true), (1, true)] {
+        // Robot 2 stands for the gateway. It has the ID of robot 1, and a key that no grant has.
+        let mut site = Site::new(3);
+        site.robots[2] = create_robot(1, create_key(900), site.now);
+        site.renew_lease(2);
+        let traffic = &mut site.robots[2].renewal.channel.traffic;
+        traffic.set_open_gateways(vec![faulty_gateway]);
+        site.filter = Box::new(move |message| {
+            if message.gateway == faulty_gateway && message.receiver == 1 {
+                message.receiver = 2;
+            } else if message.sender == 2 {
+                message.set_claimed_sender(1);
+            }
+            message.gateway != faulty_gateway || message.sender != 1
         });
-        site.inject_payload(UNENROLLED_HOST, 0, codec::encode(&reply));
-    }
-    (1..6).for_each(|peer| _ = site.begin_contact(0, peer));
-    site.advance_ms(100);
-    (1..6).for_each(|peer| site.assert_trust(0, peer));
-}
-
-#[test]
-fn false_timestamps_of_an_admitted_peer_delay_no_contact() {
-    let mut site = Site::with_trusted_pair(6);
-    site.is_lost = Box::new(|datagram| datagram.sender == 1);
-    for _ in 0..3 {
-        let (_, challenge) = site.wait_for_opening();
-        site.inject_answer(
-            &challenge,
-            Timestamp::new(site.now.monotonic - Duration::from_secs(5)),
+        site.begin_contact(2, 0);
+        site.advance_ms(1000);
+        site.begin_contact(0, 1);
+        is_mutual.then(|| site.begin_contact(1, 0));
+        site.advance_ms(400);
+        for _ in 0..1000 {
+            site.assert_trust(0, 1);
+            site.advance_ms(10);
+        }
+        let key_hashes = Vec::from_iter(
+            site.robots[0]
+                .export_pair_keys()
+                .map(|record| record.key_hash),
         );
+        assert_eq!(key_hashes, [create_key(1).get_key_hash()]);
     }
-    (2..6).for_each(|peer| _ = site.begin_contact(0, peer));
-    site.advance_ms(100);
-    (1..6).for_each(|peer| site.assert_trust(0, peer));
 }
 
 #[test]
-fn late_answers_of_an_admitted_peer_delay_no_contact() {
-    let mut site = Site::with_trusted_pair(6);
-    site.is_lost = Box::new(|datagram| datagram.sender == 1);
-    let challenges = [(); 3].map(|()| {
-        let (_, challenge) = site.wait_for_opening();
-        site.advance_ms(750);
-        challenge
-    });
-    for challenge in challenges {
-        site.inject_answer(&challenge, challenge.timestamp);
+fn forged_exchange_messages_neither_block_nor_end_trust() {
+    let forgeries = [
+        ExchangeMessage::Request(Box::new(create_key(900).derive_public_key())),
+        ExchangeMessage::Request(Box::new(create_key(1).derive_public_key())),
+        ExchangeMessage::Ciphertext(Box::new([0; 768])),
+    ];
+    let mut site = Site::new(2);
+    for (step, forgery) in (0..1000).zip(forgeries.iter().cycle()) {
+        site.deliver_message(create_exchange(1, 0, forgery));
+        site.deliver_message(create_exchange(0, 1, forgery));
+        site.deliver_message(create_exchange(100 + step, 1, forgery));
+        match step {
+            100 => _ = site.begin_contact(0, 1),
+            150.. => site.assert_trust(0, 1),
+            _ => {}
+        }
+        site.advance_ms(10);
     }
-    (2..6).for_each(|peer| _ = site.begin_contact(0, peer));
-    site.advance_ms(150);
-    (1..6).for_each(|peer| site.assert_trust(0, peer));
 }
 
 #[test]
-fn replayed_challenge_invalidates_no_application_message() {
-    for source in [UNENROLLED_HOST, 0] {
+fn flood_of_exchange_requests_gets_few_replies() {
+    let request = ExchangeMessage::Request(Box::new(create_key(900).derive_public_key()));
+    for (sender_count, expected_count) in [(1, 11), (1000, 64)] {
+        let mut site = Site::new(1);
+        for index in 0..1000 {
+            site.deliver_message(create_exchange(1 + index % sender_count, 0, &request));
+        }
+        site.advance_ms(1);
+        let reply_count = site.sent.iter().filter(|sent| sent.is_exchange()).count();
+        assert_eq!(reply_count, expected_count);
+    }
+}
+
+#[test]
+fn peer_that_answers_with_old_proofs_is_asked_once_a_second() {
+    for age_ms in [2500, 2890] {
         let mut site = Site::with_trusted_pair(2);
-        let (recorded, _) = site.wait_for_opening();
-        site.advance_ms(60_000);
-        let (sender_handle, receiver_handle) = (site.get_handle(1, 0), site.get_handle(0, 1));
-        for index in 0..100 {
-            site.inject_payload(source, 1, recorded.clone());
-            let now = site.now.monotonic;
-            let authenticator = site.robots[1]
-                .authenticate_message(now, sender_handle, b"position")
-                .unwrap();
-            let result = site.robots[0].verify_message(
-                now,
+        let record = site.robots[1].export_pair_keys().next().unwrap();
+        site.restart_robot(1, create_key(1));
+        site.robots[1].import_pair_key(&record);
+        // A reported gain of the clock moves the lower bound back.
+        site.robots[1].handle_clock_slew(0);
+        let (now, clock) = (site.now, &mut site.robots[1].renewal.clock);
+        clock.record_signed_time(now.monotonic, now.wall);
+        site.robots[1].handle_clock_slew(age_ms * 1000);
+        site.advance_ms(6000);
+        site.sent.clear();
+        site.advance_ms(10_000);
+        assert_eq!(site.sent.iter().filter(|sent| sent.sender == 1).count(), 10);
+    }
+}
+
+#[test]
+fn revoked_peer_that_keeps_answering_is_asked_once_a_second() {
+    let mut site = Site::with_trusted_pair(2);
+    site.revoke_robot(1);
+    site.renew_lease(0);
+    site.advance_ms(4000);
+    site.sent.clear();
+    site.advance_ms(10_000);
+    let proofs = site.sent.iter().filter(|sent| sent.is_proof());
+    assert_eq!(proofs.filter(|sent| sent.sender == 0).count(), 10);
+}
+
+#[test]
+fn replayed_proof_invalidates_no_application_message() {
+    let mut site = Site::with_trusted_pair(2);
+    let (sender_handle, receiver_handle) = (site.get_handle(1, 0), site.get_handle(0, 1));
+    for _ in 0..100 {
+        for message in site
+            .sent
+            .clone()
+            .into_iter()
+            .filter(Message::is_proof)
+            .rev()
+        {
+            site.deliver_message(Message {
+                gateway: 1,
+                ..message
+            });
+        }
+        let authenticator =
+            site.robots[1].authenticate_message(site.now.monotonic, sender_handle, b"position");
+        site.advance_ms(100);
+        site.robots[0]
+            .verify_message(
+                site.now.monotonic,
                 receiver_handle,
                 ZONE,
                 b"position",
-                authenticator,
-            );
-            assert!(
-                result.is_ok(),
-                "message {index}, replays from {source}: {result:?}"
-            );
-            site.assert_mutual_trust(0, 1);
-            site.advance_ms(100);
-        }
+                authenticator.unwrap(),
+            )
+            .unwrap();
     }
 }
 
 #[test]
-fn forged_unknown_key_ends_no_trust() {
-    let mut site = Site::with_trusted_pair(3);
-    site.begin_contact(2, 0);
-    site.advance_ms(100);
-    let (_, challenge) = site.wait_for_opening();
-    // Robot 2 follows the forgery with a valid message of its own, from the address of robot 1.
-    let pair_key = site.robots[2]
-        .export_pair_keys()
-        .find(|record| record.robot_id == get_id(0))
-        .unwrap();
-    let session = pair_key.encode_session(
-        &create_key(2).get_key_hash(),
-        SessionMessage::default(),
-        None,
-    );
-    site.inject_payload(
-        1,
-        0,
-        codec::encode(&PeerMessage::UnknownKey(challenge.nonce)),
-    );
-    site.inject_payload(1, 0, session);
-    for _ in 0..4000 {
-        site.assert_mutual_trust(0, 1);
-        site.advance_ms(1);
-    }
-}
-
-/// Each forged flow is (claimed source, receiver), at 100 requests a second.
-#[test]
-fn forged_exchange_requests_block_no_contact() {
-    for (flows, is_mutual) in [
-        (&[(UNENROLLED_HOST, 1)][..], false),
-        (&[(0, 1)], false),
-        (&[(0, 1)], true),
-        (&[(0, 1), (1, 0)], true),
-    ] {
-        for seed in 0..11 {
-            let (mut site, mut rng) = (Site::new(2), ChaCha20Rng::seed_from_u64(seed));
-            for time_ms in 0..2000 {
-                if time_ms == 1000 {
-                    site.begin_contact(0, 1);
-                    is_mutual.then(|| site.begin_contact(1, 0));
-                }
-                for &(source, receiver) in flows {
-                    let request = PeerMessage::ExchangeRequest(ExchangeMessage {
-                        exchange_id: rng.random(),
-                        timestamp: Timestamp::new(site.now.monotonic),
-                        payload: match seed % 2 {
-                            0 => ExchangePayload::PublicKey(Box::new([0; 800])),
-                            _ => ExchangePayload::Ciphertext(Box::new([0; 768])),
-                        },
-                    });
-                    if rng.random_bool(0.1) {
-                        site.inject_payload(source, receiver, codec::encode(&request));
-                    }
-                }
-                site.advance_ms(1);
+fn robots_leave_a_gateway_that_withholds_and_return_after_a_minute() {
+    let mut site = Site::with_trusted_pair(2);
+    let run_and_list_gateways = |site: &mut Site, duration_s: u64| {
+        for step in 0..100 * duration_s {
+            if step == 100 * (duration_s - 3) {
+                site.sent.clear();
             }
-            println!("flows {flows:?}, is_mutual {is_mutual}, seed {seed}");
-            site.assert_trust(0, 1);
+            site.advance_ms(10);
+            site.assert_mutual_trust(0, 1);
         }
-    }
+        [0, 1].map(|gateway| site.sent.iter().any(|sent| sent.gateway == gateway))
+    };
+    site.filter = Box::new(|message| message.gateway == 1);
+    assert_eq!(run_and_list_gateways(&mut site, 15), [false, true]);
+    site.filter = Box::new(|_| true);
+    site.link_delay = Duration::from_millis(10);
+    assert_eq!(run_and_list_gateways(&mut site, 65), [true, false]);
 }

@@ -1,31 +1,37 @@
 //! Trust is reached and kept despite loss and restarts, with bounded traffic and memory.
 
-use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use qlease_core::Digest;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use super::site::{Datagram, Site, create_key, create_robot, get_address, get_id};
+use super::site::{Site, create_key, create_robot, get_id};
 use crate::PairKeyRecord;
 use crate::peer::CACHED_PEER_COUNT_MAX;
 
 #[test]
-fn cold_contact_takes_seven_datagrams_and_cached_contact_three() {
-    let mut site = Site::with_trusted_pair(2);
-    assert_eq!(site.sent.len(), 7);
-    site.end_mutual_contact(0, 1);
-    site.sent.clear();
-    site.begin_mutual_contact(0, 1);
-    site.advance_ms(2000);
-    site.assert_mutual_trust(0, 1);
-    let sizes: Vec<_> = site
-        .sent
-        .iter()
-        .map(|datagram| datagram.payload.len())
-        .collect();
-    assert_eq!(sizes, [31, 33, 21]);
+fn cold_contact_takes_four_large_items_and_cached_contact_two_proofs() {
+    for skew_ms in [0, 3, 7, 12, 17, 50] {
+        let mut site = Site::new(2);
+        for expected_count in [4, 0] {
+            site.sent.clear();
+            site.begin_contact(0, 1);
+            site.advance_ms(skew_ms);
+            site.begin_contact(1, 0);
+            site.advance_ms(400);
+            site.assert_mutual_trust(0, 1);
+            let exchange_count = site.sent.iter().filter(|sent| sent.is_exchange()).count();
+            let proof_count = site.sent.iter().filter(|sent| sent.is_proof()).count();
+            assert_eq!(
+                (exchange_count, proof_count),
+                (expected_count, 2),
+                "skew of {skew_ms} ms"
+            );
+            site.end_mutual_contact(0, 1);
+            site.advance_ms(4000);
+        }
+    }
 }
 
 #[test]
@@ -42,15 +48,15 @@ fn one_sided_contact_stays_trusted_in_either_role() {
 }
 
 #[test]
-fn cold_contact_survives_the_loss_of_any_two_datagrams() {
+fn cold_contact_survives_the_loss_of_any_two_items() {
     for (first, second) in (0..12).flat_map(|second| (0..second).map(move |first| (first, second)))
     {
         let mut site = Site::new(2);
         let mut indexes = 0..;
-        site.is_lost = Box::new(move |_| [first, second].contains(&indexes.next().unwrap()));
+        site.filter = Box::new(move |_| ![first, second].contains(&indexes.next().unwrap()));
         site.begin_mutual_contact(0, 1);
-        site.advance_ms(200);
-        println!("lost datagrams {first} and {second}");
+        site.advance_ms(500);
+        println!("lost items {first} and {second}");
         site.assert_mutual_trust(0, 1);
     }
 }
@@ -64,12 +70,12 @@ fn neighbours_converge_after_heavy_loss() {
         println!("seed {seed}");
         let mut site = Site::new(5);
         let mut rng = ChaCha20Rng::seed_from_u64(seed);
-        site.is_lost = Box::new(move |_| rng.random_bool(0.5));
+        site.filter = Box::new(move |_| rng.random_bool(0.5));
         pairs
             .iter()
             .for_each(|&(first, second)| site.begin_mutual_contact(first, second));
         site.advance_ms(4000);
-        site.is_lost = Box::new(|_| false);
+        site.filter = Box::new(|_| true);
         site.advance_ms(1500);
         pairs
             .iter()
@@ -87,7 +93,7 @@ fn cold_contact_completes_on_a_congested_link() {
 }
 
 #[test]
-fn booting_robot_starts_no_handshake_before_its_lease_and_then_three() {
+fn booting_robot_starts_no_handshake_before_its_lease_and_then_one_in_each_batch() {
     let mut site = Site::new(10);
     site.robots[0] = create_robot(0, create_key(0), site.now);
     for peer in 1..10 {
@@ -97,8 +103,11 @@ fn booting_robot_starts_no_handshake_before_its_lease_and_then_three() {
     assert_eq!(site.sent.len(), 0);
     site.renew_lease(0);
     site.advance_ms(2);
-    assert_eq!(site.sent.len(), 3);
-    site.advance_ms(200);
+    assert_eq!(
+        site.sent.iter().filter(|sent| sent.is_exchange()).count(),
+        1
+    );
+    site.advance_ms(300);
     (1..10).for_each(|peer| site.assert_trust(0, peer));
 }
 
@@ -136,35 +145,12 @@ fn restart_repeats_the_key_exchange_only_without_persisted_keys() {
 }
 
 #[test]
-fn replayed_requests_from_an_unknown_source_get_few_large_replies() {
-    let mut site = Site::with_trusted_pair(2);
-    let requests: Vec<_> = site
-        .sent
-        .drain(..)
-        .filter(|datagram| datagram.receiver == 1)
-        .collect();
-    for request in requests.iter().cycle().take(4000) {
-        site.deliver_datagram(&Datagram {
-            sender: 500,
-            ..request.clone()
-        });
-    }
-    site.advance_ms(1);
-    assert_eq!(
-        site.sent
-            .iter()
-            .filter(|reply| reply.payload.len() > 100)
-            .count(),
-        40
-    );
-}
-
-#[test]
 fn full_cache_evicts_neither_contacts_nor_recent_peers() {
     let mut site = Site::with_trusted_pair(3);
     site.begin_mutual_contact(0, 2);
     site.advance_ms(100);
     site.end_mutual_contact(0, 2);
+    site.advance_ms(5000);
     let owner_key_hash = create_key(0).get_key_hash();
     for index in 10..10 + 2 * CACHED_PEER_COUNT_MAX {
         let key_hash = Digest::compute("test peer", &index);
@@ -184,45 +170,4 @@ fn full_cache_evicts_neither_contacts_nor_recent_peers() {
     site.assert_mutual_trust(0, 1);
     site.assert_mutual_trust(0, 2);
     assert_eq!(site.robots[0].get_peer_statistics().key_exchange_count, 2);
-}
-
-#[test]
-fn mutual_contact_without_a_proof_is_not_polled_and_is_trusted_once_it_has_one() {
-    let mut site = Site::new(2);
-    site.revoke_robot(1000);
-    site.revoke_robot(1001);
-    site.inject_lease(0, 2, site.create_membership(0));
-    site.begin_mutual_contact(0, 1);
-    site.advance_ms(100);
-    site.assert_distrust(0, 1, crate::DistrustReason::NoGrant);
-    site.sent.clear();
-    site.advance_ms(2000);
-    assert_eq!(site.sent.len(), 0);
-    site.renew_lease(1);
-    site.advance_ms(20);
-    site.assert_mutual_trust(0, 1);
-}
-
-#[test]
-fn ipv4_mapped_address_identifies_the_same_peer() {
-    for (convert_contact_address, convert_source) in [
-        (get_address as fn(_) -> _, get_mapped_address as fn(_) -> _),
-        (get_mapped_address, get_address),
-    ] {
-        let mut site = Site::new(2);
-        site.get_source_address = convert_source;
-        site.robots[0]
-            .begin_contact(site.now.monotonic, &get_id(1), convert_contact_address(1))
-            .unwrap();
-        site.advance_ms(500);
-        site.assert_trust(0, 1);
-    }
-}
-
-fn get_mapped_address(index: usize) -> SocketAddr {
-    (
-        Ipv4Addr::LOCALHOST.to_ipv6_mapped(),
-        get_address(index).port(),
-    )
-        .into()
 }

@@ -3,10 +3,8 @@
 mod application;
 mod carry_over;
 mod cost;
-mod early_work;
-mod hint;
 mod holder;
 mod interference;
 mod liveness;
-mod short_proof;
+mod notice;
 mod site;

@@ -1,47 +1,76 @@
-//! The test harness: one site, its robots and the link between them.
+//! The test harness: one site, its robots, and two scripted gateways that forward items at once.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use qlease_core::radio::{HeaderEntry, Membership};
+use qlease_core::session::{BatchContent, BatchItem, DeliveryItem, ProofStamp};
+use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{
     ClockReading, Digest, Grant, GrantIndex, GrantTree, MonotonicTime, RobotId, SiteId,
     SiteVersion, TrustBundle, ZoneId,
 };
 use qlease_fixtures::{TestCluster, create_grant};
 
-use crate::peer::is_peer_datagram;
 use crate::renewal::LeaseChange;
+use crate::renewal::clock::UpperBound;
 use crate::view::CertifiedChange;
-use crate::{DistrustReason, PeerHandle, Robot, RobotConfig, RobotKey, RobotSettings, Verdict};
+use crate::{
+    DistrustReason, PeerHandle, Proximity, Robot, RobotConfig, RobotKey, RobotSettings, Verdict,
+};
 
 pub(super) const ZONE: ZoneId = ZoneId(0);
 const LINK_DELAY: Duration = Duration::from_millis(5);
 
 static BUNDLE: LazyLock<Arc<TrustBundle>> = LazyLock::new(|| Arc::new(TestCluster::new(1).bundle));
 
-#[derive(Clone)]
-pub(super) struct Datagram {
+/// An item on its way from `sender`, or about it, to `receiver`.
+#[derive(Clone, Debug)]
+pub(super) struct Message {
     pub(super) sender: usize,
     pub(super) receiver: usize,
-    pub(super) payload: Vec<u8>,
+    pub(super) gateway: usize,
+    pub(super) item: DeliveryItem,
 }
 
+impl Message {
+    pub(super) fn is_proof(&self) -> bool {
+        matches!(self.item, DeliveryItem::Proof { .. })
+    }
+
+    pub(super) fn is_exchange(&self) -> bool {
+        matches!(self.item, DeliveryItem::Exchange { .. })
+    }
+
+    pub(super) fn set_claimed_sender(&mut self, sender: usize) {
+        if let DeliveryItem::Proof { peer, .. } | DeliveryItem::Exchange { peer, .. } =
+            &mut self.item
+        {
+            *peer = get_id(sender);
+        }
+    }
+}
+
+/// Returns whether a message, which it may change, is delivered.
+type Filter = Box<dyn FnMut(&mut Message) -> bool>;
+
 pub(super) struct Site {
+    /// The wall clock is true time.
     pub(super) now: ClockReading,
     pub(super) robots: Vec<Robot>,
-    /// Every peer datagram that was sent, delivered or not.
-    pub(super) sent: Vec<Datagram>,
-    pub(super) is_lost: Box<dyn FnMut(&Datagram) -> bool>,
-    pub(super) get_source_address: fn(usize) -> SocketAddr,
+    /// Every message before `filter`.
+    pub(super) sent: Vec<Message>,
+    pub(super) filter: Filter,
+    /// Whether each gateway reports revoked robots instead of serving them.
+    pub(super) sends_notices: [bool; 2],
     pub(super) lease_duration: Duration,
     pub(super) link_delay: Duration,
     grants: Vec<Grant>,
+    revoked: Vec<usize>,
     tree: GrantTree,
     headers: Vec<HeaderEntry>,
-    in_flight: VecDeque<(MonotonicTime, Datagram)>,
+    in_flight: VecDeque<(MonotonicTime, Message)>,
 }
 
 impl Site {
@@ -60,8 +89,9 @@ impl Site {
                 .map(|index| create_robot(index, create_key(index), now))
                 .collect(),
             sent: Vec::new(),
-            is_lost: Box::new(|_| false),
-            get_source_address: get_address,
+            filter: Box::new(|_| true),
+            sends_notices: [false; 2],
+            revoked: Vec::new(),
             lease_duration: Duration::from_secs(3600),
             link_delay: LINK_DELAY,
             grants,
@@ -84,19 +114,21 @@ impl Site {
     }
 
     pub(super) fn begin_contact(&mut self, verifier: usize, peer: usize) -> PeerHandle {
-        self.begin_contact_at(verifier, peer, peer)
+        self.robots[verifier]
+            .open_contact(self.now.monotonic, &get_id(peer), Proximity::Near)
+            .unwrap()
     }
 
-    /// Begins a contact with the ID of `peer` at the address of `host`.
-    pub(super) fn begin_contact_at(
-        &mut self,
-        verifier: usize,
-        peer: usize,
-        host: usize,
-    ) -> PeerHandle {
-        self.robots[verifier]
-            .begin_contact(self.now.monotonic, &get_id(peer), get_address(host))
-            .unwrap()
+    /// Makes both gateways pass robot `host` off as robot `peer`, which they cut off.
+    pub(super) fn substitute_robot(&mut self, peer: usize, host: usize) {
+        self.filter = Box::new(move |message| {
+            if message.receiver == peer {
+                message.receiver = host;
+            } else if message.sender == host {
+                message.set_claimed_sender(peer);
+            }
+            message.sender != peer || matches!(message.item, DeliveryItem::Grant(_))
+        });
     }
 
     pub(super) fn begin_mutual_contact(&mut self, first: usize, second: usize) {
@@ -156,6 +188,7 @@ impl Site {
 
     pub(super) fn revoke_robot(&mut self, robot: usize) {
         let index = self.grants[robot].index;
+        self.revoked.push(robot);
         self.tree.update_grants([index], []).unwrap();
         self.append_header(Some(index));
     }
@@ -192,6 +225,7 @@ impl Site {
         let headers = self.headers[first_version as usize..].to_vec();
         let change = LeaseChange {
             valid_until: self.now.monotonic + self.lease_duration,
+            issue_time: self.now.wall,
             site_change: (!headers.is_empty()).then_some(CertifiedChange {
                 contact_grants: Vec::new(),
                 has_gap,
@@ -210,51 +244,102 @@ impl Site {
 
     pub(super) fn advance_ms(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
-            self.collect_datagrams();
+            for sender in 0..self.robots.len() {
+                while self.robots[sender].peers.poll_timeout() <= self.now.monotonic
+                    && let (peers, context) = self.robots[sender].borrow_peers(self.now.monotonic)
+                    && let Some(batch) = peers.pop_batch(&context)
+                {
+                    for item in batch.items {
+                        self.forward_item(sender, batch.gateway, batch.stamp, item);
+                    }
+                }
+            }
             self.now = self.now + Duration::from_millis(1);
-            while let Some((_, datagram)) = self
+            while let Some((_, message)) = self
                 .in_flight
                 .pop_front_if(|(due, _)| *due <= self.now.monotonic)
             {
-                self.deliver_datagram(&datagram);
-            }
-            for robot in &mut self.robots {
-                if robot.poll_timeout() <= self.now.monotonic {
-                    robot.handle_timeout(self.now);
-                }
+                self.deliver_message(message);
             }
         }
     }
 
-    /// Returns whether the receiver accepted `datagram`.
-    pub(super) fn deliver_datagram(&mut self, datagram: &Datagram) -> bool {
-        self.robots.get_mut(datagram.receiver).is_some_and(|robot| {
-            robot
-                .handle_datagram(
-                    self.now,
-                    (self.get_source_address)(datagram.sender),
-                    &datagram.payload,
-                )
-                .is_ok()
-        })
+    pub(super) fn deliver_message(&mut self, message: Message) {
+        if let Some(robot) = self.robots.get_mut(message.receiver) {
+            let (peers, mut context) = robot.borrow_peers(self.now.monotonic);
+            peers.discard_expired(context.now);
+            context
+                .traffic
+                .record_round_trip(message.gateway, self.link_delay);
+            peers.handle_item(&mut context, message.gateway, message.item);
+        }
     }
 
-    fn collect_datagrams(&mut self) {
-        for (sender, robot) in self.robots.iter_mut().enumerate() {
-            for transmit in std::iter::from_fn(|| robot.poll_transmit())
-                .filter(|transmit| is_peer_datagram(&transmit.payload))
-            {
-                let datagram = Datagram {
-                    sender,
-                    receiver: transmit.destination.port().into(),
-                    payload: transmit.payload,
-                };
-                if !(self.is_lost)(&datagram) {
-                    self.in_flight
-                        .push_back((self.now.monotonic + self.link_delay, datagram.clone()));
-                }
-                self.sent.push(datagram);
-            }
+    /// Makes `gateway` tell `receiver` that `robot` has no grant, `version_lead` after the newest version.
+    pub(super) fn deliver_notice(
+        &mut self,
+        gateway: usize,
+        receiver: usize,
+        robot: usize,
+        version_lead: u64,
+    ) {
+        let item = self.create_notice(robot, version_lead);
+        self.deliver_message(Message {
+            sender: robot,
+            receiver,
+            gateway,
+            item,
+        });
+    }
+
+    pub(super) fn create_notice(&self, robot: usize, version_lead: u64) -> DeliveryItem {
+        DeliveryItem::Removed {
+            peer: get_id(robot),
+            site_version: SiteVersion(self.headers.len() as u64 - 1 + version_lead),
+        }
+    }
+
+    fn forward_item(&mut self, robot: usize, gateway: usize, stamp: ProofStamp, item: BatchItem) {
+        let mut grants = self.grants.iter();
+        let peer = grants.position(|grant| grant.robot == item.peer).unwrap();
+        let is_reported =
+            |index: &usize| self.sends_notices[gateway] && self.revoked.contains(index);
+        if let Some(revoked) = [robot, peer].into_iter().find(is_reported) {
+            return self.send_item(revoked, robot, gateway, self.create_notice(revoked, 0));
+        }
+        if item.needs_grant {
+            self.send_item(
+                peer,
+                robot,
+                gateway,
+                DeliveryItem::Grant(self.create_membership(peer)),
+            );
+        }
+        let forwarded = match item.content {
+            BatchContent::Proof(proof) => DeliveryItem::Proof {
+                peer: get_id(robot),
+                stamp,
+                proof,
+            },
+            BatchContent::Exchange(payload) => DeliveryItem::Exchange {
+                peer: get_id(robot),
+                payload,
+            },
+        };
+        self.send_item(robot, peer, gateway, forwarded);
+    }
+
+    fn send_item(&mut self, sender: usize, receiver: usize, gateway: usize, item: DeliveryItem) {
+        let mut message = Message {
+            sender,
+            receiver,
+            gateway,
+            item,
+        };
+        self.sent.push(message.clone());
+        if (self.filter)(&mut message) {
+            self.in_flight
+                .push_back((self.now.monotonic + self.link_delay, message));
         }
     }
 
@@ -274,23 +359,28 @@ pub(super) fn get_id(index: usize) -> RobotId {
     create_grant(index as u32).robot
 }
 
-pub(super) fn get_address(index: usize) -> SocketAddr {
-    ([127, 0, 0, 1], index as u16).into()
-}
-
+/// Creates a robot whose bounds on true time are [`REPLICA_CLOCK_ERROR`] from it.
 pub(super) fn create_robot(index: usize, key: RobotKey, now: ClockReading) -> Robot {
     let config = RobotConfig {
         robot_id: get_id(index),
         site: SiteId::from_name("north"),
         trust_bundle: Arc::clone(&BUNDLE),
-        gateways: vec![get_address(60_000)],
+        gateways: [1, 2].map(|port| ([127, 0, 0, 1], port).into()).into(),
         settings: RobotSettings::default(),
     };
-    Robot::new(
+    let mut robot = Robot::new(
         config,
         key,
         Digest::compute("test seed", &(index, now.monotonic)).0,
         now,
     )
-    .unwrap()
+    .unwrap();
+    let bound = UpperBound {
+        nonce_created_at: now.monotonic,
+        latest_time: now.wall + REPLICA_CLOCK_ERROR,
+    };
+    let renewal = &mut robot.renewal;
+    renewal.clock.record_bound(now, &mut renewal.channel, bound);
+    renewal.channel.traffic.set_open_gateways(vec![0, 1]);
+    robot
 }

@@ -1,0 +1,147 @@
+//! Removal notices: a gateway's unproven claim that a robot has no grant in a site version.
+//!
+//! A notice cancels only the proofs that its gateway delivered, which that gateway could have withheld
+//! anyway. Likewise, a robot withdraws its own lease only if every gateway claims its removal.
+
+use core::time::Duration;
+
+use qlease_core::{MonotonicTime, RobotId, SiteVersion, WallTime};
+
+use super::PeerEventKind;
+use super::request::RequestState;
+use super::set::{PeerContext, PeerSet};
+use crate::Event;
+
+/// A certificate that is issued this long after a true notice has at least that notice's version.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the notices of a gateway are ignored after a false one.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy)]
+pub(super) struct Notice {
+    site_version: SiteVersion,
+    /// An upper bound on the time of its arrival.
+    received_at: WallTime,
+}
+
+/// The notices of one gateway.
+#[derive(Default)]
+pub(super) struct NoticeSource {
+    pub(super) acknowledged_version: SiteVersion,
+    suspended_until: MonotonicTime,
+    own_removal: Option<Notice>,
+}
+
+/// What the robot's certificate shows about a grant.
+#[derive(Clone, Copy)]
+struct Evidence {
+    /// The grant is in every version from this one to `certified_version`.
+    granted_since: Option<SiteVersion>,
+    certified_version: SiteVersion,
+    /// A lower bound on the certificate's issue time.
+    issue_time: WallTime,
+}
+
+impl NoticeSource {
+    /// Returns whether `notice` still applies, and suspends the gateway if `evidence` refutes it.
+    fn review_notice(&mut self, now: MonotonicTime, notice: Notice, evidence: Evidence) -> bool {
+        let is_false = if evidence.certified_version < notice.site_version {
+            evidence.issue_time >= notice.received_at + CONFIRMATION_TIMEOUT
+        } else {
+            evidence
+                .granted_since
+                .is_some_and(|since| since <= notice.site_version)
+        };
+        if is_false {
+            self.suspended_until = now + SUSPENSION_DURATION;
+        }
+        now >= self.suspended_until && notice.site_version >= evidence.certified_version
+    }
+}
+
+impl PeerSet {
+    /// Returns whether every gateway claims that this robot has no grant.
+    pub(crate) fn is_lease_withdrawn(&self) -> bool {
+        let mut sources = self.notice_sources.iter();
+        sources.len() > 0 && sources.all(|source| source.own_removal.is_some())
+    }
+
+    pub(super) fn handle_notice(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        gateway: usize,
+        robot_id: &RobotId,
+        site_version: SiteVersion,
+    ) {
+        let source = &mut self.notice_sources[gateway];
+        source.acknowledged_version = source.acknowledged_version.max(site_version);
+        let (Some(bounds), Some(certified_version)) =
+            (context.time_bounds, context.view.get_version())
+        else {
+            return;
+        };
+        let notice = Notice {
+            site_version,
+            received_at: bounds.latest,
+        };
+        let create_evidence = |granted_since| Evidence {
+            granted_since,
+            certified_version,
+            issue_time: WallTime::ZERO,
+        };
+        if *robot_id == self.identity.robot_id {
+            let evidence = create_evidence(Some(self.own_grant.held_since));
+            if source.own_removal.is_none() && source.review_notice(context.now, notice, evidence) {
+                source.own_removal = Some(notice);
+                // Every gateway answers the renewal with its own notice.
+                self.needs_renewal = true;
+                if self.is_lease_withdrawn() {
+                    context.view.set_valid_until(MonotonicTime::ZERO);
+                    context.outbox.push_event(Event::LeaseWithdrawn);
+                }
+            }
+        } else if let Some(neighbour) = self.neighbours.find_neighbour_mut(robot_id)
+            && neighbour.mailboxes[gateway].notice.is_none()
+            && let evidence = create_evidence(neighbour.get_grant(&self.cache).get_proven_version())
+            && (evidence.granted_since.is_none()
+                || source.review_notice(context.now, notice, evidence))
+            && context.now >= source.suspended_until
+        {
+            if neighbour.get_zones(&self.cache, context.now).is_ok() {
+                context.push_event(neighbour, PeerEventKind::GrantRemoved);
+            }
+            neighbour.mailboxes[gateway].notice = Some(notice);
+            neighbour.retract_proofs(gateway);
+            neighbour.request = RequestState::READY;
+            neighbour.schedule_batches(context, &self.cache, &mut self.timers);
+        }
+    }
+
+    /// Discards the notices that a certificate with `issue_time` outdates or refutes.
+    pub(super) fn review_notices(
+        &mut self,
+        now: MonotonicTime,
+        certified_version: SiteVersion,
+        issue_time: WallTime,
+    ) {
+        let create_evidence = |granted_since| Evidence {
+            granted_since,
+            certified_version,
+            issue_time,
+        };
+        for (gateway, source) in self.notice_sources.iter_mut().enumerate() {
+            let evidence = create_evidence(Some(self.own_grant.held_since));
+            source.own_removal = source
+                .own_removal
+                .filter(|&notice| source.review_notice(now, notice, evidence));
+            for neighbour in self.neighbours.iter_mut() {
+                if let Some(notice) = neighbour.mailboxes[gateway].notice
+                    && let granted_since = neighbour.get_grant(&self.cache).get_proven_version()
+                    && !source.review_notice(now, notice, create_evidence(granted_since))
+                {
+                    neighbour.mailboxes[gateway].notice = None;
+                }
+            }
+        }
+    }
+}

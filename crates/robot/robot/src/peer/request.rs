@@ -1,0 +1,182 @@
+//! When a contact asks its peer for a key proof, and through which gateway.
+//!
+//! ```text
+//!        a pair key, a grant or a fresh proof is missing
+//! Idle -------------------------------------------------> Pending --+ timeout: next gateway
+//!      <-------------------------------------------------         <-+
+//!                       all three are held
+//! ```
+//!
+//! The state decides only what the robot sends. No transition begins or ends trust.
+
+use qlease_core::MonotonicTime;
+use qlease_core::session::ProofKind;
+
+use super::PeerContext;
+use super::cache::PeerCache;
+use super::neighbour::Neighbour;
+use crate::traffic::policy::{REPAIR_MARGIN, REQUEST_TIMEOUT};
+
+#[derive(Clone, Copy)]
+pub(super) enum RequestState {
+    /// No request is outstanding.
+    Idle { not_before: MonotonicTime },
+    /// The latest request went through `gateway`.
+    Pending {
+        gateway: usize,
+        /// The first gateway that failed to deliver in time.
+        late_gateway: Option<usize>,
+        timeout_count: u32,
+        timeout: MonotonicTime,
+    },
+}
+
+impl RequestState {
+    /// Permits a request at once.
+    pub(super) const READY: Self = Self::Idle {
+        not_before: MonotonicTime::ZERO,
+    };
+}
+
+/// The next request of a contact.
+#[derive(Clone, Copy)]
+pub(super) struct PlannedRequest {
+    pub(super) due_at: MonotonicTime,
+    pub(super) gateway: usize,
+    /// The gateway whose answer or refresh will be overdue by then.
+    late_gateway: Option<usize>,
+}
+
+impl Neighbour {
+    pub(super) fn plan_request(
+        &self,
+        context: &PeerContext<'_>,
+        cache: &PeerCache,
+    ) -> Option<PlannedRequest> {
+        self.contact?;
+        let (due_at, late_gateway) = match self.request {
+            RequestState::Pending {
+                gateway, timeout, ..
+            } => (timeout, Some(gateway)),
+            RequestState::Idle { not_before } if self.needs_grant(cache) => (not_before, None),
+            RequestState::Idle { not_before } => {
+                let refresh_gateway = self.get_refresh_gateway();
+                let margin = REPAIR_MARGIN * if refresh_gateway.is_some() { 1 } else { 2 };
+                (
+                    not_before.max(self.proof_deadline - margin),
+                    refresh_gateway,
+                )
+            }
+        };
+        Some(PlannedRequest {
+            due_at,
+            gateway: self.select_gateway(context, late_gateway)?,
+            late_gateway,
+        })
+    }
+
+    /// Selects the gateway after `previous`, or the preferred one, among those without a notice.
+    pub(super) fn select_gateway(
+        &self,
+        context: &PeerContext<'_>,
+        previous: Option<usize>,
+    ) -> Option<usize> {
+        let is_usable = |gateway: usize| self.mailboxes[gateway].notice.is_none();
+        context
+            .traffic
+            .select_gateway(context.now, previous, is_usable)
+    }
+
+    /// Starts the timeout of `request`, and returns the kind of its proof.
+    pub(super) fn start_request(
+        &mut self,
+        context: &PeerContext<'_>,
+        request: PlannedRequest,
+        is_exchange: bool,
+    ) -> ProofKind {
+        let (timeout_count, late_gateway) = match self.request {
+            RequestState::Idle { .. } => (0, request.late_gateway),
+            RequestState::Pending {
+                timeout_count,
+                late_gateway,
+                ..
+            } => (
+                timeout_count.saturating_add(1),
+                late_gateway.or(request.late_gateway),
+            ),
+        };
+        // An exchange is large and takes twice as long, and a notice is probably true. Both back off at once.
+        let skipped_count = match (is_exchange, self.has_notice()) {
+            (_, true) => REQUEST_TIMEOUT.backoff_threshold + 3,
+            (true, false) => REQUEST_TIMEOUT.backoff_threshold + 1,
+            (false, false) => 0,
+        };
+        let duration = context
+            .traffic
+            .compute_request_timeout(request.gateway, skipped_count.saturating_add(timeout_count));
+        self.request = RequestState::Pending {
+            gateway: request.gateway,
+            late_gateway,
+            timeout_count,
+            timeout: context.now + duration,
+        };
+        match late_gateway {
+            Some(_) => ProofKind::Retransmission,
+            None => ProofKind::Request,
+        }
+    }
+
+    /// Returns whether a proof of `kind` from `source` needs an answer. Two requests that cross answer
+    /// each other, unless the peer has reason to doubt the gateway of the robot's own.
+    pub(super) fn needs_answer(
+        &self,
+        context: &PeerContext<'_>,
+        source: usize,
+        kind: ProofKind,
+    ) -> bool {
+        let is_recent = || {
+            context.now < self.proof_sent_at + context.traffic.compute_request_timeout(source, 0)
+        };
+        match (kind, self.request) {
+            (ProofKind::Answer | ProofKind::Refresh, _) => false,
+            (_, RequestState::Idle { .. }) => true,
+            (ProofKind::Request, RequestState::Pending { .. }) => !is_recent(),
+            (ProofKind::Retransmission, RequestState::Pending { gateway, .. }) => {
+                gateway != source || !is_recent()
+            }
+        }
+    }
+
+    /// Ends the request if an item from `gateway` has supplied all that was missing.
+    pub(super) fn finish_request(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        cache: &PeerCache,
+        gateway: usize,
+    ) {
+        let RequestState::Pending {
+            late_gateway,
+            timeout_count,
+            ..
+        } = self.request
+        else {
+            return;
+        };
+        if self.needs_grant(cache) || self.proof_deadline <= context.now + REPAIR_MARGIN {
+            return;
+        }
+        // A refresh that the peer never sent is no fault of a gateway.
+        let is_miss = timeout_count > 0 || self.get_refresh_gateway().is_some();
+        context
+            .traffic
+            .record_answer(context.now, gateway, late_gateway.filter(|_| is_miss));
+        // A peer that answers with old proofs cannot make the robot ask continuously.
+        self.request = RequestState::Idle {
+            not_before: context.now + REPAIR_MARGIN / 2,
+        };
+    }
+
+    fn get_refresh_gateway(&self) -> Option<usize> {
+        self.newest_proof?.refresh_gateway
+    }
+}

@@ -1,0 +1,128 @@
+//! A gateway can retract the proofs that it delivered, and nothing else.
+
+use super::site::{Message, Site};
+use crate::{ConservativeReason, DistrustReason, Event, MotionMode};
+
+impl Site {
+    fn has_lease(&self, robot: usize) -> bool {
+        self.robots[robot]
+            .get_motion_mode(self.now.monotonic)
+            .is_normal()
+    }
+}
+
+#[test]
+fn notice_ends_trust_without_a_renewal_and_then_all_traffic() {
+    let mut site = Site::with_trusted_pair(2);
+    site.filter = Box::new(|message| !message.is_proof());
+    site.advance_ms(1200);
+    site.sends_notices = [true; 2];
+    site.revoke_robot(1);
+    site.deliver_notice(0, 0, 1, 0);
+    // The notice has overtaken a refresh.
+    for message in std::mem::take(&mut site.sent)
+        .into_iter()
+        .filter(Message::is_proof)
+    {
+        site.deliver_message(message);
+    }
+    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+    site.advance_ms(5000);
+    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+    assert_eq!(
+        site.sent.iter().filter(|sent| sent.receiver == 0).count(),
+        1
+    );
+}
+
+#[test]
+fn false_notice_costs_one_round_trip_through_the_other_gateway() {
+    let mut site = Site::with_trusted_pair(2);
+    site.deliver_notice(0, 0, 1, 1);
+    site.advance_ms(15);
+    for _ in 0..1000 {
+        site.deliver_notice(0, 0, 1, 1);
+        site.assert_mutual_trust(0, 1);
+        site.advance_ms(10);
+    }
+}
+
+#[test]
+fn notice_does_not_cancel_the_proofs_of_another_gateway() {
+    let mut site = Site::with_trusted_pair(2);
+    site.deliver_notice(1, 0, 1, 1);
+    site.assert_trust(0, 1);
+}
+
+#[test]
+fn notice_for_a_version_before_the_grant_is_ignored_without_a_suspension() {
+    let mut site = Site::new(2);
+    site.sends_notices = [true; 2];
+    let stale_notice = site.create_notice(1, 0);
+    site.revoke_robot(10);
+    site.renew_all();
+    site.begin_mutual_contact(0, 1);
+    site.advance_ms(100);
+    site.deliver_message(Message {
+        sender: 1,
+        receiver: 0,
+        gateway: 0,
+        item: stale_notice,
+    });
+    site.assert_trust(0, 1);
+    site.deliver_notice(0, 0, 1, 1);
+    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+}
+
+#[test]
+fn refuted_or_unconfirmed_notice_suspends_its_gateway_for_ten_minutes() {
+    for (version_lead, delay_ms) in [(1, 0), (1000, 3100)] {
+        let mut site = Site::with_trusted_pair(3);
+        site.begin_mutual_contact(0, 2);
+        site.deliver_notice(0, 0, 1, version_lead);
+        site.advance_ms(100 + delay_ms);
+        site.revoke_robot(10);
+        site.renew_all();
+        for (suspension_s, expected) in [(590, true), (10, false)] {
+            site.now = site.now + std::time::Duration::from_secs(suspension_s);
+            site.renew_all();
+            site.advance_ms(4000);
+            site.assert_trust(0, 2);
+            site.deliver_notice(1, 0, 2, 1);
+            site.deliver_notice(0, 0, 2, 1);
+            assert_eq!(
+                site.check_zone(0, 2, super::site::ZONE).is_trusted(),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn robot_slows_once_every_gateway_reports_its_removal() {
+    let mut site = Site::with_trusted_pair(2);
+    site.deliver_notice(0, 1, 1, 1);
+    assert!(site.has_lease(1) && site.robots[1].peers.needs_renewal);
+    site.deliver_notice(1, 1, 1, 1);
+    assert!(
+        std::iter::from_fn(|| site.robots[1].poll_event())
+            .any(|event| event == Event::LeaseWithdrawn)
+    );
+    site.assert_distrust(1, 0, DistrustReason::NoCertificate);
+    // A lease of the previous version was still in transit.
+    site.renew_lease(1);
+    assert!(matches!(
+        site.robots[1].get_motion_mode(site.now.monotonic),
+        MotionMode::Conservative {
+            reason: ConservativeReason::NoGrant,
+            ..
+        }
+    ));
+    site.revoke_robot(1);
+    site.change_grant(1, |_| {});
+    site.renew_lease(1);
+    assert!(site.has_lease(1));
+    // The notices were true, so both gateways can still report the next removal.
+    (0..2).for_each(|gateway| site.deliver_notice(gateway, 1, 1, 1));
+    assert!(!site.has_lease(1));
+}

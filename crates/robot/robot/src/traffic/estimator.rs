@@ -1,0 +1,43 @@
+//! What a robot has observed of each gateway: its round trip, and its share of misses.
+
+use core::time::Duration;
+
+use super::policy::{MISS_SHARE_GAIN, REQUEST_TIMEOUT, ROUND_TRIP_INITIAL, ROUND_TRIP_SMOOTHING};
+use super::{ROUND_TRIP_RATIO_MAX, TrafficControl};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct GatewayEstimate {
+    round_trip: Option<Duration>,
+    /// The share of recent requests for which this gateway was late or silent and another delivered.
+    miss_share: f32,
+}
+
+impl GatewayEstimate {
+    pub(super) fn record_round_trip(&mut self, sample: Duration) {
+        let sample = sample.min(REQUEST_TIMEOUT.maximum);
+        let previous = self.round_trip.unwrap_or(sample);
+        self.round_trip =
+            Some((previous * (ROUND_TRIP_SMOOTHING - 1) + sample) / ROUND_TRIP_SMOOTHING);
+    }
+
+    pub(super) fn record_outcome(&mut self, is_miss: bool) {
+        self.miss_share += MISS_SHARE_GAIN * (f32::from(is_miss) - self.miss_share);
+    }
+
+    pub(super) fn get_miss_share(self) -> f32 {
+        self.miss_share
+    }
+}
+
+impl TrafficControl {
+    /// Returns the smoothed round trip to `gateway`. All gateways are behind the same radio queue, so
+    /// one that is much slower than another cannot make the robot wait for it.
+    pub(super) fn get_round_trip(&self, gateway: usize) -> Duration {
+        let get_estimate =
+            |estimate: &GatewayEstimate| estimate.round_trip.unwrap_or(ROUND_TRIP_INITIAL);
+        self.estimates
+            .iter()
+            .map(|other| get_estimate(other) * ROUND_TRIP_RATIO_MAX)
+            .fold(get_estimate(&self.estimates[gateway]), Ord::min)
+    }
+}
