@@ -5,10 +5,9 @@ use std::collections::BTreeSet;
 use qlease_core::RobotId;
 use qlease_core::exposure::{AgeRange, WitnessRecord, merge_ranges};
 use qlease_core::session::{SessionRequest, decode_unverified_request};
-use qlease_robot::Robot;
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
-use crate::site::{create_robot_key, get_gateway_address};
+use crate::site::get_gateway_address;
 
 fn is_contact_report(datagram: &Datagram) -> bool {
     let request = decode_unverified_request(&datagram.payload);
@@ -119,16 +118,4 @@ fn truncated_report_is_not_coverage() {
     }
     fleet.run_for(70_000);
     assert_eq!(list_coverage(&fleet, 0).len(), 2);
-}
-
-#[test]
-fn robot_without_spare_airtime_sends_no_report() {
-    let mut fleet = Fleet::boot(1);
-    let mut config = fleet.site.create_robot_config(0);
-    config.settings.use_spare_airtime = false;
-    fleet.robots[0] =
-        Robot::new(config, create_robot_key(0), [1; 32], fleet.read_clocks()).unwrap();
-    fleet.run_for(70_000);
-    assert_eq!(fleet.count_slow_robots(), 0);
-    assert_eq!(list_coverage(&fleet, 0), []);
 }

@@ -10,15 +10,11 @@ use qlease_core::radio::{
     DATAGRAM_SIZE_MAX, GatewayMessage, Membership, Query, Refusal, RefusalReason, RobotMessage,
 };
 use qlease_core::session::{
-    RelayItem, SessionKey, SessionReply, SessionRequest, decode_unverified_reply,
-    decode_unverified_request,
+    Batch, BatchContent, BatchItem, Delivery, DeliveryItem, HandshakeReply, SessionKey,
+    SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
 };
-use qlease_core::status::StatusReply;
 use qlease_core::{ZoneId, codec};
-use qlease_robot::peer::is_peer_datagram;
-use qlease_robot::peer::message::{
-    Challenge, ExchangeMessage, ExchangePayload, PeerMessage, SessionMessage, Timestamp,
-};
+use qlease_robot::peer::ExchangeMessage;
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
 use crate::site::{create_robot_key, get_gateway_address};
@@ -35,8 +31,8 @@ impl FaultyGateway {
         let (mut fleet, keys) = (Fleet::boot(2), Rc::new(RefCell::new(BTreeMap::new())));
         let recorded_keys = Rc::clone(&keys);
         fleet.filter = Box::new(move |datagram| {
-            if let Ok(StatusReply::Welcome { ciphertext, .. }) =
-                StatusReply::decode(&datagram.payload)
+            if let Ok(HandshakeReply::Welcome { ciphertext, .. }) =
+                HandshakeReply::decode(&datagram.payload)
                 && datagram.source == get_gateway_address(index)
             {
                 let robot = datagram.destination.port() - 1;
@@ -52,9 +48,13 @@ impl FaultyGateway {
         (fleet, Self { index, keys })
     }
 
-    fn send_reply(&self, fleet: &mut Fleet, robot: usize, reply: &SessionReply) {
+    fn send_items(&self, fleet: &mut Fleet, robot: usize, items: &[DeliveryItem]) {
+        let reply = SessionReply::Delivery(Delivery {
+            echo: None,
+            items: items.to_vec(),
+        });
         let mut payload = Vec::new();
-        self.keys[&robot].encode_reply(reply, &mut payload);
+        self.keys[&robot].encode_reply(&reply, &mut payload);
         fleet.in_flight.push_back(Datagram {
             source: get_gateway_address(self.index),
             destination: get_robot_address(robot),
@@ -87,9 +87,9 @@ fn r10_gateway_cannot_restore_a_removed_grant() {
     };
     let mut renamed = export_membership(&fleet, 0);
     renamed.grant.robot = removed.grant.robot.clone();
-    let reply = SessionReply::Grants(vec![removed, relabelled, renamed]);
+    let items = [removed, relabelled, renamed].map(DeliveryItem::Grant);
     fleet.run_steps(3000, |fleet| {
-        gateway.send_reply(fleet, 0, &reply);
+        gateway.send_items(fleet, 0, &items);
         assert!(!fleet.is_trusted(0, handle));
     });
 }
@@ -100,8 +100,8 @@ fn r9_gateway_cannot_add_a_zone() {
     let (mut fleet, gateway) = FaultyGateway::boot_fleet(0);
     let (handle, mut forged) = (fleet.begin_contact(0, 1), export_membership(&fleet, 1));
     forged.grant.zones.insert(ZONE);
-    let reply = SessionReply::Grants(vec![forged]);
-    fleet.run_steps(500, |fleet| gateway.send_reply(fleet, 0, &reply));
+    let items = [DeliveryItem::Grant(forged)];
+    fleet.run_steps(500, |fleet| gateway.send_items(fleet, 0, &items));
     let lease = fleet.robots[0].get_peer_lease(fleet.now, handle).unwrap();
     assert!(!lease.zones.contains(ZONE));
 }
@@ -110,22 +110,16 @@ fn r9_gateway_cannot_add_a_zone() {
 fn forged_exchange_requests_do_not_block_the_exchange_through_the_other_gateway() {
     for index in [0, 1] {
         let (mut fleet, gateway) = FaultyGateway::boot_fleet(index);
-        fleet.filter = Box::new(|datagram| !is_peer_datagram(&datagram.payload));
         let (handle, public_key) = (
             fleet.begin_contact(0, 1),
             create_robot_key(9).derive_public_key(),
         );
         fleet.run_steps(4000, |fleet| {
-            let item = RelayItem {
+            let item = DeliveryItem::Exchange {
                 peer: fleet.site.create_robot_config(0).robot_id,
-                batching_delay_ms: 0,
-                payload: codec::encode(&PeerMessage::ExchangeRequest(ExchangeMessage {
-                    exchange_id: fleet.now.0,
-                    timestamp: Timestamp::new(fleet.now),
-                    payload: ExchangePayload::PublicKey(Box::new(public_key)),
-                })),
+                payload: codec::encode(&ExchangeMessage::Request(Box::new(public_key))),
             };
-            gateway.send_reply(fleet, 1, &SessionReply::Relay(vec![item], None));
+            gateway.send_items(fleet, 1, &[item]);
         });
         assert!(fleet.is_trusted(0, handle), "gateway {index} is faulty");
     }
@@ -134,18 +128,19 @@ fn forged_exchange_requests_do_not_block_the_exchange_through_the_other_gateway(
 #[test]
 fn exchange_leaves_a_gateway_that_forwards_only_its_first_step() {
     let (mut fleet, _) = FaultyGateway::boot_fleet(0);
-    let is_first_step = |item: &RelayItem| match codec::decode(&item.payload, DATAGRAM_SIZE_MAX) {
-        Ok(PeerMessage::ExchangeRequest(step) | PeerMessage::ExchangeReply(step)) => {
-            matches!(step.payload, ExchangePayload::PublicKey(_))
-        }
+    let is_first_step = |item: &DeliveryItem| match item {
+        DeliveryItem::Exchange { payload, .. } => !matches!(
+            codec::decode(payload, DATAGRAM_SIZE_MAX),
+            Ok(ExchangeMessage::Ciphertext(_))
+        ),
         _ => false,
     };
     fleet.filter = Box::new(
         move |datagram| match decode_unverified_reply(&datagram.payload) {
-            Ok(SessionReply::Relay(items, _)) if datagram.source == get_gateway_address(0) => {
-                items.iter().all(is_first_step)
+            Ok(SessionReply::Delivery(delivery)) if datagram.source == get_gateway_address(0) => {
+                delivery.items.iter().all(is_first_step)
             }
-            _ => !is_peer_datagram(&datagram.payload),
+            _ => true,
         },
     );
     let handle = fleet.begin_contact(0, 1);
@@ -153,19 +148,17 @@ fn exchange_leaves_a_gateway_that_forwards_only_its_first_step() {
     assert!(fleet.is_trusted(0, handle));
 }
 
-/// Makes robot 0 relay a payload to robot 1 every 2 ms, and asserts that robot 2, which needs
+/// Makes robot 0 send a payload to robot 1 every 2 ms, and asserts that robot 2, which needs
 /// the same gateway, trusts robot 1 throughout, and robot 3 within 1 s.
 /// Returns the number of forwarded items.
-fn flood_target(duration_ms: u64, create_payload: impl FnOnce(&Fleet) -> Vec<u8>) -> usize {
+fn flood_target(duration_ms: u64, payload: &[u8]) -> usize {
     let (mut fleet, gateway) = FaultyGateway::boot_fleet(0);
     fleet.begin_contact(1, 0);
     let flooder_handle = fleet.begin_contact(0, 1);
     fleet.run_for(200);
     fleet.robots[0].end_contact(flooder_handle);
     (2..4).for_each(|index| fleet.robots.push(fleet.create_robot(index)));
-    fleet.filter = Box::new(|datagram| {
-        !is_peer_datagram(&datagram.payload) && datagram.source != get_gateway_address(1)
-    });
+    fleet.filter = Box::new(|datagram| datagram.source != get_gateway_address(1));
     let (handle, mut header) = (fleet.begin_contact(2, 1), None);
     fleet.run_steps(9000, |fleet| {
         let requests = fleet
@@ -178,13 +171,16 @@ fn flood_target(duration_ms: u64, create_payload: impl FnOnce(&Fleet) -> Vec<u8>
             .or(header);
     });
     let (mut header, mut forwarded_count) = (header.unwrap(), 0);
-    let payload = create_payload(&fleet);
-    let item = RelayItem {
+    let item = BatchItem {
         peer: fleet.site.create_robot_config(1).robot_id,
-        batching_delay_ms: u8::MAX,
-        payload: payload.clone(),
+        needs_grant: false,
+        content: BatchContent::Exchange(payload.to_vec()),
     };
-    let request = SessionRequest::Relay(vec![item], Default::default());
+    let request = SessionRequest::Batch(Batch {
+        items: vec![item],
+        ..Batch::default()
+    });
+    let is_flood = |item: &&DeliveryItem| matches!(item, DeliveryItem::Exchange { payload: other, .. } if other == payload);
     let mut send_item = |fleet: &mut Fleet| {
         header.sequence += 1;
         fleet.in_flight.push_back(Datagram {
@@ -193,8 +189,9 @@ fn flood_target(duration_ms: u64, create_payload: impl FnOnce(&Fleet) -> Vec<u8>
             payload: gateway.keys[&0].encode_request(header, &request),
         });
         for datagram in &fleet.in_flight {
-            if let Ok(SessionReply::Relay(items, _)) = decode_unverified_reply(&datagram.payload) {
-                forwarded_count += items.iter().filter(|item| item.payload == payload).count();
+            if let Ok(SessionReply::Delivery(delivery)) = decode_unverified_reply(&datagram.payload)
+            {
+                forwarded_count += delivery.items.iter().filter(is_flood).count();
             }
         }
         assert!(fleet.is_trusted(2, handle));
@@ -208,7 +205,7 @@ fn flood_target(duration_ms: u64, create_payload: impl FnOnce(&Fleet) -> Vec<u8>
 
 #[test]
 fn flooding_robot_is_limited_and_its_target_stays_trusted() {
-    let forwarded_count = flood_target(6000, |_| vec![0; 900]);
+    let forwarded_count = flood_target(6000, &[0; 800]);
     assert!(
         (300..=420).contains(&forwarded_count),
         "{forwarded_count} of 3000 items"
@@ -216,19 +213,9 @@ fn flooding_robot_is_limited_and_its_target_stays_trusted() {
 }
 
 #[test]
-fn replies_to_a_flooding_robot_leave_the_relay_limit_of_its_target() {
-    flood_target(60_000, |fleet| {
-        let pair_key = fleet.robots[0].export_pair_keys().next().unwrap();
-        let message = SessionMessage {
-            challenge: Some(Challenge {
-                nonce: [0; _],
-                timestamp: Timestamp::new(fleet.now),
-                proof_request: None,
-            }),
-            ..SessionMessage::default()
-        };
-        pair_key.encode_session(&pair_key.owner_key_hash, message, None)
-    });
+fn replies_to_a_flooding_robot_leave_the_rate_limit_of_its_target() {
+    let request = ExchangeMessage::Request(Box::new(create_robot_key(0).derive_public_key()));
+    flood_target(60_000, &codec::encode(&request));
 }
 
 #[test]
@@ -287,14 +274,14 @@ fn check_contacts_after_late_replies(delay_ms: u64) {
 }
 
 #[test]
-fn gateway_that_forwards_a_session_does_not_capture_the_relay_of_another() {
+fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() {
     let faulty_address = SocketAddr::from(([127, 0, 0, 9], 0));
     let forwarding_address = get_robot_address(99);
     let mut fleet = Fleet::boot(2);
     fleet.robots[1]
         .set_gateways(fleet.now, &[get_gateway_address(0), faulty_address])
         .unwrap();
-    // The faulty gateway forwards everything between robot 1 and gateway 0, except relayed items.
+    // The faulty gateway forwards everything between robot 1 and gateway 0, except deliveries.
     // It replays the first of those, and forwards the robot's answers to stay its latest address.
     let first_batch = Rc::new(OnceCell::new());
     let recorded_batch = Rc::clone(&first_batch);
@@ -303,12 +290,12 @@ fn gateway_that_forwards_a_session_does_not_capture_the_relay_of_another() {
             (datagram.source, datagram.destination) = (forwarding_address, get_gateway_address(0));
         } else if datagram.destination == forwarding_address {
             (datagram.source, datagram.destination) = (faulty_address, get_robot_address(1));
-            if let Ok(SessionReply::Relay(..)) = decode_unverified_reply(&datagram.payload) {
+            if let Ok(SessionReply::Delivery(_)) = decode_unverified_reply(&datagram.payload) {
                 recorded_batch.get_or_init(|| datagram.clone());
                 return false;
             }
         }
-        !is_peer_datagram(&datagram.payload)
+        true
     });
     let handle = fleet.begin_contact(0, 1);
     fleet.run_for(3000);

@@ -1,4 +1,4 @@
-//! Many robots behind one IP address, connected to a [`ScriptedSite`] and to each other.
+//! Many robots behind one IP address, connected to a [`ScriptedSite`].
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

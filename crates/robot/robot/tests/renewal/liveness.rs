@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use qlease_core::radio::{
-    Cookie, CookieReply, GatewayMessage, Hint, Refusal, RefusalReason, Selection,
-};
+use qlease_core::radio::{Cookie, CookieReply, GatewayMessage, Refusal, RefusalReason, Selection};
 use qlease_core::{Epoch, GrantIndex, SiteVersion, codec};
 use qlease_robot::{ConservativeReason, Event, Renewal};
 
@@ -18,21 +16,6 @@ fn compute_latency_ms(renewal: &Renewal) -> u128 {
     get_true_time(renewal.verified_at)
         .saturating_duration_since(start)
         .as_millis()
-}
-
-fn send_hint(harness: &mut Harness, version: u64, indexes: &[u32]) {
-    let hint = GatewayMessage::Hint(Hint {
-        site_version: SiteVersion(version),
-        removed: indexes.iter().copied().map(GrantIndex).collect(),
-    });
-    harness
-        .robot
-        .handle_datagram(
-            harness.read_clocks(),
-            get_gateway_address(0),
-            &codec::encode(&hint),
-        )
-        .unwrap();
 }
 
 #[test]
@@ -275,50 +258,4 @@ fn robot_follows_three_missed_epochs() {
         trace.other_events[2],
         Event::EpochChanged(harness.site.cluster.bundle.into())
     );
-}
-
-#[test]
-fn relevant_hints_trigger_a_burst_of_at_most_two_renewals() {
-    let (mut harness, _) = Harness::start(CHAIN_LENGTH);
-    for (version, index, expected_renewal_count) in
-        [(1, 0, 0), (2, 5, 0), (3, 0, 1), (4, 0, 1), (5, 0, 0)]
-    {
-        send_hint(&mut harness, version, &[index]);
-        assert_eq!(
-            harness.run_for(100).renewals.len(),
-            expected_renewal_count,
-            "version {version}"
-        );
-    }
-}
-
-#[test]
-fn hints_are_ignored_during_an_incident() {
-    let (mut harness, _) = Harness::start(CHAIN_LENGTH);
-    (2..10).for_each(|version| send_hint(&mut harness, version, &[5]));
-    send_hint(&mut harness, 10, &[0]);
-    assert_eq!(harness.run_for(1000).renewals, []);
-    send_hint(&mut harness, 11, &[0]);
-    assert_eq!(harness.run_for(100).renewals.len(), 1);
-}
-
-#[test]
-fn hint_without_indexes_triggers_a_renewal_unless_an_incident_follows() {
-    for (last_version, expected_renewal_count) in [(2, 1), (7, 0)] {
-        let (mut harness, _) = Harness::start(CHAIN_LENGTH);
-        for version in 2..=last_version {
-            send_hint(&mut harness, version, &[]);
-            assert_eq!(harness.run_for(100).renewals, []);
-        }
-        assert_eq!(harness.run_for(1000).renewals.len(), expected_renewal_count);
-    }
-}
-
-#[test]
-fn second_copy_of_a_hint_counts_after_a_lease_of_an_older_version() {
-    let (mut harness, _) = Harness::start(CHAIN_LENGTH);
-    for _ in 0..2 {
-        send_hint(&mut harness, 2, &[0]);
-        assert_eq!(harness.run_for(60).renewals.len(), 1);
-    }
 }

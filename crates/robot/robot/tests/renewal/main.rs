@@ -1,13 +1,13 @@
 //! Lease renewal against the real gateway core, in virtual time.
 
 mod addresses;
+mod contacts;
 mod exposure;
 mod faulty_gateway;
 mod fleet;
 mod harness;
 mod liveness;
 mod memory;
-mod relay;
 mod reports;
 mod safety;
 mod sessions;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::radio::{
-    DATAGRAM_SIZE_MAX, FRAGMENT_PAYLOAD_SIZE, GatewayMessage, Hint, LeaseUpdate, Query, Selection,
+    DATAGRAM_SIZE_MAX, FRAGMENT_PAYLOAD_SIZE, GatewayMessage, LeaseUpdate, Query, Selection,
     Summary, encode_fragments, encode_lease_update,
 };
 use qlease_core::{
@@ -381,11 +381,7 @@ fn invalid_configuration_is_refused() {
 #[test]
 fn malformed_and_unsolicited_datagrams_change_nothing() {
     let (mut harness, _) = Harness::start(CHAIN_LENGTH);
-    let hint = codec::encode(&GatewayMessage::Hint(Hint {
-        site_version: SiteVersion(9),
-        removed: vec![],
-    }));
-    for datagram in [&[][..], &[1], &[2, 0x40], &[1, 0x40, 0], &[1; 2000], &hint] {
+    for datagram in [&[][..], &[1], &[2, 0x40], &[1, 0x40, 0], &[1; 2000]] {
         assert!(
             harness
                 .robot

@@ -1,14 +1,15 @@
-//! Rate limits and address lookups belong to a robot, whatever its IP address.
+//! Rate limits belong to a robot, whatever its IP address.
 
 use std::net::SocketAddr;
 
 use qlease_core::radio::{
     Cookie, GatewayMessage, LeaseQuery, Query, Request, RobotMessage, Selection,
 };
-use qlease_core::session::{SessionRequest, decode_unverified_request, is_session_datagram};
-use qlease_core::status::{StatusQuery, StatusReply, StatusRequest};
+use qlease_core::session::{
+    HandshakeReply, SessionRequest, decode_unverified_request, is_session_datagram,
+};
 use qlease_core::{Epoch, WallTime, codec};
-use qlease_robot::{ConservativeReason, Event, MotionMode};
+use qlease_robot::{ConservativeReason, MotionMode};
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
 use crate::site::get_gateway_address;
@@ -64,24 +65,6 @@ fn flood_gateways(fleet: &mut Fleet) {
     for gateway in [0, 1] {
         while !request_whole_lease(fleet, gateway, 0).is_empty() {}
     }
-}
-
-fn locate_as_stranger(fleet: &mut Fleet, robot_index: u32) -> Vec<SocketAddr> {
-    let robot = fleet.site.create_robot_config(robot_index).robot_id;
-    let replies = send_as_stranger(fleet, 0, |cookie| {
-        let query = StatusQuery::Locate {
-            robot: robot.clone(),
-        };
-        codec::encode(&StatusRequest {
-            query,
-            request_id: 0,
-            cookie,
-        })
-    });
-    let Ok(StatusReply::Location { addresses, .. }) = StatusReply::decode(&replies[0]) else {
-        panic!("expected a location");
-    };
-    addresses
 }
 
 #[test]
@@ -156,8 +139,8 @@ fn delayed_welcome_does_not_rewind_the_sequence() {
         )
     };
     let is_welcome = move |datagram: &Datagram| {
-        let reply = StatusReply::decode(&datagram.payload);
-        datagram.source == gateway && matches!(reply, Ok(StatusReply::Welcome { .. }))
+        let reply = HandshakeReply::decode(&datagram.payload);
+        datagram.source == gateway && matches!(reply, Ok(HandshakeReply::Welcome { .. }))
     };
     fleet.run_steps(10_000, |fleet| {
         headers.extend(find_headers(fleet));
@@ -166,11 +149,11 @@ fn delayed_welcome_does_not_rewind_the_sequence() {
         }
     });
 
-    // `UnknownKey` makes the robot send a hello, whose reply becomes a copy of the first welcome.
+    // `UnknownSession` makes the robot send a hello, whose reply becomes a copy of the first welcome.
     let (first_welcome, initial_count) = (first_welcome.unwrap(), headers.len());
     let request_id = headers[0].session_id.to_request_id();
     fleet.in_flight.push_back(Datagram {
-        payload: codec::encode(&StatusReply::UnknownKey { request_id }),
+        payload: codec::encode(&HandshakeReply::UnknownSession { request_id }),
         ..first_welcome.clone()
     });
     let mut replaced_count = 0;
@@ -231,73 +214,6 @@ fn replayed_or_altered_request_is_not_served() {
     assert!(!is_served(get_robot_address(STRANGER_INDEX), &payload));
     assert!(is_served(source, &payload));
     assert!(!is_served(source, &payload));
-}
-
-#[test]
-fn stranger_gets_addresses_only_while_an_agent_without_sessions_is_present() {
-    let mut fleet = Fleet::boot(2);
-    fleet.run_for(500);
-    assert_eq!(locate_as_stranger(&mut fleet, 1), []);
-    assert!(!request_whole_lease(&mut fleet, 0, 2).is_empty());
-    assert_eq!(locate_as_stranger(&mut fleet, 1), [get_robot_address(1)]);
-    fleet.run_for(60_000);
-    assert_eq!(locate_as_stranger(&mut fleet, 1), []);
-}
-
-#[test]
-fn every_gateway_locates_a_peer_for_a_robot_until_that_robot_is_revoked() {
-    let mut fleet = Fleet::boot(2);
-    let robot_id = fleet.site.create_robot_config(1).robot_id;
-    for expected in [
-        vec![(0, get_robot_address(1)), (1, get_robot_address(1))],
-        vec![],
-    ] {
-        fleet.run_for(500);
-        fleet.robots[0].request_peer_address(&robot_id);
-        fleet.run_for(10);
-        let located = fleet.events.drain(..).filter_map(|event| match event {
-            Event::PeerLocated {
-                gateway_index,
-                address,
-                ..
-            } => Some((gateway_index, address)),
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(located), expected);
-        fleet.site.change_grants(fleet.now, [], [0]);
-    }
-}
-
-#[test]
-fn hints_pause_in_an_incident_and_after_a_stall() {
-    let mut fleet = Fleet::boot(1);
-    let mut indexes = 1..;
-    let mut count_hints_of_revocation = |fleet: &mut Fleet| {
-        fleet.site.change_grants(fleet.now, [], indexes.next());
-        let mut hint_count = 0;
-        fleet.run_steps(300, |fleet| {
-            let messages = fleet
-                .in_flight
-                .iter()
-                .map(|datagram| GatewayMessage::decode(&datagram.payload));
-            hint_count += messages
-                .filter(|message| matches!(message, Ok(GatewayMessage::Hint(_))))
-                .count();
-        });
-        hint_count
-    };
-    fleet.run_for(3000);
-    assert_eq!(
-        [(); 6].map(|()| count_hints_of_revocation(&mut fleet)),
-        [2, 2, 0, 0, 0, 0]
-    );
-    fleet.run_for(3000);
-    assert_eq!(count_hints_of_revocation(&mut fleet), 2);
-    fleet.site.is_stalled = true;
-    fleet.run_for(4000);
-    fleet.site.is_stalled = false;
-    fleet.run_for(500);
-    assert_eq!(count_hints_of_revocation(&mut fleet), 0);
 }
 
 #[test]

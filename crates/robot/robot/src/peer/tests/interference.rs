@@ -1,7 +1,5 @@
 //! One faulty gateway or peer does not affect the contacts between honest robots.
 
-use std::time::Duration;
-
 use qlease_core::codec;
 use qlease_core::session::DeliveryItem;
 
@@ -155,21 +153,22 @@ fn replayed_proof_invalidates_no_application_message() {
 }
 
 #[test]
-fn robots_leave_a_gateway_that_withholds_and_return_after_a_minute() {
-    let mut site = Site::with_trusted_pair(2);
+fn robot_leaves_a_gateway_that_withholds_and_returns_after_a_minute() {
+    let mut site = Site::new(2);
+    site.begin_contact(0, 1);
+    site.advance_ms(100);
     let run_and_list_gateways = |site: &mut Site, duration_s: u64| {
         for step in 0..100 * duration_s {
             if step == 100 * (duration_s - 3) {
                 site.sent.clear();
             }
             site.advance_ms(10);
-            site.assert_mutual_trust(0, 1);
+            site.assert_trust(0, 1);
         }
         [0, 1].map(|gateway| site.sent.iter().any(|sent| sent.gateway == gateway))
     };
     site.filter = Box::new(|message| message.gateway == 1);
     assert_eq!(run_and_list_gateways(&mut site, 15), [false, true]);
     site.filter = Box::new(|_| true);
-    site.link_delay = Duration::from_millis(10);
     assert_eq!(run_and_list_gateways(&mut site, 65), [true, false]);
 }

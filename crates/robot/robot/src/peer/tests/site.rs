@@ -381,6 +381,12 @@ pub(super) fn create_robot(index: usize, key: RobotKey, now: ClockReading) -> Ro
     };
     let renewal = &mut robot.renewal;
     renewal.clock.record_bound(now, &mut renewal.channel, bound);
+    (0..2).for_each(|gateway| {
+        renewal
+            .channel
+            .traffic
+            .record_round_trip(gateway, LINK_DELAY)
+    });
     renewal.channel.traffic.set_open_gateways(vec![0, 1]);
     robot
 }

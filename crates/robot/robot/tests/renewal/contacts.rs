@@ -1,43 +1,35 @@
-//! Key proofs and grants that pass through gateways.
+//! Key proofs, grants, notices and chain values that pass through gateways.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use qlease_core::session::{SessionReply, decode_unverified_reply};
-use qlease_robot::peer::{KEY_PROOF_LIFETIME, is_peer_datagram};
+use qlease_core::session::{DeliveryItem, SessionReply, decode_unverified_reply};
+use qlease_robot::Event;
+use qlease_robot::peer::KEY_PROOF_LIFETIME;
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
 use crate::site::get_gateway_address;
 
-fn is_relayed(datagram: &Datagram) -> bool {
-    matches!(
-        decode_unverified_reply(&datagram.payload),
-        Ok(SessionReply::Relay(..))
-    )
+fn is_forwarded(datagram: &Datagram) -> bool {
+    let is_from_peer = |item: &DeliveryItem| {
+        matches!(
+            item,
+            DeliveryItem::Proof { .. } | DeliveryItem::Exchange { .. }
+        )
+    };
+    matches!(decode_unverified_reply(&datagram.payload), Ok(SessionReply::Delivery(delivery)) if delivery.items.iter().any(is_from_peer))
 }
 
-/// Boots robots without pair keys that cannot reach each other directly.
-fn boot_isolated_robots(robot_count: u32) -> Fleet {
+/// Boots robots without pair keys.
+fn boot_robots(robot_count: u32) -> Fleet {
     let mut fleet = Fleet::boot(robot_count);
-    fleet.filter = Box::new(|datagram| !is_peer_datagram(&datagram.payload));
     fleet.run_for(1000);
     fleet
 }
 
-/// Keeps robot 1 from renewing, so that it cannot prove a changed grant itself.
-fn disconnect_holder_from_gateways(fleet: &mut Fleet) {
-    let wait = fleet.robots[1]
-        .get_next_renewal_time()
-        .saturating_duration_since(fleet.now);
-    fleet.run_for(wait.as_millis() as u64 + 20);
-    fleet.filter = Box::new(|datagram| {
-        datagram.source != get_robot_address(1) || is_peer_datagram(&datagram.payload)
-    });
-}
-
 #[test]
-fn isolated_robots_exchange_keys_and_stay_trusted_through_gateway_restarts() {
-    let mut fleet = boot_isolated_robots(3);
+fn robots_exchange_keys_and_stay_trusted_through_gateway_restarts() {
+    let mut fleet = boot_robots(3);
     // The contact of robot 2 is one-sided.
     let contacts = [(0, 1), (1, 0), (2, 0)]
         .map(|(observer, target)| (observer, fleet.begin_contact(observer, target)));
@@ -55,13 +47,11 @@ fn isolated_robots_exchange_keys_and_stay_trusted_through_gateway_restarts() {
 }
 
 #[test]
-fn isolated_robots_stay_trusted_while_either_gateway_withholds() {
+fn robots_stay_trusted_while_either_gateway_withholds() {
     for gateway in [0, 1] {
-        let mut fleet = boot_isolated_robots(2);
+        let mut fleet = boot_robots(2);
         fleet.filter = Box::new(move |datagram| {
-            let is_withheld =
-                datagram.source == get_gateway_address(gateway) && is_relayed(datagram);
-            !is_withheld && !is_peer_datagram(&datagram.payload)
+            datagram.source != get_gateway_address(gateway) || !is_forwarded(datagram)
         });
         let handles = [fleet.begin_contact(0, 1), fleet.begin_contact(1, 0)];
         fleet.run_for(2000);
@@ -73,14 +63,14 @@ fn isolated_robots_stay_trusted_while_either_gateway_withholds() {
 
 #[test]
 fn r9_gateway_that_replays_answers_does_not_keep_an_absent_robot_trusted() {
-    let mut fleet = boot_isolated_robots(2);
+    let mut fleet = boot_robots(2);
     let recorded = Rc::new(RefCell::new(Vec::new()));
     let recorder = Rc::clone(&recorded);
     fleet.filter = Box::new(move |datagram| {
         recorder
             .borrow_mut()
-            .extend(is_relayed(datagram).then(|| datagram.clone()));
-        !is_peer_datagram(&datagram.payload)
+            .extend(is_forwarded(datagram).then(|| datagram.clone()));
+        true
     });
     let handle = fleet.begin_contact(0, 1);
     fleet.run_for(5000);
@@ -96,14 +86,14 @@ fn r9_gateway_that_replays_answers_does_not_keep_an_absent_robot_trusted() {
 }
 
 #[test]
-fn gateways_relay_nothing_to_or_from_a_revoked_robot() {
-    let mut fleet = boot_isolated_robots(2);
+fn gateways_forward_nothing_to_or_from_a_revoked_robot() {
+    let mut fleet = boot_robots(2);
     fleet.site.change_grants(fleet.now, [], [1]);
     fleet.run_for(100);
     fleet.begin_contact(0, 1);
     fleet.begin_contact(1, 0);
     fleet.run_steps(2000, |fleet| {
-        assert!(!fleet.in_flight.iter().any(is_relayed))
+        assert!(!fleet.in_flight.iter().any(is_forwarded))
     });
 }
 
@@ -112,7 +102,6 @@ fn replaced_grant_of_a_contact_is_installed_with_the_certificate() {
     let mut fleet = Fleet::boot(2);
     let handle = fleet.begin_contact(0, 1);
     fleet.run_for(1000);
-    disconnect_holder_from_gateways(&mut fleet);
     fleet.site.change_grants(fleet.now, [1], [1]);
     fleet.run_steps(2500, |fleet| assert!(fleet.is_trusted(0, handle)));
     assert_eq!(
@@ -126,7 +115,6 @@ fn grant_of_a_new_contact_comes_from_whichever_gateway_answers() {
     for gateway in [0, 1] {
         let mut fleet = Fleet::boot(2);
         fleet.run_for(1000);
-        disconnect_holder_from_gateways(&mut fleet);
         fleet.site.change_grants(fleet.now, [1], [1]);
         fleet.run_for(2100);
         let handle = fleet.begin_contact(0, 1);
@@ -140,20 +128,53 @@ fn grant_of_a_new_contact_comes_from_whichever_gateway_answers() {
 }
 
 #[test]
-fn peer_that_replies_from_another_ip_address_needs_no_relay() {
-    let mut fleet = Fleet::boot(2);
-    fleet.run_for(1000);
-    fleet.filter = Box::new(|datagram| {
-        if datagram.source == get_robot_address(1) && is_peer_datagram(&datagram.payload) {
-            datagram.source.set_ip([192, 0, 2, 2].into());
-        }
-        !is_relayed(datagram)
-    });
+fn revoked_robot_is_distrusted_and_slows_within_100_ms() {
+    let mut fleet = boot_robots(3);
     let handle = fleet.begin_contact(0, 1);
-    fleet.run_for(500);
+    fleet.run_for(3000);
     assert!(fleet.is_trusted(0, handle));
-    // Without its pair key, the peer now replies that it cannot verify the challenge.
-    fleet.robots[1] = fleet.create_robot(1);
-    fleet.run_for(4000);
+    // Robot 2 has no contact.
+    fleet.site.change_grants(fleet.now, [], [1, 2]);
+    fleet.run_for(100);
+    fleet.run_steps(5000, |fleet| {
+        assert!(!fleet.is_trusted(0, handle));
+        assert_eq!(fleet.count_slow_robots(), 2);
+    });
+    fleet.site.change_grants(fleet.now, [1, 2], []);
+    fleet.run_for(2500);
+    assert!(fleet.is_trusted(0, handle));
+    assert_eq!(fleet.count_slow_robots(), 0);
+}
+
+#[test]
+fn chain_values_in_deliveries_keep_a_lease_fresh_between_renewals() {
+    let mut fleet = boot_robots(6);
+    for target in 1..6 {
+        fleet.begin_contact(0, target);
+        fleet.run_for(350);
+    }
+    fleet.run_for(2000);
+    fleet.run_steps(20_000, |fleet| {
+        let gap_end = fleet.now + std::time::Duration::from_millis(1200);
+        assert!(fleet.robots[0].get_motion_mode(gap_end).is_normal());
+    });
+}
+
+#[test]
+fn address_request_is_answered_locally() {
+    let mut fleet = boot_robots(2);
+    let peer_id = fleet.site.create_robot_config(1).robot_id;
+    fleet.robots[0].request_peer_address(&peer_id);
+    assert_eq!(fleet.robots[0].poll_transmit(), None);
+    let Some(Event::PeerLocated {
+        robot_id, address, ..
+    }) = fleet.robots[0].poll_event()
+    else {
+        panic!("expected an address");
+    };
+    let handle = fleet.robots[0]
+        .begin_contact(fleet.now, &robot_id, address)
+        .unwrap();
+    fleet.run_for(100);
     assert!(fleet.is_trusted(0, handle));
 }
