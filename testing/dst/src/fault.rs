@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use crate::node::ROBOT_COUNT;
 use crate::{Behaviour, Conditions, Node};
 
 /// A fault, or the end of one. A fault that does not apply to its node has no effect.
@@ -46,14 +45,4 @@ pub enum Fault {
     BackUpDisk(Node),
     /// Restarts a replica with the copy of its disk, by default that of the new cluster.
     RestoreDisk(Node),
-}
-
-impl Fault {
-    /// Returns the faults with which robots reach each other only through their gateways.
-    pub fn isolate_robots() -> Vec<Self> {
-        let cut_links = |first| {
-            (0..first).map(move |second| Self::CutLink(Node::Robot(first), Node::Robot(second)))
-        };
-        (0..ROBOT_COUNT).flat_map(cut_links).collect()
-    }
 }

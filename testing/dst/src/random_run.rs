@@ -177,11 +177,6 @@ impl Generator {
                         Fault::CutLink(Node::Operator, self.sample_replica()),
                     ]
                 })
-                .chain(
-                    Fault::isolate_robots()
-                        .into_iter()
-                        .filter(|_| count % 2 == 0),
-                )
                 .collect(),
         }
     }

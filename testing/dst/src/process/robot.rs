@@ -9,7 +9,8 @@ use qlease_checker::{History, HistoryRecorder, TrustObservation};
 use qlease_core::{MonotonicTime, TrustBundle, ZoneId};
 use qlease_observer::RenewalContext;
 use qlease_robot::{
-    Event, MotionMode, PeerHandle, Renewal, Robot, RobotConfig, RobotKey, RobotSettings, Verdict,
+    Event, MotionMode, PeerHandle, Proximity, Renewal, Robot, RobotConfig, RobotKey, RobotSettings,
+    Verdict,
 };
 
 use super::{Input, Process, StepContext};
@@ -105,7 +106,7 @@ impl Process for RobotProcess {
             .map(|peer| {
                 Ok((
                     peer,
-                    core.begin_contact(now, &to_robot_id(peer), Node::Robot(peer).to_address())?,
+                    core.open_contact(now, &to_robot_id(peer), Proximity::Near)?,
                 ))
             })
             .collect::<Result<_>>()?;

@@ -1,4 +1,4 @@
-//! The history checker on robots that reach each other only through their gateways.
+//! The history checker on key proofs and notices that pass through restarting gateways.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use qlease_checker::Action;
 use qlease_dst::{Conditions, Fault, Node, Operation, Setup, Simulation};
 
 #[test]
-fn isolated_robots_follow_every_decision_despite_replays_and_gateway_restarts() -> Result<()> {
+fn robots_follow_every_decision_despite_replays_and_gateway_restarts() -> Result<()> {
     for seed in 1..=3 {
         let mut simulation = Simulation::start(Setup {
             seed,
@@ -16,9 +16,6 @@ fn isolated_robots_follow_every_decision_despite_replays_and_gateway_restarts() 
             chain_duration_ms: 60_000,
             retained_block_count: 10_000,
         })?;
-        for fault in Fault::isolate_robots() {
-            simulation.inject_fault(fault)?;
-        }
         simulation.inject_fault(Fault::SetConditions(Conditions {
             loss_probability: 0.05,
             tampering_probability: 0.3,

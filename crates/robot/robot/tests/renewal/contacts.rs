@@ -7,7 +7,7 @@ use qlease_core::session::{DeliveryItem, SessionReply, decode_unverified_reply};
 use qlease_robot::Event;
 use qlease_robot::peer::KEY_PROOF_LIFETIME;
 
-use crate::fleet::{Datagram, Fleet, get_robot_address};
+use crate::fleet::{Datagram, Fleet};
 use crate::site::get_gateway_address;
 
 fn is_forwarded(datagram: &Datagram) -> bool {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use qlease_core::Epoch;
 use qlease_core::radio::{Cookie, CookieReply, GatewayMessage, Refusal, RefusalReason, Selection};
-use qlease_core::{Epoch, GrantIndex, SiteVersion, codec};
 use qlease_robot::{ConservativeReason, Event, Renewal};
 
 use crate::harness::{CHAIN_LENGTH, Harness};
@@ -148,7 +148,7 @@ fn robot_recovers_from_a_long_stall_on_its_old_phase() {
 
 fn replace_with_refusal(message: &mut GatewayMessage, reason: RefusalReason) -> Option<u64> {
     *message = GatewayMessage::Refusal(Refusal {
-        request_id: message.get_request_id()?,
+        request_id: message.get_request_id(),
         reason,
     });
     Some(0)
@@ -174,7 +174,7 @@ const GATEWAY_FAULTS: [(&str, Fault); 9] = [
         matches!(message, GatewayMessage::Fragment(_)).then_some(0)
     }),
     ("cookie rejection", |message| {
-        let request_id = message.get_request_id()?;
+        let request_id = message.get_request_id();
         *message = GatewayMessage::Cookie(CookieReply {
             request_id,
             cookie: Cookie([1; 8]),

@@ -248,7 +248,6 @@ fn r10_gateway_cannot_hide_a_removal_in_an_earlier_header() {
     recorder.site.change_grants(recorder.now, [], [5]);
     recorder.site.change_grants(recorder.now, [9], []);
     let mut reply = record_reply(&mut recorder);
-    reply.retain(|message| message.get_request_id().is_some());
     let payloads = reply.iter_mut().filter_map(|message| match message {
         GatewayMessage::Fragment(fragment) => Some(&mut fragment.payload),
         _ => None,
