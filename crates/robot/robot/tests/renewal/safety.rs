@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::radio::{
-    DATAGRAM_SIZE_MAX, FRAGMENT_PAYLOAD_SIZE, GatewayMessage, Hint, LeaseUpdate, Query, Selection,
+    DATAGRAM_SIZE_MAX, FRAGMENT_PAYLOAD_SIZE, GatewayMessage, LeaseUpdate, Query, Selection,
     Summary, encode_fragments, encode_lease_update,
 };
 use qlease_core::{
@@ -248,7 +248,6 @@ fn r10_gateway_cannot_hide_a_removal_in_an_earlier_header() {
     recorder.site.change_grants(recorder.now, [], [5]);
     recorder.site.change_grants(recorder.now, [9], []);
     let mut reply = record_reply(&mut recorder);
-    reply.retain(|message| message.get_request_id().is_some());
     let payloads = reply.iter_mut().filter_map(|message| match message {
         GatewayMessage::Fragment(fragment) => Some(&mut fragment.payload),
         _ => None,
@@ -381,11 +380,7 @@ fn invalid_configuration_is_refused() {
 #[test]
 fn malformed_and_unsolicited_datagrams_change_nothing() {
     let (mut harness, _) = Harness::start(CHAIN_LENGTH);
-    let hint = codec::encode(&GatewayMessage::Hint(Hint {
-        site_version: SiteVersion(9),
-        removed: vec![],
-    }));
-    for datagram in [&[][..], &[1], &[2, 0x40], &[1, 0x40, 0], &[1; 2000], &hint] {
+    for datagram in [&[][..], &[1], &[2, 0x40], &[1, 0x40, 0], &[1; 2000]] {
         assert!(
             harness
                 .robot
