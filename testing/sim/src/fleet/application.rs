@@ -31,8 +31,6 @@ pub(super) struct Application {
     next_check_at: RunTime,
     /// When the planner's verdicts must be read again even without an event.
     verdict_timeout: RunTime,
-    /// The agent's timeout after its latest input.
-    tracker_timeout: MonotonicTime,
     /// The core's timeout after its latest input.
     core_timeout: MonotonicTime,
     renewals: RenewalTracker,
@@ -67,7 +65,6 @@ impl Application {
         Self {
             booted_at: now,
             verdict_timeout: RunTime::MAX,
-            tracker_timeout: MonotonicTime::MAX,
             core_timeout: core.poll_timeout(),
             next_check_at: find_next_check(&profile, now),
             renewals: RenewalTracker::new(core.get_next_renewal_time(), renewal_interval),
@@ -93,7 +90,7 @@ impl Application {
         context.call_core(self.profile.site, || {
             let transmit = self.core.poll_transmit();
             if transmit.is_none() {
-                self.core_timeout = self.core.poll_timeout().min(self.tracker_timeout);
+                self.core_timeout = self.core.poll_timeout();
             }
             transmit
         })
@@ -141,28 +138,23 @@ impl Application {
     }
 
     pub(super) fn handle_events(&mut self, context: &mut WorkerContext, now: RunTime) {
-        let monotonic = self.profile.read_clocks(context, now).monotonic;
         let mut changed_handles = SmallVec::<[PeerHandle; 16]>::new();
         let mut has_lease_changed = false;
-        while let Some(event) = context.call_core(self.profile.site, || {
-            self.neighbours
-                .tracker
-                .poll_event(&mut self.core, monotonic)
-        }) {
+        while let Some(event) = context.call_core(self.profile.site, || self.core.poll_event()) {
             match event {
                 Event::Renewed(renewal) => {
                     self.record_lease(context, now, &renewal);
                     self.record_renewal(context, now, &renewal);
                     has_lease_changed = true;
                 }
+                Event::LeaseWithdrawn => {
+                    self.update_motion_mode(context, now);
+                    has_lease_changed = true;
+                }
                 Event::Peer(event) => changed_handles.push(event.handle),
                 _ => tracing::debug!(robot = self.profile.index, at_s = now.as_seconds(), ?event),
             }
         }
-        self.tracker_timeout = self
-            .neighbours
-            .tracker
-            .advance_time(&mut self.core, monotonic);
         if has_lease_changed || !changed_handles.is_empty() {
             self.update_verdicts(context, context.clock.now(), |handle| {
                 has_lease_changed || changed_handles.contains(&handle)

@@ -26,7 +26,7 @@ const IMPORT_LEAD_TIME: Duration = Duration::from_millis(200);
 
 pub(super) struct Neighbours {
     /// The agent's contacts, which send what those of a real robot send.
-    pub(super) tracker: ContactTracker,
+    tracker: ContactTracker,
     meetings: Peekable<MeetingSchedule>,
     meeting_count: usize,
     /// The meetings whose pair keys are imported, and which the planner has not yet sensed.
@@ -97,6 +97,7 @@ impl Neighbours {
         let has_lease = core.get_motion_mode(monotonic).is_normal();
         self.tracker
             .record_untrusted(monotonic, untrusted_ids.filter(|_| has_lease));
+        context.call_core(profile.site, || self.tracker.advance_time(core, monotonic));
     }
 
     /// Reads the verdicts of the contacts whose handle is unknown or satisfies `is_selected`.
@@ -113,7 +114,7 @@ impl Neighbours {
             if contact.handle.is_none_or(&is_selected) {
                 contact.update_zone(&context.fleet.world, now);
                 if contact.trusted_until.is_none() {
-                    contact.handle = self.tracker.get_handle(&contact.robot_id);
+                    contact.handle = self.tracker.get_handle(&contact.robot_id).ok();
                 }
                 contacts.push((contact, None));
             }

@@ -13,7 +13,7 @@ use super::{AgentClient, ClientError, Connection, expect_authenticator, expect_t
 use crate::protocol::{ErrorCode, Request, RequestError, Response};
 use crate::store::generate_seed;
 
-/// How long either side waits for its contact with the other. It covers two address lookups.
+/// How long either side waits for its contact with the other. It covers a failover of the gateway.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 

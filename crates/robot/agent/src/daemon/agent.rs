@@ -10,9 +10,8 @@ use qlease_robot::peer::{ContactError, MessageAuthenticator, MessageError};
 use qlease_robot::{DatagramError, Event, Robot, TrafficClass, Transmit, Verdict};
 use tokio::sync::{Notify, watch};
 
-use super::contacts::ConnectionId;
+use super::contacts::{ConnectionId, ContactTracker};
 use super::motion::MotionReporter;
-use super::tracker::ContactTracker;
 use super::zone_names::{RobotState, ZoneNames};
 use crate::AgentConfig;
 use crate::protocol::{
@@ -78,7 +77,7 @@ impl SharedAgent {
         request: Request,
     ) -> Result<Response, RequestError> {
         let agent = &mut *self.lock();
-        let (robot, contacts) = (&mut agent.robot, &mut agent.tracker.contacts);
+        let (robot, contacts) = (&mut agent.robot, &mut agent.tracker);
         match request {
             Request::GetMotion {} => Ok(Response::Motion(agent.get_motion(now))),
             Request::GetStatus {} => Ok(Response::Status(agent.build_status(now))),
@@ -97,8 +96,8 @@ impl SharedAgent {
             Request::BeginContact { robot_id, .. } if robot_id == self.greeting.robot_id => {
                 Err(ContactError::OwnRobotId(robot_id).into())
             }
-            Request::BeginContact { robot_id, address } => {
-                contacts.begin_contact(robot, now, connection, robot_id, address)?;
+            Request::BeginContact { robot_id, .. } => {
+                contacts.begin_contact(robot, now, connection, &robot_id)?;
                 self.contacts_changed.notify_one();
                 Ok(Response::Ok)
             }
@@ -163,7 +162,6 @@ impl SharedAgent {
         let agent = &mut *self.lock();
         agent
             .tracker
-            .contacts
             .end_contacts(&mut agent.robot, connection, |_| true);
         self.contacts_changed.notify_one();
     }
@@ -205,7 +203,6 @@ impl Agent {
             robot.import_pair_key(&record);
         }
         self.tracker
-            .contacts
             .restart_contacts(&mut robot, qlease_clock::read_monotonic_time());
         self.robot = robot;
     }
@@ -237,12 +234,12 @@ impl Agent {
     /// Does the work that is due, and publishes the resulting state.
     pub(super) fn advance_time(&mut self, clocks: ClockReading) -> Outputs {
         let now = clocks.monotonic;
+        self.tracker.advance_time(&mut self.robot, now);
         self.robot.handle_timeout(clocks);
         let mut has_new_epoch = false;
-        while let Some(event) = self.tracker.poll_event(&mut self.robot, now) {
+        while let Some(event) = self.robot.poll_event() {
             has_new_epoch |= matches!(event, Event::EpochChanged(_));
         }
-        let discovery_timeout = self.tracker.advance_time(&mut self.robot, now);
         let zone_request = self
             .zone_names
             .poll_request(now, &RobotState::new(&self.robot, now));
@@ -255,11 +252,11 @@ impl Agent {
             .record_mode(now, self.robot.get_motion_mode(now));
         let state = self.build_state(now);
         // An expiry is a change too, and has a more precise reason than a client can infer.
-        let deadlines = state.peers.values().map(|peer| peer.valid_until_us).chain([
-            state.motion.valid_until_us,
-            discovery_timeout,
-            self.zone_names.poll_timeout(),
-        ]);
+        let deadlines = state
+            .peers
+            .values()
+            .map(|peer| peer.valid_until_us)
+            .chain([state.motion.valid_until_us, self.zone_names.poll_timeout()]);
         let timeout = deadlines
             .filter(|&deadline| deadline > now)
             .fold(self.robot.poll_timeout(), Ord::min);
@@ -291,7 +288,7 @@ impl Agent {
             neighbours.iter().flatten().filter(is_peer),
             approaching.iter().filter(is_peer),
         );
-        let peers = self.tracker.contacts.build_states(&self.robot, now);
+        let peers = self.tracker.build_states(&self.robot, now);
         let neighbours =
             Vec::from_iter(neighbours.iter().map(|id| id.as_ref().map(RobotId::as_str)));
         let context = CheckContext {
@@ -335,7 +332,7 @@ impl Agent {
     fn build_state(&self, now: MonotonicTime) -> Update {
         Update {
             motion: self.get_motion(now),
-            peers: self.tracker.contacts.build_states(&self.robot, now),
+            peers: self.tracker.build_states(&self.robot, now),
             zones: Some(self.build_zone_state()),
             conservative_speed_m_s: Some(self.conservative_speed_m_s),
         }

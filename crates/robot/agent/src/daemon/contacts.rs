@@ -1,123 +1,123 @@
-//! The contacts that clients have begun, and the discovery of their addresses.
+//! Turns the application's calls into contacts and status reports of the robot core, without I/O.
+//!
+//! A contact lasts while a connection owns it or `check_surroundings` lists it. The latter belongs to
+//! no connection, so a client may connect for each call.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qlease_core::{MonotonicTime, RobotId};
-use qlease_robot::peer::{CONTACT_COUNT_MAX, ContactError};
-use qlease_robot::{DistrustReason, LOCATED_ADDRESS_COUNT_MAX, MotionMode, PeerHandle, Robot};
+use qlease_robot::peer::{CONTACT_COUNT_MAX, ContactError, Proximity};
+use qlease_robot::{DistrustReason, MotionMode, PeerHandle, Robot};
 
+use super::limit_causes::LimitCauses;
 use crate::protocol::PeerState;
 
-/// How long one discovered address is tried before the gateways are asked again and the next is
-/// tried. A cold contact takes 300 ms at the 99th percentile.
-const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a contact lasts after the first call that omits it. It spans a sensor's dropout and the
+/// interval between another client's calls, and is below the lifetime of a key proof.
+pub(super) const OMITTED_LIFETIME: Duration = Duration::from_secs(2);
 
-/// The first retry of a request that yielded no address, which doubles up to the interval above. A
-/// gateway that the robot does not renew through answers the first request with a cookie.
-const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// How long contacts last when the calls stop.
+pub(super) const IDLE_LIFETIME: Duration = Duration::from_secs(30);
 
-/// Replaces [`DISCOVERY_INTERVAL`] for an approaching robot, whose contact may be waiting for airtime.
-const EARLY_DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+/// The most approaching robots of one call that get a contact, which leaves slots for neighbours.
+const APPROACHING_COUNT_MAX: usize = CONTACT_COUNT_MAX / 4;
 
 /// Identifies a client connection.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct ConnectionId(pub(super) u64);
 
+/// The part of the agent that causes radio traffic. The daemon and the fleet simulator share it.
 #[derive(Default)]
-pub(super) struct Contacts(BTreeMap<RobotId, Contact>);
+pub struct ContactTracker {
+    /// Sorted by robot ID.
+    contacts: Vec<Contact>,
+    /// No contact's `sensed_until` is earlier.
+    next_expiry: MonotonicTime,
+    updated_at: MonotonicTime,
+    pub(super) limit_causes: LimitCauses,
+}
 
-#[derive(Default)]
 struct Contact {
-    /// The contact ends when the last of these connections ends it or closes.
-    owners: BTreeSet<ConnectionId>,
-    /// Absent until an address is known.
-    handle: Option<PeerHandle>,
-    /// Absent if the application supplied the address.
-    discovery: Option<Discovery>,
-    supplied_address: Option<SocketAddr>,
+    robot_id: RobotId,
+    handle: PeerHandle,
+    proximity: Proximity,
+    owners: Vec<ConnectionId>,
+    sensed_until: Option<MonotonicTime>,
 }
 
-/// Gateways are untrusted, so every reported address gets its turn until one authenticates.
-#[derive(Default)]
-struct Discovery {
-    due_at: MonotonicTime,
-    retry_interval: Duration,
-    /// Whether the robot is only approaching.
-    is_early: bool,
-    /// The address that is being tried.
-    address: Option<SocketAddr>,
-    /// Each with the index of the gateway that reported it.
-    candidates: VecDeque<(usize, SocketAddr)>,
-}
+impl ContactTracker {
+    /// Applies one call of `check_surroundings`. A robot for which no slot is left gets no contact,
+    /// and so stays untrusted.
+    pub fn update_contacts<'a>(
+        &mut self,
+        robot: &mut Robot,
+        now: MonotonicTime,
+        neighbours: impl Iterator<Item = &'a RobotId>,
+        approaching: impl Iterator<Item = &'a RobotId>,
+    ) {
+        let omitted_expiry = now + OMITTED_LIFETIME;
+        for contact in &mut self.contacts {
+            contact.sensed_until = contact.sensed_until.min(Some(omitted_expiry));
+        }
+        let refused_ids: Vec<_> = neighbours
+            .filter(|robot_id| !self.try_sense_robot(robot, now, robot_id, Proximity::Near))
+            .collect();
+        if !refused_ids.is_empty() {
+            // Robots that have left or are only approaching yield their slots.
+            self.end_expired_contacts(robot, omitted_expiry);
+        }
+        for robot_id in refused_ids {
+            self.try_sense_robot(robot, now, robot_id, Proximity::Near);
+        }
+        for robot_id in approaching.take(APPROACHING_COUNT_MAX) {
+            self.try_sense_robot(robot, now, robot_id, Proximity::Approaching);
+        }
+        (self.updated_at, self.next_expiry) = (now, self.next_expiry.min(omitted_expiry));
+    }
 
-impl Contacts {
+    /// Returns whether a sole caller must repeat [`Self::update_contacts`] with unchanged lists.
+    pub fn is_update_due(&self, now: MonotonicTime) -> bool {
+        self.updated_at + IDLE_LIFETIME / 2 <= now
+    }
+
+    /// Returns the core's handle of the contact with `robot_id`.
+    pub fn get_handle(&self, robot_id: &RobotId) -> Result<PeerHandle, DistrustReason> {
+        let index = self
+            .find_index(robot_id)
+            .or(Err(DistrustReason::NoContact))?;
+        Ok(self.contacts[index].handle)
+    }
+
+    /// Records the untrusted neighbours of a check that found no other cause of a speed limit.
+    pub fn record_untrusted<'a>(
+        &mut self,
+        now: MonotonicTime,
+        robot_ids: impl Iterator<Item = Option<&'a RobotId>>,
+    ) {
+        self.limit_causes.record_untrusted(now, robot_ids);
+    }
+
+    /// Ends expired contacts, and tells `robot` which cause of a speed limit to report.
+    pub fn advance_time(&mut self, robot: &mut Robot, now: MonotonicTime) {
+        robot.set_surroundings_reason(now, self.limit_causes.get_reason(now));
+        if self.next_expiry <= now {
+            self.end_expired_contacts(robot, now);
+        }
+    }
+
     pub(super) fn begin_contact(
         &mut self,
         robot: &mut Robot,
         now: MonotonicTime,
         owner: ConnectionId,
-        robot_id: RobotId,
-        address: Option<SocketAddr>,
+        robot_id: &RobotId,
     ) -> Result<(), ContactError> {
-        self.check_capacity(&robot_id)?;
-        let handle = address
-            .map(|address| robot.begin_contact(now, &robot_id, address))
-            .transpose()?;
-        let contact = self.0.entry(robot_id.clone()).or_default();
-        contact.owners.insert(owner);
-        if handle.is_some() {
-            (contact.handle, contact.discovery) = (handle, None);
-            contact.supplied_address = address;
-        } else {
-            if contact.handle.is_none() {
-                robot.record_unlocated_contact(&robot_id);
-            }
-            contact
-                .discovery
-                .get_or_insert_default()
-                .promote_contact(robot, now, &robot_id);
+        let contact = self.open_contact(robot, now, robot_id, Proximity::Near)?;
+        if !contact.owners.contains(&owner) {
+            contact.owners.push(owner);
         }
         Ok(())
-    }
-
-    /// Begins a contact that uses only spare airtime until [`Self::begin_contact`] is called for it.
-    pub(super) fn begin_early_contact(
-        &mut self,
-        owner: ConnectionId,
-        robot_id: RobotId,
-    ) -> Result<(), ContactError> {
-        self.check_capacity(&robot_id)?;
-        let contact = self.0.entry(robot_id).or_default();
-        if contact.owners.is_empty() {
-            contact.discovery.get_or_insert_default().is_early = true;
-        }
-        contact.owners.insert(owner);
-        Ok(())
-    }
-
-    /// Checks that the contact with `robot_id` exists or can begin.
-    pub(super) fn check_capacity(&self, robot_id: &RobotId) -> Result<(), ContactError> {
-        if self.0.len() == CONTACT_COUNT_MAX && !self.0.contains_key(robot_id) {
-            return Err(ContactError::TooManyContacts);
-        }
-        Ok(())
-    }
-
-    /// Begins every contact again, with a `robot` that replaces the one that issued the handles.
-    pub(super) fn restart_contacts(&mut self, robot: &mut Robot, now: MonotonicTime) {
-        for (robot_id, contact) in &mut self.0 {
-            contact.handle = contact
-                .supplied_address
-                .and_then(|address| robot.begin_contact(now, robot_id, address).ok());
-            if let Some(discovery) = &mut contact.discovery {
-                *discovery = Discovery {
-                    is_early: discovery.is_early,
-                    ..Discovery::default()
-                };
-            }
-        }
     }
 
     /// Ends the contacts of `owner` whose robot ID satisfies `is_selected`.
@@ -127,24 +127,20 @@ impl Contacts {
         owner: ConnectionId,
         is_selected: impl Fn(&RobotId) -> bool,
     ) {
-        let is_ended = |robot_id: &RobotId, contact: &mut Contact| {
-            is_selected(robot_id) && contact.owners.remove(&owner) && contact.owners.is_empty()
-        };
-        for handle in self
-            .0
-            .extract_if(.., is_ended)
-            .filter_map(|(_, contact)| contact.handle)
-        {
-            robot.end_contact(handle);
+        for contact in &mut self.contacts {
+            if is_selected(&contact.robot_id) {
+                contact.owners.retain(|other| *other != owner);
+            }
         }
+        self.end_unused_contacts(robot);
     }
 
-    pub(super) fn get_handle(&self, robot_id: &RobotId) -> Result<PeerHandle, DistrustReason> {
-        self.0
-            .get(robot_id)
-            .ok_or(DistrustReason::NoContact)?
-            .handle
-            .ok_or(DistrustReason::NoKeyProof)
+    /// Opens every contact again, with a `robot` that replaces the one that issued the handles.
+    pub(super) fn restart_contacts(&mut self, robot: &mut Robot, now: MonotonicTime) {
+        self.contacts.retain_mut(|contact| {
+            let result = robot.open_contact(now, &contact.robot_id, contact.proximity);
+            result.map(|handle| contact.handle = handle).is_ok()
+        });
     }
 
     pub(super) fn build_state(
@@ -176,126 +172,83 @@ impl Contacts {
         robot: &Robot,
         now: MonotonicTime,
     ) -> BTreeMap<RobotId, PeerState> {
-        self.0
-            .keys()
-            .map(|robot_id| (robot_id.clone(), self.build_state(robot, now, robot_id)))
+        self.contacts
+            .iter()
+            .map(|Contact { robot_id, .. }| {
+                (robot_id.clone(), self.build_state(robot, now, robot_id))
+            })
             .collect()
     }
 
-    /// Asks for the addresses of contacts that fail to authenticate. Returns when it is next due.
-    pub(super) fn advance_discovery(
+    fn find_index(&self, robot_id: &RobotId) -> Result<usize, usize> {
+        self.contacts
+            .binary_search_by(|contact| contact.robot_id.cmp(robot_id))
+    }
+
+    /// Returns whether the sensed robot has a contact.
+    fn try_sense_robot(
         &mut self,
         robot: &mut Robot,
         now: MonotonicTime,
-    ) -> MonotonicTime {
-        let mut timeout = MonotonicTime::MAX;
-        for (robot_id, contact) in &mut self.0 {
-            let lease = contact
-                .handle
-                .map(|handle| robot.get_peer_lease(now, handle));
-            let is_address_adequate =
-                matches!(lease, Some(Ok(_) | Err(DistrustReason::NoCertificate)));
-            let Some(discovery) = contact.discovery.as_mut().filter(|_| !is_address_adequate)
-            else {
-                continue;
-            };
-            if discovery.due_at <= now {
-                discovery.retry_interval =
-                    (2 * discovery.retry_interval).clamp(FIRST_RETRY_INTERVAL, DISCOVERY_INTERVAL);
-                discovery.due_at = now + discovery.retry_interval;
-                robot.request_peer_address(robot_id);
-                if !discovery.is_early {
-                    robot.record_unlocated_contact(robot_id);
+        robot_id: &RobotId,
+        proximity: Proximity,
+    ) -> bool {
+        self.open_contact(robot, now, robot_id, proximity)
+            .map(|contact| contact.sensed_until = Some(now + IDLE_LIFETIME))
+            .is_ok()
+    }
+
+    fn open_contact(
+        &mut self,
+        robot: &mut Robot,
+        now: MonotonicTime,
+        robot_id: &RobotId,
+        proximity: Proximity,
+    ) -> Result<&mut Contact, ContactError> {
+        match self.find_index(robot_id) {
+            Ok(index) => {
+                let contact = &mut self.contacts[index];
+                if (contact.proximity, proximity) == (Proximity::Approaching, Proximity::Near) {
+                    contact.handle = robot.open_contact(now, robot_id, proximity)?;
+                    contact.proximity = proximity;
                 }
-                contact.handle = discovery
-                    .try_next_address(robot, now, robot_id)
-                    .or(contact.handle);
+                Ok(contact)
             }
-            timeout = timeout.min(discovery.due_at);
-        }
-        timeout
-    }
-
-    pub(super) fn handle_address(
-        &mut self,
-        robot: &mut Robot,
-        now: MonotonicTime,
-        robot_id: &RobotId,
-        gateway_index: usize,
-        address: SocketAddr,
-    ) {
-        let Some(Contact {
-            handle,
-            discovery: Some(discovery),
-            ..
-        }) = self.0.get_mut(robot_id)
-        else {
-            return;
-        };
-        discovery.insert_candidate(gateway_index, address);
-        if handle.is_none() {
-            *handle = discovery.try_next_address(robot, now, robot_id);
+            Err(_) if self.contacts.len() == CONTACT_COUNT_MAX => {
+                Err(ContactError::TooManyContacts)
+            }
+            Err(index) => {
+                let contact = Contact {
+                    handle: robot.open_contact(now, robot_id, proximity)?,
+                    robot_id: robot_id.clone(),
+                    proximity,
+                    owners: Vec::new(),
+                    sensed_until: None,
+                };
+                self.contacts.insert(index, contact);
+                Ok(&mut self.contacts[index])
+            }
         }
     }
-}
 
-impl Discovery {
-    /// Each gateway has its own slots, so that a faulty one cannot exclude the addresses of another.
-    fn insert_candidate(&mut self, gateway_index: usize, address: SocketAddr) {
-        let own_candidates = self
-            .candidates
+    /// Ends the contacts without an owner that expire at or before `time`.
+    fn end_expired_contacts(&mut self, robot: &mut Robot, time: MonotonicTime) {
+        for contact in &mut self.contacts {
+            contact.sensed_until.take_if(|expiry| *expiry <= time);
+        }
+        let expiries = self
+            .contacts
             .iter()
-            .filter(|(index, _)| *index == gateway_index);
-        if own_candidates.count() < LOCATED_ADDRESS_COUNT_MAX
-            && self.candidates.iter().all(|(_, other)| *other != address)
-        {
-            self.candidates.push_back((gateway_index, address));
-        }
+            .filter_map(|contact| contact.sensed_until);
+        self.next_expiry = expiries.min().unwrap_or(MonotonicTime::MAX);
+        self.end_unused_contacts(robot);
     }
 
-    /// Gives the contact with an approaching robot that has arrived its full priority.
-    fn promote_contact(&mut self, robot: &mut Robot, now: MonotonicTime, robot_id: &RobotId) {
-        if std::mem::take(&mut self.is_early)
-            && let Some(address) = self.address
-        {
-            self.due_at = self.due_at.min(now + DISCOVERY_INTERVAL);
-            robot.begin_contact(now, robot_id, address).ok();
+    fn end_unused_contacts(&mut self, robot: &mut Robot) {
+        let is_unused =
+            |contact: &mut Contact| contact.owners.is_empty() && contact.sensed_until.is_none();
+        for contact in self.contacts.extract_if(.., is_unused) {
+            robot.end_contact(contact.handle);
         }
-    }
-
-    fn try_next_address(
-        &mut self,
-        robot: &mut Robot,
-        now: MonotonicTime,
-        robot_id: &RobotId,
-    ) -> Option<PeerHandle> {
-        let (_, address) = self.candidates.pop_front()?;
-        self.address = Some(address);
-        if self.is_early {
-            self.due_at = now + EARLY_DISCOVERY_INTERVAL;
-            return robot.begin_early_contact(now, robot_id, address).ok();
-        }
-        self.due_at = now + DISCOVERY_INTERVAL;
-        // The robot ID and the contact count were checked when the contact began.
-        robot.begin_contact(now, robot_id, address).ok()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn gateway_that_answers_first_and_repeatedly_excludes_no_other_address() {
-        let mut discovery = Discovery::default();
-        for port in 1..=100 {
-            discovery.insert_candidate(0, ([192, 0, 2, 1], port).into());
-        }
-        let expected = SocketAddr::from(([192, 0, 2, 2], 1));
-        discovery.insert_candidate(1, expected);
-        assert_eq!(
-            discovery.candidates[LOCATED_ADDRESS_COUNT_MAX],
-            (1, expected)
-        );
     }
 }

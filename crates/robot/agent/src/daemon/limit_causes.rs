@@ -9,7 +9,7 @@ use std::time::Duration;
 use qlease_core::{MonotonicTime, RobotId};
 use qlease_robot::SurroundingsReason;
 
-use super::sensed_contacts::{IDLE_LIFETIME, OMITTED_LIFETIME};
+use super::contacts::{IDLE_LIFETIME, OMITTED_LIFETIME};
 use crate::protocol::{LimitReason, SENSED_ROBOT_COUNT_MAX, Surroundings};
 
 /// Every first contact limits the speed briefly. A cause counts once checks have shown it this long.

@@ -4,11 +4,9 @@ mod agent;
 mod contacts;
 mod limit_causes;
 mod motion;
-mod sensed_contacts;
 mod server;
 mod setup;
 mod storage;
-mod tracker;
 mod zone_names;
 
 use std::io;
@@ -25,10 +23,10 @@ use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 
 use self::agent::SharedAgent;
+pub use self::contacts::ContactTracker;
 use self::server::Server;
 use self::setup::{FileWatcher, SetupTask};
 use self::storage::StateWriter;
-pub use self::tracker::ContactTracker;
 use crate::discovery::DiscoveryClient;
 use crate::gateways::{REMAINING_LOOKUP_TIMEOUT, open_socket};
 use crate::site_state::SiteState;
@@ -162,7 +160,7 @@ async fn drive_robot(
         }
         for transmit in outputs.transmits {
             // Sends fail while the interface is down during roaming, and the core retries. Waiting
-            // would stop reception while datagrams for absent peers fill the send buffer.
+            // would stop reception while datagrams for an absent gateway fill the send buffer.
             if let Err(error) = socket.try_send_to(&transmit.payload, transmit.destination) {
                 tracing::debug!(destination = %transmit.destination, %error, "cannot send datagram");
             }
