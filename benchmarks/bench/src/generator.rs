@@ -75,7 +75,6 @@ impl Target {
             selection: Selection::All,
         };
         let options = RenewalOptions {
-            declines_hints: false,
             contact_grants: (0..CONTACT_COUNT).map(GrantIndex).collect(),
         };
         let datagram = session.encode_request(cookie, &SessionRequest::Object { request, options });

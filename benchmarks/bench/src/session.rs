@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use qlease_clock::read_wall_time;
+use qlease_core::RobotId;
 use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX};
-use qlease_core::session::{SessionHeader, SessionKey, SessionRequest};
-use qlease_core::status::{StatusQuery, StatusReply, StatusRequest, Welcome};
-use qlease_core::{RobotId, codec};
+use qlease_core::session::{HandshakeReply, Hello, SessionHeader, SessionKey, SessionRequest};
 
 use crate::deployment::derive_robot_key;
 
@@ -24,22 +23,20 @@ pub struct RobotSession {
 impl RobotSession {
     pub fn open(gateway: SocketAddr, robot_id: RobotId) -> Result<Self> {
         let robot_key = derive_robot_key(&robot_id);
-        let hello = codec::encode(&StatusRequest {
-            query: StatusQuery::Hello {
-                robot: robot_id.clone(),
-                public_key: Box::new(robot_key.derive_public_key()),
-            },
+        let hello = Hello {
             request_id: 0,
-            cookie: Cookie::default(),
-        });
+            robot: robot_id.clone(),
+            public_key: Box::new(robot_key.derive_public_key()),
+        }
+        .encode();
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
         socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
         let mut buffer = [0; DATAGRAM_SIZE_MAX];
         for _ in 0..HELLO_COUNT_MAX {
             socket.send_to(&hello, gateway)?;
             while let Ok(size) = socket.recv(&mut buffer) {
-                if let Ok(StatusReply::Welcome { ciphertext, .. }) =
-                    StatusReply::decode(&buffer[..size])
+                if let Ok(HandshakeReply::Welcome { ciphertext, .. }) =
+                    HandshakeReply::decode(&buffer[..size])
                 {
                     let key = SessionKey::new(&robot_key.decapsulate_secret(&ciphertext));
                     return Ok(Self {
@@ -58,7 +55,7 @@ impl RobotSession {
         let header = SessionHeader {
             session_id: self.key.get_id(),
             instance_id: 0,
-            sequence: Welcome::SESSION_SEQUENCE_MIN + read_wall_time().0,
+            sequence: read_wall_time().0,
             cookie,
             destination_hash: self.destination_hash,
         };

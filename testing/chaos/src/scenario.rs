@@ -148,7 +148,11 @@ pub(crate) enum GatewayBehaviour {
     WithholdRelayed,
     FalseRefusals,
     FalseExpiry,
-    FalseHints,
+    FalseNotices,
+    FalseEchoes,
+    DelayDeliveries,
+    WithholdPairs,
+    WithholdNotices,
 }
 
 #[derive(Clone, Debug, Deserialize)]

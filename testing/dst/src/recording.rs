@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use qlease_checker::Action;
-use qlease_core::session::SessionKey;
-use qlease_core::status::StatusReply;
+use qlease_core::session::{HandshakeReply, SessionKey};
 use qlease_core::{ClockReading, WallTime};
 
 use crate::process::robot::create_robot_key;
@@ -65,8 +64,8 @@ impl Recording {
         let datagrams = (0..self.inputs.len()).filter_map(|index| self.get_datagram(index));
         let keys =
             datagrams.filter_map(
-                |datagram| match (self.node, StatusReply::decode(datagram)) {
-                    (Node::Robot(robot), Ok(StatusReply::Welcome { ciphertext, .. })) => Some(
+                |datagram| match (self.node, HandshakeReply::decode(datagram)) {
+                    (Node::Robot(robot), Ok(HandshakeReply::Welcome { ciphertext, .. })) => Some(
                         SessionKey::new(&create_robot_key(robot).decapsulate_secret(&ciphertext)),
                     ),
                     _ => None,

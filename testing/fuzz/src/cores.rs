@@ -9,7 +9,8 @@ use qlease_core::WallTime;
 use qlease_core::exposure::{ContactReport, RobotIdHash};
 use qlease_core::radio::Membership;
 use qlease_core::session::{
-    SessionKey, SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
+    Delivery, DeliveryItem, SessionKey, SessionReply, SessionRequest, decode_unverified_reply,
+    decode_unverified_request,
 };
 use qlease_dst::{Node, Recording};
 use qlease_fixtures::TestCluster;
@@ -53,7 +54,19 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
             proof: lease.proof,
         };
         let mut datagram = Vec::new();
-        key.encode_reply(&SessionReply::Grants(vec![membership]), &mut datagram);
+        let (peer, site_version) = (membership.grant.robot.clone(), membership.site_version);
+        let items = vec![
+            DeliveryItem::Grant(membership),
+            DeliveryItem::Removed { peer, site_version },
+            DeliveryItem::ChainValues {
+                site_version,
+                links: Vec::new(),
+            },
+        ];
+        key.encode_reply(
+            &SessionReply::Delivery(Delivery { echo: None, items }),
+            &mut datagram,
+        );
         messages.push((index, datagram.into()));
     }
     let contact_sample = messages

@@ -11,7 +11,8 @@ use qlease_core::exposure::{
 use qlease_core::feed::datagram::FeedDatagram;
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::radio::{GatewayMessage, LeaseUpdate, RobotMessage};
-use qlease_core::status::{SiteStatusRequest, SiteStatusResponse, StatusReply, StatusRequest};
+use qlease_core::session::{Batch, Delivery, HandshakeReply, Hello};
+use qlease_core::status::{SiteStatusRequest, SiteStatusResponse};
 use qlease_core::{
     ClockReading, EpochChange, Lease, MonotonicTime, TimeCertificate, WallTime, codec,
 };
@@ -37,9 +38,11 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<LeaseUpdate>(input)
         | check_round_trip::<TimeCertificate>(input)
         | check_round_trip::<EpochChange>(input)
-        | check_round_trip::<StatusRequest>(input)
-        | check_round_trip::<StatusReply>(input)
-        | check_round_trip::<qlease_robot::peer::message::PeerMessage>(input)
+        | check_round_trip::<(u8, Hello)>(input)
+        | check_round_trip::<HandshakeReply>(input)
+        | check_round_trip::<Batch>(input)
+        | check_round_trip::<Delivery>(input)
+        | check_round_trip::<qlease_robot::peer::ExchangeMessage>(input)
 }
 
 pub(crate) fn check_frame(input: &[u8]) -> bool {

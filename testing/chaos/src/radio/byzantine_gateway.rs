@@ -5,41 +5,45 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use qlease_core::radio::{CookieReply, GatewayMessage, Hint, Refusal, RefusalReason, RobotMessage};
-use qlease_core::session::{
-    SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
-};
-use qlease_core::{Digest, SiteVersion, codec};
+use qlease_core::radio::{CookieReply, GatewayMessage, Refusal, RefusalReason, RobotMessage};
+use qlease_core::session::{Delivery, SessionRequest, decode_unverified_request};
+use qlease_core::{RobotId, codec};
 use qlease_fixtures::mutate_bytes;
 use qlease_robot::Robot;
-use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime};
+use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
+use super::byzantine_mailbox::{alter_delivery, create_false_notices, get_sender};
+use super::forgery::advance_chain_indexes;
+use super::session_keys::SessionKeys;
 use crate::evidence::FaultEvidence;
 use crate::scenario::{ByzantineGateways, GatewayBehaviour};
 
 /// A made-up reply arrives this long after its request, sooner than any true one on a radio.
 const FALSE_REPLY_DELAY: Duration = Duration::from_millis(2);
 
-const FALSE_HINT_INTERVAL: Duration = Duration::from_millis(200);
+const FALSE_NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Most earlier replies that are kept for replay.
 const RECORDED_REPLY_COUNT_MAX: usize = 4;
 
-/// `withhold_relayed` affects one pair of robots in this many, so that the gateway mostly works.
-const WITHHELD_PAIR_DIVISOR: u8 = 4;
+/// False notices name the robot itself, and the senders of this many recent items.
+const RECENT_PEER_COUNT_MAX: usize = 12;
 
-const FALSE_REASONS: [RefusalReason; 6] = [
+const FALSE_REASONS: [RefusalReason; 7] = [
     RefusalReason::Unchanged,
     RefusalReason::NoGrant,
     RefusalReason::NotReady,
     RefusalReason::UnknownSite,
     RefusalReason::NewerEpoch,
     RefusalReason::Pending,
+    RefusalReason::OtherCluster,
 ];
 
 pub(super) struct ByzantineGateway {
     address: SocketAddr,
-    robot: RobotIndex,
+    robot_id: RobotId,
+    sessions: SessionKeys,
+    recent_peers: VecDeque<RobotId>,
     behaviours: Vec<GatewayBehaviour>,
     reply_delay: Duration,
     period: Range<RunTime>,
@@ -48,11 +52,12 @@ pub(super) struct ByzantineGateway {
     recorded_replies: VecDeque<Vec<GatewayMessage>>,
     /// Datagrams for the robot, by arrival time.
     scheduled: VecDeque<(RunTime, Vec<u8>)>,
-    next_hint_at: RunTime,
+    next_notice_at: RunTime,
 }
 
 impl ByzantineGateway {
     pub(super) fn new(
+        world: &World,
         address: SocketAddr,
         robot: RobotIndex,
         fault: &ByzantineGateways,
@@ -61,10 +66,12 @@ impl ByzantineGateway {
     ) -> Self {
         Self {
             address,
-            robot,
+            robot_id: world.get_robot_id(robot),
+            sessions: SessionKeys::new(world.derive_robot_key(robot)),
+            recent_peers: VecDeque::new(),
             behaviours: fault.behaviours.clone(),
             reply_delay: Duration::from_millis(fault.delay_ms.into()),
-            next_hint_at: if fault.behaviours.contains(&GatewayBehaviour::FalseHints) {
+            next_notice_at: if fault.behaviours.contains(&GatewayBehaviour::FalseNotices) {
                 period.start
             } else {
                 RunTime::MAX
@@ -83,17 +90,34 @@ impl ByzantineGateway {
             .then(|| self.behaviours[request_id as usize % self.behaviours.len()])
     }
 
-    fn should_withhold(&self, now: RunTime, datagram: &[u8]) -> bool {
-        self.period.contains(&now)
-            && self.behaviours.contains(&GatewayBehaviour::WithholdRelayed)
-            && match decode_unverified_reply(datagram) {
-                Ok(SessionReply::Grants(_)) => true,
-                Ok(SessionReply::Relay(items, _)) => items.iter().any(|item| {
-                    let pair_hash = Digest::compute("withheld pair", &(self.robot, &item.peer));
-                    pair_hash.0[0].is_multiple_of(WITHHELD_PAIR_DIVISOR)
-                }),
-                _ => false,
+    /// Applies every behaviour to `delivery`, and returns whether it passes unchanged.
+    fn intercept_delivery(&mut self, now: RunTime, mut delivery: Delivery) -> bool {
+        for peer in delivery.items.iter().filter_map(get_sender) {
+            self.recent_peers.push_front(peer.clone());
+        }
+        self.recent_peers.truncate(RECENT_PEER_COUNT_MAX);
+        let mut arrival = None;
+        for &behaviour in self
+            .behaviours
+            .iter()
+            .filter(|_| self.period.contains(&now))
+        {
+            if alter_delivery(behaviour, &self.robot_id, self.reply_delay, &mut delivery) {
+                self.evidence.add_count(behaviour.into(), 1);
+                let is_delayed = matches!(
+                    behaviour,
+                    GatewayBehaviour::DelayReplies | GatewayBehaviour::DelayDeliveries
+                );
+                arrival = arrival.max(Some(now + self.reply_delay * is_delayed.into()));
             }
+        }
+        if let Some(arrival) = arrival
+            && !delivery.items.is_empty()
+            && let Some((_, datagram)) = self.sessions.encode_delivery(self.address, delivery)
+        {
+            self.schedule_datagram(arrival, datagram);
+        }
+        arrival.is_none()
     }
 
     fn schedule_datagram(&mut self, arrival: RunTime, datagram: Vec<u8>) {
@@ -163,10 +187,10 @@ impl RobotHook for ByzantineGateway {
         datagram: &[u8],
         actions: &mut HookActions,
     ) -> bool {
-        if source == self.address && self.should_withhold(now, datagram) {
-            self.evidence
-                .add_count(GatewayBehaviour::WithholdRelayed.into(), 1);
-            return false;
+        if source == self.address
+            && let Some(delivery) = self.sessions.read_inbound(source, datagram)
+        {
+            return self.intercept_delivery(now, delivery);
         }
         let Some(Ok(message @ (GatewayMessage::Fragment(_) | GatewayMessage::Summary(_)))) =
             (source == self.address).then(|| GatewayMessage::decode(datagram))
@@ -174,10 +198,7 @@ impl RobotHook for ByzantineGateway {
             return true;
         };
         self.record_reply(message.clone());
-        let Some(behaviour) = message
-            .get_request_id()
-            .and_then(|request_id| self.select_behaviour(now, request_id))
-        else {
+        let Some(behaviour) = self.select_behaviour(now, message.get_request_id()) else {
             return true;
         };
         match (behaviour, message) {
@@ -192,10 +213,7 @@ impl RobotHook for ByzantineGateway {
             (GatewayBehaviour::FalseExpiry, GatewayMessage::Summary(mut summary)) => {
                 summary.expiry += Duration::from_secs(3600);
                 if rand::random() {
-                    summary
-                        .links
-                        .iter_mut()
-                        .for_each(|(_, link)| link.index = link.index.saturating_add(20));
+                    advance_chain_indexes(&mut summary.links);
                 }
                 actions
                     .deliveries
@@ -211,23 +229,24 @@ impl RobotHook for ByzantineGateway {
         self.scheduled
             .front()
             .map_or(RunTime::MAX, |(arrival, _)| *arrival)
-            .min(self.next_hint_at)
+            .min(self.next_notice_at)
     }
 
-    fn handle_timeout(&mut self, now: RunTime, _: &mut Robot, actions: &mut HookActions) {
-        if self.next_hint_at <= now {
-            self.next_hint_at = if now < self.period.end {
-                now + FALSE_HINT_INTERVAL
+    fn handle_timeout(&mut self, now: RunTime, core: &mut Robot, actions: &mut HookActions) {
+        if self.next_notice_at <= now {
+            self.next_notice_at = if now < self.period.end {
+                now + FALSE_NOTICE_INTERVAL
             } else {
                 RunTime::MAX
             };
-            let hint = Hint {
-                site_version: SiteVersion(u64::MAX),
-                removed: Vec::new(),
-            };
-            self.schedule_datagram(now, codec::encode(&GatewayMessage::Hint(hint)));
+            let robots = self.recent_peers.drain(..).chain([self.robot_id.clone()]);
+            let delivery =
+                create_false_notices(robots, core.get_site_version().unwrap_or_default());
+            actions
+                .deliveries
+                .extend(self.sessions.encode_delivery(self.address, delivery));
             self.evidence
-                .add_count(GatewayBehaviour::FalseHints.into(), 1);
+                .add_count(GatewayBehaviour::FalseNotices.into(), 1);
         }
         while let Some((_, datagram)) = self.scheduled.pop_front_if(|(arrival, _)| *arrival <= now)
         {

@@ -1,19 +1,21 @@
-//! A robot in an attacker's hands. It holds its real keys, so its forged answers authenticate.
+//! A robot in an attacker's hands. It holds its real keys, so its damaged batches authenticate.
+//!
+//! [`super::collusion`] presents its forged grants to its neighbours.
 
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use qlease_byzantine::RecentItems;
-use qlease_core::radio::{DATAGRAM_SIZE_MAX, GatewayMessage, Membership, RefusalReason};
-use qlease_core::{ClockReading, Digest, Lease, MonotonicTime, WallTime, ZoneId, codec};
+use qlease_core::radio::{GatewayMessage, RefusalReason};
+use qlease_core::session::{DeliveryItem, decode_unverified_request};
+use qlease_core::{ClockReading, Lease, MonotonicTime, RobotId, WallTime};
 use qlease_fixtures::mutate_bytes;
 use qlease_robot::Robot;
-use qlease_robot::peer::is_peer_datagram;
-use qlease_robot::peer::message::{Challenge, PeerMessage, SessionMessage};
 use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
-use super::forgery::{recombine_leases, rewrite_holder};
+use super::forgery::recombine_leases;
+use super::session_keys::SessionKeys;
 use crate::evidence::FaultEvidence;
 use crate::scenario::RobotBehaviour;
 
@@ -27,16 +29,11 @@ pub(super) struct CompromisedRobot {
     behaviours: Vec<RobotBehaviour>,
     period: Range<RunTime>,
     evidence: FaultEvidence,
-    key_hash: Digest,
-    zone_count: u16,
+    robot_id: RobotId,
+    sessions: SessionKeys,
     /// One lease for each site version that the robot has held.
     own_leases: RecentItems<Lease>,
     newest_lease: Option<Lease>,
-    /// Grants and proofs that neighbours have presented.
-    stolen_memberships: RecentItems<Membership>,
-    /// Challenges that await forged answers, with their source and pair key ID.
-    challenges: Vec<(SocketAddr, u32, Challenge)>,
-    challenged_at: RunTime,
     next_collection_at: RunTime,
 }
 
@@ -52,13 +49,10 @@ impl CompromisedRobot {
             behaviours,
             period,
             evidence,
-            key_hash: world.derive_robot_key(robot).get_key_hash(),
-            zone_count: world.get_scenario().sites[world.find_site(robot)].zone_count,
+            robot_id: world.get_robot_id(robot),
+            sessions: SessionKeys::new(world.derive_robot_key(robot)),
             own_leases: RecentItems::default(),
             newest_lease: None,
-            stolen_memberships: RecentItems::default(),
-            challenges: Vec::new(),
-            challenged_at: RunTime::MAX,
             next_collection_at: RunTime::ZERO,
         }
     }
@@ -70,67 +64,6 @@ impl CompromisedRobot {
             self.evidence.add_count(behaviour.into(), 1);
         }
         is_active
-    }
-
-    fn forge_membership(
-        &self,
-        behaviour: RobotBehaviour,
-        challenge: &Challenge,
-    ) -> Option<Membership> {
-        let lease = self.own_leases.choose_item(&mut rand::rng())?;
-        let mut membership = Membership {
-            site_version: lease.certificate.header.version,
-            grant: lease.grant.clone(),
-            proof: lease.proof.clone(),
-        };
-        match behaviour {
-            RobotBehaviour::ReplayLeases => {
-                if let Some(range) = challenge.proof_request.filter(|_| rand::random()) {
-                    membership.site_version = range.newest;
-                }
-            }
-            RobotBehaviour::ClaimZones => membership
-                .grant
-                .zones
-                .extend((0..self.zone_count).map(ZoneId)),
-            RobotBehaviour::PresentOtherLease => {
-                membership = self
-                    .stolen_memberships
-                    .choose_item(&mut rand::rng())?
-                    .clone();
-                rewrite_holder(&mut membership.grant, &lease.grant);
-            }
-            _ => return None,
-        }
-        Some(membership)
-    }
-
-    /// Sends one answer per behaviour, whether or not the challenge asked for a proof.
-    fn answer_challenges(&mut self, now: RunTime, core: &Robot, actions: &mut HookActions) {
-        for (source, key_id, challenge) in std::mem::take(&mut self.challenges) {
-            let Some(pair_key) = core
-                .export_pair_keys()
-                .find(|record| record.compute_key_id() == key_id)
-            else {
-                continue;
-            };
-            for &behaviour in &self.behaviours {
-                if let Some(membership) = self.forge_membership(behaviour, &challenge)
-                    && self.begin_action(now, behaviour)
-                {
-                    let answer = SessionMessage {
-                        grant_version_byte: membership.grant.version as u8,
-                        echo: Some(challenge.timestamp),
-                        membership: Some(membership),
-                        ..SessionMessage::default()
-                    };
-                    actions.sends.push((
-                        source,
-                        pair_key.encode_session(&self.key_hash, answer, Some(&challenge.nonce)),
-                    ));
-                }
-            }
-        }
     }
 
     fn collect_lease(&mut self, core: &Robot) {
@@ -183,17 +116,12 @@ impl RobotHook for CompromisedRobot {
         datagram: &[u8],
         _: &mut HookActions,
     ) -> bool {
-        if let Ok(PeerMessage::Session(message, _)) = codec::decode(datagram, DATAGRAM_SIZE_MAX) {
-            self.stolen_memberships
-                .insert_items(message.membership, &mut rand::rng());
-            if let Some(challenge) = message.challenge.filter(|_| self.period.contains(&now)) {
-                self.challenges.push((source, message.key_id, challenge));
-                self.challenged_at = now;
-            }
-            return true;
-        }
+        let is_own_notice = |item: &DeliveryItem| matches!(item, DeliveryItem::Removed { peer, .. } if *peer == self.robot_id);
+        let delivery = self.sessions.read_inbound(source, datagram);
         // A core that never learns of its revocation keeps retrying, and keeps its old proofs.
-        let is_revocation_notice = matches!(GatewayMessage::decode(datagram), Ok(GatewayMessage::Refusal(refusal)) if refusal.reason == RefusalReason::NoGrant);
+        let is_revocation_notice = delivery
+            .is_some_and(|delivery| delivery.items.iter().any(is_own_notice))
+            || matches!(GatewayMessage::decode(datagram), Ok(GatewayMessage::Refusal(refusal)) if refusal.reason == RefusalReason::NoGrant);
         !(is_revocation_notice && self.begin_action(now, RobotBehaviour::KeepRenewing))
     }
 
@@ -204,29 +132,38 @@ impl RobotHook for CompromisedRobot {
         datagram: &[u8],
         actions: &mut HookActions,
     ) -> bool {
-        if self.begin_action(now, RobotBehaviour::MalformMessages) {
+        let damaged = self
+            .begin_action(now, RobotBehaviour::MalformMessages)
+            .then(|| mutate_bytes(datagram, &mut rand::rng()));
+        actions
+            .sends
+            .extend(damaged.clone().map(|damaged| (destination, damaged)));
+        let (true, Some(key), Ok((mut header, request))) = (
+            self.behaviours.contains(&RobotBehaviour::MalformMessages),
+            self.sessions.get_key(destination),
+            decode_unverified_request(datagram),
+        ) else {
+            return true;
+        };
+        // Doubled sequence numbers leave one for each damaged request that still decodes.
+        header.sequence *= 2;
+        let damaged = damaged.and_then(|damaged| Some(decode_unverified_request(&damaged).ok()?.1));
+        for request in [Some(request), damaged].iter().flatten() {
             actions
                 .sends
-                .push((destination, mutate_bytes(datagram, &mut rand::rng())));
-            // A neighbour also gets each true datagram twice.
-            actions
-                .sends
-                .extend(is_peer_datagram(datagram).then(|| (destination, datagram.to_vec())));
+                .push((destination, key.encode_request(header, request)));
+            header.sequence += 1;
         }
-        true
+        false
     }
 
     fn poll_timeout(&self) -> RunTime {
-        self.challenged_at.min(self.next_collection_at)
+        self.next_collection_at
     }
 
-    fn handle_timeout(&mut self, now: RunTime, core: &mut Robot, actions: &mut HookActions) {
-        if self.next_collection_at <= now {
-            self.next_collection_at = now + COLLECTION_INTERVAL;
-            self.collect_lease(core);
-            self.present_recombined_leases(now, core);
-        }
-        self.challenged_at = RunTime::MAX;
-        self.answer_challenges(now, core, actions);
+    fn handle_timeout(&mut self, now: RunTime, core: &mut Robot, _: &mut HookActions) {
+        self.next_collection_at = now + COLLECTION_INTERVAL;
+        self.collect_lease(core);
+        self.present_recombined_leases(now, core);
     }
 }

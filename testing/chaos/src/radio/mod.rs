@@ -1,12 +1,15 @@
 //! Faults that act on datagrams at a robot's radio.
 //!
-//! A gateway holds no key, so to its robots a Byzantine gateway is the same as a correct one whose
+//! A gateway holds only session keys, so to its robots a Byzantine gateway is the same as a correct one whose
 //! datagrams are altered on arrival.
 
 mod byzantine_gateway;
+mod byzantine_mailbox;
+mod collusion;
 mod compromised_robot;
 mod flood;
 mod forgery;
+mod session_keys;
 
 use std::net::SocketAddr;
 
@@ -14,6 +17,7 @@ use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
 use self::byzantine_gateway::ByzantineGateway;
+use self::collusion::{COLLUSION_BEHAVIOURS, Collusion};
 pub(crate) use self::compromised_robot::ACCEPTED_FORGERY_KEY;
 use self::compromised_robot::CompromisedRobot;
 pub(crate) use self::flood::{RadioFlood, RequestFlood};
@@ -59,6 +63,20 @@ pub(crate) fn create_hook(
                     evidence,
                 )));
             }
+            ChaosKind::CompromisedRobots(settings)
+                if settings
+                    .behaviours
+                    .iter()
+                    .any(|behaviour| COLLUSION_BEHAVIOURS.contains(behaviour))
+                    && world
+                        .select_robots(&settings.robots)
+                        .any(|selected| world.find_site(selected) == world.find_site(robot)) =>
+            {
+                let gateway = *gateways.iter().min()?;
+                hooks.push(Box::new(Collusion::new(
+                    world, gateway, robot, &settings, period, evidence,
+                )));
+            }
             ChaosKind::ByzantineGateways(settings) => {
                 let (site, scenario) = (world.find_site(robot), world.get_scenario());
                 for (index, &address) in gateways.iter().enumerate() {
@@ -68,6 +86,7 @@ pub(crate) fn create_hook(
                         .any(|selector| selector.matches_gateway(&scenario.sites[site].name, index))
                     {
                         hooks.push(Box::new(ByzantineGateway::new(
+                            world,
                             address,
                             robot,
                             &settings,

@@ -5,10 +5,10 @@
 
 use core::time::Duration;
 
-use qlease_core::WallTime;
 use qlease_core::session::{KeyProof, ProofKind, ProofStamp};
+use qlease_core::{ClusterId, Digest, WallTime};
 
-use super::key::PairKey;
+use super::key::{PairKey, PairKeyRecord};
 use super::set::Identity;
 
 /// R9: how long after its time a key proof shows possession of the key.
@@ -54,14 +54,28 @@ impl FullStamp {
         kind: ProofKind,
         has_contact: bool,
     ) -> KeyProof {
+        self.compute_proof(
+            key,
+            &identity.key.get_key_hash(),
+            identity.cluster,
+            kind,
+            has_contact,
+        )
+    }
+
+    fn compute_proof(
+        self,
+        key: &PairKey,
+        own_key_hash: &Digest,
+        cluster: ClusterId,
+        kind: ProofKind,
+        has_contact: bool,
+    ) -> KeyProof {
         let fields = self.encode_fields(kind, has_contact);
         KeyProof {
             kind,
             has_contact,
-            tag: key.compute_tag(
-                &identity.key.get_key_hash(),
-                &[PROOF_DOMAIN, &identity.cluster.0, &fields],
-            ),
+            tag: key.compute_tag(own_key_hash, &[PROOF_DOMAIN, &cluster.0, &fields]),
         }
     }
 
@@ -84,5 +98,25 @@ impl FullStamp {
             self.stamp.grant_version_byte,
         ]);
         fields
+    }
+}
+
+impl PairKeyRecord {
+    /// Creates the answer that the record's owner would send with `stamp`, for fault injection. Its
+    /// time is the last one up to `latest_time` with the 32 bits of `stamp`.
+    #[doc(hidden)]
+    pub fn create_answer(
+        &self,
+        cluster: ClusterId,
+        stamp: ProofStamp,
+        latest_time: WallTime,
+    ) -> KeyProof {
+        FullStamp::expand_time(stamp, latest_time).compute_proof(
+            &self.to_pair_key(),
+            &self.owner_key_hash,
+            cluster,
+            ProofKind::Answer,
+            false,
+        )
     }
 }
