@@ -205,7 +205,7 @@ fn flood_target(duration_ms: u64, payload: &[u8]) -> usize {
 
 #[test]
 fn flooding_robot_is_limited_and_its_target_stays_trusted() {
-    let forwarded_count = flood_target(6000, &[0; 800]);
+    let forwarded_count = flood_target(6000, &[0; 700]);
     assert!(
         (300..=420).contains(&forwarded_count),
         "{forwarded_count} of 3000 items"

@@ -130,7 +130,13 @@ fn stall_of_1500_ms_never_slows_a_robot() {
 
 #[test]
 fn robot_recovers_from_a_long_stall_on_its_old_phase() {
-    let (mut harness, _) = Harness::start(CHAIN_LENGTH);
+    // If the stall outlasts the chains, the download of new signatures is spread over 650 ms.
+    check_stall_recovery(2 * CHAIN_LENGTH, 350);
+    check_stall_recovery(CHAIN_LENGTH, 350 + 650);
+}
+
+fn check_stall_recovery(chain_length: u16, conservative_ms_max: u64) {
+    let (mut harness, _) = Harness::start(chain_length);
     let phase = harness.robot.get_next_renewal_time().0 % 2_000_000;
     harness.site.is_stalled = true;
     let trace = harness.run_for(40_000);
@@ -142,7 +148,7 @@ fn robot_recovers_from_a_long_stall_on_its_old_phase() {
     assert!(trace.other_events.iter().filter(is_missed).count() >= 18);
 
     harness.site.is_stalled = false;
-    assert!(harness.run_for(4000).conservative_ms < 350);
+    assert!(harness.run_for(4000).conservative_ms < conservative_ms_max);
     assert_eq!(harness.robot.get_next_renewal_time().0 % 2_000_000, phase);
 }
 
