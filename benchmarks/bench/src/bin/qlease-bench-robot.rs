@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use qlease_core::session::is_session_datagram;
 use qlease_core::{ClockReading, Digest, MonotonicTime, ZoneId};
 use qlease_fixtures::create_grant;
-use qlease_robot::peer::is_peer_datagram;
-use qlease_robot::{PairKeyRecord, PeerHandle, Robot, Transmit};
+use qlease_robot::{PairKeyRecord, PeerHandle, Proximity, Robot, TrafficClass, Transmit};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use site::{Reply, ScriptedSite, create_robot_key, get_gateway_address, get_true_time};
@@ -93,20 +93,20 @@ impl Fleet {
         for Transmit {
             destination,
             payload,
-            ..
+            class,
         } in transmits
         {
             let (source, receiver) = (get_robot_address(index), destination.port().into());
             let size = payload.len() + IP_AND_UDP_HEADER_BYTES;
-            if is_peer_datagram(&payload) {
-                self.totals.peer_bytes += 2 * size;
-                self.schedule_input(LINK_DELAY_MS, receiver, Input::Datagram(source, payload));
-            } else {
-                self.totals.gateway_bytes += size;
-                let now = MonotonicTime::from_millis(self.now_ms);
-                let replies = self.site.handle_datagram(now, receiver, source, &payload);
-                self.route_replies(replies);
+            match class {
+                TrafficClass::NewContact | TrafficClass::ExpiringProof => {
+                    self.totals.peer_bytes += size
+                }
+                _ => self.totals.gateway_bytes += size,
             }
+            let now = MonotonicTime::from_millis(self.now_ms);
+            let replies = self.site.handle_datagram(now, receiver, source, &payload);
+            self.route_replies(replies);
         }
         result
     }
@@ -125,7 +125,12 @@ impl Fleet {
 
     fn route_replies(&mut self, replies: Vec<Reply>) {
         for (gateway_index, destination, payload) in replies {
-            self.totals.gateway_bytes += payload.len() + IP_AND_UDP_HEADER_BYTES;
+            let size = payload.len() + IP_AND_UDP_HEADER_BYTES;
+            if is_session_datagram(&payload) {
+                self.totals.peer_bytes += size;
+            } else {
+                self.totals.gateway_bytes += size;
+            }
             let input = Input::Datagram(get_gateway_address(gateway_index), payload);
             self.schedule_input(LINK_DELAY_MS, destination.port().into(), input);
         }
@@ -142,7 +147,7 @@ impl Fleet {
         let handle = self.call_robot(index, "contacts", |robot| {
             robot.import_pair_key(&record);
             robot
-                .begin_contact(now, &record.robot_id, get_robot_address(peer))
+                .open_contact(now, &record.robot_id, Proximity::Near)
                 .unwrap()
         });
         if !self.handles[index].contains(&handle) {
@@ -158,10 +163,10 @@ impl Fleet {
         for (index, input) in self.inputs.remove(&self.now_ms).unwrap_or_default() {
             match input {
                 Input::Datagram(source, payload) => {
-                    let category = if is_peer_datagram(&payload) {
-                        "peer datagrams"
+                    let category = if is_session_datagram(&payload) {
+                        "deliveries"
                     } else {
-                        "gateway datagrams"
+                        "renewals"
                     };
                     self.call_robot(index, category, |robot| {
                         robot.handle_datagram(now, source, &payload).ok()
