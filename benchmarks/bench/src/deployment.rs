@@ -50,10 +50,6 @@ pub enum Workload {
 pub struct DeploymentArguments {
     #[arg(long, value_enum)]
     pub workload: Workload,
-    /// Enrolled robots in each site. Generated robots beyond that number share grants and sessions
-    /// [default: 10,000 for capacity, 50,000 for each gateway thread for throughput]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(100..))]
-    grant_count: Option<u32>,
     #[arg(long, default_value_t)]
     suite: SignatureSuite,
     /// The qlease executable [default: the one next to this program]
@@ -72,13 +68,14 @@ pub struct Deployment {
 }
 
 impl Deployment {
+    /// Starts sites that each have `generated_robot_count` robots with a session, and the sample.
     pub fn start(
         arguments: &DeploymentArguments,
         site_count: usize,
-        default_grant_count: u32,
+        generated_robot_count: u32,
         udp: UdpConfig,
     ) -> Result<Self> {
-        let grant_count = arguments.grant_count.unwrap_or(default_grant_count);
+        let grant_count = SAMPLE_ROBOT_COUNT + 1 + generated_robot_count;
         let program = arguments
             .program
             .clone()
@@ -186,6 +183,7 @@ impl Deployment {
             query,
             sessions: self.sessions[site].clone(),
             is_mixed: self.workload == Workload::Mixed,
+            has_key_proofs: false,
         })
     }
 }

@@ -1,6 +1,6 @@
 //! A light request generator. Its robots count datagrams, but verify nothing and never retry.
 //!
-//! Each robot has its own source address in 127.0.0.0/8 and its own cookie, and renews in a session, so
+//! Each robot has its own source address in 127.0.0.0/8 and its own cookie, and renews in its own session, so
 //! the gateway does the same work as for a real fleet. A request ID is the robot's index in its generator.
 
 use std::collections::VecDeque;
@@ -18,11 +18,14 @@ use qlease_config::UdpConfig;
 use qlease_core::radio::{
     Cookie, DATAGRAM_SIZE_MAX, GatewayMessage, LeaseQuery, Query, Request, Selection,
 };
-use qlease_core::session::{RenewalOptions, SessionRequest};
+use qlease_core::session::{
+    RenewalOptions, SessionReply, SessionRequest, decode_unverified_reply, is_session_datagram,
+};
 use qlease_core::timing::RENEWAL_BUDGET;
 use qlease_core::{Epoch, GrantIndex, SiteId, Timing, WallTime};
 use qlease_gateway::runtime::{BatchSocket, bind_sockets};
 
+use crate::key_proofs::{BATCH_COUNT, create_batch, iter_due_times};
 use crate::measurement::Measurement;
 use crate::session::RobotSession;
 
@@ -54,11 +57,13 @@ pub struct Target {
     pub sessions: Arc<[RobotSession]>,
     /// Whether every third robot omits what it holds, and so downloads a whole lease.
     pub is_mixed: bool,
+    /// Whether robots in an open loop also send key proofs to each other.
+    pub has_key_proofs: bool,
 }
 
 impl Target {
     pub fn encode_request(&self, request_id: u32, cookie: Cookie, robot_number: usize) -> Vec<u8> {
-        let session = self.get_session(robot_number);
+        let session = &self.sessions[robot_number];
         let mut query = LeaseQuery {
             robot: session.robot_id.clone(),
             ..self.query.clone()
@@ -81,10 +86,6 @@ impl Target {
         assert_eq!(datagram[SESSION_REQUEST_ID_RANGE], request_id.to_le_bytes());
         datagram
     }
-
-    fn get_session(&self, robot_number: usize) -> &RobotSession {
-        &self.sessions[robot_number % self.sessions.len()]
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -105,6 +106,8 @@ pub struct Generator {
     /// The indexes of the robots that may have an outstanding request, oldest first.
     outstanding: VecDeque<usize>,
     measurement: Measurement,
+    /// The requests and answers, from their due time to their delivery.
+    pub proof_measurement: Measurement,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -141,7 +144,8 @@ pub fn run_generators(
     })
 }
 
-/// Creates generators with at least `robot_count` robots in total, and obtains their cookies.
+/// Creates generators with at least `robot_count` robots in total, whose first requests obtain their
+/// cookies and give the gateway their addresses.
 pub fn create_generators(
     generator_count: u32,
     robot_count: u32,
@@ -158,7 +162,12 @@ pub fn create_generators(
         .map(create_generator)
         .collect::<Result<Vec<_>>>()?;
     run_generators(&mut generators, targets, |generator, target| {
-        generator.send_requests(target, Pacing::ClosedLoop, WallTime::MAX, share as usize)
+        generator.send_requests(
+            target,
+            Pacing::ClosedLoop,
+            WallTime::MAX,
+            2 * share as usize,
+        )
     })?;
     Ok(generators)
 }
@@ -173,6 +182,7 @@ impl Generator {
             robots: vec![RobotState::default(); robot_count],
             outstanding: VecDeque::new(),
             measurement: Measurement::default(),
+            proof_measurement: Measurement::default(),
         })
     }
 
@@ -233,8 +243,16 @@ impl Generator {
                     sent_count % self.robots.len(),
                 );
                 self.send_request(target, index, due_time)?;
-                if matches!(pacing, Pacing::OpenLoop) && (round + index).is_multiple_of(2) {
-                    self.send_keep_alive(target, index)?;
+                if matches!(pacing, Pacing::OpenLoop) {
+                    if (round + index).is_multiple_of(2) {
+                        let request = SessionRequest::KeepAlive {
+                            needs_confirmation: false,
+                        };
+                        self.send_in_session(target, index, &request)?;
+                    }
+                    if target.has_key_proofs {
+                        self.send_batches(target, index, due_time)?;
+                    }
                 }
                 sent_count += 1;
             }
@@ -252,15 +270,36 @@ impl Generator {
         self.send_datagram(target, index, &request)
     }
 
-    fn send_keep_alive(&self, target: &Target, index: usize) -> Result<()> {
-        let request = SessionRequest::KeepAlive {
-            needs_confirmation: false,
-        };
-        let session = target.get_session(self.first_robot_number + index);
+    /// Sends the batches that are due with the renewal of robot `renewing_index`.
+    fn send_batches(
+        &mut self,
+        target: &Target,
+        renewing_index: usize,
+        due_time: WallTime,
+    ) -> Result<()> {
+        let sessions = &target.sessions[self.first_robot_number..][..self.robots.len()];
+        for batch_index in 0..BATCH_COUNT {
+            let index = (renewing_index
+                + (2 * batch_index + 1) * sessions.len() / (2 * BATCH_COUNT))
+                % sessions.len();
+            let batch = create_batch(sessions, index, batch_index, due_time);
+            self.proof_measurement.due_count += 1;
+            self.send_in_session(target, index, &SessionRequest::Batch(batch))?;
+        }
+        Ok(())
+    }
+
+    fn send_in_session(
+        &self,
+        target: &Target,
+        index: usize,
+        request: &SessionRequest,
+    ) -> Result<()> {
+        let session = &target.sessions[self.first_robot_number + index];
         self.send_datagram(
             target,
             index,
-            &session.encode_request(self.robots[index].cookie, &request),
+            &session.encode_request(self.robots[index].cookie, request),
         )
     }
 
@@ -294,6 +333,15 @@ impl Generator {
         let now = read_wall_time();
         for (_, datagram) in datagrams {
             self.measurement.datagram_count += 1;
+            if is_session_datagram(datagram) {
+                if let SessionReply::Delivery(delivery) = decode_unverified_reply(datagram)? {
+                    for due_time in iter_due_times(&delivery) {
+                        self.proof_measurement
+                            .record_latency(now.saturating_duration_since(due_time));
+                    }
+                }
+                continue;
+            }
             let request_id = datagram
                 .get(REQUEST_ID_RANGE)
                 .and_then(|bytes| bytes.try_into().ok())

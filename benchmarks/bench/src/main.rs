@@ -8,6 +8,7 @@ mod cores;
 mod deployment;
 mod etcd;
 mod generator;
+mod key_proofs;
 mod measurement;
 mod sample;
 mod session;

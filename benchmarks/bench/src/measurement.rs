@@ -59,7 +59,7 @@ impl std::iter::Sum for Measurement {
 pub struct CapacitySearch {
     /// Fleet sizes to try, in ascending order. The search stops at the first with p99 over 300 ms
     #[arg(long, required = true, value_delimiter = ',')]
-    robot_counts: Vec<u32>,
+    pub robot_counts: Vec<u32>,
     /// Cores that all servers share
     #[arg(long, default_value_t = 7)]
     pub core_count: usize,

@@ -50,7 +50,7 @@ impl RobotSession {
         bail!("gateway {gateway} answered none of {HELLO_COUNT_MAX} hellos of {robot_id}")
     }
 
-    /// The clock serves as the sequence number, so that several generators can share a session.
+    /// The clock serves as the sequence number, so that successive generators can use a session.
     pub fn encode_request(&self, cookie: Cookie, request: &SessionRequest) -> Vec<u8> {
         let header = SessionHeader {
             session_id: self.key.get_id(),

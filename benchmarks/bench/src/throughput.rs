@@ -52,7 +52,8 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         segmentation_offload: !arguments.no_offload,
         ..UdpConfig::default()
     };
-    let grant_count = GRANT_COUNT_PER_THREAD * cores.len() as u32;
+    let grant_count =
+        (GRANT_COUNT_PER_THREAD * cores.len() as u32).next_multiple_of(arguments.generator_count);
     let deployment = Deployment::start(&arguments.deployment, 1, grant_count, udp)?;
     let sample = RobotSample::start(&deployment)?;
     let pid = deployment.get_pid(Node::Gateway { site: 0, index: 0 })?;
