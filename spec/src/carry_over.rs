@@ -1,7 +1,7 @@
 //! Cached grants: R10 for one verifier and one peer, over every history of the peer's grant.
 //!
 //! The property: the verifier never holds a grant with a zone that the peer lacks in the verifier's
-//! certified site version. Peers and gateways may skip certificates, omit or alter the headers before
+//! certified site version. Gateways may skip certificates, omit or alter the headers before
 //! one, and present the proof of any version at any time.
 
 use stateright::{Model, Property};
@@ -27,8 +27,6 @@ pub(crate) struct State {
     removals: [bool; VERSION_COUNT],
     /// The zone count of the cached grant.
     grant: u32,
-    /// The zone count of the grant under the cached node of the grant tree.
-    subtree: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +40,6 @@ pub(crate) enum Action {
     VerifyProof {
         version: usize,
     },
-    /// The proof ends at the cached node.
-    VerifyShortProof,
 }
 
 impl CarryOverModel {
@@ -57,7 +53,7 @@ impl CarryOverModel {
         if first_header > state.certified_version + 1 {
             state.oldest_version = first_header;
             if self.rules.discards_proofs_after_gap {
-                (state.grant, state.subtree) = (0, 0);
+                state.grant = 0;
             }
         }
         for header in first_header..=version {
@@ -66,9 +62,6 @@ impl CarryOverModel {
                 state.history[header] < state.history[header - 1] && !is_hidden;
             if state.removals[header] && self.rules.removes_cached_grants {
                 state.grant = 0;
-            }
-            if state.removals[header] && self.rules.removes_cached_subtrees {
-                state.subtree = 0;
             }
         }
         state.certified_version = version;
@@ -91,7 +84,6 @@ impl Model for CarryOverModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.push(Action::VerifyShortProof);
         actions
             .extend((0..=state.certified_version).map(|version| Action::VerifyProof { version }));
         for version in state.certified_version + 1..VERSION_COUNT {
@@ -126,9 +118,8 @@ impl Model for CarryOverModel {
                 {
                     return None;
                 }
-                (state.grant, state.subtree) = (state.history[version], state.history[version]);
+                state.grant = state.history[version];
             }
-            Action::VerifyShortProof => state.grant = state.subtree,
         }
         Some(state)
     }

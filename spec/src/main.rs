@@ -5,6 +5,7 @@
 mod authority;
 mod carry_over;
 mod holder;
+mod notice;
 mod robot;
 mod rules;
 
@@ -17,6 +18,7 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use crate::authority::AuthorityModel;
 use crate::carry_over::CarryOverModel;
 use crate::holder::HolderModel;
+use crate::notice::NoticeModel;
 use crate::robot::RobotModel;
 use crate::rules::{Configuration, MUTANTS, Rules};
 
@@ -94,6 +96,7 @@ fn check_configuration(configuration: Configuration, rules: Rules) -> CheckResul
     match configuration {
         Configuration::Robot => check_model(RobotModel { rules }),
         Configuration::Holder => check_model(HolderModel { rules }),
+        Configuration::Notice => check_model(NoticeModel { rules }),
         Configuration::CarryOver => check_model(CarryOverModel { rules }),
         _ => check_model(AuthorityModel {
             rules,

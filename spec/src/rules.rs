@@ -27,14 +27,20 @@ pub(crate) struct Rules {
     pub(crate) requires_recovery_nonce: bool,
     pub(crate) ends_chain_before_delay: bool,
     pub(crate) key_proof_lifetime_ms: i32,
-    pub(crate) dates_proof_from_nonce: bool,
-    pub(crate) draws_random_nonces: bool,
-    pub(crate) mac_covers_nonce: bool,
+    pub(crate) dates_proof_from_its_time: bool,
+    pub(crate) proof_states_lower_bound: bool,
+    pub(crate) checks_proof_against_upper_bound: bool,
+    pub(crate) discards_proofs_of_former_key: bool,
+    pub(crate) mac_covers_time: bool,
     pub(crate) mac_covers_sender: bool,
     pub(crate) checks_key_hash: bool,
     pub(crate) checks_robot_id: bool,
+    pub(crate) keeps_proofs_by_gateway: bool,
+    pub(crate) checks_notice_version: bool,
+    pub(crate) discards_outdated_notices: bool,
+    /// How many of its two gateways must report a robot's own removal.
+    pub(crate) withdrawal_notice_count: usize,
     pub(crate) removes_cached_grants: bool,
-    pub(crate) removes_cached_subtrees: bool,
     pub(crate) discards_proofs_after_gap: bool,
     pub(crate) checks_header_chain: bool,
     pub(crate) checks_proof_window: bool,
@@ -63,14 +69,19 @@ impl Default for Rules {
             requires_recovery_nonce: true,
             ends_chain_before_delay: true,
             key_proof_lifetime_ms: to_ms(KEY_PROOF_LIFETIME),
-            dates_proof_from_nonce: true,
-            draws_random_nonces: true,
-            mac_covers_nonce: true,
+            dates_proof_from_its_time: true,
+            proof_states_lower_bound: true,
+            checks_proof_against_upper_bound: true,
+            discards_proofs_of_former_key: true,
+            mac_covers_time: true,
             mac_covers_sender: true,
             checks_key_hash: true,
             checks_robot_id: true,
+            keeps_proofs_by_gateway: true,
+            checks_notice_version: true,
+            discards_outdated_notices: true,
+            withdrawal_notice_count: 2,
             removes_cached_grants: true,
-            removes_cached_subtrees: true,
             discards_proofs_after_gap: true,
             checks_header_chain: true,
             checks_proof_window: true,
@@ -92,17 +103,20 @@ pub(crate) enum Configuration {
     Robot,
     /// A robot that checks a neighbour's key proofs.
     Holder,
+    /// Robots that receive removal notices from a correct and a faulty gateway.
+    Notice,
     /// A robot that keeps a neighbour's grant across site versions.
     CarryOver,
 }
 
 impl Configuration {
-    pub(crate) const ALL: [Self; 6] = [
+    pub(crate) const ALL: [Self; 7] = [
         Self::Signatures,
         Self::Chains,
         Self::Reconfiguration,
         Self::Robot,
         Self::Holder,
+        Self::Notice,
         Self::CarryOver,
     ];
 }
@@ -111,8 +125,8 @@ impl Configuration {
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 27] = {
-    use Configuration::{CarryOver, Chains, Holder, Reconfiguration, Robot, Signatures};
+pub(crate) const MUTANTS: [Mutant; 32] = {
+    use Configuration::{CarryOver, Chains, Holder, Notice, Reconfiguration, Robot, Signatures};
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
         ("four-receipts", Signatures, |rules| rules.receipt_quorum = 4),
@@ -129,14 +143,19 @@ pub(crate) const MUTANTS: [Mutant; 27] = {
         ("drift-allowance-reversed", Robot, |rules| rules.drift_allowance_ms *= -1),
         ("drift-allowance-zero", Robot, |rules| rules.drift_allowance_ms = 0),
         ("robot-read-order", Robot, |rules| rules.reads_boottime_before_wall_clock = false),
-        ("proof-dated-from-arrival", Holder, |rules| rules.dates_proof_from_nonce = false),
-        ("counter-as-nonce", Holder, |rules| rules.draws_random_nonces = false),
-        ("mac-without-nonce", Holder, |rules| rules.mac_covers_nonce = false),
+        ("proof-dated-from-arrival", Holder, |rules| rules.dates_proof_from_its_time = false),
+        ("proof-states-upper-bound", Holder, |rules| rules.proof_states_lower_bound = false),
+        ("proof-checked-against-lower-bound", Holder, |rules| rules.checks_proof_against_upper_bound = false),
+        ("proof-outlives-key", Holder, |rules| rules.discards_proofs_of_former_key = false),
+        ("mac-without-time", Holder, |rules| rules.mac_covers_time = false),
         ("mac-without-sender", Holder, |rules| rules.mac_covers_sender = false),
         ("grant-of-other-key", Holder, |rules| rules.checks_key_hash = false),
         ("grant-of-other-robot", Holder, |rules| rules.checks_robot_id = false),
+        ("notice-cancels-all-proofs", Notice, |rules| rules.keeps_proofs_by_gateway = false),
+        ("notice-affects-newer-grant", Notice, |rules| rules.checks_notice_version = false),
+        ("notice-outlives-reinstatement", Notice, |rules| rules.discards_outdated_notices = false),
+        ("one-notice-withdraws-lease", Notice, |rules| rules.withdrawal_notice_count = 1),
         ("grant-outlives-removal", CarryOver, |rules| rules.removes_cached_grants = false),
-        ("subtree-outlives-removal", CarryOver, |rules| rules.removes_cached_subtrees = false),
         ("proofs-outlive-gap", CarryOver, |rules| rules.discards_proofs_after_gap = false),
         ("unchained-headers", CarryOver, |rules| rules.checks_header_chain = false),
         ("proof-before-gap", CarryOver, |rules| rules.checks_proof_window = false),

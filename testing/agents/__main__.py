@@ -20,9 +20,12 @@ from agents.phases import Figures
 CASES = ["direct", "shared-address", "nat", "isolated", "rate-limit"]
 FIRST_AGENT_PORT, FLOODER_ID, BOOT_SPREAD_S = 8000, "flooder", 2
 DEGRADED_PERCENT_MAX, REVOCATION_BOUND_MS = 0.1, 2500
-# The emulator agrees if channel use is within this share, and degraded time within this share or
-# this many percentage points.
-CHANNEL_TOLERANCE, DEGRADED_TOLERANCE, DEGRADED_TOLERANCE_POINTS = 0.15, 0.3, 0.5
+# The emulator agrees if each of these figures is within the relative or the absolute tolerance.
+TOLERANCES = {
+    phases.FRAME_RATE_KEY: (0.1, 0),
+    "channel_mbit_s": (0.15, 0),
+    "degraded_percent": (0.3, 0.5),
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,7 +45,9 @@ def parse_arguments() -> argparse.Namespace:
         metavar="BINARY",
         help="carry out the upgrade procedure of CHANGELOG.md",
     )
-    parser.add_argument("--servers-first", action="store_true", help="upgrade the agents last")
+    parser.add_argument(
+        "--begin-contacts", action="store_true", help="call begin_contact, not check_surroundings"
+    )
     arguments = parser.parse_args()
     if arguments.agents <= POOL_SIZE:
         parser.error(f"--agents is {arguments.agents}, expected more than {POOL_SIZE}")
@@ -75,17 +80,12 @@ async def run_phases(
         results[name] = await phases.measure_phase(robots, phase)
         print_figures(name, results[name])
 
-    # The simulator's applications know their neighbours' addresses.
-    contacts = asyncio.create_task(
-        run_contacts(robots, arguments.seed, arguments.case == "rate-limit")
-    )
+    contacts = asyncio.create_task(run_contacts(robots, arguments.seed, arguments.begin_contacts))
     await phases.start_agents(deployment, robots, deployment.binary, BOOT_SPREAD_S / len(robots))
     await asyncio.sleep(phases.WARM_UP_S)
     await run_phase("steady", asyncio.sleep(phases.STEADY_S))
     if binary := arguments.upgrade_to:
-        for name, start_phase in upgrade.plan_phases(
-            deployment, robots, binary, arguments.servers_first
-        ):
+        for name, start_phase in upgrade.plan_phases(deployment, robots, binary):
             await run_phase(name, start_phase())
     else:
         await run_phase("incident", phases.run_incident(deployment, robots))
@@ -113,10 +113,7 @@ def iter_failures(
             yield f"{name}: a revoked robot was trusted for more than {REVOCATION_BOUND_MS} ms"
         if name in emulated:
             print_figures(f"{name} in the emulator", emulated[name])
-            for key, share, points in [
-                ("channel_mbit_s", CHANNEL_TOLERANCE, 0),
-                ("degraded_percent", DEGRADED_TOLERANCE, DEGRADED_TOLERANCE_POINTS),
-            ]:
+            for key, (share, points) in TOLERANCES.items():
                 if not math.isclose(
                     figures[key], emulated[name][key], rel_tol=share, abs_tol=points
                 ):

@@ -13,7 +13,7 @@ from agents.network import GATEWAY_ADDRESSES, SERVER_HOST
 
 Address = tuple[str, int]
 GATEWAYS = ["gateway-0", "gateway-1"]
-SITE = "north"
+SITE, ZONE = "north", "dock"
 FIRST_REPLICA_PORT = 7400
 START_TIMEOUT_S = 60
 
@@ -48,32 +48,24 @@ class Deployment:
                 name, {"id": index, "listen_address": address, "data_directory": "data", **keys}
             )
             options += f" --replica {name}/replica.pub"
-        # Release 0.1.0 has no gateway keys.
-        has_gateway_keys = "  gateway " in self.run_qlease("keygen --help")
         for name, gateway in zip(GATEWAYS, GATEWAY_ADDRESSES, strict=True):
             # With offload, the rate limit would charge one frame's overhead for a whole reply.
             settings: dict[str, object] = {
                 "site": SITE,
+                "key_file": "gateway.key",
                 "listen_address": format_address(gateway),
                 "udp.segmentation_offload": False,
             }
             self._write_config(name, settings)
-            if has_gateway_keys:
-                options += f" --gateway {self.create_gateway_key(name)}"
+            self.run_qlease(f"keygen gateway --site {SITE} --name {name} --out-dir {name}")
+            options += f" --gateway {name}/gateway.pub"
         self.run_qlease(f"init cluster {options}")
         for name in REPLICAS:
             self.run_qlease(f"init replica --config {name}/config.toml --genesis genesis.bin")
             self.start_server(name, self.binary)
-        self.run_qlease(f"site create {SITE} --zone dock")
+        self.run_qlease(f"site create {SITE} --zone {ZONE}")
         for name in GATEWAYS:
             self.start_server(name, self.binary)
-
-    def create_gateway_key(self, name: str) -> str:
-        """Generate and configure the key of the gateway `name`, and return its public key file."""
-        self.run_qlease(f"keygen gateway --site {SITE} --name {name} --out-dir {name}")
-        with (self.directory / name / "config.toml").open("a") as config:
-            config.write('key_file = "gateway.key"\n')
-        return f"{name}/gateway.pub"
 
     def enrol_agents(self, agents: dict[str, tuple[Address, list[Address]]]) -> None:
         """`agents` maps each robot ID to its listen address and its gateways."""
@@ -83,7 +75,7 @@ class Deployment:
             options += f" --dir {robot_id} --listen {format_address(address)}"
             options += "".join(f" --gateway {format_address(gateway)}" for gateway in gateways)
             record = json.loads(self.run_qlease(f"agent init {robot_id} {options}"))
-            rows.append(f"{robot_id},{SITE},dock,{record['key_hash']}")
+            rows.append(f"{robot_id},{SITE},{ZONE},{record['key_hash']}")
         (self.directory / "robots.csv").write_text("\n".join(rows))
         self.run_qlease("robot import robots.csv --reason fleet --yes")
 

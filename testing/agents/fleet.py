@@ -1,4 +1,4 @@
-"""The robots' applications: they begin and end contacts, and measure as the simulator does."""
+"""The robots' applications: they check their surroundings, and measure as the simulator does."""
 
 import asyncio
 import json
@@ -10,7 +10,7 @@ from pathlib import Path
 
 from audit.recorder.deployment import format_address
 
-from agents.deployment import Address
+from agents.deployment import ZONE, Address
 
 NEIGHBOUR_COUNT, POOL_SIZE, MEAN_CONTACT_S = 10, 22, 4.0
 CHECK_INTERVAL_S, CONTACT_GRACE_S, QUALIFYING_TIME_S = 0.1, 0.5, 2.5
@@ -30,19 +30,20 @@ class Robot:
         self.is_admitted = True
         self.running_since_s = math.inf
         self.normal_until_s = 0.0
+        self.near_robots: set[Robot] = set()
+        # When the planner first listed each neighbour.
         self.contact_starts_s: dict[Robot, float] = {}
         self.trusted_until_s: dict[str, float] = {}
         # The latest deadline of any trusting verdict, by peer.
         self.trusted_until_max_s: dict[str, float] = {}
         self._writer: asyncio.StreamWriter | None = None
-        self._contact_requests: dict[Robot, dict[str, str]] = {}
 
     async def connect(self, socket_path: Path) -> None:
         reader, self._writer = await asyncio.open_unix_connection(socket_path)
         self._read_task = asyncio.create_task(self._read_updates(reader))
         self.running_since_s = read_clock_s()
-        for request in [{"method": "subscribe"}, *self._contact_requests.values()]:
-            self._send_request(request)
+        self.contact_starts_s.clear()
+        self._send_request(method="subscribe")
 
     async def disconnect(self) -> None:
         """Close the connection, and raise any error that the agent reported."""
@@ -56,18 +57,23 @@ class Robot:
     def is_eligible(self, now_s: float) -> bool:
         return self.is_admitted and self.running_since_s + QUALIFYING_TIME_S <= now_s
 
-    def begin_contact(self, peer: "Robot", knows_address: bool) -> None:
-        request = {"method": "begin_contact", "robot_id": peer.robot_id}
-        if knows_address:
-            request["address"] = format_address(peer.address)
-        self.contact_starts_s[peer], self._contact_requests[peer] = read_clock_s(), request
-        self._send_request(request)
+    async def run_planner(self, phase_s: float, begins_contacts: bool) -> None:
+        """Pass `near_robots` to the agent at 10 Hz, until cancelled."""
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S - (read_clock_s() - phase_s) % CHECK_INTERVAL_S)
+            previous, now_s = self.contact_starts_s, read_clock_s()
+            self.contact_starts_s = {peer: previous.get(peer, now_s) for peer in self.near_robots}
+            if not begins_contacts:
+                robot_ids = [peer.robot_id for peer in self.near_robots]
+                self._send_request(method="check_surroundings", zone=ZONE, neighbours=robot_ids)
+                continue
+            for peer in previous.keys() - self.near_robots:
+                self._send_request(method="end_contact", robot_id=peer.robot_id)
+            for peer in self.near_robots - previous.keys():
+                address = format_address(peer.address)
+                self._send_request(method="begin_contact", robot_id=peer.robot_id, address=address)
 
-    def end_contact(self, peer: "Robot") -> None:
-        del self.contact_starts_s[peer], self._contact_requests[peer]
-        self._send_request({"method": "end_contact", "robot_id": peer.robot_id})
-
-    def _send_request(self, request: dict[str, str]) -> None:
+    def _send_request(self, **request: object) -> None:
         if self._writer:
             self._writer.write(json.dumps(request).encode() + b"\n")
 
@@ -90,7 +96,7 @@ class Robot:
                 )
 
 
-async def run_contacts(robots: list[Robot], seed: int, knows_addresses: bool) -> None:
+async def run_contacts(robots: list[Robot], seed: int, begins_contacts: bool) -> None:
     """Let each robot meet the `POOL_SIZE` robots nearest to it on a ring, until cancelled."""
 
     async def run_pair(first: Robot, second: Robot) -> None:
@@ -100,20 +106,25 @@ async def run_contacts(robots: list[Robot], seed: int, knows_addresses: bool) ->
         if generator.random() >= NEIGHBOUR_COUNT / POOL_SIZE:
             await asyncio.sleep(generator.expovariate(1 / mean_separation_s))
         while True:
-            first.begin_contact(second, knows_addresses)
-            second.begin_contact(first, knows_addresses)
+            first.near_robots.add(second)
+            second.near_robots.add(first)
             await asyncio.sleep(generator.expovariate(1 / MEAN_CONTACT_S))
-            first.end_contact(second)
-            second.end_contact(first)
+            first.near_robots.remove(second)
+            second.near_robots.remove(first)
             await asyncio.sleep(generator.expovariate(1 / mean_separation_s))
 
     distances = range(1, POOL_SIZE // 2 + 1)
+    generator = random.Random(seed)
     await asyncio.gather(
+        *(
+            robot.run_planner(generator.uniform(0, CHECK_INTERVAL_S), begins_contacts)
+            for robot in robots
+        ),
         *(
             run_pair(robot, robots[index - distance])
             for index, robot in enumerate(robots)
             for distance in distances
-        )
+        ),
     )
 
 
@@ -127,13 +138,21 @@ async def count_checks(robots: list[Robot], counts: Counter[str]) -> None:
         counts["late_rounds"] += now_s > due_s + CHECK_LAG_MAX_S
         eligible = {robot for robot in robots if robot.is_eligible(now_s)}
         for robot in eligible:
-            verdicts = [
-                now_s < robot.trusted_until_s.get(peer.robot_id, 0)
+            contact_ages_s = {
+                peer.robot_id: now_s - start_s
                 for peer, start_s in robot.contact_starts_s.items()
-                if peer in eligible and start_s + CONTACT_GRACE_S <= now_s
+                if peer in eligible
+            }
+            untrusted_ages_s = [
+                age_s
+                for peer_id, age_s in contact_ages_s.items()
+                if robot.trusted_until_s.get(peer_id, 0) <= now_s
             ]
             is_conservative = robot.normal_until_s <= now_s
             counts["eligible"] += 1
-            counts["peer_checks"] += len(verdicts)
+            counts["peer_checks"] += len(contact_ages_s)
             counts["conservative"] += is_conservative
-            counts["degraded"] += is_conservative or not all(verdicts)
+            counts["limited"] += is_conservative or bool(untrusted_ages_s)
+            counts["degraded"] += (
+                is_conservative or max(untrusted_ages_s, default=0) >= CONTACT_GRACE_S
+            )

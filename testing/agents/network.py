@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections import Counter
 from ipaddress import IPv4Network
 
 # Gateways limit 127.0.0.0/8 by port, so hosts need other addresses.
@@ -58,7 +59,8 @@ filter add dev lo ingress protocol ip u32 match ip dst {ROBOT_HOSTS} {redirect}
     run_tool("tc -batch -", script)
 
 
-def read_channel_bits() -> int:
-    """Return the bits that have passed `limit_channel`, with frame overhead, or 0 without it."""
+def read_channel_counts() -> Counter[str]:
+    """Return the `packets` and `bytes` that have passed `limit_channel`, with frame overhead."""
     queues = json.loads(run_tool("tc -json -statistics qdisc show"))
-    return sum(8 * queue["bytes"] for queue in queues if queue["kind"] == "tbf")
+    channels = [queue for queue in queues if queue["kind"] == "tbf"]
+    return Counter({key: queue[key] for queue in channels for key in ("packets", "bytes")})

@@ -20,17 +20,20 @@ from agents.fleet import (
 Figures = dict[str, float]
 WARM_UP_S, STEADY_S, BURST_S, INCIDENT_S = 10, 6, 5, 12
 REVOKED_SHARE = 0.2
+FRAME_RATE_KEY = "radio_frames_per_robot_s"
 
 
 async def measure_phase(robots: list[Robot], phase: Awaitable[Figures | None]) -> Figures:
     counts: Counter[str] = Counter()
-    start_s, start_bits = read_clock_s(), network.read_channel_bits()
+    start_s, start_counts = read_clock_s(), network.read_channel_counts()
     checks = asyncio.create_task(count_checks(robots, counts))
     figures = await phase or {}
     checks.cancel()
-    if bit_count := network.read_channel_bits() - start_bits:
-        figures["channel_mbit_s"] = bit_count / 1e6 / (read_clock_s() - start_s)
-    for key in ("degraded", "conservative"):
+    if channel := network.read_channel_counts() - start_counts:
+        duration_s = read_clock_s() - start_s
+        figures["channel_mbit_s"] = channel["bytes"] * 8e-6 / duration_s
+        figures[FRAME_RATE_KEY] = channel["packets"] / len(robots) / duration_s
+    for key in ("limited", "degraded", "conservative"):
         figures[f"{key}_percent"] = 100 * counts[key] / counts["eligible"]
     figures["generator_late_percent"] = 100 * counts["late_rounds"] / counts["rounds"]
     return figures | {"neighbour_count": counts["peer_checks"] / counts["eligible"]}
@@ -109,10 +112,9 @@ count = {round(robot_count * REVOKED_SHARE)}
     report = json.loads((deployment.directory / "report.json").read_text())
     phases = {}
     for name, window in report["windows"].items():
-        overhead_bits = (
-            window["radio_frames_per_robot_s"] * network.FRAME_OVERHEAD_US * capacity_mbit_s
-        )
+        overhead_bits = window[FRAME_RATE_KEY] * network.FRAME_OVERHEAD_US * capacity_mbit_s
         robot_bits = 8 * window["radio_bytes_per_robot_s"] + overhead_bits
         phases[name] = {"channel_mbit_s": robot_count * robot_bits / 1e6}
-        phases[name] |= {key: window[key] for key in ("degraded_percent", "conservative_percent")}
+        keys = FRAME_RATE_KEY, "limited_percent", "degraded_percent", "conservative_percent"
+        phases[name] |= {key: window[key] for key in keys}
     return phases

@@ -6,42 +6,36 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
-from audit.recorder.deployment import REPLICAS, format_address
+from audit.recorder.deployment import REPLICAS
 
-from agents.deployment import GATEWAYS, SITE, Deployment
+from agents.deployment import GATEWAYS, SITE, ZONE, Deployment
 from agents.fleet import Robot
-from agents.network import GATEWAY_ADDRESSES
 from agents.phases import STEADY_S, Figures, run_incident, start_agents
 
 Phase = Callable[[], Awaitable[Figures | None]]
 # Longer than a lease, so that the robots depend on a restarted server before the next one stops.
 SERVER_RESTART_INTERVAL_S = 4
-AGENT_RESTART_INTERVAL_S = 0.4
 LOAD_ROBOT_ID = "decision-load"
 
 
 def plan_phases(
-    deployment: Deployment, robots: list[Robot], binary: Path, upgrades_servers_first: bool
+    deployment: Deployment, robots: list[Robot], binary: Path
 ) -> list[tuple[str, Phase]]:
-    restart_agents = partial(
-        start_agents, deployment, binary=binary, interval_s=AGENT_RESTART_INTERVAL_S
-    )
-    # Every second agent first, so that half of the incident's contacts are between the two builds.
-    agent_phases: list[tuple[str, Phase]] = [
-        ("first agent upgrade", partial(restart_agents, robots[::2])),
-        ("incident", partial(run_incident, deployment, robots)),
-        ("second agent upgrade", partial(restart_agents, robots[1::2])),
-    ]
-    server_phases: list[tuple[str, Phase]] = [
-        ("replica upgrade", partial(restart_servers, deployment, REPLICAS)),
-        ("gateway upgrade", partial(restart_servers, deployment, GATEWAYS)),
-    ]
     return [
         ("client upgrade", partial(upgrade_client, deployment, binary)),
-        *(server_phases + agent_phases if upgrades_servers_first else agent_phases + server_phases),
-        ("gateway registration", partial(register_gateways, deployment)),
+        ("replica upgrade", partial(restart_servers, deployment, REPLICAS)),
+        ("first gateway upgrade", partial(restart_servers, deployment, GATEWAYS[:1])),
+        ("agent upgrade", partial(restart_agents, deployment, robots)),
+        ("second gateway upgrade", partial(restart_servers, deployment, GATEWAYS[1:])),
+        ("incident", partial(run_incident, deployment, robots)),
         ("upgraded", partial(verify_backups, deployment, "after")),
     ]
+
+
+async def restart_agents(deployment: Deployment, robots: list[Robot]) -> None:
+    """Restart all agents together, because the two builds do not trust each other."""
+    await start_agents(deployment, robots, deployment.binary, 0)
+    await asyncio.sleep(STEADY_S)
 
 
 async def run_commands(deployment: Deployment, *commands: str) -> list[str]:
@@ -49,7 +43,8 @@ async def run_commands(deployment: Deployment, *commands: str) -> list[str]:
 
 
 async def upgrade_client(deployment: Deployment, binary: Path) -> None:
-    enrolment = f"robot enrol {LOAD_ROBOT_ID} --site {SITE} --zone dock --key-hash {'1' * 64} --yes"
+    enrolment = f"robot enrol {LOAD_ROBOT_ID} --site {SITE} --zone {ZONE} --yes"
+    enrolment += f" --key-hash {'1' * 64}"
     await run_commands(deployment, enrolment, "backup create --out old.archive")
     deployment.binary = binary
     await verify_backups(deployment, "before")
@@ -78,18 +73,6 @@ async def restart_servers(deployment: Deployment, names: list[str]) -> Figures:
     if applied_count != decision_count:
         raise RuntimeError(f"{applied_count} decisions were applied, expected {decision_count}")
     return {"decision_count": decision_count}
-
-
-async def register_gateways(deployment: Deployment) -> Figures:
-    for name in GATEWAYS:
-        key_file = await asyncio.to_thread(deployment.create_gateway_key, name)
-        await run_commands(deployment, f"gateway-key add {key_file} --yes")
-    figures = await restart_servers(deployment, GATEWAYS)
-    addresses = " ".join(map(format_address, GATEWAY_ADDRESSES))
-    await run_commands(
-        deployment, "gateway-key require --yes", f"site set-gateways {SITE} {addresses} --yes"
-    )
-    return figures
 
 
 async def verify_backups(deployment: Deployment, name: str) -> None:

@@ -22,6 +22,8 @@ CHECKS = (
     trust.check_verdicts,
     trust.check_surroundings,
     trust.check_motion,
+    trust.check_stopped_holders,
+    trust.check_withdrawals,
     trust.check_messages,
     trust.check_quorum_loss,
     leases.check_leases,

@@ -11,6 +11,7 @@ from audit.history import Event
 
 AGENT_SITE = "north"
 CONSERVATIVE_SPEED_M_S = 0.3
+KEY_PROOF_LIFETIME_US = 3_000_000
 QUORUM_LOSS_KINDS = {
     "kill_quorum",
     "pause_quorum",
@@ -122,6 +123,39 @@ def check_motion(model: Model, report: Report) -> None:
         report.check_condition("deadline_bounded", is_bounded, event)
         if event.kind == "poll":
             report.check_condition("verdict_unexpired", deadline_us > event.start_us, event)
+
+
+def check_stopped_holders(model: Model, report: Report) -> None:
+    """R9: a frozen or killed agent makes no key proof, so trust in it ends within 3 s."""
+    history = model.history
+    for fault in history["fault"]:
+        if fault.request["kind"] not in ("freeze_agent", "kill_agent"):
+            continue
+        for event in history["poll"] + history["update"] + history["message"]:
+            if not fault.start_us <= event.end_us <= fault.end_us:
+                continue
+            for peer, _, valid_until_us in event.response["trusted"]:
+                if peer in fault.request["nodes"]:
+                    is_bounded = valid_until_us <= fault.start_us + KEY_PROOF_LIFETIME_US
+                    report.check_condition("trust_needs_running_holder", is_bounded, (fault, event))
+
+
+def check_withdrawals(model: Model, report: Report) -> None:
+    """R12: with correct gateways, an agent gives up an unexpired lease only after its removal."""
+    previous_polls: dict[tuple[str, int], Event] = {}
+    for event in sorted(model.history["poll"], key=lambda poll: poll.start_us):
+        robot, motion = event.request["robot"], event.response["motion"]
+        connection = robot, event.request["connection"]
+        previous, previous_polls[connection] = previous_polls.get(connection, event), event
+        deadline_us = previous.response["motion"]["valid_until_us"] or 0
+        if motion.get("reason") == "no_grant" and event.end_us < deadline_us:
+            is_explained = any(
+                version.submitted_us <= event.end_us
+                and version.acknowledged_us >= event.start_us - MAX_LEASE_LIFETIME_US
+                and (version.state.status, version.state.site) != ("active", AGENT_SITE)
+                for version in model.versions[robot][1:]
+            )
+            report.check_condition("withdrawal_needs_removal", is_explained, (previous, event))
 
 
 def check_messages(model: Model, report: Report) -> None:

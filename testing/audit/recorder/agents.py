@@ -47,9 +47,6 @@ class Agent:
             options += [f"--listen={self._deployment.client_host}:0"]
         options += ["--site", HOME_SITE, "--output", "json"]
         output = run_qlease("agent", "init", self.robot, "--dir", directory, *options)
-        if index % 3:  # Without hints, only expiry or a scheduled renewal ends trust.
-            config = directory / "agent.toml"
-            config.write_text(config.read_text().replace("on_hint = true", "on_hint = false"))
         return str(json.loads(output)["key_hash"])
 
     def start_with_key(self, directory: Path, key_hash: str) -> None:
@@ -102,7 +99,8 @@ class Agent:
                     if verdict["trusted"]
                 ]
                 response = {"motion": motion, "trusted": trusted}
-                self._writer.record_event("poll", start_us, {"robot": self.robot}, response)
+                request = {"robot": self.robot, "connection": self._connection_count}
+                self._writer.record_event("poll", start_us, request, response)
                 if motion["mode"] == "normal" and motion["valid_until_us"] != self.normal_until_us:
                     self.normal_until_us = motion["valid_until_us"]
                     self._record_lease(connection)

@@ -75,9 +75,13 @@ class Example:
         self.motion: Json = {"mode": "normal", "valid_until_us": 12_500_000}
         self.verdict: list[Any] = ["a", 0, 12_500_000]
         response = {"motion": self.motion, "trusted": [self.verdict]}
-        self.poll = self.add_event("poll", 11, {}, response)
+        self.poll = self.add_event("poll", 11, {"robot": "a", "connection": 1}, response)
+        self.freeze = self.add_event("fault", 12, {"kind": "freeze_agent", "nodes": ["a"]}, {})
+        self.freeze.start_us = 9_500_000
         self.slow_motion = {"mode": "conservative", "valid_until_us": None, "speed_limit_m_s": 0.3}
-        self.add_event("poll", 34, {}, {"motion": self.slow_motion, "trusted": []})
+        response = {"motion": {**self.slow_motion, "reason": "no_grant"}, "trusted": []}
+        self.add_event("poll", 12, self.poll.request, response)
+        self.add_event("poll", 34, self.poll.request, {"motion": self.slow_motion, "trusted": []})
         refusals: Json = {"altered": {"type": "error"}, "replayed": {"type": "error"}}
         self.message = self.add_event("message", 5, {}, {**refusals, "trusted": []})
         request = {"robot": "a", "site": "north", "connection": 1}
@@ -214,6 +218,8 @@ DEFECTS: list[tuple[str, Callable[[Example], object]]] = [
     ("effective_at_holds", lambda run: run.revocation.response["output"].update(effective_at=None)),
     ("trust_needs_grant", lambda run: run.set_verdict(1, 12_500_000)),
     ("trust_needs_grant", lambda run: run.history["key_installation"].clear()),
+    ("trust_needs_running_holder", lambda run: setattr(run.freeze, "start_us", 9_499_999)),
+    ("withdrawal_needs_removal", lambda run: run.poll.request.update(robot="never-enrolled")),
     ("verdict_unexpired", lambda run: move_event(run.poll, 13)),
     ("deadline_bounded", lambda run: run.motion.update(valid_until_us=14_050_001)),
     ("slow_but_never_stopped", lambda run: run.slow_motion.update(speed_limit_m_s=0)),

@@ -23,6 +23,8 @@ pub struct History {
     pub lease_spans: Vec<LeaseSpan>,
     /// When watched robots were in normal mode.
     pub normal_periods: Vec<NormalPeriod>,
+    /// When honest robots gave up their leases because of notices.
+    pub withdrawals: Vec<Withdrawal>,
     /// Every site header that an honest robot accepted.
     pub accepted_headers: Vec<AcceptedHeader>,
     /// Everything that the replicas signed, if the run captured it.
@@ -44,6 +46,7 @@ impl History {
         self.trust_intervals.extend(other.trust_intervals);
         self.lease_spans.extend(other.lease_spans);
         self.normal_periods.extend(other.normal_periods);
+        self.withdrawals.extend(other.withdrawals);
         self.accepted_headers.extend(other.accepted_headers);
         if let Some(other_pool) = other.signature_pool {
             let pool = self.signature_pool.get_or_insert_default();
@@ -60,6 +63,7 @@ impl History {
     /// Sorts the records, and joins overlapping intervals and repeated headers.
     pub(crate) fn compact_records(&mut self) {
         self.lease_spans.sort();
+        self.withdrawals.sort();
         self.normal_periods.sort();
         self.trust_intervals.sort();
         self.trust_intervals
@@ -117,6 +121,15 @@ pub struct NormalPeriod {
     pub start_us: u64,
     /// The end of the period.
     pub end_us: u64,
+}
+
+/// A robot gave up its lease because every gateway reported its removal (R12).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Withdrawal {
+    /// The robot.
+    pub robot: u32,
+    /// When it did so.
+    pub at_us: u64,
 }
 
 /// Consecutive leases of one robot with the same grant.

@@ -19,7 +19,7 @@ mod violation;
 
 pub use check::{CheckParameters, check_history};
 pub use decision::{Action, DecisionRecord, FinalState, Outcome};
-pub use history::{AcceptedHeader, History, LeaseSpan, NormalPeriod, TrustInterval};
+pub use history::{AcceptedHeader, History, LeaseSpan, NormalPeriod, TrustInterval, Withdrawal};
 pub use pool::{GrantSpan, PooledAttestation, SignaturePool};
 pub use recorder::{HistoryRecorder, LeaseObservation, TrustObservation};
 pub use report::{CheckReport, Filter, RevocationTiming, Summary};

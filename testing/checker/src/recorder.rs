@@ -7,10 +7,14 @@ use hashbrown::HashMap;
 use crate::history::{HeaderKey, truncate_hash};
 use crate::{
     AcceptedHeader, CheckParameters, History, LeaseSpan, NormalPeriod, Promise, TrustInterval,
+    Withdrawal,
 };
 
 /// Error of the caller's conversion from a robot's monotonic clock to true time.
 const CONVERSION_TOLERANCE_US: u64 = 1_000;
+
+/// How long after it made a key proof a robot may be trusted (R9).
+const KEY_PROOF_LIFETIME_US: u64 = 3_000_000;
 
 /// A trusting verdict of an honest robot.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +69,7 @@ pub struct HistoryRecorder {
     open_intervals: HashMap<(u32, u32, u16), TrustInterval>,
     open_spans: HashMap<u32, LeaseSpan>,
     open_periods: HashMap<u32, NormalPeriod>,
+    outages_us: HashMap<u32, Vec<Range<u64>>>,
     header_expiries: HashMap<HeaderKey, u64>,
     history: History,
 }
@@ -96,7 +101,18 @@ impl HistoryRecorder {
         Self { parameters, ..self }
     }
 
-    /// Records a trusting verdict, and checks that it ends with the observer's certificate (R4).
+    /// Declares that `robot` is off or suspended during `period_us`, before verdicts of that time.
+    pub fn add_outage(&mut self, robot: u32, period_us: Range<u64>) {
+        self.outages_us.entry(robot).or_default().push(period_us);
+    }
+
+    /// Records that `robot` gave up its lease because of its gateways' notices (R12).
+    pub fn record_withdrawal(&mut self, robot: u32, at_us: u64) {
+        self.history.withdrawals.push(Withdrawal { robot, at_us });
+    }
+
+    /// Records a trusting verdict, and checks that it ends with the observer's certificate (R4) and
+    /// with the target's last possible key proof (R9).
     pub fn record_trust(&mut self, trust: &TrustObservation) {
         self.history.trust_count += 1;
         let valid_until_us = trust.valid_until_us.max(trust.checked_at_us);
@@ -115,6 +131,21 @@ impl HistoryRecorder {
                 trust.checked_at_us,
                 description,
             );
+        }
+        for outage_us in self.outages_us.get(&trust.target).into_iter().flatten() {
+            let limit_us = outage_us.start + KEY_PROOF_LIFETIME_US + CONVERSION_TOLERANCE_US;
+            if trust.checked_at_us < outage_us.end && valid_until_us > limit_us {
+                let description = format!(
+                    "robot {} trusted robot {} until {valid_until_us}, although that stopped running at {}",
+                    trust.observer, trust.target, outage_us.start
+                );
+                self.history.violations.add_violation(
+                    Promise::R9,
+                    trust.site,
+                    trust.checked_at_us,
+                    description,
+                );
+            }
         }
         if !self.is_robot_watched(trust.target) {
             return;

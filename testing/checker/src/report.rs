@@ -15,6 +15,9 @@ pub struct CheckReport {
     pub violations: Vec<Violation>,
     /// One entry per acknowledged revocation.
     pub revocations: Vec<RevocationTiming>,
+    /// Number of withdrawn leases that no recent removal explains. Only a robot whose gateways are all
+    /// faulty may have one (R12).
+    pub false_withdrawal_count: u64,
     /// Number of headers for which a certificate was assembled from the signature pool.
     pub assembled_certificate_count: u64,
 }

@@ -21,6 +21,8 @@ pub enum Promise {
     P3,
     /// No wrong lease can be assembled from what replicas signed.
     P4,
+    /// No robot is trusted after its last key proof has expired. P3 relies on this rule.
+    R9,
 }
 
 /// One breach of a promise.

@@ -538,3 +538,49 @@ fn summary_is_limited_to_a_site_and_a_window() {
         );
     }
 }
+
+#[test]
+fn r9_ends_trust_three_seconds_after_its_target_stops() {
+    for (outage_ms, expected) in [
+        (8000..20_000, vec![]),
+        (7990..20_000, vec![Promise::R9]),
+        (7000..9900, vec![]),
+    ] {
+        let mut recorder = HistoryRecorder::new([]);
+        recorder.add_outage(TARGET, outage_ms.start * 1000..outage_ms.end * 1000);
+        recorder.record_lease(&create_lease(OBSERVER, 10_000));
+        recorder.record_trust(&create_trust(10_000, 11_000));
+        assert_eq!(find_broken_promises(&recorder.finish()), expected);
+    }
+}
+
+#[test]
+fn r12_withdrawal_is_false_before_a_revocation_and_long_after_its_reinstatement() {
+    for (at_ms, expected_count) in [(9999, 1), (10_001, 0), (23_800, 0), (23_801, 1)] {
+        let mut recorder = HistoryRecorder::new([TARGET]);
+        recorder.record_withdrawal(TARGET, at_ms * 1000);
+        let history = History {
+            decisions: vec![
+                create_revocation(),
+                create_decision(Action::Reinstate, 3, 20_000),
+            ],
+            ..recorder.finish()
+        };
+        let report = check_history(&history, &CheckParameters::default());
+        assert_eq!(report.false_withdrawal_count, expected_count, "{at_ms} ms");
+    }
+}
+
+#[test]
+fn slowdown_is_the_end_of_the_normal_period_that_contains_the_submission() {
+    let mut recorder = HistoryRecorder::new([TARGET]);
+    for period_ms in [1000..2000, 9000..10_100, 10_100..10_300, 15_000..16_000] {
+        recorder.record_normal_mode(TARGET, period_ms.start * 1000..period_ms.end * 1000);
+    }
+    let history = History {
+        decisions: vec![create_revocation()],
+        ..recorder.finish()
+    };
+    let report = check_history(&history, &CheckParameters::default());
+    assert_eq!(report.revocations[0].slowed_at_us, Some(10_300_000));
+}

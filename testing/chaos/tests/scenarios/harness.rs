@@ -122,11 +122,16 @@ impl Scenario {
 impl Report {
     /// Returns the number at `path`, whose parts are separated by slashes.
     pub(crate) fn get_number(&self, path: &str) -> f64 {
-        let value = self
-            .0
-            .pointer(&format!("/{path}"))
-            .and_then(serde_json::Value::as_f64);
-        value.unwrap_or_else(|| panic!("the report has no number at {path}"))
+        self.find_number(path)
+            .unwrap_or_else(|| panic!("the report has no number at {path}"))
+    }
+
+    pub(crate) fn find_number(&self, path: &str) -> Option<f64> {
+        self.0.pointer(&format!("/{path}"))?.as_f64()
+    }
+
+    pub(crate) fn get_text(&self, key: &str) -> &str {
+        self.0[key].as_str().unwrap()
     }
 
     /// Asserts that the scenario that ran has every value of the TOML text `conditions`.
@@ -155,10 +160,19 @@ impl Report {
 
     #[track_caller]
     pub(crate) fn assert_at_most(&self, path: &str, limit: f64) {
-        let value = self.get_number(path);
+        let (value, seed) = (self.get_number(path), self.get_number("seed"));
         assert!(
             value <= limit,
-            "{path} is {value:e}, expected at most {limit}"
+            "{path} is {value:e} with seed {seed}, expected at most {limit}"
+        );
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_at_least(&self, path: &str, limit: f64) {
+        let (value, seed) = (self.get_number(path), self.get_number("seed"));
+        assert!(
+            value >= limit,
+            "{path} is {value:e} with seed {seed}, expected at least {limit}"
         );
     }
 }

@@ -103,6 +103,12 @@ fn first_contacts_limit_the_speed_and_revoked_robots_slow_down() {
 }
 
 #[test]
+fn stopped_robot_is_trusted_no_longer_than_its_last_key_proof() {
+    let report = run_fault("kind = 'stop_robots', robots = { percent = 50 }");
+    assert!(compute_growth(&report, "peer_check_count") < 0.7);
+}
+
+#[test]
 fn fault_that_needs_processes_is_refused() {
     let scenario = create_scenario(
         "faults = [{ at_s = 1, duration_s = 1, kind = 'full_disk', replicas = [0] }]",

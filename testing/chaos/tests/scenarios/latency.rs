@@ -1,11 +1,12 @@
 //! P5 and the acknowledgement time with each Byzantine behaviour on two replicas: the proposer and
-//! its successor. The measured time includes the start of the fault.
+//! its successor. The measured time is virtual, and includes the start of the fault.
 
 use crate::harness::Scenario;
 
 fn check_behaviour(behaviour: &str) {
     let overrides = format!(
         r#"
+        virtual_time = true
         duration_s = 10
         windows = [{{ name = "onset", from_s = 2, to_s = 4 }}]
         faults = [{{ at_s = 2, kind = "byzantine", proposers = 2, behaviours = ["{behaviour}"] }},
@@ -15,8 +16,7 @@ fn check_behaviour(behaviour: &str) {
         bursts = [{{ at_s = 3, duration_s = 5, count = 500, site = "north" }}]"#
     );
     let report = Scenario::read_file("chaos/two-byzantine-replicas", &overrides).check_promises();
-    // A larger lag means that the machine is too busy for the other figures to be valid.
-    report.assert_at_most("generator/lag_p99_ms", 50.0);
+    report.assert_conditions("network = 'warehouse'");
     report.assert_at_most("worst_site_renewal_p99_ms", 300.0);
     report.assert_at_most("windows/onset/renewal_p99_ms", 300.0);
     report.assert_at_most("decision_ack_max_ms", 3000.0);
@@ -25,7 +25,7 @@ fn check_behaviour(behaviour: &str) {
 macro_rules! define_behaviour_tests {
     ($($behaviour:ident),*) => {$(
         #[test]
-        #[ignore = "needs an idle machine"]
+        #[ignore = "takes a minute"]
         fn $behaviour() {
             check_behaviour(stringify!($behaviour));
         }

@@ -101,7 +101,15 @@ pub fn check_history(history: &History, parameters: &CheckParameters) -> CheckRe
             }
         }
     }
+    let false_withdrawals = history.withdrawals.iter().filter(|withdrawal| {
+        !revocation::is_withdrawal_explained(
+            withdrawal,
+            get_group(&decisions, &withdrawal.robot),
+            &parameters,
+        )
+    });
     CheckReport {
+        false_withdrawal_count: false_withdrawals.count() as u64,
         violation_count: log.total_count,
         violations: log.stored,
         revocations,

@@ -2,7 +2,10 @@
 
 use super::CheckParameters;
 use super::removal::Removal;
-use crate::{LeaseSpan, NormalPeriod, Promise, TrustInterval, ViolationLog};
+use crate::{
+    Action, DecisionRecord, LeaseSpan, NormalPeriod, Outcome, Promise, TrustInterval, ViolationLog,
+    Withdrawal,
+};
 
 /// The end of the trust that a removal took away.
 #[derive(Default)]
@@ -56,6 +59,37 @@ pub(super) fn find_slowdown(revocation: &Removal<'_>, periods: &[&NormalPeriod])
             .end_us
             .min(revocation.find_end_time(decision.site, 0)?),
     )
+}
+
+/// R12: returns whether one of the robot's `decisions` can have deleted the grant of its lease.
+pub(super) fn is_withdrawal_explained(
+    withdrawal: &Withdrawal,
+    decisions: &[&DecisionRecord],
+    parameters: &CheckParameters,
+) -> bool {
+    let submitted = || {
+        decisions
+            .iter()
+            .filter(|decision| decision.submitted_at_us <= withdrawal.at_us)
+    };
+    // A lease that is valid now was issued after this version was acknowledged (P1).
+    let restored_version = submitted()
+        .filter_map(|decision| match (&decision.action, decision.outcome) {
+            (Action::Reinstate, Outcome::Acknowledged { at_us, version }) => {
+                (at_us + parameters.lease_duration_us < withdrawal.at_us).then_some(version)
+            }
+            _ => None,
+        })
+        .max();
+    submitted().any(|decision| {
+        matches!(
+            decision.action,
+            Action::Revoke | Action::Retire | Action::Move { .. }
+        ) && match decision.outcome {
+            Outcome::Acknowledged { version, .. } => Some(version) > restored_version,
+            outcome => outcome != Outcome::Rejected,
+        }
+    })
 }
 
 /// P1: no lease issued after the acknowledgement contains removed trust.

@@ -148,6 +148,14 @@ impl Application {
                     has_lease_changed = true;
                 }
                 Event::LeaseWithdrawn => {
+                    let index = self.profile.index;
+                    if now < self.availability.normal_until
+                        && context.fleet.eligibility.is_honest(index)
+                    {
+                        context
+                            .history
+                            .record_withdrawal(index, context.to_unix_us(now));
+                    }
                     self.update_motion_mode(context, now);
                     has_lease_changed = true;
                 }

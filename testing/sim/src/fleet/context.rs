@@ -42,10 +42,18 @@ impl WorkerContext {
         let world = &fleet.world;
         let sites = world.find_sites(robots);
         let radio_seed = world.get_scenario().seed.rotate_left(32) ^ u64::from(robots.start);
+        let mut history = HistoryRecorder::new(fleet.options.watched_robots.iter().copied())
+            .with_parameters(world.get_check_parameters());
+        for robot in sites.clone().flat_map(|site| world.get_site_robots(site)) {
+            for outage in world.list_outages(robot) {
+                let [start, end] =
+                    [outage.start, outage.end].map(|time| fleet.clock.to_wall_time(time).0);
+                history.add_outage(robot, start..end);
+            }
+        }
         Self {
             recorder: Recorder::new(fleet.options.periods.clone(), sites),
-            history: HistoryRecorder::new(fleet.options.watched_robots.iter().copied())
-                .with_parameters(world.get_check_parameters()),
+            history,
             radio: Radio::new(radio_seed),
             access_points: BTreeMap::new(),
             cpu_meter: CpuMeter::default(),

@@ -124,6 +124,16 @@ impl SimulatedRobot {
         let (Power::On, Some(application)) = (self.power, &mut self.application) else {
             return;
         };
+        // A late worker must not let a robot answer after its outage has begun.
+        if self.next_transition_at <= now
+            && context
+                .fleet
+                .world
+                .list_outages(self.profile.index)
+                .any(|outage| outage.contains(&now))
+        {
+            return;
+        }
         if self.hook.as_mut().is_none_or(|hook| {
             hook.intercept_inbound(now, source, datagram, &mut self.hook_actions)
         }) {

@@ -50,6 +50,8 @@ pub struct Report {
     pub clock_error_ms: f64,
     /// Number of site headers for which the checker assembled a certificate from pooled signatures.
     pub assembled_certificate_count: u64,
+    /// Number of leases that robots gave up for notices, although no decision had removed them.
+    pub false_withdrawal_count: u64,
     /// Time from boot until 99% of admitted robots held a lease.
     pub boot_to_lease_p99_ms: Milliseconds,
     /// Time from boot until 99% of admitted neighbours were trusted.
@@ -159,6 +161,7 @@ impl Report {
             robot_count,
             clock_error_ms: history.clock_error_us as f64 / 1e3,
             assembled_certificate_count: check.assembled_certificate_count,
+            false_withdrawal_count: check.false_withdrawal_count,
             boot_to_lease_p99_ms: Milliseconds(measurements.boot_to_lease.find_p99_ms()),
             boot_to_trust_p99_ms: Milliseconds(measurements.boot_to_trust.find_p99_ms()),
             radio_queue_drop_count: measurements.radio_queue_drop_count,

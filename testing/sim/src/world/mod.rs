@@ -270,6 +270,18 @@ impl World {
         })
     }
 
+    /// Returns the periods in which a fault has switched off or suspended `robot`.
+    pub(crate) fn list_outages(&self, robot: RobotIndex) -> impl Iterator<Item = Range<RunTime>> {
+        self.list_robot_faults(robot)
+            .filter(|fault| {
+                matches!(
+                    fault.kind,
+                    FaultKind::StopRobots { .. } | FaultKind::PauseRobots { .. }
+                )
+            })
+            .map(Fault::get_period)
+    }
+
     /// Returns the planned decisions in order of time.
     pub(crate) fn get_decisions(&self) -> &[PlannedDecision] {
         &self.decisions
