@@ -57,7 +57,7 @@ SWEEPS = {
         "Robots per access point, FN-DSA-512",
         "dense",
         vary_density("fn-dsa-512"),
-        [120, 250, 400, 500],
+        [120, 250, 300, 350, 400, 500],
     ),
     "capacity": Sweep(
         "Capacity, Mbit/s", "slow-radio", vary_key(CAPACITY, 240), [3, 4, 6, 9, 12, 24]

@@ -140,8 +140,7 @@ enum QleaseStatus qlease_check_peer(const struct QleaseClient *client,
                                     uint16_t zone,
                                     struct QleaseVerdict *verdict);
 
-// Starts to authenticate `robot_id` at `address`, which is "IP:PORT". If `address` is null, the
-// agent asks the gateways for it.
+// Starts to authenticate `robot_id`. `address` is null or "IP:PORT", and has no effect.
 enum QleaseStatus qlease_begin_contact(const struct QleaseClient *client,
                                        const char *robot_id,
                                        const char *address);

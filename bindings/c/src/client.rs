@@ -126,8 +126,7 @@ pub unsafe extern "C" fn qlease_check_peer(
     })
 }
 
-/// Starts to authenticate `robot_id` at `address`, which is "IP:PORT". If `address` is null, the
-/// agent asks the gateways for it.
+/// Starts to authenticate `robot_id`. `address` is null or "IP:PORT", and has no effect.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn qlease_begin_contact(
     client: Option<&QleaseClient>,

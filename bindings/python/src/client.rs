@@ -65,7 +65,7 @@ impl Client {
         Verdict(self.0.check_peer(robot_id, ZoneId(zone)))
     }
 
-    /// Start to authenticate `robot_id` at `address` ("IP:PORT"), or at one that the gateways report.
+    /// Start to authenticate `robot_id`. `address` ("IP:PORT") has no effect.
     #[pyo3(signature = (robot_id, address=None))]
     fn begin_contact(
         &self,

@@ -36,7 +36,9 @@ class ExternalExample(Example):
         self.add_event("poll", 36, {}, {"motion": self.renewed_motion, "trusted": []})
         self.add_event("poll", 40, {}, {"motion": {**self.slow_motion}, "trusted": []})
         for poll in self.history["poll"]:
-            poll.request["robot"], poll.wall_offset_us = "b", WALL_OFFSET_S * SECOND
+            poll.response["motion"].pop("reason", None)
+            poll.request.update(robot="b", connection=1)
+            poll.wall_offset_us = WALL_OFFSET_S * SECOND
 
     def find_violations(self, text: str = FAULT_FILE) -> set[str]:
         add_external_faults(self.history, text)

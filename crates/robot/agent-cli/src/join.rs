@@ -21,7 +21,7 @@ pub(crate) struct JoinArguments {
     /// Directory for the configuration, the key and the socket [default: those of the systemd unit]
     #[arg(long = "dir", value_name = "DIR")]
     directory: Option<PathBuf>,
-    /// UDP address for gateways and peers [default: a free port at each start]
+    /// UDP address for gateways [default: a free port at each start]
     #[arg(long = "listen", value_name = "IP:PORT")]
     listen_address: Option<SocketAddr>,
     /// Only report what would have slowed the robot down

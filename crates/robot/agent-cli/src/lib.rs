@@ -96,7 +96,7 @@ struct InitArguments {
         required_unless_present = "trust_bundle"
     )]
     operator_config: Option<PathBuf>,
-    /// UDP address for gateways and peers; port 0 selects a free port at each start
+    /// UDP address for gateways; port 0 selects a free port at each start
     #[arg(long = "listen", value_name = "IP:PORT", default_value = "0.0.0.0:0")]
     listen_address: SocketAddr,
     /// Only report what would have slowed the robot down

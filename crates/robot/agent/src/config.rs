@@ -18,7 +18,7 @@ pub struct AgentConfig {
     pub site: String,
     /// The site's gateways. Host names are resolved periodically, and all their addresses are used.
     pub gateways: Vec<HostAddress>,
-    /// The UDP address for gateways and peers.
+    /// The UDP address for gateways.
     pub listen_address: SocketAddr,
     /// The Unix socket for applications. Its owner and group may connect.
     pub socket_path: PathBuf,

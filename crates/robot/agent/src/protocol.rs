@@ -35,8 +35,7 @@ pub enum Request {
     GetStatus {},
     /// Asks for [`Response::Lease`].
     GetLease {},
-    /// Authenticates `robot_id` until this connection ends the contact or closes. Without `address`,
-    /// the agent asks the gateways for one.
+    /// Authenticates `robot_id` until this connection ends the contact or closes. `address` is ignored.
     BeginContact {
         robot_id: RobotId,
         address: Option<SocketAddr>,

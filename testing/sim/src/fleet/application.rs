@@ -157,6 +157,7 @@ impl Application {
                             .record_withdrawal(index, context.to_unix_us(now));
                     }
                     self.update_motion_mode(context, now);
+                    self.availability.is_eligible &= context.fleet.eligibility.is_admitted(index);
                     has_lease_changed = true;
                 }
                 Event::Peer(event) => changed_handles.push(event.handle),

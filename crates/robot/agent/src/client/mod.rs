@@ -53,7 +53,7 @@ impl AgentClient {
     /// the conservative speed, not an error.
     ///
     /// The agent keeps a contact with each robot for as long as calls name it. Those in
-    /// `approaching` are authenticated with spare airtime, and do not affect the result.
+    /// `approaching` are authenticated early, and do not affect the result.
     ///
     /// # Errors
     ///
@@ -95,7 +95,7 @@ impl AgentClient {
         self.subscription.read_mirror().check_peer(robot_id, zone)
     }
 
-    /// Starts to authenticate `robot_id`. Without `address`, the agent asks the gateways for one.
+    /// Starts to authenticate `robot_id`. `address` has no effect.
     pub fn begin_contact(
         &self,
         robot_id: &RobotId,
