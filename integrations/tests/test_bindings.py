@@ -96,7 +96,7 @@ def test_restarted_agent_reuses_its_pair_key_at_a_new_address(
     assert workspace.read_agent_json("status", first.robot_id)["key_exchange_count"] == 0
 
 
-def test_agents_discover_peers_on_any_gateway(workspace: Workspace) -> None:
+def test_agents_trust_peers_that_renew_through_any_gateway(workspace: Workspace) -> None:
     # Each agent renews through one of two gateways at random.
     first, *others = (workspace.start_agent() for _ in range(8))
     for other in others:

@@ -76,7 +76,7 @@ fn contact_lasts_until_its_last_owner_ends_it_or_disconnects() {
     first.end_contact(&peer).unwrap();
     assert!(first.fetch_status().unwrap().peers.contains_key(&peer));
     wait_until("the contact begins", || {
-        first.check_peer("peer", ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoKeyProof)
+        first.check_peer("peer", ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoCertificate)
     });
     drop(second);
     wait_until("the contact ends", || {
@@ -121,7 +121,7 @@ fn subscriber_that_stops_reading_delays_no_other_client() {
         let peer = format!("peer-{index}");
         client.begin_contact(&peer.parse().unwrap(), None).unwrap();
         wait_until("the contact begins", || {
-            client.check_peer(&peer, ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoKeyProof)
+            client.check_peer(&peer, ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoCertificate)
         });
     }
 
@@ -152,7 +152,7 @@ fn client_is_conservative_without_its_agent_and_restores_contacts_after_a_restar
     assert_eq!(client.get_motion().speed_limit_m_s, Some(0.2));
     let _agent = fixture.start_agent();
     wait_until("the client restores the contact", || {
-        client.check_peer("peer", ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoKeyProof)
+        client.check_peer("peer", ZoneId(0)) == Verdict::Untrusted(DistrustReason::NoCertificate)
     });
 }
 
