@@ -10,6 +10,7 @@ use qlease_agent::{AgentConfig, GatewayResolver, StateDirectory, bind_udp_socket
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_config::ConfigFile;
 use qlease_core::{RobotId, ZoneId};
+use qlease_robot::peer::Proximity;
 use qlease_robot::udp::wait_for_event;
 use qlease_robot::{Event, Robot};
 
@@ -26,32 +27,20 @@ fn main() -> Result<(), Box<dyn Error>> {
     let state = StateDirectory::open(&config.state_directory)?;
     let mut resolver = GatewayResolver::new(&config.gateways, config.listen_address);
     let mut robot = create_robot(&config, &state)?;
+    let peer = robot.open_contact(read_monotonic_time(), &peer_id, Proximity::Near)?;
     loop {
         resolver.update_robot(&mut robot, read_monotonic_time());
         let cycle_end = read_monotonic_time() + CYCLE_DURATION;
         while let Some(event) = wait_for_event(&mut robot, &socket, cycle_end)? {
-            match event {
-                // R11: the next start must not return to the previous epoch.
-                Event::EpochChanged(bundle) => {
-                    if let Err(error) = state.write_trust_bundle(&bundle) {
-                        eprintln!("cannot store epoch {}: {error}", bundle.epoch);
-                    }
-                }
-                Event::PeerLocated {
-                    robot_id, address, ..
-                } if robot_id == peer_id => {
-                    robot.begin_contact(read_monotonic_time(), &robot_id, address)?;
-                }
-                _ => {}
+            // R11: the next start must not return to the previous epoch.
+            if let Event::EpochChanged(bundle) = event
+                && let Err(error) = state.write_trust_bundle(&bundle)
+            {
+                eprintln!("cannot store epoch {}: {error}", bundle.epoch);
             }
         }
         let now = read_monotonic_time();
-        let verdict = robot
-            .find_contact(&peer_id)
-            .map(|handle| robot.check_peer(now, handle, zone));
-        if verdict.is_none() {
-            robot.request_peer_address(&peer_id);
-        }
+        let verdict = robot.check_peer(now, peer, zone);
         println!("{:?} {verdict:?}", robot.get_motion_mode(now));
     }
 }

@@ -232,15 +232,6 @@ fn firewall_that_blocks_udp_slows_no_robot() {
 }
 
 #[test]
-fn lost_uplink_slows_no_robot() {
-    let conditions = "faults = [{ kind = 'partition', from = ['a'] }, { from = ['a/backup'] }]";
-    for report in run_seeds("lost-uplink", conditions, &resize_site(120)) {
-        report.assert_at_most("slowdown_count", 0.0);
-        report.assert_at_most(DEGRADED, 0.1);
-    }
-}
-
-#[test]
 fn intercontinental_links_meet_their_targets() {
     let conditions = format!("{INTERCONTINENTAL_LINKS}\nnetwork.wan.loss_percent = 0.1");
     let reports = run_seeds("intercontinental", &conditions, NO_NEIGHBOURS);

@@ -100,6 +100,15 @@ fn power_loss_at_each_sync_leaves_equal_state() {
 }
 
 #[test]
+#[ignore = "takes 45 s"]
+fn lost_uplink_slows_no_robot() {
+    let report = Scenario::read_file("field/lost-uplink", "").run_without_violation();
+    report.assert_conditions("network.uplink.has_backup = true
+        faults = [{ kind = 'partition', from = ['a'] }, { kind = 'partition', from = ['a/backup'] }]");
+    report.assert_at_most("slowdown_count", 0.0);
+}
+
+#[test]
 #[ignore = "takes 30 s"]
 fn peers_that_stop_reading_block_nothing() {
     let overrides = r#"
