@@ -15,7 +15,7 @@ use qlease_core::MonotonicTime;
 use self::estimator::GatewayEstimate;
 use self::policy::{
     BATCH_SPACING, FAILOVER_DURATION, MISS_SHARE_MARGIN, RENEWAL_TIMEOUT, REQUEST_TIMEOUT,
-    ROUND_TRIP_RATIO_MAX,
+    ROUND_TRIP_RATIO_MAX, SILENCE_DURATION,
 };
 use crate::transfer::GatewayMapping;
 
@@ -34,25 +34,12 @@ pub enum TrafficClass {
     Early,
 }
 
-/// Which gateway carries refreshes and first requests.
-#[derive(Clone, Copy, Debug)]
-enum Preference {
-    /// The one with the lowest address, so that all robots' proofs share its deliveries.
-    Common,
-    /// Another one, because the common one had more misses.
-    Failover {
-        gateway: usize,
-        until: MonotonicTime,
-    },
-}
-
 #[derive(Debug)]
 pub(crate) struct TrafficControl {
     /// By gateway index.
     estimates: Vec<GatewayEstimate>,
     /// The indexes of the gateways with an open session, ordered by address.
     open_gateways: Vec<usize>,
-    preference: Preference,
 }
 
 impl TrafficControl {
@@ -60,12 +47,12 @@ impl TrafficControl {
         Self {
             estimates: alloc::vec![GatewayEstimate::default(); gateway_count],
             open_gateways: Vec::new(),
-            preference: Preference::Common,
         }
     }
 
     /// Returns the first open gateway that `is_usable` accepts. The search starts after `previous`,
-    /// or else at the preferred gateway.
+    /// or else at the preferred gateway. Among equally available ones that is the one with the lowest
+    /// address, so that all robots' proofs share its deliveries.
     pub(crate) fn select_gateway(
         &self,
         now: MonotonicTime,
@@ -74,12 +61,10 @@ impl TrafficControl {
     ) -> Option<usize> {
         let gateways = &self.open_gateways;
         let find_position = |gateway| gateways.iter().position(|&open| open == gateway);
-        let start = match (previous, self.preference) {
-            (Some(previous), _) => find_position(previous).map(|position| position + 1),
-            (None, Preference::Failover { gateway, until }) if now < until => {
-                find_position(gateway)
-            }
-            (None, _) => None,
+        let start = match previous {
+            Some(previous) => find_position(previous).map(|position| position + 1),
+            None => (0..gateways.len())
+                .min_by_key(|&position| self.estimates[gateways[position]].get_availability(now)),
         };
         let (before, after) = gateways.split_at(start.unwrap_or(0));
         let mut candidates = after.iter().chain(before).copied();
@@ -118,12 +103,21 @@ impl TrafficControl {
         };
         self.estimates[late_gateway].record_outcome(true);
         let get_share = |gateway: usize| self.estimates[gateway].get_miss_share();
-        if self.select_gateway(now, None, |_| true) == Some(late_gateway)
-            && get_share(late_gateway) > get_share(gateway) + MISS_SHARE_MARGIN
-        {
-            let until = now + FAILOVER_DURATION;
-            self.preference = Preference::Failover { gateway, until };
+        if get_share(late_gateway) > get_share(gateway) + MISS_SHARE_MARGIN {
+            self.estimates[late_gateway].avoided_until = now + FAILOVER_DURATION;
+            self.estimates[gateway].avoided_until = now;
         }
+    }
+
+    /// Records a delivery from `gateway`. It shows that the radio works, so a preferred gateway that has
+    /// delivered nothing for some time has probably stopped.
+    pub(crate) fn record_delivery(&mut self, now: MonotonicTime, gateway: usize) {
+        if let Some(preferred) = self.select_gateway(now, None, |_| true) {
+            let estimate = &mut self.estimates[preferred];
+            estimate.is_silent |= now >= estimate.delivered_at + SILENCE_DURATION;
+        }
+        let estimate = &mut self.estimates[gateway];
+        (estimate.delivered_at, estimate.is_silent) = (now, false);
     }
 
     /// Sets the indexes of the gateways with an open session, ordered by address.
@@ -134,7 +128,6 @@ impl TrafficControl {
     /// Keeps the estimates of retained gateways. [`Self::set_open_gateways`] must follow.
     pub(crate) fn remap_gateways(&mut self, mapping: &GatewayMapping) {
         mapping.remap_items(&mut self.estimates, |_| GatewayEstimate::default());
-        self.preference = Preference::Common;
     }
 }
 
@@ -147,4 +140,47 @@ pub(crate) fn compute_backoff(
     initial
         .saturating_mul(2_u32.saturating_pow(doubling_count))
         .min(maximum)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_traffic_control() -> TrafficControl {
+        let mut traffic = TrafficControl::new(2);
+        traffic.set_open_gateways([0, 1].into());
+        traffic
+    }
+
+    fn get_preferred(traffic: &TrafficControl, now_ms: u64) -> usize {
+        let now = MonotonicTime::from_millis(now_ms);
+        traffic.select_gateway(now, None, |_| true).unwrap()
+    }
+
+    #[test]
+    fn silent_gateway_is_left_until_it_delivers_again() {
+        let mut traffic = create_traffic_control();
+        for (now_ms, gateway, expected) in [
+            (1000, 0, 0),
+            (1299, 1, 0),
+            (1300, 1, 1),
+            (900_000, 1, 1),
+            (900_001, 0, 0),
+        ] {
+            traffic.record_delivery(MonotonicTime::from_millis(now_ms), gateway);
+            assert_eq!(get_preferred(&traffic, now_ms), expected, "at {now_ms} ms");
+        }
+    }
+
+    #[test]
+    fn lasting_misses_cause_a_failover_and_one_lost_delivery_does_not() {
+        let mut traffic = create_traffic_control();
+        for expected in [0, 1] {
+            for _ in 0..5 {
+                traffic.record_answer(MonotonicTime::ZERO, 1, Some(0));
+            }
+            assert_eq!(get_preferred(&traffic, 59_999), expected);
+        }
+        assert_eq!(get_preferred(&traffic, 60_000), 0);
+    }
 }

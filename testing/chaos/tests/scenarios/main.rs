@@ -1,9 +1,10 @@
 //! Runs `qlease-chaos` on scenarios and checks its reports.
 //!
-//! - `smoke` runs with `cargo test`, and so do `field` and `instruments`, in virtual time.
+//! - `smoke` runs with `cargo test`, and so do `field`, `faulty_gateway` and `instruments`, in virtual time.
 //! - `suite`, `overload`, `known_failures` and `latency` are ignored by default because they take
 //!   minutes. CI runs them with a tenth of the fleet.
 
+mod faulty_gateway;
 mod field;
 mod field_runs;
 mod harness;

@@ -105,9 +105,9 @@ impl Neighbour {
                 late_gateway.or(request.late_gateway),
             ),
         };
-        // An exchange is large and takes twice as long, and a notice is probably true. Both back off at once.
+        // An exchange is large and takes twice as long. A notice is probably true, so it gets one fast retry.
         let skipped_count = match (is_exchange, self.has_notice()) {
-            (_, true) => REQUEST_TIMEOUT.backoff_threshold + 3,
+            (_, true) => REQUEST_TIMEOUT.backoff_threshold - 1,
             (true, false) => REQUEST_TIMEOUT.backoff_threshold + 1,
             (false, false) => 0,
         };
@@ -165,8 +165,9 @@ impl Neighbour {
         if self.needs_grant(cache) || self.proof_deadline <= context.now + REPAIR_MARGIN {
             return;
         }
-        // A refresh that the peer never sent is no fault of a gateway.
-        let is_miss = timeout_count > 0 || self.get_refresh_gateway().is_some();
+        // A refresh that the peer never sent is no fault of a gateway, and neither is a timeout of all.
+        let is_miss = (timeout_count > 0 || self.get_refresh_gateway().is_some())
+            && (timeout_count as usize) < self.mailboxes.len();
         context
             .traffic
             .record_answer(context.now, gateway, late_gateway.filter(|_| is_miss));

@@ -77,8 +77,9 @@ impl Robot {
 
     fn handle_delivery(&mut self, clocks: ClockReading, gateway: usize, delivery: Delivery) {
         let now = clocks.monotonic;
+        let traffic = &mut self.renewal.channel.traffic;
+        traffic.record_delivery(now, gateway);
         if let Some(round_trip) = delivery.echo.and_then(|echo| echo.compute_age(now)) {
-            let traffic = &mut self.renewal.channel.traffic;
             traffic.record_round_trip(gateway, round_trip);
         }
         for item in delivery.items {

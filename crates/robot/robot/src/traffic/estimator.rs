@@ -1,15 +1,30 @@
-//! What a robot has observed of each gateway: its round trip, and its share of misses.
+//! What a robot has observed of each gateway: its round trip, its share of misses and its silence.
 
 use core::time::Duration;
 
+use qlease_core::MonotonicTime;
+
 use super::policy::{MISS_SHARE_GAIN, REQUEST_TIMEOUT, ROUND_TRIP_INITIAL, ROUND_TRIP_SMOOTHING};
 use super::{ROUND_TRIP_RATIO_MAX, TrafficControl};
+
+/// How suitable a gateway is for refreshes and first requests, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Availability {
+    Available,
+    /// Another gateway delivered while this one was silent. That ends with its next delivery.
+    Silent,
+    /// It has recently had more misses than another.
+    Avoided,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct GatewayEstimate {
     round_trip: Option<Duration>,
     /// The share of recent requests for which this gateway was late or silent and another delivered.
     miss_share: f32,
+    pub(super) avoided_until: MonotonicTime,
+    pub(super) delivered_at: MonotonicTime,
+    pub(super) is_silent: bool,
 }
 
 impl GatewayEstimate {
@@ -22,6 +37,16 @@ impl GatewayEstimate {
 
     pub(super) fn record_outcome(&mut self, is_miss: bool) {
         self.miss_share += MISS_SHARE_GAIN * (f32::from(is_miss) - self.miss_share);
+    }
+
+    pub(super) fn get_availability(&self, now: MonotonicTime) -> Availability {
+        if now < self.avoided_until {
+            Availability::Avoided
+        } else if self.is_silent {
+            Availability::Silent
+        } else {
+            Availability::Available
+        }
     }
 
     pub(super) fn get_miss_share(self) -> f32 {

@@ -53,6 +53,8 @@ pub(crate) struct Site {
     committed_version: SiteVersion,
     grants: HashMap<RobotId, Grant>,
     robots: HashMap<GrantIndex, RobotId>,
+    /// The grant that each robot had before its zones last changed.
+    replaced_grants: HashMap<RobotId, Grant>,
     /// Consecutive and never empty, oldest first.
     headers: VecDeque<HeaderRecord>,
 }
@@ -71,12 +73,19 @@ impl Site {
             tree: Arc::default(),
             grants: HashMap::new(),
             robots: HashMap::new(),
+            replaced_grants: HashMap::new(),
             headers: VecDeque::from([initial]),
         }
     }
 
     pub(crate) fn get_grant(&self, robot: &RobotId) -> Option<&Grant> {
         self.grants.get(robot)
+    }
+
+    /// Finds the predecessor of `grant`, unless that had another key.
+    pub(crate) fn find_replaced_grant(&self, grant: &Grant) -> Option<&Grant> {
+        let replaced = self.replaced_grants.get(&grant.robot);
+        replaced.filter(|replaced| replaced.key_hash == grant.key_hash)
     }
 
     /// Finds the certified or a later version in which `robot` has no grant.
@@ -175,7 +184,8 @@ impl Site {
         // All deletions come first, because a robot may have moved to a lower index.
         for index in transition.changes.keys() {
             if let Some(robot) = self.robots.remove(index) {
-                self.grants.remove(&robot);
+                self.replaced_grants
+                    .extend(self.grants.remove_entry(&robot));
                 deleted_robots.push(robot);
             }
         }
@@ -191,6 +201,9 @@ impl Site {
             });
         }
         deleted_robots.retain(|robot| !self.grants.contains_key(robot));
+        for robot in &deleted_robots {
+            self.replaced_grants.remove(robot);
+        }
         self.deletions
             .record_certified(deleted_robots, self.get_version());
         self.committed_version = self.committed_version.max(self.get_version());

@@ -236,7 +236,9 @@ impl MailboxWriter<'_> {
             return;
         };
         let peer = sender.robot.clone();
-        if is_request {
+        // Retransmissions follow a failover, and their recipients have the grant from the other gateway.
+        let is_retransmission = matches!(item.content, BatchContent::Proof(proof) if proof.kind == ProofKind::Retransmission);
+        if is_request && !is_retransmission {
             self.queue_grant(recipient, &peer, false, urgency);
         }
         let item = match item.content {
@@ -286,13 +288,20 @@ impl MailboxWriter<'_> {
         {
             return;
         }
-        // The recipient must renew before it can verify a grant that has changed since its version.
-        let membership = [mailbox.site_version, catalog.site.get_version()]
-            .into_iter()
-            .find_map(|version| {
-                catalog.prove_grant(catalog.find_offer_of_version(version)?, grant)
-            });
-        if let Some(membership) = membership {
+        let prove_grant =
+            |version, grant| catalog.prove_grant(catalog.find_offer_of_version(version)?, grant);
+        let memberships = match prove_grant(mailbox.site_version, grant) {
+            Some(membership) => [Some(membership), None],
+            // The recipient can verify the replaced grant at once, and the current one after a renewal.
+            None => [
+                catalog
+                    .site
+                    .find_replaced_grant(grant)
+                    .and_then(|replaced| prove_grant(mailbox.site_version, replaced)),
+                prove_grant(catalog.site.get_version(), grant),
+            ],
+        };
+        for membership in memberships.into_iter().flatten() {
             self.queue_item(recipient, DeliveryItem::Grant(membership), urgency);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qlease_core::session::ProofKind::{Answer, Refresh, Request};
+use qlease_core::session::ProofKind::{Answer, Refresh, Request, Retransmission};
 use qlease_core::session::{
     Batch, BatchContent, BatchItem, DeliveryItem, ProofStamp, RelayTimestamp, SessionRequest,
 };
@@ -89,6 +89,8 @@ fn grant_goes_with_the_first_request_to_each_robot_process() {
     for instance_id in [1, 2] {
         fleet.sessions[0].1.instance_id = instance_id;
         fleet.send_items(0, []);
+        fleet.send_proof(1, 0, Retransmission);
+        fleet.assert_deliveries(0, &["0: Retransmission 1"]);
         fleet.send_proof(1, 0, Request);
         fleet.assert_deliveries(0, &["0: Grant 1 v1, Request 1"]);
         fleet.send_proof(1, 0, Request);
@@ -97,7 +99,7 @@ fn grant_goes_with_the_first_request_to_each_robot_process() {
 }
 
 #[test]
-fn requested_grant_is_proven_under_the_robots_version_unless_it_has_changed() {
+fn requested_grant_is_proven_under_the_robots_version_and_followed_by_its_replacement() {
     let mut fleet = ScriptedFleet::new(3);
     let update = fleet.harness.commit_version(
         0..0,
@@ -127,7 +129,7 @@ fn requested_grant_is_proven_under_the_robots_version_unless_it_has_changed() {
                 .all(|(recipient, _)| *recipient != 0)
         );
         fleet.send_proof(1, 0, Answer);
-        fleet.assert_deliveries(0, &["0: Grant 1 v1, Grant 2 v2, Answer 1"]);
+        fleet.assert_deliveries(0, &["0: Grant 1 v1, Grant 2 v1, Grant 2 v2, Answer 1"]);
     }
 }
 

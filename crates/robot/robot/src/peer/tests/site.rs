@@ -271,6 +271,9 @@ impl Site {
             context
                 .traffic
                 .record_round_trip(message.gateway, self.link_delay);
+            context
+                .traffic
+                .record_delivery(context.now, message.gateway);
             peers.handle_item(&mut context, message.gateway, message.item);
         }
     }

@@ -1,0 +1,61 @@
+//! One faulty gateway costs only a failover. It is the one that robots prefer, and its fault starts
+//! before an incident. Each run also checks P3.
+
+use crate::field_runs::run_seeds;
+use crate::harness::Report;
+
+/// Runs `incident` with `fault` from 4 s, and asserts `failover_percent_max` of degraded time in the
+/// first 5 s and full speed afterwards.
+fn check_failover(fault: &str, failover_percent_max: f64) -> Vec<Report> {
+    let overrides = format!(
+        "duration_s = 22
+         sites = [{{ name = 'a', robot_count = 120, zone_count = 5 }}]
+         decisions.bursts = [{{ at_s = 12, duration_s = 5, count = 40 }}]
+         windows = [{{ name = 'failover', from_s = 4, to_s = 9 }}, {{ name = 'later', from_s = 9, to_s = 22 }}]
+         faults = [
+           {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
+           {{ at_s = 4, gateways = [{{ index = 0 }}], {fault} }},
+         ]"
+    );
+    let reports = run_seeds("incident", "network = 'warehouse'", &overrides);
+    for report in &reports {
+        report.assert_at_most("windows/failover/degraded_percent", failover_percent_max);
+        report.assert_at_most("windows/later/degraded_percent", 0.01);
+        report.assert_at_most("worst_site_renewal_p99_ms", 300.0);
+        report.assert_at_most("conservative_percent", 0.0);
+    }
+    reports
+}
+
+fn check_behaviour(behaviour: &str, failover_percent_max: f64) {
+    let fault = format!("kind = 'byzantine_gateways', behaviours = ['{behaviour}']");
+    check_failover(&fault, failover_percent_max);
+}
+
+#[test]
+fn dead_or_restarted_gateway_delays_no_later_distrust() {
+    for fault in ["kind = 'kill'", "kind = 'kill', duration_s = 0.2"] {
+        for report in check_failover(fault, 0.1) {
+            report.assert_at_most("windows/later/trust_after_submit_p99_ms", 500.0);
+        }
+    }
+}
+
+#[test]
+fn withholding_gateway_costs_a_failover() {
+    check_behaviour("withhold_pairs", 0.1);
+    check_behaviour("withhold_notices", 0.1);
+}
+
+#[test]
+fn delaying_gateway_costs_a_failover_whatever_its_echoes_say() {
+    for behaviour in ["delay_replies", "delay_deliveries", "false_echoes"] {
+        check_behaviour(behaviour, 0.1);
+    }
+}
+
+/// The first notices cancel all proofs of every robot, which takes 150 ms to repair: 3% of 5 s.
+#[test]
+fn false_notices_cost_one_repair_of_each_contact() {
+    check_behaviour("false_notices", 3.0);
+}
