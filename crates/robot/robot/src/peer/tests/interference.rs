@@ -153,7 +153,7 @@ fn replayed_proof_invalidates_no_application_message() {
 }
 
 #[test]
-fn robot_leaves_a_gateway_that_withholds_and_returns_after_a_minute() {
+fn robot_leaves_a_gateway_that_withholds_and_returns_only_once_it_delivers() {
     let mut site = Site::new(2);
     site.begin_contact(0, 1);
     site.advance_ms(100);
@@ -169,6 +169,12 @@ fn robot_leaves_a_gateway_that_withholds_and_returns_after_a_minute() {
     };
     site.filter = Box::new(|message| message.gateway == 1);
     assert_eq!(run_and_list_gateways(&mut site, 15), [false, true]);
+    site.sent.clear();
+    site.advance_ms(120_000);
+    assert!(site.sent.iter().all(|sent| sent.gateway == 1));
+    // A loss causes a retransmission through the first gateway, which works again.
+    site.filter = Box::new(|message| message.gateway == 0);
+    run_and_list_gateways(&mut site, 3);
     site.filter = Box::new(|_| true);
-    assert_eq!(run_and_list_gateways(&mut site, 65), [true, false]);
+    assert_eq!(run_and_list_gateways(&mut site, 5), [true, false]);
 }
