@@ -26,9 +26,13 @@ class Case:
 
 
 def resolve_case(name: str) -> Case:
-    """Combine the definitions that `name` joins with "+", and those that they extend."""
+    """Combine the definitions that `name` joins with "+", and those that they extend.
+
+    A part of the form `definition=argument` substitutes its argument for `$ARGUMENT`.
+    """
     case = Case(name)
-    for part in name.split("+"):
+    for text in name.split("+"):
+        part, _, argument = text.partition("=")
         if part not in DEFINITIONS:
             sys.exit(f"unknown case {part!r}, expected one of {', '.join(DEFINITIONS)}")
         definition = DEFINITIONS[part]
@@ -37,7 +41,9 @@ def resolve_case(name: str) -> Case:
             case.overrides += base.overrides
             case.limits |= base.limits
         case.scenario_file = definition.get("scenario", case.scenario_file)
-        case.overrides += definition.get("set", [])
+        case.overrides += [
+            line.replace("$ARGUMENT", argument) for line in definition.get("set", [])
+        ]
         case.limits |= definition.get("limits", {})
     return case
 

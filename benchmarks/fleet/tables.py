@@ -26,13 +26,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--pages", nargs="+", choices=PAGES, default=list(PAGES))
     parser.add_argument("--seeds", type=int, nargs="+", default=[701, 702, 703])
     parser.add_argument("--jobs", type=int, default=1, help="each needs about six idle cores")
+    parser.add_argument("--virtual-time", action="store_true", help="for field, on a busy machine")
     parser.add_argument("--program", type=Path, default=Path("target/release/qlease-chaos"))
     return parser.parse_args()
 
 
 def collect_reports(names: set[str], arguments: argparse.Namespace) -> dict[str, list[Report]]:
     def load_report(name: str, seed: int) -> Report:
-        case = resolve_case(name)
+        case = resolve_case(name + "+virtual" * arguments.virtual_time)
         path = get_report_path(case, seed, arguments.output_directory)
         if path.exists() and (report := json.loads(path.read_text()))["violation_count"] == 0:
             return dict(report)
@@ -84,6 +85,15 @@ def format_table(table: dict[str, Any], reports: dict[str, list[Report]]) -> str
     return "\n".join(f"| {' | '.join(cells)} |" for cells in lines)
 
 
+def describe_runs(reports: dict[str, list[Report]], seeds: list[int]) -> str:
+    runs = [report for case_reports in reports.values() for report in case_reports]
+    text = f"Seeds: {', '.join(map(str, seeds))}. No run had a violation. They were in "
+    if all(run["virtual_time"] for run in runs):
+        return text + "virtual time."
+    late_percent = max(run["generator_late_percent"] for run in runs)
+    return text + f"real time, and the load generator was at most {late_percent:.2f}% late."
+
+
 def replace_block(text: str, name: str, block: str) -> str:
     """Replace the paragraph that follows the comment `generated: name`."""
     pattern = rf"(?<=<!-- generated: {name} -->\n)(.+\n)*"
@@ -99,12 +109,7 @@ def main() -> None:
         tables, path = PAGES[page], REPOSITORY / f"docs/performance/{page}.md"
         names = {row[1] for table in tables.values() for row in table["rows"]}
         reports = collect_reports(names, arguments)
-        late_percent = max(
-            run["generator_late_percent"] for runs in reports.values() for run in runs
-        )
-        summary = f"The seeds were {', '.join(map(str, arguments.seeds))}. No run had a violation, "
-        summary += f"and the load generator was at most {late_percent:.2f}% late."
-        text = replace_block(path.read_text(), "runs", summary)
+        text = replace_block(path.read_text(), "runs", describe_runs(reports, arguments.seeds))
         for name, table in tables.items():
             text = replace_block(text, name, format_table(table, reports))
         path.write_text(text)

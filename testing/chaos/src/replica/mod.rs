@@ -4,6 +4,7 @@
 //! signs the results with the replica's real keys.
 
 mod disk;
+pub(crate) mod distortion;
 mod faults;
 mod rewriter;
 mod transport;

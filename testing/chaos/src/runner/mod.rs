@@ -27,7 +27,7 @@ use qlease_sim::{
 };
 
 use self::controller::Controller;
-use self::virtual_replica::{TRANSPORT_BEHAVIOURS, VirtualReplicaHook};
+use self::virtual_replica::VirtualReplicaHook;
 use crate::control::Effect;
 use crate::evidence::FaultEvidence;
 use crate::scenario::{ChaosFault, ChaosKind};
@@ -108,13 +108,8 @@ impl Extension for ChaosExtension {
     ) -> Result<Vec<RobotIndex>, ExtensionError> {
         let ChaosFault { kind, target, .. } = ChaosFault::parse(world, fault)?;
         match kind {
-            ChaosKind::Byzantine(settings)
-                if target.proposers == 0
-                    && target.after_acknowledgements == 0
-                    && !settings
-                        .behaviours
-                        .iter()
-                        .any(|behaviour| TRANSPORT_BEHAVIOURS.contains(behaviour)) =>
+            ChaosKind::Byzantine(_)
+                if target.proposers == 0 && target.after_acknowledgements == 0 =>
             {
                 Ok(Vec::new())
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use qlease_byzantine::{Behaviour, Behaviours, ByzantineSettings, Signer};
+use qlease_byzantine::{Behaviours, ByzantineSettings, Signer};
 use qlease_core::{ClockReading, Digest, SiteId};
 use qlease_replica::LinkId;
 use qlease_sim::{ReplicaHook, ReplicaSecrets, RunTime, World};
@@ -13,15 +13,8 @@ use rand::rngs::StdRng;
 
 use super::controller::Controller;
 use crate::replica::FrameRewriter;
+use crate::replica::distortion::{FLOOD_INTERVAL, FrameDistorter};
 use crate::scenario::{ChaosFault, ChaosKind};
-
-/// The behaviours that the transport of a replica process applies.
-pub(super) const TRANSPORT_BEHAVIOURS: [Behaviour; 4] = [
-    Behaviour::DelayMessages,
-    Behaviour::ReplayMessages,
-    Behaviour::FloodMessages,
-    Behaviour::MalformMessages,
-];
 
 /// Every replica has one, because the checker needs all signatures.
 pub(super) struct VirtualReplicaHook {
@@ -30,6 +23,10 @@ pub(super) struct VirtualReplicaHook {
     /// The index, period and settings of each fault that makes the replica Byzantine.
     faults: Vec<(usize, Range<RunTime>, ByzantineSettings)>,
     rng: StdRng,
+    distorter: FrameDistorter,
+    /// Each leaves with the first input after its time.
+    queued_frames: Vec<(RunTime, LinkId, Bytes)>,
+    next_flood_at: Option<RunTime>,
 }
 
 impl VirtualReplicaHook {
@@ -59,6 +56,9 @@ impl VirtualReplicaHook {
         Self {
             rewriter: FrameRewriter::new(signer, move |report| reporter.record_report(id, report)),
             rng: StdRng::from_seed(seed.0),
+            distorter: FrameDistorter::default(),
+            queued_frames: Vec::new(),
+            next_flood_at: None,
             controller,
             faults,
         }
@@ -74,6 +74,7 @@ impl ReplicaHook for VirtualReplicaHook {
         outbound: &mut Vec<(LinkId, Bytes)>,
     ) {
         let evidence = &self.controller.evidence;
+        let rng = &mut StdRng::from_rng(&mut self.rng);
         let mut select_behaviours = |site: Option<SiteId>| {
             let active = self
                 .faults
@@ -95,14 +96,37 @@ impl ReplicaHook for VirtualReplicaHook {
             outbound.extend(answers.into_iter().flatten().map(|answer| (link, answer)));
         }
         for (link, frame) in core_frames {
-            let behaviours = select_behaviours(self.rewriter.find_site(link));
-            match self
-                .rewriter
-                .rewrite_outbound(clocks.wall, link, &frame, &behaviours)
-            {
-                Some(frames) => outbound.extend(frames.into_iter().map(|frame| (link, frame))),
-                None => outbound.push((link, frame)),
+            let site = self.rewriter.find_site(link);
+            let behaviours = select_behaviours(site);
+            let Some(frames) =
+                self.rewriter
+                    .rewrite_outbound(clocks.wall, link, &frame, &behaviours)
+            else {
+                outbound.push((link, frame));
+                continue;
+            };
+            for frame in frames {
+                let distorted = self
+                    .distorter
+                    .distort_frame((link, site), frame, &behaviours, rng);
+                self.queued_frames.extend(
+                    distorted
+                        .into_iter()
+                        .map(|(delay, frame)| (now + delay, link, frame)),
+                );
             }
+        }
+        let due_frames = self
+            .queued_frames
+            .extract_if(.., |(due_at, ..)| *due_at <= now);
+        outbound.extend(due_frames.map(|(_, link, frame)| (link, frame)));
+        let next_flood_at = self.next_flood_at.get_or_insert(now);
+        while !self.faults.is_empty() && *next_flood_at <= now {
+            *next_flood_at = *next_flood_at + FLOOD_INTERVAL;
+            outbound.extend(
+                self.distorter
+                    .create_flood_batch(&mut select_behaviours, rng),
+            );
         }
     }
 }
