@@ -42,7 +42,6 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<HandshakeReply>(input)
         | check_round_trip::<Batch>(input)
         | check_round_trip::<Delivery>(input)
-        | check_round_trip::<qlease_robot::peer::ExchangeMessage>(input)
 }
 
 pub(crate) fn check_frame(input: &[u8]) -> bool {

@@ -19,7 +19,7 @@ pub use self::envelope::{
 pub use self::handshake::{HandshakeReply, Hello, Welcome, is_handshake_datagram};
 pub use self::mailbox::{
     BATCH_ITEMS_SIZE_MAX, Batch, BatchContent, BatchItem, DELIVERY_ITEMS_SIZE_MAX, Delivery,
-    DeliveryItem, EXCHANGE_SIZE_MAX, KeyProof, ProofKind, ProofStamp, RelayTimestamp,
+    DeliveryItem, ExchangeMessage, KeyProof, ProofKind, ProofStamp, RelayTimestamp,
 };
 use crate::GrantIndex;
 use crate::codec::read_bounded_vec;

@@ -14,7 +14,7 @@ use qlease_core::status::{
 use crate::TrafficClass;
 use crate::event::Outbox;
 use crate::renewal::RenewalClient;
-use crate::traffic::policy::{MODE_REPORT_DELAY, REFRESH_AGE_MAX};
+use crate::traffic::policy::{MODE_REPORT_DELAY, REFRESH_AGE};
 use crate::transfer::Channel;
 use crate::view::SiteView;
 
@@ -96,7 +96,7 @@ impl StatusReporter {
         view: &SiteView,
         renewal: &mut RenewalClient,
     ) -> Option<Report> {
-        (!self.is_repeat_due && self.next_report_time <= now + REFRESH_AGE_MAX)
+        (!self.is_repeat_due && self.next_report_time <= now + REFRESH_AGE.maximum)
             .then(|| self.take_report(now, view, renewal))
     }
 

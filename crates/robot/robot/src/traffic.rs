@@ -11,11 +11,12 @@ use alloc::vec::Vec;
 use core::time::Duration;
 
 use qlease_core::MonotonicTime;
+use qlease_core::rate_limit::TokenBucket;
 
 use self::estimator::GatewayEstimate;
 use self::policy::{
-    BATCH_SPACING, FAILOVER_DURATION, MISS_SHARE_MARGIN, RENEWAL_TIMEOUT, REQUEST_TIMEOUT,
-    ROUND_TRIP_RATIO_MAX, SILENCE_DURATION,
+    BATCH_SPACING, EXCHANGE_BURST_DURATION, EXCHANGE_SPACING, FAILOVER_DURATION, MISS_SHARE_MARGIN,
+    REFRESH_AGE, RENEWAL_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SILENCE_DURATION,
 };
 use crate::transfer::GatewayMapping;
 
@@ -40,6 +41,7 @@ pub(crate) struct TrafficControl {
     estimates: Vec<GatewayEstimate>,
     /// The indexes of the gateways with an open session, ordered by address.
     open_gateways: Vec<usize>,
+    exchanges: TokenBucket,
 }
 
 impl TrafficControl {
@@ -47,6 +49,7 @@ impl TrafficControl {
         Self {
             estimates: alloc::vec![GatewayEstimate::default(); gateway_count],
             open_gateways: Vec::new(),
+            exchanges: TokenBucket::default(),
         }
     }
 
@@ -76,6 +79,11 @@ impl TrafficControl {
         BATCH_SPACING.compute_duration(self.get_round_trip(gateway), 0)
     }
 
+    /// Returns the age from which a departing batch refreshes a proof.
+    pub(crate) fn compute_refresh_age(&self, gateway: usize) -> Duration {
+        REFRESH_AGE.compute_duration(self.get_round_trip(gateway), 0)
+    }
+
     /// Returns the timeout of a request to a peer through `gateway`, after `timeout_count` timeouts.
     pub(crate) fn compute_request_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
         REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count)
@@ -84,6 +92,16 @@ impl TrafficControl {
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.
     pub(crate) fn compute_renewal_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
         RENEWAL_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count)
+    }
+
+    /// Returns the earliest time at which the robot may start or repeat a key exchange.
+    pub(crate) fn get_exchange_time(&self) -> MonotonicTime {
+        self.exchanges.get_ready_time(EXCHANGE_BURST_DURATION)
+    }
+
+    pub(crate) fn record_exchange(&mut self, now: MonotonicTime, gateway: usize) {
+        let spacing = EXCHANGE_SPACING.compute_duration(self.get_round_trip(gateway), 0);
+        self.exchanges.charge_cost(now, spacing);
     }
 
     pub(crate) fn record_round_trip(&mut self, gateway: usize, sample: Duration) {

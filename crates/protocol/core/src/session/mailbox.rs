@@ -1,6 +1,6 @@
 //! The batches that robots send to a gateway for their peers, and the deliveries that they get back.
 
-use alloc::vec;
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
 
@@ -12,8 +12,6 @@ use crate::radio::Membership;
 use crate::status::Report;
 use crate::{ChainExtension, MonotonicTime, ReplicaId, RobotId, SiteVersion};
 
-/// The largest step of a key exchange in bytes: an ML-KEM-512 public key and its framing.
-pub const EXCHANGE_SIZE_MAX: usize = 896;
 /// The largest sum of [`BatchItem::get_size`] in a [`Batch`]. Its other fields take at most 58 bytes.
 pub const BATCH_ITEMS_SIZE_MAX: usize = REQUEST_BODY_SIZE_MAX - 58;
 /// The largest sum of [`DeliveryItem::get_size`] in a [`Delivery`]. Its other fields take at most 5 bytes.
@@ -62,8 +60,30 @@ pub struct BatchItem {
 pub enum BatchContent {
     /// A key proof.
     Proof(KeyProof),
-    /// A step of a key exchange, of at most [`EXCHANGE_SIZE_MAX`] bytes.
-    Exchange(Vec<u8>),
+    /// A step of a key exchange. The gateway inserts the sender's public key, which it has from the hello.
+    Exchange(ExchangeMessage<()>),
+}
+
+/// A step of a key exchange between two robots. `Key` is the sender's ML-KEM-512 public key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ExchangeMessage<Key = Box<[u8; 800]>> {
+    /// Asks for the receiver's public key, and for a ciphertext.
+    Request(Key),
+    /// Replies to a request.
+    Reply(Key),
+    /// An encapsulation to the receiver's public key.
+    Ciphertext(Box<[u8; 768]>),
+}
+
+impl ExchangeMessage<()> {
+    /// Returns the message as its receiver gets it.
+    pub fn insert_key(self, public_key: &[u8; 800]) -> ExchangeMessage {
+        match self {
+            Self::Request(()) => ExchangeMessage::Request(Box::new(*public_key)),
+            Self::Reply(()) => ExchangeMessage::Reply(Box::new(*public_key)),
+            Self::Ciphertext(ciphertext) => ExchangeMessage::Ciphertext(ciphertext),
+        }
+    }
 }
 
 /// The fields that are equal in all key proofs of a batch.
@@ -127,8 +147,7 @@ pub enum DeliveryItem {
     /// A step of a key exchange from `peer`.
     Exchange {
         peer: RobotId,
-        #[borsh(serialize_with = "write_payload", deserialize_with = "read_payload")]
-        payload: Vec<u8>,
+        message: ExchangeMessage,
     },
     /// A peer's grant.
     Grant(Membership),
@@ -194,10 +213,7 @@ impl BorshSerialize for BatchItem {
         self.peer.serialize(writer)?;
         match &self.content {
             BatchContent::Proof(proof) => (flags | proof.get_flags(), proof.tag).serialize(writer),
-            BatchContent::Exchange(payload) => {
-                (flags | EXCHANGE_FLAG).serialize(writer)?;
-                write_payload(payload, writer)
-            }
+            BatchContent::Exchange(message) => (flags | EXCHANGE_FLAG, message).serialize(writer),
         }
     }
 }
@@ -206,7 +222,7 @@ impl BorshDeserialize for BatchItem {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (peer, flags) = <(RobotId, u8)>::deserialize_reader(reader)?;
         let content = match flags & !NEEDS_GRANT_FLAG {
-            EXCHANGE_FLAG => BatchContent::Exchange(read_payload(reader)?),
+            EXCHANGE_FLAG => BatchContent::Exchange(BorshDeserialize::deserialize_reader(reader)?),
             flags => BatchContent::Proof(KeyProof::read_after_flags(flags, reader)?),
         };
         Ok(Self {
@@ -256,23 +272,6 @@ fn write_list<W: io::Write>(elements: &[impl BorshSerialize], writer: &mut W) ->
 fn read_list<R: io::Read, T: BorshDeserialize>(reader: &mut R) -> io::Result<Vec<T>> {
     let count = u8::deserialize_reader(reader)?;
     crate::codec::read_elements(reader, count.into())
-}
-
-fn write_payload<W: io::Write>(payload: &[u8], writer: &mut W) -> io::Result<()> {
-    (payload.len() as u16).serialize(writer)?;
-    writer.write_all(payload)
-}
-
-fn read_payload<R: io::Read>(reader: &mut R) -> io::Result<Vec<u8>> {
-    let size = usize::from(u16::deserialize_reader(reader)?);
-    if size > EXCHANGE_SIZE_MAX {
-        return Err(create_data_error(format_args!(
-            "key exchange payload has {size} bytes, the limit is {EXCHANGE_SIZE_MAX}"
-        )));
-    }
-    let mut payload = vec![0; size];
-    reader.read_exact(&mut payload)?;
-    Ok(payload)
 }
 
 #[cfg(test)]

@@ -1,7 +1,6 @@
 //! Errors of the peer protocol.
 
 use qlease_core::RobotId;
-use qlease_core::codec::DecodeError;
 
 use super::{CONTACT_COUNT_MAX, DistrustReason};
 
@@ -36,9 +35,6 @@ pub enum MessageError {
 /// Why a delivered item was dropped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PeerError {
-    /// The payload is not a key exchange message.
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
     /// No key for that peer verifies the tag.
     #[error("no pair key verifies the tag")]
     InvalidTag,

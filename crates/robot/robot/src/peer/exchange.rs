@@ -16,10 +16,10 @@
 
 use alloc::boxed::Box;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use ml_kem::ml_kem_512::{DecapsulationKey, EncapsulationKey};
 use ml_kem::{Decapsulate, Encapsulate};
 use qlease_core::grant::compute_robot_key_hash;
+use qlease_core::session::ExchangeMessage;
 use qlease_core::{Digest, MonotonicTime};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -31,16 +31,8 @@ use super::key::{PairKey, PublicKey, RobotKey, derive_secret, encode_public_key}
 /// An ML-KEM-512 ciphertext (FIPS 203).
 type Ciphertext = [u8; 768];
 
-/// The payload of a key exchange item.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ExchangeMessage {
-    /// The sender's public key. It asks for the receiver's, and for a ciphertext.
-    Request(Box<PublicKey>),
-    /// The sender's public key, in reply to a request.
-    Reply(Box<PublicKey>),
-    /// An encapsulation to the receiver's public key.
-    Ciphertext(Box<Ciphertext>),
-}
+/// The gateway inserts the robot's public key.
+pub(super) type OutboundMessage = ExchangeMessage<()>;
 
 /// The expanded form of the robot's own key.
 pub(super) struct KemKeys {
@@ -111,24 +103,15 @@ impl Exchange {
     }
 
     /// Returns the message that starts the exchange, or continues it after a timeout.
-    pub(super) fn continue_exchange(
-        &mut self,
-        keys: &KemKeys,
-        window: ReplyWindow,
-    ) -> Option<ExchangeMessage> {
+    pub(super) fn continue_exchange(&mut self, window: ReplyWindow) -> Option<OutboundMessage> {
         match self.candidate {
             Some(_) => self.send_ciphertext(),
-            None => self.request_exchange(keys, window),
+            None => self.request_exchange(window),
         }
     }
 
-    pub(super) fn request_exchange(
-        &mut self,
-        keys: &KemKeys,
-        window: ReplyWindow,
-    ) -> Option<ExchangeMessage> {
-        self.send_public_key(keys, window)
-            .map(ExchangeMessage::Request)
+    pub(super) fn request_exchange(&mut self, window: ReplyWindow) -> Option<OutboundMessage> {
+        self.send_public_key(window).map(ExchangeMessage::Request)
     }
 
     /// Handles `message` and returns the replies.
@@ -137,7 +120,7 @@ impl Exchange {
         keys: &KemKeys,
         window: ReplyWindow,
         message: &ExchangeMessage,
-    ) -> Result<[Option<ExchangeMessage>; 2], PeerError> {
+    ) -> Result<[Option<OutboundMessage>; 2], PeerError> {
         match message {
             ExchangeMessage::Request(public_key) | ExchangeMessage::Reply(public_key) => {
                 self.sent = Some(keys.encapsulate_share(public_key)?);
@@ -152,8 +135,7 @@ impl Exchange {
         }
         Ok(match message {
             ExchangeMessage::Request(_) => [
-                self.send_public_key(keys, window)
-                    .map(ExchangeMessage::Reply),
+                self.send_public_key(window).map(ExchangeMessage::Reply),
                 self.send_ciphertext(),
             ],
             // The ciphertext waits for the candidate, so that the first key proof cannot overtake it.
@@ -164,14 +146,13 @@ impl Exchange {
         })
     }
 
-    fn send_public_key(&mut self, keys: &KemKeys, window: ReplyWindow) -> Option<Box<PublicKey>> {
+    fn send_public_key(&mut self, window: ReplyWindow) -> Option<()> {
         (window.start >= self.public_key_timeout).then(|| {
             self.public_key_timeout = window.end;
-            Box::new(keys.public_key)
         })
     }
 
-    fn send_ciphertext(&mut self) -> Option<ExchangeMessage> {
+    fn send_ciphertext(&mut self) -> Option<OutboundMessage> {
         self.has_sent_ciphertext = true;
         let ciphertext = Box::new(self.sent.as_ref()?.ciphertext);
         Some(ExchangeMessage::Ciphertext(ciphertext))

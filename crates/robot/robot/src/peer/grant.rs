@@ -6,7 +6,7 @@ use super::PeerEventKind;
 use super::cache::{GrantState, KeyState};
 use super::request::RequestState;
 use super::set::{PeerContext, PeerSet};
-use crate::view::{CertifiedChange, MembershipError};
+use crate::view::CertifiedChange;
 
 impl PeerSet {
     /// Drops the cached grants that do not carry over to the newly certified version.
@@ -60,15 +60,12 @@ impl PeerSet {
         let cache = &mut self.cache;
         let entry = cache.find_entry(&membership.grant.robot);
         let proven_in = entry.and_then(|entry| cache[entry].grant.get_proven_version());
-        if proven_in >= Some(membership.site_version) {
+        if proven_in >= Some(membership.site_version)
+            || context.view.check_membership(&membership).is_err()
+        {
             return;
         }
         let mut neighbour = self.neighbours.find_neighbour_mut(&membership.grant.robot);
-        if let Err(error) = context.view.check_membership(&membership) {
-            self.needs_renewal |= error == MembershipError::VersionTooNew
-                && neighbour.is_some_and(|peer| peer.contact.is_some() && peer.needs_grant(cache));
-            return;
-        }
         let grant = membership.grant;
         let unpaired = || KeyState::Unpaired(grant.key_hash);
         let Some(entry) = entry.or_else(|| cache.insert_entry(&grant.robot, unpaired())) else {

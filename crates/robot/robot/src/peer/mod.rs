@@ -33,7 +33,6 @@ pub use api::PeerLease;
 pub use application::MessageAuthenticator;
 pub use cache::CACHED_PEER_COUNT_MAX;
 pub use error::{ContactError, MessageError, PeerError};
-pub use exchange::ExchangeMessage;
 pub use key::{PUBLIC_KEY_BYTES, PairKeyRecord, RobotKey};
 pub use neighbour::Proximity;
 pub use proof::KEY_PROOF_LIFETIME;

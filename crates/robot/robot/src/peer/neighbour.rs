@@ -43,6 +43,7 @@ pub(super) struct Neighbour {
     pub(super) entry: Option<EntryIndex>,
     pub(super) robot_id: RobotId,
     pub(super) request: RequestState,
+    pub(super) deferral_count: u8,
     /// When the robot last sent its own proof.
     pub(super) proof_sent_at: MonotonicTime,
     pub(super) newest_proof: Option<ReceivedProof>,
@@ -117,6 +118,7 @@ impl Neighbour {
             entry: cache.pin_entry(robot_id),
             robot_id: robot_id.clone(),
             request: RequestState::READY,
+            deferral_count: 0,
             proof_sent_at: MonotonicTime::ZERO,
             newest_proof: None,
             mailboxes: Vec::from_iter((0..gateway_count).map(|_| Mailbox::default())),

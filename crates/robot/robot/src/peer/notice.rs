@@ -1,4 +1,4 @@
-//! Removal notices: a gateway's unproven claim that a robot has no grant in a site version.
+//! Removal notices (R12): a gateway's unproven claim that a robot has no grant in a site version.
 //!
 //! A notice cancels only the proofs that its gateway delivered, which that gateway could have withheld
 //! anyway. Likewise, a robot withdraws its own lease only if every gateway claims its removal.
@@ -21,7 +21,7 @@ const SUSPENSION_DURATION: Duration = Duration::from_secs(600);
 pub(super) struct Notice {
     site_version: SiteVersion,
     /// An upper bound on the time of its arrival.
-    received_at: WallTime,
+    pub(super) received_at: WallTime,
 }
 
 /// The notices of one gateway.
@@ -138,6 +138,8 @@ impl PeerSet {
                 if let Some(notice) = neighbour.mailboxes[gateway].notice
                     && let granted_since = neighbour.get_grant(&self.cache).get_proven_version()
                     && !source.review_notice(now, notice, create_evidence(granted_since))
+                    // Few revoked robots return, so they are not asked again in each version.
+                    && (granted_since.is_some() || issue_time >= notice.received_at + CONFIRMATION_TIMEOUT)
                 {
                     neighbour.mailboxes[gateway].notice = None;
                 }

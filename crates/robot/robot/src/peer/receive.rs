@@ -1,16 +1,15 @@
 //! Key proofs and key exchange messages that a gateway delivers.
 
 use qlease_core::lease::compute_deadline;
-use qlease_core::radio::DATAGRAM_SIZE_MAX;
-use qlease_core::session::{DeliveryItem, KeyProof, ProofKind, ProofStamp};
-use qlease_core::{MonotonicTime, RobotId, codec};
+use qlease_core::session::{DeliveryItem, ExchangeMessage, KeyProof, ProofKind, ProofStamp};
+use qlease_core::{MonotonicTime, RobotId};
 
 use super::cache::{KeyState, PeerCache};
 use super::neighbour::{AnswerKey, Neighbour, ReceivedProof};
 use super::proof::FullStamp;
 use super::set::{PeerContext, PeerSet};
 use super::table::NeighbourTable;
-use super::{ExchangeMessage, KEY_PROOF_LIFETIME, PeerError, PeerEventKind};
+use super::{KEY_PROOF_LIFETIME, PeerError, PeerEventKind};
 use crate::traffic::policy::{ANSWER_INTERVAL, EXCHANGE_INTERVAL};
 
 /// Peers without a contact or a verified proof for which one gateway can make the robot keep state,
@@ -29,9 +28,9 @@ impl PeerSet {
             DeliveryItem::Proof { peer, stamp, proof } => {
                 self.handle_proof(context, gateway, &peer, stamp, proof)
             }
-            DeliveryItem::Exchange { peer, payload } => codec::decode(&payload, DATAGRAM_SIZE_MAX)
-                .map_err(PeerError::from)
-                .and_then(|message| self.handle_exchange(context, gateway, &peer, Some(&message))),
+            DeliveryItem::Exchange { peer, message } => {
+                self.handle_exchange(context, gateway, &peer, Some(&message))
+            }
             DeliveryItem::Grant(membership) => {
                 return self.handle_grant(context, Some(gateway), membership);
             }
@@ -68,7 +67,12 @@ impl PeerSet {
             .neighbours
             .find_or_insert(peer, || Neighbour::new(peer, cache, gateway_count));
         neighbour.retained_until = now + KEY_PROOF_LIFETIME;
+        let has_grant = neighbour.get_grant(cache).get_index().is_some();
         let mailbox = &mut neighbour.mailboxes[gateway];
+        // A gateway forwards nothing from a revoked robot, so this one may have been reinstated.
+        mailbox
+            .notice
+            .take_if(|notice| !has_grant && notice.received_at < stamp.get_time());
         if mailbox.notice.is_some() || stamp.get_time() <= mailbox.proof_time {
             return Err(PeerError::StaleProof);
         }
@@ -130,17 +134,22 @@ impl PeerSet {
         neighbour.retained_until = now + KEY_PROOF_LIFETIME;
         let mailbox = &mut neighbour.mailboxes[gateway];
         mailbox.charge_reply(now, EXCHANGE_INTERVAL)?;
-        let keys = self.identity.get_kem_keys();
         let window = context.compute_reply_window(gateway);
+        let timeout = window.end;
         let exchange = mailbox.open_exchange(now);
         let replies = match message {
-            Some(message) => exchange.handle_message(keys, window, message)?,
-            None => [exchange.request_exchange(keys, window), None],
+            Some(message) => {
+                exchange.handle_message(self.identity.get_kem_keys(), window, message)?
+            }
+            None => [exchange.request_exchange(window), None],
         };
         if exchange.get_candidate().is_some() {
             mailbox.due_answer = Some(AnswerKey::Candidate);
         }
-        for reply in replies.iter().flatten() {
+        if neighbour.get_pair_key(cache).is_none() {
+            neighbour.defer_request(timeout);
+        }
+        for reply in replies.into_iter().flatten() {
             self.timers[gateway].push_reply(neighbour.create_exchange_item(cache, reply));
         }
         neighbour.schedule_batches(context, cache, &mut self.timers);

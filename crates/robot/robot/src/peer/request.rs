@@ -69,7 +69,10 @@ impl Neighbour {
             }
         };
         Some(PlannedRequest {
-            due_at,
+            due_at: match self.get_pair_key(cache) {
+                Some(_) => due_at,
+                None => due_at.max(context.traffic.get_exchange_time()),
+            },
             gateway: self.select_gateway(context, late_gateway)?,
             late_gateway,
         })
@@ -90,7 +93,7 @@ impl Neighbour {
     /// Starts the timeout of `request`, and returns the kind of its proof.
     pub(super) fn start_request(
         &mut self,
-        context: &PeerContext<'_>,
+        context: &mut PeerContext<'_>,
         request: PlannedRequest,
         is_exchange: bool,
     ) -> ProofKind {
@@ -114,6 +117,11 @@ impl Neighbour {
         let duration = context
             .traffic
             .compute_request_timeout(request.gateway, skipped_count.saturating_add(timeout_count));
+        if is_exchange {
+            context
+                .traffic
+                .record_exchange(context.now, request.gateway);
+        }
         self.request = RequestState::Pending {
             gateway: request.gateway,
             late_gateway,
@@ -123,6 +131,19 @@ impl Neighbour {
         match late_gateway {
             Some(_) => ProofKind::Retransmission,
             None => ProofKind::Request,
+        }
+    }
+
+    /// Gives an exchange that has just advanced until `time`. Each state waits at most twice, so that
+    /// a faulty gateway cannot defer a request for long.
+    pub(super) fn defer_request(&mut self, time: MonotonicTime) {
+        if self.deferral_count < 2 {
+            self.deferral_count += 1;
+            let (RequestState::Idle { not_before: due_at }
+            | RequestState::Pending {
+                timeout: due_at, ..
+            }) = &mut self.request;
+            *due_at = time.max(*due_at);
         }
     }
 

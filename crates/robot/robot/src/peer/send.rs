@@ -3,14 +3,14 @@
 use alloc::vec::Vec;
 
 use qlease_core::session::{BatchContent, BatchItem, ProofKind, ProofStamp};
-use qlease_core::{MonotonicTime, SiteVersion, codec};
+use qlease_core::{MonotonicTime, SiteVersion};
 
-use super::ExchangeMessage;
 use super::cache::PeerCache;
+use super::exchange::OutboundMessage;
 use super::neighbour::{AnswerKey, Neighbour};
 use super::proof::FullStamp;
 use super::set::{PeerContext, PeerSet};
-use crate::traffic::policy::{REFRESH_AGE_MAX, REFRESH_AGE_MIN};
+use crate::traffic::policy::REFRESH_AGE;
 
 /// The items for one gateway. They may need several datagrams.
 pub(crate) struct OutboundBatch {
@@ -55,7 +55,7 @@ impl PeerSet {
     }
 
     /// Returns the next batch that is due.
-    pub(crate) fn pop_batch(&mut self, context: &PeerContext<'_>) -> Option<OutboundBatch> {
+    pub(crate) fn pop_batch(&mut self, context: &mut PeerContext<'_>) -> Option<OutboundBatch> {
         let now = context.now;
         while let Some(gateway) = self
             .timers
@@ -104,31 +104,29 @@ impl PeerSet {
 
     fn collect_items(
         &mut self,
-        context: &PeerContext<'_>,
+        context: &mut PeerContext<'_>,
         gateway: usize,
         stamp: FullStamp,
         items: &mut Vec<BatchItem>,
     ) {
         let (now, cache) = (context.now, &self.cache);
+        let refresh_age = context.traffic.compute_refresh_age(gateway);
         self.timers[gateway].due_at = MonotonicTime::MAX;
-        // One exchange starts in each batch, so the spacing paces a robot without pair keys.
-        let mut may_start_exchange = items.is_empty();
         for neighbour in self.neighbours.iter_mut() {
             let answer = neighbour.mailboxes[gateway].due_answer.take();
             if answer.is_none() && neighbour.contact.is_none() {
                 continue;
             }
             let pair_key = neighbour.get_pair_key(cache);
-            let request = neighbour.plan_request(context, cache).filter(|request| {
-                (request.gateway == gateway && request.due_at <= now)
-                    && (pair_key.is_some() || core::mem::take(&mut may_start_exchange))
-            });
+            let request = neighbour
+                .plan_request(context, cache)
+                .filter(|request| request.gateway == gateway && request.due_at <= now);
             let kind = if let Some(request) = request {
                 Some(neighbour.start_request(context, request, pair_key.is_none()))
             } else if answer.is_some() {
                 Some(ProofKind::Answer)
             } else {
-                let is_due = neighbour.proof_sent_at + REFRESH_AGE_MIN <= now
+                let is_due = neighbour.proof_sent_at + refresh_age <= now
                     && neighbour.select_refresh_gateway(context, cache) == Some(gateway);
                 is_due.then_some(ProofKind::Refresh)
             };
@@ -137,12 +135,8 @@ impl PeerSet {
             if request.is_some() && pair_key.is_none() {
                 let message = neighbour.mailboxes[gateway]
                     .open_exchange(now)
-                    .continue_exchange(
-                        self.identity.get_kem_keys(),
-                        context.compute_reply_window(gateway),
-                    );
-                items
-                    .extend(message.map(|message| neighbour.create_exchange_item(cache, &message)));
+                    .continue_exchange(context.compute_reply_window(gateway));
+                items.extend(message.map(|message| neighbour.create_exchange_item(cache, message)));
             }
             let key = match answer {
                 Some(AnswerKey::Candidate) => {
@@ -178,16 +172,16 @@ impl Neighbour {
             timers[request.gateway].schedule_batch(request.due_at);
         }
         if let Some(gateway) = self.select_refresh_gateway(context, cache) {
-            timers[gateway].schedule_batch(self.proof_sent_at + REFRESH_AGE_MAX);
+            timers[gateway].schedule_batch(self.proof_sent_at + REFRESH_AGE.maximum);
         }
     }
 
     pub(super) fn create_exchange_item(
         &self,
         cache: &PeerCache,
-        message: &ExchangeMessage,
+        message: OutboundMessage,
     ) -> BatchItem {
-        self.create_item(cache, BatchContent::Exchange(codec::encode(message)))
+        self.create_item(cache, BatchContent::Exchange(message))
     }
 
     fn create_item(&self, cache: &PeerCache, content: BatchContent) -> BatchItem {

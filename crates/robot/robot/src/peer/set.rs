@@ -22,7 +22,7 @@ use super::{ContactError, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, R
 use crate::event::Outbox;
 use crate::renewal::TimeBounds;
 use crate::traffic::TrafficControl;
-use crate::traffic::policy::{REFRESH_AGE_MIN, REPAIR_MARGIN};
+use crate::traffic::policy::{REFRESH_AGE, REPAIR_MARGIN};
 use crate::transfer::GatewayMapping;
 use crate::view::SiteView;
 use crate::{Event, RobotConfig};
@@ -51,7 +51,7 @@ pub(crate) struct PeerSet {
     pub(super) notice_sources: Vec<NoticeSource>,
     pub(super) nonces: IssuedNonces,
     pub(super) last_message_sequence: u64,
-    /// Whether a gateway has claimed something that only a newer certificate can show.
+    /// Whether a gateway has just reported the robot's own removal.
     pub(crate) needs_renewal: bool,
     pub(super) rng: ChaCha20Rng,
     pub(super) statistics: PeerStatistics,
@@ -222,9 +222,14 @@ impl PeerSet {
             .neighbours
             .find_or_insert(robot_id, || Neighbour::new(robot_id, cache, gateway_count));
         neighbour.contact = Some(Contact { handle, proximity });
-        (neighbour.request, neighbour.unverified_source) = (RequestState::READY, None);
+        neighbour.unverified_source = None;
+        if let RequestState::Pending { .. } = neighbour.request {
+            neighbour.request = RequestState::READY;
+        }
         // An earlier answer said that no refreshes follow, which the next batch corrects.
-        neighbour.proof_sent_at = neighbour.proof_sent_at.min(context.now - REFRESH_AGE_MIN);
+        neighbour.proof_sent_at = neighbour
+            .proof_sent_at
+            .min(context.now - REFRESH_AGE.minimum);
         // After a proof this old, the peer has probably ended its own contact.
         if let Some(proof) = &mut neighbour.newest_proof
             && proof.deadline < context.now + 3 * REPAIR_MARGIN

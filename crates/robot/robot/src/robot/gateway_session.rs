@@ -26,8 +26,8 @@ impl Robot {
 
     pub(super) fn send_batches(&mut self, now: MonotonicTime) {
         while self.peers.poll_timeout() <= now
-            && let (peers, context) = self.borrow_peers(now)
-            && let Some(mut outbound) = peers.pop_batch(&context)
+            && let (peers, mut context) = self.borrow_peers(now)
+            && let Some(mut outbound) = peers.pop_batch(&mut context)
         {
             let mut chain_signers = self.renewal.request_chain_values(now);
             let mut report = self

@@ -7,7 +7,7 @@ use super::compute_backoff;
 /// A duration that follows a gateway's round trip.
 pub(crate) struct AdaptiveTimer {
     round_trip_count: u32,
-    minimum: Duration,
+    pub(crate) minimum: Duration,
     pub(crate) maximum: Duration,
     /// The timeouts after which each further one doubles the duration.
     pub(crate) backoff_threshold: u32,
@@ -30,7 +30,7 @@ pub(super) const ROUND_TRIP_INITIAL: Duration = Duration::from_millis(20);
 /// The inverse of a new sample's weight in the round trip.
 pub(super) const ROUND_TRIP_SMOOTHING: u32 = 4;
 /// A gateway's round trip counts for at most this multiple of any other's.
-pub(super) const ROUND_TRIP_RATIO_MAX: u32 = 2;
+pub(super) const ROUND_TRIP_RATIO_MAX: u32 = 4;
 /// The weight of a new outcome in the share of misses.
 pub(super) const MISS_SHARE_GAIN: f32 = 1.0 / 32.0;
 /// The lead in misses that causes a failover. It takes eight, more than one lost delivery causes.
@@ -51,15 +51,28 @@ pub(super) const BATCH_SPACING: AdaptiveTimer = AdaptiveTimer {
 };
 /// An answer takes two round trips, and can wait for the spacing three times.
 pub(crate) const REQUEST_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 6,
+    round_trip_count: 8,
     minimum: Duration::from_millis(60),
     maximum: Duration::from_secs(1),
     backoff_threshold: 15,
 };
-/// A departing batch refreshes each proof that was last sent this long ago.
-pub(crate) const REFRESH_AGE_MIN: Duration = Duration::from_millis(500);
-/// A proof that was last sent this long ago starts a batch.
-pub(crate) const REFRESH_AGE_MAX: Duration = Duration::from_millis(1100);
+/// Key exchanges cannot share frames, so a queue limits their rate.
+pub(super) const EXCHANGE_SPACING: AdaptiveTimer = AdaptiveTimer {
+    round_trip_count: 8,
+    minimum: Duration::from_millis(20),
+    maximum: Duration::from_secs(3),
+    backoff_threshold: 0,
+};
+/// After a pause, exchanges whose spacings add up to this start together.
+pub(super) const EXCHANGE_BURST_DURATION: Duration = Duration::from_millis(200);
+/// A departing batch refreshes each proof that was last sent this long ago. At the maximum, a proof
+/// starts a batch itself.
+pub(crate) const REFRESH_AGE: AdaptiveTimer = AdaptiveTimer {
+    round_trip_count: 24,
+    minimum: Duration::from_millis(500),
+    maximum: Duration::from_millis(1100),
+    backoff_threshold: 0,
+};
 /// A proof is requested when the held one has this long left, or twice that if no refresh is expected.
 pub(crate) const REPAIR_MARGIN: Duration = Duration::from_millis(500);
 /// A robot answers one peer through one gateway at most once in this time, with bursts of 1 s.
@@ -72,7 +85,7 @@ pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 /// The minimum is above the 99th percentile of a healthy Wi-Fi round trip. The maximum is the length
 /// of a full access point queue. A timeout costs only a probe.
 pub(crate) const RENEWAL_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 3,
+    round_trip_count: 5,
     minimum: Duration::from_millis(30),
     maximum: Duration::from_millis(250),
     backoff_threshold: 3,

@@ -6,15 +6,12 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qlease_core::radio::{
-    DATAGRAM_SIZE_MAX, GatewayMessage, Membership, Query, Refusal, RefusalReason, RobotMessage,
-};
+use qlease_core::radio::{GatewayMessage, Membership, Query, Refusal, RefusalReason, RobotMessage};
 use qlease_core::session::{
-    Batch, BatchContent, BatchItem, Delivery, DeliveryItem, HandshakeReply, SessionKey,
-    SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
+    Batch, BatchContent, BatchItem, Delivery, DeliveryItem, ExchangeMessage, HandshakeReply,
+    SessionKey, SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
 };
 use qlease_core::{ZoneId, codec};
-use qlease_robot::peer::ExchangeMessage;
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
 use crate::site::{create_robot_key, get_gateway_address};
@@ -117,7 +114,7 @@ fn forged_exchange_requests_do_not_block_the_exchange_through_the_other_gateway(
         fleet.run_steps(4000, |fleet| {
             let item = DeliveryItem::Exchange {
                 peer: fleet.site.create_robot_config(0).robot_id,
-                payload: codec::encode(&ExchangeMessage::Request(Box::new(public_key))),
+                message: ExchangeMessage::Request(Box::new(public_key)),
             };
             gateway.send_items(fleet, 1, &[item]);
         });
@@ -129,10 +126,9 @@ fn forged_exchange_requests_do_not_block_the_exchange_through_the_other_gateway(
 fn exchange_leaves_a_gateway_that_forwards_only_its_first_step() {
     let (mut fleet, _) = FaultyGateway::boot_fleet(0);
     let is_first_step = |item: &DeliveryItem| match item {
-        DeliveryItem::Exchange { payload, .. } => !matches!(
-            codec::decode(payload, DATAGRAM_SIZE_MAX),
-            Ok(ExchangeMessage::Ciphertext(_))
-        ),
+        DeliveryItem::Exchange { message, .. } => {
+            !matches!(message, ExchangeMessage::Ciphertext(_))
+        }
         _ => false,
     };
     fleet.filter = Box::new(
@@ -148,10 +144,10 @@ fn exchange_leaves_a_gateway_that_forwards_only_its_first_step() {
     assert!(fleet.is_trusted(0, handle));
 }
 
-/// Makes robot 0 send a payload to robot 1 every 2 ms, and asserts that robot 2, which needs
+/// Makes robot 0 send `message` to robot 1 every 2 ms, and asserts that robot 2, which needs
 /// the same gateway, trusts robot 1 throughout, and robot 3 within 1 s.
 /// Returns the number of forwarded items.
-fn flood_target(duration_ms: u64, payload: &[u8]) -> usize {
+fn flood_target(duration_ms: u64, message: ExchangeMessage<()>) -> usize {
     let (mut fleet, gateway) = FaultyGateway::boot_fleet(0);
     fleet.begin_contact(1, 0);
     let flooder_handle = fleet.begin_contact(0, 1);
@@ -174,13 +170,17 @@ fn flood_target(duration_ms: u64, payload: &[u8]) -> usize {
     let item = BatchItem {
         peer: fleet.site.create_robot_config(1).robot_id,
         needs_grant: false,
-        content: BatchContent::Exchange(payload.to_vec()),
+        content: BatchContent::Exchange(message.clone()),
     };
     let request = SessionRequest::Batch(Batch {
         items: vec![item],
         ..Batch::default()
     });
-    let is_flood = |item: &&DeliveryItem| matches!(item, DeliveryItem::Exchange { payload: other, .. } if other == payload);
+    let forwarded = message.insert_key(&create_robot_key(0).derive_public_key());
+    let is_flood = |item: &&DeliveryItem| match item {
+        DeliveryItem::Exchange { message, .. } => *message == forwarded,
+        _ => false,
+    };
     let mut send_item = |fleet: &mut Fleet| {
         header.sequence += 1;
         fleet.in_flight.push_back(Datagram {
@@ -205,7 +205,7 @@ fn flood_target(duration_ms: u64, payload: &[u8]) -> usize {
 
 #[test]
 fn flooding_robot_is_limited_and_its_target_stays_trusted() {
-    let forwarded_count = flood_target(6000, &[0; 700]);
+    let forwarded_count = flood_target(6000, ExchangeMessage::Ciphertext(Box::new([0; _])));
     assert!(
         (300..=420).contains(&forwarded_count),
         "{forwarded_count} of 3000 items"
@@ -214,8 +214,7 @@ fn flooding_robot_is_limited_and_its_target_stays_trusted() {
 
 #[test]
 fn replies_to_a_flooding_robot_leave_the_rate_limit_of_its_target() {
-    let request = ExchangeMessage::Request(Box::new(create_robot_key(0).derive_public_key()));
-    flood_target(60_000, &codec::encode(&request));
+    flood_target(60_000, ExchangeMessage::Request(()));
 }
 
 #[test]

@@ -15,10 +15,10 @@ use super::{Sender, Session, SessionTable};
 use crate::Outbox;
 use crate::catalog::Catalog;
 
-/// With the next two, a robot can send 1,000 key proofs or 55 key exchange steps a second, or ask for
+/// With the next two, a robot can send 1,000 key proofs or 66 key exchange steps a second, or ask for
 /// 200 grants. 100 contacts that each last 4 s need at most 250, 50 and 25.
 const ITEM_COST: Duration = Duration::from_millis(1);
-const EXCHANGE_BYTE_COST: Duration = Duration::from_micros(20);
+const EXCHANGE_COST: Duration = Duration::from_millis(14);
 const GRANT_COST: Duration = Duration::from_millis(4);
 const BURST_CAPACITY: Duration = Duration::from_secs(2);
 
@@ -242,7 +242,10 @@ impl MailboxWriter<'_> {
             self.queue_grant(recipient, &peer, false, urgency);
         }
         let item = match item.content {
-            BatchContent::Exchange(payload) => DeliveryItem::Exchange { peer, payload },
+            BatchContent::Exchange(message) => DeliveryItem::Exchange {
+                peer,
+                message: message.insert_key(&sender.public_key),
+            },
             BatchContent::Proof(proof) => {
                 sender
                     .sent
@@ -284,7 +287,7 @@ impl MailboxWriter<'_> {
             return;
         };
         if !(mailbox.record_sent_grant(grant.index) || is_requested)
-            || mailbox.contains_grant(grant.index)
+            || mailbox.is_grant_in_transit(self.now, grant.index)
         {
             return;
         }
@@ -360,9 +363,6 @@ impl SenderState {
 }
 
 fn compute_cost(item: &BatchItem) -> Duration {
-    let exchange_size = match &item.content {
-        BatchContent::Proof(_) => 0,
-        BatchContent::Exchange(payload) => payload.len() as u32,
-    };
-    ITEM_COST + EXCHANGE_BYTE_COST * exchange_size + GRANT_COST * item.needs_grant.into()
+    let is_exchange = matches!(item.content, BatchContent::Exchange(_));
+    ITEM_COST + EXCHANGE_COST * is_exchange.into() + GRANT_COST * item.needs_grant.into()
 }

@@ -56,6 +56,8 @@ pub(super) struct Mailbox {
     chain_signers: u16,
     /// The bitmap of the grant indexes that the robot's process has been sent.
     sent_grants: Vec<u8>,
+    /// The grants of the latest deliveries, with the time by which the robot has seen them.
+    grants_in_transit: Vec<(GrantIndex, MonotonicTime)>,
 }
 
 impl Mailbox {
@@ -63,6 +65,9 @@ impl Mailbox {
     pub(super) fn record_batch(&mut self, now: MonotonicTime, batch: &Batch) {
         self.last_batch = Some((now, batch.timestamp));
         self.spacing = Duration::from_millis(batch.spacing_ms.into()).min(HOLD_DURATION_MAX);
+        if self.site_version != batch.site_version {
+            self.grants_in_transit.clear();
+        }
         (self.site_version, self.chain_signers) = (batch.site_version, batch.chain_signers);
         self.notices.retain(|notice| {
             notice.first_send_time.is_none() || notice.site_version > batch.notice_version
@@ -88,7 +93,10 @@ impl Mailbox {
         self.sent_grants.clear();
     }
 
-    pub(super) fn contains_grant(&self, index: GrantIndex) -> bool {
+    /// Returns whether the grant at `index` waits here, or has crossed the robot's request for it.
+    pub(super) fn is_grant_in_transit(&self, now: MonotonicTime, index: GrantIndex) -> bool {
+        let mut sent_grants = self.grants_in_transit.iter();
+        sent_grants.any(|&(sent_index, seen_at)| sent_index == index && now < seen_at) ||
         self.items.iter().any(
             |item| matches!(item, DeliveryItem::Grant(membership) if membership.grant.index == index),
         )
@@ -155,6 +163,13 @@ impl Mailbox {
             std::mem::take(&mut self.items),
             std::mem::take(&mut self.items_size),
         );
+        self.grants_in_transit.retain(|&(_, seen_at)| now < seen_at);
+        for item in &items {
+            if let DeliveryItem::Grant(membership) = item {
+                self.grants_in_transit
+                    .push((membership.grant.index, now + 2 * self.spacing));
+            }
+        }
         self.notices.retain_mut(|notice| {
             now < *notice.first_send_time.get_or_insert(now) + KEY_PROOF_LIFETIME
         });

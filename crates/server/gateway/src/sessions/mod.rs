@@ -63,6 +63,8 @@ struct Session {
     key: SessionKey,
     /// The newest version in which the robot is known to have a grant. It saves renewals a cache miss.
     granted_version: Option<SiteVersion>,
+    /// For the key exchanges of the robot, which then need not send it.
+    public_key: Box<[u8; 800]>,
     /// Retained so that a repeated hello costs one hash and no encapsulation.
     ciphertext: Box<[u8; 768]>,
     /// The latest report, with its arrival time.
@@ -289,6 +291,7 @@ impl SessionTable {
             robot: robot.clone(),
             key_hash,
             key: SessionKey::new(&shared_secret.into()),
+            public_key: Box::new(*public_key),
             ciphertext: Box::new(ciphertext.into()),
             report: None,
             replay_filter: ReplayFilter::default(),

@@ -40,7 +40,7 @@ fn answers_keep_the_recipients_spacing_and_key_exchanges_do_not() {
     fleet.send_proof(2, 0, Answer);
     fleet.assert_deliveries(99, &[]);
     fleet.assert_deliveries(1, &["0: Answer 2"]);
-    let content = BatchContent::Exchange(vec![0; 810]);
+    let content = BatchContent::Exchange(qlease_core::session::ExchangeMessage::Request(()));
     fleet.send_items(
         1,
         [BatchItem {

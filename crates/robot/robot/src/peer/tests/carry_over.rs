@@ -117,13 +117,13 @@ fn admission_takes_effect_once_both_robots_have_renewed() {
 }
 
 #[test]
-fn grant_under_a_later_version_causes_a_renewal() {
+fn grant_under_a_later_version_is_requested_again_after_a_renewal() {
     let mut site = Site::new(2);
     site.revoke_robot(10);
     site.renew_lease(1);
     site.begin_mutual_contact(0, 1);
     site.advance_ms(50);
-    assert!(site.robots[0].peers.needs_renewal && !site.robots[1].peers.needs_renewal);
+    site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
     site.renew_lease(0);
     site.advance_ms(50);
     site.assert_mutual_trust(0, 1);

@@ -1,15 +1,13 @@
 //! One faulty gateway or peer does not affect the contacts between honest robots.
 
-use qlease_core::codec;
-use qlease_core::session::DeliveryItem;
+use qlease_core::session::{DeliveryItem, ExchangeMessage};
 
 use super::site::{Message, Site, ZONE, create_key, create_robot, get_id};
-use crate::peer::ExchangeMessage;
 
 fn create_exchange(sender: usize, receiver: usize, message: &ExchangeMessage) -> Message {
     let item = DeliveryItem::Exchange {
         peer: get_id(sender),
-        payload: codec::encode(message),
+        message: message.clone(),
     };
     Message {
         sender,

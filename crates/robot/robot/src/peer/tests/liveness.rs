@@ -93,7 +93,7 @@ fn cold_contact_completes_on_a_congested_link() {
 }
 
 #[test]
-fn booting_robot_starts_no_handshake_before_its_lease_and_then_one_in_each_batch() {
+fn booting_robot_starts_no_handshake_before_its_lease_and_then_a_limited_burst() {
     let mut site = Site::new(10);
     site.robots[0] = create_robot(0, create_key(0), site.now);
     for peer in 1..10 {
@@ -105,7 +105,7 @@ fn booting_robot_starts_no_handshake_before_its_lease_and_then_one_in_each_batch
     site.advance_ms(2);
     assert_eq!(
         site.sent.iter().filter(|sent| sent.is_exchange()).count(),
-        1
+        6
     );
     site.advance_ms(300);
     (1..10).for_each(|peer| site.assert_trust(0, peer));

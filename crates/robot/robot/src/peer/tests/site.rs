@@ -246,8 +246,9 @@ impl Site {
         for _ in 0..duration_ms {
             for sender in 0..self.robots.len() {
                 while self.robots[sender].peers.poll_timeout() <= self.now.monotonic
-                    && let (peers, context) = self.robots[sender].borrow_peers(self.now.monotonic)
-                    && let Some(batch) = peers.pop_batch(&context)
+                    && let (peers, mut context) =
+                        self.robots[sender].borrow_peers(self.now.monotonic)
+                    && let Some(batch) = peers.pop_batch(&mut context)
                 {
                     for item in batch.items {
                         self.forward_item(sender, batch.gateway, batch.stamp, item);
@@ -324,9 +325,10 @@ impl Site {
                 stamp,
                 proof,
             },
-            BatchContent::Exchange(payload) => DeliveryItem::Exchange {
+            BatchContent::Exchange(message) => DeliveryItem::Exchange {
                 peer: get_id(robot),
-                payload,
+                message: message
+                    .insert_key(&self.robots[robot].peers.identity.key.derive_public_key()),
             },
         };
         self.send_item(robot, peer, gateway, forwarded);
