@@ -333,13 +333,14 @@ impl Client {
         original: &Decision,
         changes: &[RobotChange],
     ) -> Vec<SignedDecision> {
-        let batches = self.sign_batches(changes, None, &original.reason);
+        let batches = self.sign_batches(changes, None, "");
         Vec::from_iter(batches.into_iter().map(|signed| {
             let mut decision = signed.decision;
             let input = (original.request_id, &decision.command);
             let digest = Digest::compute("qlease/correction", &input);
             decision.request_id = std::array::from_fn(|index| digest.0[index]);
             decision.created_at = original.created_at;
+            decision.reason.clone_from(&original.reason);
             decision.sign(&self.signing_key)
         }))
     }

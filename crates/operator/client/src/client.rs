@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qlease_config::{ConfigError, ConfigFile, HostAddress, OperatorConfig, read_signing_key};
 use qlease_core::{Digest, SigningKey, TrustBundle};
-use qlease_registry::Role;
+use qlease_registry::{Person, Role};
 use tokio::task::JoinSet;
 
 use crate::ClientError;
@@ -87,6 +87,8 @@ pub struct Client {
     /// Set once it has been read. The role of a key never changes.
     pub(crate) role: Arc<OnceLock<Role>>,
     pub(crate) pending_store: Option<Arc<PendingStore>>,
+    /// The person whom new decisions name.
+    pub(crate) person: Option<Person>,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -115,6 +117,7 @@ impl Client {
                 .pending_directory
                 .map(PendingStore::new)
                 .map(Arc::new),
+            person: None,
             _tasks: Arc::new(tasks),
         })
     }
@@ -136,6 +139,15 @@ impl Client {
     pub(crate) fn with_stale_reads(&self) -> Self {
         Self {
             allows_stale_reads: true,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client with the same connections that signs decisions on behalf of `person`.
+    #[must_use]
+    pub fn with_person(&self, person: Option<Person>) -> Self {
+        Self {
+            person,
             ..self.clone()
         }
     }

@@ -65,7 +65,7 @@ impl Client {
             request_id: generate_random_bytes(),
             created_at,
             author: self.compute_key_fingerprint(),
-            reason: reason.into(),
+            reason: qlease_registry::encode_reason(self.person.as_ref(), reason),
             command,
         };
         decision.sign(&self.signing_key)

@@ -7,6 +7,14 @@ const READ_TIMEOUT_MS = 15_000;
 /** A poll takes up to 2 s, and so does the one that replaces it. */
 const POLL_AGE_MAX_MS = 5000;
 
+/** The signer that the page shows. The console refuses a write if another would sign it. */
+let expectedSignerId = "";
+
+/** @param {string} id */
+export function setExpectedSigner(id) {
+  expectedSignerId = id;
+}
+
 /**
  * Moves the token from the URL to local storage, which keeps it out of bookmarks and gives it to other tabs.
  */
@@ -20,6 +28,9 @@ export function storeToken() {
 
 /** The console does not accept the stored token. */
 export class TokenError extends Error {}
+
+/** The requested object does not exist. */
+export class NotFoundError extends Error {}
 
 /**
  * Sends a GET request, or a POST request if `body` is given.
@@ -52,6 +63,7 @@ async function sendRequest(path, options) {
   const headers = {
     Authorization: `Bearer ${localStorage.getItem("token")}`,
     "Content-Type": "application/json",
+    ...(expectedSignerId && { "X-Expected-Signer": expectedSignerId }),
   };
   const response = await fetch(`/api/v1${path}`, { headers, ...options }).catch(throwConnectionError);
   if (response.ok) return response;
@@ -60,6 +72,7 @@ async function sendRequest(path, options) {
     .json()
     .catch(() => ({}));
   if (result.code === "invalid_token") throw new TokenError("This browser lacks the console's token.");
+  if (result.code === "not_found") throw new NotFoundError(result.message);
   if (result.code) throw new Error(result.message);
   // A rejected or timed-out change has an error status, but its body is the result.
   if (result.state) return response;

@@ -1,7 +1,7 @@
 // Routing and periodic refresh. A route has the form #/SECTION/KEY?PARAMETERS.
 
 /** @import { Schemas } from "./api.js" */
-import { callApi, getOverview, storeToken, TokenError } from "./api.js";
+import { callApi, getOverview, setExpectedSigner, storeToken, TokenError } from "./api.js";
 import { createBanners } from "./banners.js";
 import {
   createAlert,
@@ -103,14 +103,18 @@ function createTokenPrompt() {
 
 function refreshHeader() {
   const [operatorLabel, banners] = [getElement("#operator"), getElement("#cluster-alert")];
+  let [signerId, isRoleShown] = ["", false];
   const loadHeader = async () => {
     const overview = await getOverview();
     updateChildren(banners, createBanners(overview));
     getElement('nav [href="#/join"]').hidden = !overview.can_add_trust;
-    if (!operatorLabel.textContent && !overview.read_error) {
+    const { id, person } = overview.signer;
+    if (id !== signerId) [signerId, isRoleShown, operatorLabel.textContent] = [id, false, person];
+    setExpectedSigner(id);
+    if (!isRoleShown && !overview.read_error) {
       /** @type {Schemas["Operator"]} */
-      const operator = await callApi("/operator");
-      operatorLabel.textContent = `${operator.person ?? operator.name} (${operator.role})`;
+      const { name, role } = await callApi("/operator");
+      [isRoleShown, operatorLabel.textContent] = [true, `${person ?? name} (${role})`];
     }
   };
   return refreshPeriodically(banners, REFRESH_INTERVAL_MS, loadHeader, (_, error) => {
@@ -120,6 +124,23 @@ function refreshHeader() {
   });
 }
 
+/** Discards the second click of a double click if the first one has moved another control under the pointer. */
+function discardStrayClicks() {
+  /** @type {Element | null} */
+  let firstControl = null;
+  /** @param {MouseEvent} event */
+  const handleClick = (event) => {
+    const control = /** @type {Element} */ (event.target).closest("a, button, [type=checkbox]");
+    if (event.detail <= 1) firstControl = control;
+    else if (control && control !== firstControl) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  };
+  addEventListener("click", handleClick, { capture: true });
+}
+
+discardStrayClicks();
 addEventListener("hashchange", showRoute);
 showRoute();
 refreshHeader();

@@ -23,8 +23,9 @@ export const takesZones = (action) => ["admit", "remove_zones"].includes(action)
 /**
  * Creates a preview, and returns its ID.
  * @param {Draft} draft
+ * @param {string} [replacedId] The preview that the new one replaces.
  */
-export async function previewDraft(draft) {
+export async function previewDraft(draft, replacedId) {
   const { action } = draft;
   const zones = takesZones(action) ? splitList(draft.zones, /,/) : undefined;
   if (zones?.length === 0) throw new Error("Enter at least one zone to add or remove.");
@@ -40,6 +41,7 @@ export async function previewDraft(draft) {
       revoked_by: action === "reinstate" ? splitList(draft.revoked_by, /[\s,]/) : [],
     },
     change: { action, zones },
+    replaces: replacedId,
     lift_all_revocations: action === "reinstate" && draft.lift_all_revocations === "true",
     block_unknown_ids: action === "revoke" && draft.block_unknown_ids === "true",
   });
@@ -47,15 +49,26 @@ export async function previewDraft(draft) {
 }
 
 /**
+ * Follows the replacements of the operation `id`, and returns the last one.
+ * @param {string} id
+ * @returns {Promise<Schemas["Operation"]>}
+ */
+export async function loadNewestOperation(id) {
+  /** @type {Schemas["Operation"]} */
+  const operation = await callApi(`/operations/${id}`);
+  return operation.replaced_by ? loadNewestOperation(operation.replaced_by) : operation;
+}
+
+/**
  * Formats the IDs of a preview as text that selects the same robots.
  * @param {string[]} ids
  */
 export function formatIds(ids) {
-  const [titleRows, words] = [true, false].map((hasSpace) => ids.filter((id) => /\s/.test(id) === hasSpace));
+  const plainIds = ids.filter((id) => /^[\w.:-]+$/.test(id));
   // Without IDs, the other conditions would select every robot that they match.
-  if (words.length === 0) throw new Error("The last ID cannot be removed. Edit the selection instead.");
-  // A row above a header stays whole, so none of its words selects a robot.
-  return [...(titleRows.length > 0 ? [...titleRows, "ID"] : []), ...words].join("\n");
+  if (plainIds.length === 0) throw new Error("The last ID cannot be removed. Edit the selection instead.");
+  // The items of a JSON array stay whole, so no word of a note selects a robot.
+  return plainIds.length === ids.length ? ids.join("\n") : JSON.stringify(ids, null, 1);
 }
 
 /** @type {(text: string, separator: RegExp) => string[]} */

@@ -4,6 +4,7 @@ info:
   version: "1"
   description: >
     Signs with one key. A shared console gets the token from its proxy, and a POST needs its Origin.
+    A POST with an X-Expected-Signer header fails with status 412 unless that is the signer.id of /overview.
     Registry reads are confirmed
     by a quorum of replicas. Motion modes are reported by robots through gateways and are advisory.
 servers: [{ url: /api/v1 }]
@@ -110,6 +111,7 @@ paths:
                 change: { $ref: "#/components/schemas/Change" }
                 block_unknown_ids: { type: boolean, description: Also revoke IDs that were never enrolled }
                 lift_all_revocations: { type: boolean, description: Reinstate even robots that several revocations cover }
+                replaces: { type: string, description: The ID of a preview that must never be signed. The status is 410 if it is already signed or replaced. }
       responses:
         "200": { $ref: "#/components/responses/Operation" }
         default: { $ref: "#/components/responses/Error" }
@@ -256,6 +258,7 @@ paths:
     get:
       operationId: streamEvents
       summary: Committed decisions as server-sent events, in order and without gaps
+      description: A shared console ends the stream after 30 s, so that its proxy checks the session again.
       parameters:
         - { name: after, in: query, description: Start after this sequence instead of now, schema: { type: integer, minimum: 0 } }
         - { name: Last-Event-ID, in: header, description: Overrides after, schema: { type: integer, minimum: 0 } }
@@ -298,7 +301,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: { enum: [invalid_request, invalid_token, missing_person, forbidden_origin, rejected, not_found, too_many_operations, unavailable] }
+        code: { enum: [invalid_request, invalid_token, missing_person, signer_changed, outdated_preview, forbidden_origin, rejected, not_found, too_many_operations, unavailable] }
         message: { type: string }
     ModeCounts:
       type: object
@@ -323,10 +326,14 @@ components:
       properties: { person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, can_add_trust, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots]
+      required: [time_ms, age_ms, signer, can_add_trust, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
         decision_count: { type: integer, description: The audit log has at least this many decisions }
+        signer:
+          type: object
+          required: [id, person]
+          properties: { id: { type: string, description: Changes with the key or the person }, person: { type: [string, "null"] } }
         can_add_trust: { type: boolean, description: False once the key is known to be that of a responder or viewer }
         health: { $ref: "#/components/schemas/Health" }
         read_error: { type: [string, "null"], description: If set then sites come from an earlier poll }
@@ -560,10 +567,11 @@ components:
     Operation:
       type: object
       required:
-        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report]
+        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
       properties:
         id: { type: string }
-        state: { enum: [previewed, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation] }
+        state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation] }
+        replaced_by: { type: [string, "null"], description: The ID of the edited preview }
         is_resending: { type: boolean, description: The first attempt timed out and the console keeps sending the decisions }
         selector: { description: Without ids. Null for a change that was kept on disk., oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Selector" }] }
         change: { description: Null for a change that was kept on disk, oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Change" }] }

@@ -22,14 +22,16 @@ export const createPageLinks = (text, previousRoute, nextRoute) =>
  * @template Row
  * @param {Row[]} rows
  * @param {Record<string, (row: Row) => Content | null>} columns
+ * @param {{ offset: number }} position Lets a table that replaces this one show the same page.
  */
-export function createPagedTable(rows, columns) {
+export function createPagedTable(rows, columns, position = { offset: 0 }) {
   if (rows.length <= PAGE_ROW_COUNT) return createTable(rows, columns, "");
   const [container, range] = [createElement("div", {}), createElement("span", { role: "status" })];
-  let offset = 0;
+  const lastOffset = Math.floor((rows.length - 1) / PAGE_ROW_COUNT) * PAGE_ROW_COUNT;
   /** @param {number} pageCount */
   const moveByPages = (pageCount) => {
-    offset += pageCount * PAGE_ROW_COUNT;
+    const offset = Math.min(position.offset + pageCount * PAGE_ROW_COUNT, lastOffset);
+    position.offset = offset;
     const pageRows = rows.slice(offset, offset + PAGE_ROW_COUNT);
     container.replaceChildren(createTable(pageRows, columns, ""));
     range.textContent = formatRange(offset, pageRows.length, rows.length);

@@ -35,6 +35,14 @@ pub(crate) enum ApiError {
         "expected one X-Forwarded-Email header from the proxy, with a name without white space"
     )]
     MissingPerson,
+    #[error(
+        "nothing was signed, because the signed-in person or the key has changed; check the name in the header and try again"
+    )]
+    SignerChanged,
+    #[error("this preview was replaced by an edited one, and can no longer be signed or edited")]
+    ReplacedPreview,
+    #[error("this preview was signed before the edit, so the edit has no effect")]
+    SignedPreview,
     #[error("{0} does not exist")]
     NotFound(String),
     #[error("{0}")]
@@ -61,6 +69,8 @@ impl IntoResponse for ApiError {
             Self::ForeignHost | Self::ForeignOrigin => (StatusCode::FORBIDDEN, "forbidden_origin"),
             Self::InvalidToken => (StatusCode::UNAUTHORIZED, "invalid_token"),
             Self::MissingPerson => (StatusCode::UNAUTHORIZED, "missing_person"),
+            Self::SignerChanged => (StatusCode::PRECONDITION_FAILED, "signer_changed"),
+            Self::ReplacedPreview | Self::SignedPreview => (StatusCode::GONE, "outdated_preview"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::TooManyOperations(_) => (StatusCode::TOO_MANY_REQUESTS, "too_many_operations"),
             Self::Body(rejection) => (rejection.status(), "invalid_request"),

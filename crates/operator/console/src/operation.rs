@@ -28,6 +28,8 @@ const PREVIEW_ROBOT_COUNT_MAX: usize = 100;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum OperationState {
     Previewed,
+    /// Edited before it was signed. It can never be signed.
+    Replaced,
     /// Signed, but no correct replica has confirmed it yet.
     Sending,
     Submitted,
@@ -61,6 +63,7 @@ pub(crate) struct Operation {
     pub(crate) preview: Arc<Preview>,
     pub(crate) digests: Vec<DecisionDigest>,
     report: Option<Arc<ChangeReport>>,
+    replaced_by: Option<String>,
     #[serde(skip)]
     unsigned_plan: Option<Arc<ChangePlan>>,
     #[serde(skip)]
@@ -148,6 +151,7 @@ impl Operation {
             preview: Arc::new(preview),
             digests: Vec::new(),
             report: None,
+            replaced_by: None,
             unsigned_plan: None,
             update_time: Instant::now(),
         }

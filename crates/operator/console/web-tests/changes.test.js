@@ -70,6 +70,75 @@ test("mistyped and excluded IDs are named every time, and the others are revoked
   assert.equal((await callApi(`/operations/${id}/submit`, { reason: "block" })).status, 200);
 });
 
+test("a double click or double tap on Remove removes one robot, and Undo restores it", async () => {
+  await previewRevocation("north-0020 north-0021 north-0022 north-0023");
+  for (const isTap of [true, false]) {
+    const button = page.getByRole("button", { name: "Remove north-0020" });
+    await button.hover();
+    await page.mouse.down();
+    await page.mouse.up();
+    // A double click may be as slow as the system's settings allow, but the browser then counts its clicks.
+    if (!isTap) await button.waitFor({ state: "detached" });
+    await page.mouse.down({ clickCount: isTap ? 1 : 2 });
+    await page.mouse.up({ clickCount: isTap ? 1 : 2 });
+    await page.getByRole("button", { name: "Revoke 3 robots" }).click({ trial: true });
+    await waitForText("Removed north-0020.");
+    await saveScreenshot("undo");
+    await clickButton("Undo");
+    await waitForText("Revoke 4 robots");
+    assert.equal(await page.getByRole("button", { name: "Undo" }).count(), 0);
+  }
+});
+
+test("a preview that is edited in one tab cannot be signed in another", async () => {
+  const previewOneRobot = async () => {
+    await page.getByLabel("Robot IDs").fill("north-0021");
+    await clickButton("Preview");
+  };
+  for (const editPreview of [
+    () => clickButton("Remove north-0020"),
+    () => clickButton("Edit the selection").then(previewOneRobot),
+    () => page.goBack().then(previewOneRobot),
+  ]) {
+    await previewRevocation("north-0020 north-0021");
+    await waitForText("Revoke 2 robots");
+    const secondTab = await page.context().newPage();
+    await secondTab.goto(page.url());
+    await secondTab.getByLabel("Reason").fill("outdated");
+    // A browser suspends the polls of a tab in the background.
+    await secondTab.route("**/operations/*", (route) => route.abort());
+    await editPreview();
+    await waitForText("Revoke 1 robot");
+    await secondTab.getByRole("button", { name: "Revoke 2 robots" }).click();
+    await secondTab.getByText("was replaced by an edited one").waitFor();
+    await secondTab.unrouteAll();
+    await secondTab.getByRole("button", { name: "Open the edited preview" }).click();
+    await secondTab.getByRole("button", { name: "Revoke 1 robot" }).waitFor();
+    await secondTab.close();
+  }
+  assert.deepEqual(await listStatuses("north-0020", "north-0021"), ["active", "active"]);
+});
+
+test("a typed reason names no person, and a signed preview cannot be replaced", async () => {
+  const reason = "[signed in: x@y] z";
+  await previewRevocation("north-0024");
+  await page.getByLabel("Reason").fill(reason);
+  await clickButton("Revoke 1 robot");
+  await waitForText("✓ acknowledged");
+  cluster.runCommand("robot", "revoke", "north-0024", "--reason", reason, "--yes");
+  const decisions = cluster.runCommand("audit", "list", "--reason", reason);
+  assert.deepEqual(
+    decisions.map((decision) => [decision.person, decision.reason]),
+    Array(2).fill([null, reason]),
+  );
+  const request = {
+    selector: { ids: ["north-0025"] },
+    change: REVOKE,
+    replaces: page.url().split("/").at(-1),
+  };
+  assert.equal((await callApi("/operations", request)).status, 410);
+});
+
 test("lifting one revocation keeps a robot that another one covers revoked", async () => {
   const ids = ["north-0002", "north-0003"];
   await applyChange([ids[0]], REVOKE, "stolen key");

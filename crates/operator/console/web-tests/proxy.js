@@ -20,6 +20,8 @@ const CADDY_OPTIONS = [
   "skip_install_trust",
   "log {\nlevel ERROR\n}",
 ];
+const STANDARD_SCOPES = ["openid", "email", "profile"];
+const TOKEN_LIFETIME_S = 20;
 
 export function adaptCaddyFile() {
   return JSON.parse(execFileSync("caddy", ["adapt", "--config", CADDY_FILE], { encoding: "utf8" }));
@@ -33,13 +35,27 @@ export async function findFreeAddress() {
   return `127.0.0.1:${port}`;
 }
 
-/** The provider signs every browser in as `email`. Returns a function that stops all three. */
-export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, email }) {
+/** The provider signs every browser in as `account.email`, and issues no token if `account.isDisabled`. Returns a function that stops all three. */
+export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, account }) {
   const provider = new OAuth2Server();
   await provider.issuer.keys.generate("RS256");
   provider.service.on("beforeTokenSigning", ({ payload }) =>
-    Object.assign(payload, { email, email_verified: true, groups: ["shift-leads"] }),
+    Object.assign(payload, {
+      aud: "qlease-console",
+      email: account.email,
+      email_verified: true,
+      groups: ["shift-leads"],
+      exp: payload.iat + TOKEN_LIFETIME_S,
+    }),
   );
+  provider.service.on("beforeResponse", (response) => {
+    if (account.isDisabled) Object.assign(response, { statusCode: 400, body: { error: "invalid_grant" } });
+  });
+  // Like Keycloak, the provider refuses a scope that it does not know.
+  provider.service.on("beforeAuthorizeRedirect", ({ url }, request) => {
+    if (request.query.scope.split(" ").some((scope) => !STANDARD_SCOPES.includes(scope)))
+      url.searchParams.set("error", "invalid_scope");
+  });
   await provider.start(0, "127.0.0.1");
   const proxyAddress = await findFreeAddress();
   const env = {

@@ -24,6 +24,7 @@ import { adaptCaddyFile, findFreeAddress, startProxy } from "./proxy.js";
 const EMAIL = "lead@example.com";
 const FORGED_HEADERS = { "X-Forwarded-Email": "other@example.com", "X-Forwarded-User": "other" };
 
+const account = { email: EMAIL, isDisabled: false };
 let configFile, consoleUrl, publicUrl, stopProxy, tokenFile;
 
 after(() => stopProxy?.());
@@ -49,7 +50,7 @@ test(
       publicUrl,
       consoleUrl,
       tokenFile,
-      email: EMAIL,
+      account,
     });
     while (!(await page.request.get(`${publicUrl}/ping`).catch(() => null))?.ok())
       await setTimeout(100, null, { signal });
@@ -143,6 +144,41 @@ test("neither the console nor a thief of its key adds trust, retires or changes 
   );
   assert.throws(() => revokeRobot("south-0001"));
   assert.equal(getLastDecision("south-0001").result, "rejected");
+});
+
+test("an open tab signs only as the person whom it shows", async () => {
+  await page.goto(`${publicUrl}/#/change?action=revoke&ids=north-0004`);
+  await waitForText(`${EMAIL} (responder of north)`);
+  await clickButton("Preview");
+  await page.getByLabel("Reason").fill("spill");
+  // A browser suspends the polls of a tab in the background.
+  await page.route("**/overview", (route) => route.abort());
+  account.email = "zoë@example.com";
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(`${publicUrl}/oauth2/start`);
+  await secondTab.getByText(`${account.email} (responder of north)`).waitFor();
+  await secondTab.close();
+  await clickButton("Revoke 1 robot");
+  await waitForText("nothing was signed");
+  assert.equal(getLastDecision("north-0004").person, null);
+
+  await page.unroute("**/overview");
+  await waitForText(`${account.email} (responder of north)`);
+  await clickButton("Revoke 1 robot");
+  await waitForText("✓ acknowledged");
+  assert.equal(getLastDecision("north-0004").person, account.email);
+});
+
+test("a disabled account loses its pages and event streams with its identity token", async (context) => {
+  context.after(() => (account.isDisabled = false));
+  const stream = page.request.get(`${publicUrl}/api/v1/events?after=0`, { timeout: TIMEOUT_MS });
+  await page.goto(publicUrl);
+  await waitForText("Recent changes");
+  account.isDisabled = true;
+  const [response] = await Promise.all([stream, waitForText("Your session has ended")]);
+  assert.match(await response.text(), /spill/);
+  assert.equal(response.headers()["x-accel-buffering"], "no");
+  assert.equal((await callProxy("/events")).status(), 401);
 });
 
 test("an open page says that its session has ended", async () => {

@@ -58,7 +58,7 @@ pub use limits::{
 pub use loader::RegistryLoader;
 pub use operator::{Operator, Role};
 pub use outcome::{DecisionRecord, EntryError, Outcome};
-pub use person::{InvalidPersonError, Person, split_reason};
+pub use person::{InvalidPersonError, Person, encode_reason, split_reason};
 pub use protocol::{
     ClientRequest, ClientResponse, Evidence, PeerStatus, ReplicaStatus, Request, Response,
 };

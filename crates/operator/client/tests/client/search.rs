@@ -35,12 +35,12 @@ async fn filters_give_exactly_the_matches_under_each_rules_version() {
         cluster.enrol_robot("amr-1").await;
         cluster.enrol_robot("amr-10").await;
         cluster.revoke_robot("amr-10").await;
-        let reason = "lead@example.com"
-            .parse::<Person>()
-            .unwrap()
-            .attribute_reason("Ölspur in aisle 4");
         client
-            .submit_command(create_robot_command("amr-1", RobotAction::Revoke), &reason)
+            .with_person("lead@example.com".parse::<Person>().ok())
+            .submit_command(
+                create_robot_command("amr-1", RobotAction::Revoke),
+                "Ölspur in aisle 4",
+            )
             .await
             .unwrap();
         let time = &client.list_decisions(4, 4).await.unwrap()[0].created_at;

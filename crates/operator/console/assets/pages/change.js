@@ -1,9 +1,16 @@
 // The form that selects robots and an action, and creates a preview.
 
 /** @import { PageFactory } from "../app.js" */
-import { getOverview } from "../api.js";
+import { getOverview, NotFoundError } from "../api.js";
 import { createElement, createNote } from "../dom.js";
-import { getDraft, openWithDraft, previewDraft, saveDraft, takesZones } from "../draft.js";
+import {
+  getDraft,
+  loadNewestOperation,
+  openWithDraft,
+  previewDraft,
+  saveDraft,
+  takesZones,
+} from "../draft.js";
 import {
   createField,
   createForm,
@@ -92,7 +99,9 @@ export const createChangePage = (route) => ({
     const form = createForm(fields, createElement("button", {}, "Preview"), async (values) => {
       const draft = { ...parameters, ...values };
       saveDraft(draft);
-      openWithDraft(draft, `change/${await previewDraft(draft)}`);
+      draft.preview_id = await previewDraft(draft, await findUnsignedPreview(draft.preview_id));
+      saveDraft(draft);
+      openWithDraft(draft, `change/${draft.preview_id}`);
     });
     return createElement(
       "section",
@@ -102,3 +111,16 @@ export const createChangePage = (route) => ({
     );
   },
 });
+
+/**
+ * Returns the ID of the newest version of the preview `id`, if that can still be signed.
+ * @param {string | undefined} id
+ */
+async function findUnsignedPreview(id) {
+  try {
+    const operation = id ? await loadNewestOperation(id) : null;
+    return operation?.state === "previewed" ? operation.id : undefined;
+  } catch (error) {
+    if (!(error instanceof NotFoundError)) throw error;
+  }
+}

@@ -14,7 +14,14 @@ import {
   createSection,
   formatCount,
 } from "../dom.js";
-import { formatIds, getDraft, openWithDraft, previewDraft, saveDraft } from "../draft.js";
+import {
+  formatIds,
+  getDraft,
+  loadNewestOperation,
+  openWithDraft,
+  previewDraft,
+  saveDraft,
+} from "../draft.js";
 import { createField, createForm } from "../form.js";
 import { createPagedTable } from "../paging.js";
 import { createFindings, createRemoveButton, describeRevocations, describeSelector } from "../preview.js";
@@ -22,17 +29,24 @@ import { createProgress } from "../progress.js";
 import { ACTION_NAMES } from "./change.js";
 import { ROBOT_COLUMNS } from "./robots.js";
 
+/** A correction moves other rows under the pointer, so it disables the buttons for the length of a double tap. */
+const CORRECTION_DURATION_MIN_MS = 500;
+
 /** @type {PageFactory} */
 export const createOperationPage = ({ key }) => new OperationPage(key);
 
-/** A correction creates a new preview, which the same page then shows. */
+/** A correction creates a new preview, which replaces the old one and which the same page then shows. */
 class OperationPage {
   title = "Revoke or admit robots";
   refreshIntervalMs = 250;
   draft = getDraft();
   reason = this.draft?.reason ?? "";
-  /** Resolves when the corrections so far have ended. */
-  corrections = Promise.resolve();
+  /** Resolves when the last correction has ended. */
+  correction = Promise.resolve();
+  /** @type {{ description: string, previousIds: string[] }[]} The corrections to undo, oldest first. */
+  undoStack = [];
+  isCorrecting = false;
+  tablePosition = { offset: 0 };
   /** @type {unknown} */
   correctionError = null;
   /** @type {{ id: string, robots: Schemas["Robot"][], revocations: Schemas["Revocations"] | null } | undefined} */
@@ -43,9 +57,19 @@ class OperationPage {
     this.id = id;
   }
 
+  /** @returns {Promise<Node[]>} */
   async loadContent() {
+    const correction = this.correction;
+    await correction;
+    const content = await this.createContent();
+    // A correction that began meanwhile has made the content outdated.
+    return correction === this.correction ? content : this.loadContent();
+  }
+
+  async createContent() {
     const { operation, robots, revocations } = await this.loadOperation();
     const { id, change, digests } = operation;
+    if (operation.state === "replaced") return createReplacementNotice(id);
     const isPreview = operation.state === "previewed";
     const replaceId = isPreview && this.draft ? this.replaceId : null;
     const actionName = change ? (ACTION_NAMES[change.action] ?? change.action) : "Remove trust from";
@@ -57,21 +81,27 @@ class OperationPage {
       ? [...createFindings(operation, replaceId), ...this.createControls(operation, summary)]
       : [...createProgress(operation), createRow(...links)];
     const table = operation.is_verified
-      ? createPagedTable(robots, {
-          ...ROBOT_COLUMNS,
-          Zones: (robot) => robot.zones.join(", ") || null,
-          ...(replaceId && { Selection: (robot) => createRemoveButton(robot.id, replaceId) }),
-        })
+      ? createPagedTable(
+          robots,
+          {
+            ...ROBOT_COLUMNS,
+            Zones: (robot) => robot.zones.join(", ") || null,
+            ...(replaceId && { Selection: (robot) => createRemoveButton(robot.id, replaceId) }),
+          },
+          this.tablePosition,
+        )
       : createPagedTable(operation.unverified_ids, { "IDs whose state was not read": (robotId) => robotId });
-    const alerts = [
-      this.correctionError ? createErrorAlert(this.correctionError) : "",
-      ...(revocations
-        ? describeRevocations("Already revoked:", revocations)
-        : [createAlert("warning", "The earlier revocations of these robots could not be read.")]),
-    ];
+    const alerts = revocations
+      ? describeRevocations("Already revoked:", revocations)
+      : [createAlert("warning", "The earlier revocations of these robots could not be read.")];
     const heading = change?.zones ? `${summary}: ${change.zones.join(", ")}` : summary;
     return [
-      createElement("div", { role: "status" }, ...(isPreview ? alerts : [])),
+      createElement(
+        "div",
+        { role: "alert" },
+        this.correctionError ? createErrorAlert(this.correctionError) : "",
+      ),
+      createElement("div", { role: "status" }, ...(isPreview ? [...alerts, this.createUndoControl()] : [])),
       // The ID makes a refresh replace the controls of an earlier preview that looks the same.
       createElement("div", { id }, createSection(heading, describeSelector(operation), ...body)),
       createSection("Robots at the time of the preview", table),
@@ -99,23 +129,52 @@ class OperationPage {
   }
 
   /** @type {ReplaceId} */
-  replaceId = (oldId, replacements) => {
-    const correctPreview = async () => {
+  replaceId = (oldId, replacements) =>
+    this.startCorrection(async () => {
       const { operation, robots } = await this.loadOperation();
       const ids = [...robots, ...operation.not_applied, ...operation.still_revoked]
         .map(({ id }) => id)
         .concat(operation.unverified_ids);
-      const draft = {
-        ...this.draft,
-        ids: formatIds(ids.flatMap((id) => (id === oldId ? replacements : id))),
-      };
-      [this.id, this.draft, this.correctionError] = [await previewDraft(draft), draft, null];
-      if (location.hash.endsWith(operation.id)) saveDraft(draft, `change/${this.id}`);
-    };
-    this.corrections = this.corrections.then(correctPreview).catch((error) => {
-      this.correctionError = error;
+      if (!ids.includes(oldId)) return;
+      await this.replacePreview(ids.flatMap((id) => (id === oldId ? replacements : id)));
+      const description =
+        replacements.length > 0 ? `Replaced ${oldId} by ${replacements.join(", ")}.` : `Removed ${oldId}.`;
+      this.undoStack.push({ description, previousIds: ids });
     });
-  };
+
+  /** @param {() => Promise<void>} applyCorrection */
+  startCorrection(applyCorrection) {
+    if (this.isCorrecting) return;
+    [this.isCorrecting, this.correctionError] = [true, null];
+    const buttons = /** @type {NodeListOf<HTMLButtonElement>} */ (
+      document.querySelectorAll("main button:enabled")
+    );
+    buttons.forEach((button) => (button.disabled = true));
+    const delay = new Promise((resolve) => setTimeout(resolve, CORRECTION_DURATION_MIN_MS));
+    const correction = applyCorrection().catch((error) => (this.correctionError = error));
+    this.correction = Promise.all([correction, delay]).then(() => {
+      buttons.forEach((button) => (button.disabled = false));
+      this.isCorrecting = false;
+    });
+  }
+
+  /** @param {string[]} ids */
+  async replacePreview(ids) {
+    const [oldId, draft] = [this.id, { ...this.draft, ids: formatIds(ids) }];
+    [this.id, this.draft] = [await previewDraft(draft, oldId), draft];
+    if (location.hash.endsWith(oldId)) saveDraft(draft, `change/${this.id}`);
+  }
+
+  createUndoControl() {
+    const correction = this.undoStack.at(-1);
+    if (!correction) return "";
+    const undoCorrection = async () => {
+      await this.replacePreview(correction.previousIds);
+      this.undoStack.pop();
+    };
+    const button = createButton("Undo", () => this.startCorrection(undoCorrection));
+    return createElement("div", { className: "undo", id: `undo-${this.id}` }, correction.description, button);
+  }
 
   /**
    * @param {Schemas["Operation"]} operation
@@ -130,14 +189,28 @@ class OperationPage {
       robotCount > 0 ? summary : "Lift it; the robots stay revoked",
     );
     const form = createForm([createField("Reason, for the audit log", input)], button, async ({ reason }) => {
-      await this.corrections;
+      await this.correction;
       if (id !== this.id) throw new Error("The preview has changed. Check it and confirm again.");
       await callApi(`/operations/${id}/submit`, { reason });
     });
-    const editSelection = () => openWithDraft({ ...this.draft, reason: this.reason }, "change");
+    const editSelection = () =>
+      openWithDraft({ ...this.draft, reason: this.reason, preview_id: this.id }, "change");
     return [
       entryCount > 0 ? form : "",
       this.draft ? createRow(createButton("Edit the selection", editSelection)) : "",
     ];
   }
+}
+
+/** @param {string} id */
+function createReplacementNotice(id) {
+  const openNewest = async () => openWithDraft(null, `change/${(await loadNewestOperation(id)).id}`);
+  return [
+    createAlert("warning", "This preview was edited, so it can no longer be signed."),
+    createForm(
+      [],
+      createElement("button", { className: "secondary" }, "Open the edited preview"),
+      openNewest,
+    ),
+  ];
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::{Extension, Json};
 use futures::{StreamExt, stream};
 use qlease_client::inventory::write_audit_csv;
 use qlease_client::{
@@ -17,11 +17,14 @@ use qlease_registry::DecisionDigest;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::signer::Signer;
 use super::{ApiResult, Path, Query, SharedState, validate_page_size};
 use crate::error::ApiError;
 use crate::operation::OperationState;
 
 const EVENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A proxy checks a session only at the start of a request, so a shared console ends each stream.
+const SHARED_STREAM_DURATION: Duration = Duration::from_secs(30);
 /// Bounds the memory of a stream that resumes far behind.
 const EVENT_BATCH_SIZE: u64 = 50;
 /// Bounds the memory of a download.
@@ -134,6 +137,7 @@ pub(super) async fn get_decision(
 /// An event's ID is its audit log sequence, so a stream resumes even on another console.
 pub(super) async fn stream_events(
     state: SharedState,
+    Extension(signer): Extension<Signer>,
     Query(query): Query<EventQuery>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
@@ -163,7 +167,13 @@ pub(super) async fn stream_events(
     });
     // The first ID lets a client resume without a gap even if it has received no decision.
     let start = stream::iter([Ok(Event::default().id(after.to_string()))]);
-    Ok(Sse::new(start.chain(events)).keep_alive(KeepAlive::default()))
+    let duration = signer
+        .person
+        .map_or(Duration::MAX, |_| SHARED_STREAM_DURATION);
+    let events = start.chain(events).take_until(tokio::time::sleep(duration));
+    // Without this header, nginx holds events back until its buffer is full.
+    let headers = [("x-accel-buffering", "no")];
+    Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 async fn start_search(

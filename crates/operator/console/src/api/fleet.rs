@@ -1,11 +1,12 @@
 //! Cluster health, and sites and zones with their robots by motion mode.
 
-use axum::Json;
+use axum::{Extension, Json};
 use qlease_client::{ClusterHealth, GatewayStatus, ModeCounts};
 use qlease_core::RobotId;
 use qlease_registry::{RobotStatus, Role, SiteSummary};
 use serde::{Deserialize, Serialize};
 
+use super::signer::Signer;
 use super::{ApiResult, Path, Query, SharedState};
 use crate::error::ApiError;
 use crate::monitor::{Snapshot, read_time_ms};
@@ -14,6 +15,7 @@ use crate::monitor::{Snapshot, read_time_ms};
 pub(super) struct Overview {
     time_ms: u64,
     age_ms: u64,
+    signer: Signer,
     can_add_trust: bool,
     decision_count: u64,
     health: ClusterHealth,
@@ -58,7 +60,10 @@ pub(super) struct Zone {
     modes: ModeCounts,
 }
 
-pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
+pub(super) async fn get_overview(
+    state: SharedState,
+    Extension(signer): Extension<Signer>,
+) -> Json<Overview> {
     let snapshot = state.get_snapshot();
     let sites = snapshot.registry.sites.iter().filter_map(|site| {
         let reports = snapshot.reports.get(&site.name);
@@ -84,6 +89,7 @@ pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
     Json(Overview {
         time_ms: snapshot.time_ms,
         age_ms: read_time_ms().saturating_sub(snapshot.time_ms),
+        signer,
         can_add_trust: state
             .client
             .get_known_role()

@@ -5,11 +5,13 @@ mod fleet;
 mod join;
 mod operations;
 mod robots;
+mod signer;
 
 use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{FromRequest, FromRequestParts, OriginalUri};
+use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use qlease_client::Client;
 use tokio::sync::watch;
@@ -49,7 +51,7 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/robots", get(robots::list_robots))
         .route("/robots/{id}", get(robots::get_robot))
         .route("/robots/{id}/contacts", get(robots::list_contacts))
-        .route("/operator", get(operations::get_operator))
+        .route("/operator", get(signer::get_operator))
         .route("/operations", post(operations::create_operation))
         .route("/operations/{id}", get(operations::get_operation))
         .route(
@@ -67,6 +69,7 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/events", get(decisions::stream_events))
         .merge(join::create_router())
         .fallback(async |OriginalUri(uri)| ApiError::NotFound(format!("route {:?}", uri.path())))
+        .layer(from_fn_with_state(state.clone(), signer::identify_signer))
         .with_state(state)
 }
 

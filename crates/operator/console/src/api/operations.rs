@@ -1,26 +1,18 @@
-//! Previewing and submitting changes, and the identity that signs them.
+//! Previewing and submitting changes.
 
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use qlease_client::{
     ClientError, InputError, PlanOptions, RevocationSummary, RobotOperation, RobotView, Selector,
 };
-use qlease_core::Digest;
 use qlease_registry::limits::REASON_SIZE_MAX;
-use qlease_registry::{Person, RobotStatus};
-use serde::{Deserialize, Serialize};
+use qlease_registry::{RobotStatus, encode_reason};
+use serde::Deserialize;
 
+use super::signer::Signer;
 use super::{ApiResult, Body, Path, SharedState};
 use crate::error::ApiError;
 use crate::operation::{Operation, OperationState, start_submission};
-
-#[derive(Serialize)]
-pub(super) struct OperatorIdentity {
-    name: String,
-    role: String,
-    fingerprint: Digest,
-    person: Option<Person>,
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,33 +23,13 @@ pub(super) struct PreviewRequest {
     block_unknown_ids: bool,
     #[serde(default)]
     lift_all_revocations: bool,
+    replaces: Option<String>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct SubmitRequest {
     reason: String,
-}
-
-pub(super) async fn get_operator(
-    state: SharedState,
-    person: Option<Extension<Person>>,
-) -> ApiResult<OperatorIdentity> {
-    let (configuration, sites) = tokio::try_join!(
-        state.client.get_configuration(),
-        state.client.get_site_directory()
-    )?;
-    let fingerprint = state.client.compute_key_fingerprint();
-    let operator = configuration
-        .operators
-        .get(&fingerprint)
-        .ok_or_else(|| ApiError::NotFound(format!("operator with key {fingerprint}")))?;
-    Ok(Json(OperatorIdentity {
-        name: operator.name.clone(),
-        role: sites.describe_role(&operator.role),
-        fingerprint,
-        person: person.map(|person| person.0),
-    }))
 }
 
 pub(super) async fn create_operation(
@@ -69,6 +41,7 @@ pub(super) async fn create_operation(
         change,
         block_unknown_ids,
         lift_all_revocations,
+        replaces,
     } = request;
     let plan = state
         .client
@@ -84,6 +57,9 @@ pub(super) async fn create_operation(
         .map_err(describe_plan_error)?;
     let operation = Operation::from_plan(plan, selector, change);
     state.operations.add_operation(operation.clone())?;
+    if let Some(id) = replaces {
+        state.operations.replace_preview(&id, &operation.id)?;
+    }
     Ok(Json(operation))
 }
 
@@ -120,16 +96,13 @@ pub(super) async fn list_revocations(
 pub(super) async fn submit_operation(
     state: SharedState,
     Path(id): Path<String>,
-    person: Option<Extension<Person>>,
+    Extension(signer): Extension<Signer>,
     Body(request): Body<SubmitRequest>,
 ) -> Result<(StatusCode, Json<Operation>), ApiError> {
     if request.reason.trim().is_empty() {
         return Err(ApiError::InvalidRequest("reason is empty".to_owned()));
     }
-    let reason = person.map_or_else(
-        || request.reason.clone(),
-        |person| person.attribute_reason(&request.reason),
-    );
+    let reason = encode_reason(signer.person.as_ref(), &request.reason);
     if reason.len() > REASON_SIZE_MAX {
         let size_max = REASON_SIZE_MAX - (reason.len() - request.reason.len());
         return Err(ApiError::InvalidRequest(format!(
@@ -138,7 +111,11 @@ pub(super) async fn submit_operation(
         )));
     }
     let sender = state.operations.find_operation(&id)?;
-    start_submission(&sender, &state.client, reason);
+    start_submission(
+        &sender,
+        &state.client.with_person(signer.person),
+        request.reason,
+    );
     let mut updates = sender.subscribe();
     let operation = updates
         .wait_for(|operation| !operation.state.is_in_progress())
@@ -146,6 +123,7 @@ pub(super) async fn submit_operation(
         .expect("this function holds a sender");
     let status = match operation.state {
         OperationState::Rejected | OperationState::Refused => StatusCode::CONFLICT,
+        OperationState::Replaced => return Err(ApiError::ReplacedPreview),
         OperationState::NotSent => StatusCode::SERVICE_UNAVAILABLE,
         OperationState::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         _ => StatusCode::OK,

@@ -45,6 +45,22 @@ impl OperationTable {
             .ok_or_else(|| ApiError::NotFound(format!("operation {id:?}")))
     }
 
+    /// Makes the preview `id` impossible to sign. Of a submission and a replacement, only the first succeeds.
+    pub(crate) fn replace_preview(&self, id: &str, successor_id: &str) -> Result<(), ApiError> {
+        let mut result = Ok(());
+        self.find_operation(id)?
+            .send_modify(|operation| match operation.state {
+                OperationState::Previewed => {
+                    operation.state = OperationState::Replaced;
+                    operation.replaced_by = Some(successor_id.into());
+                    operation.unsigned_plan = None;
+                }
+                OperationState::Replaced => result = Err(ApiError::ReplacedPreview),
+                _ => result = Err(ApiError::SignedPreview),
+            });
+        result
+    }
+
     pub(crate) fn find_preview(&self, id: &str) -> Result<Arc<Preview>, ApiError> {
         Ok(self.find_operation(id)?.borrow().preview.clone())
     }
