@@ -1,7 +1,8 @@
 //! The audit log: a hash chain over every applied decision, starting at the genesis hash.
 //!
 //! A receipt signs the chain's hash, so the acknowledgement of one decision authenticates the whole
-//! log before it, and no commit certificate has to be kept for audit.
+//! log before it, and no commit certificate has to be kept for audit. From rules version 3 on, the
+//! chain covers only a hash of each decision's signatures, so that a backup can omit them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::Digest;
@@ -53,7 +54,8 @@ impl LogEntry {
     /// that hash is, and then so is its `previous_log_hash`.
     pub fn verify_hashes(&self) -> Result<(), AuditError> {
         if self.signed.compute_digest() != self.record.digest
-            || self.compute_log_hash() != self.record.log_hash
+            || self.find_signature_hash().is_none()
+                && self.compute_log_hash(None) != self.record.log_hash
         {
             return Err(AuditError::HashMismatch(self.record.sequence));
         }
@@ -69,7 +71,14 @@ impl LogEntry {
         self.verify_hashes()
     }
 
-    pub(crate) fn compute_log_hash(&self) -> Digest {
+    /// Returns the hash of the approvals' signatures, if `record.log_hash` covers it in their place.
+    pub fn find_signature_hash(&self) -> Option<Digest> {
+        Some(self.signed.compute_signature_hash())
+            .filter(|hash| self.compute_log_hash(Some(*hash)) == self.record.log_hash)
+    }
+
+    /// Computes the value of `record.log_hash`. A `signature_hash` replaces the signatures.
+    pub fn compute_log_hash(&self, signature_hash: Option<Digest>) -> Digest {
         let DecisionRecord {
             digest,
             epoch,
@@ -79,6 +88,20 @@ impl LogEntry {
             outcomes,
         } = &self.record;
         let result = (digest, epoch, height, sequence, outcomes);
+        if let Some(signature_hash) = signature_hash {
+            let signers =
+                Vec::from_iter(self.signed.approvals.iter().map(|approval| approval.signer));
+            let approvals = (signers, signature_hash);
+            return Digest::compute(
+                "qlease/log/3",
+                &(
+                    self.previous_log_hash,
+                    approvals,
+                    &self.signer_names,
+                    result,
+                ),
+            );
+        }
         Digest::compute(
             "qlease/log",
             &(
@@ -89,6 +112,13 @@ impl LogEntry {
             ),
         )
     }
+}
+
+/// Computes the parent digest, under rules version 3, of the block after the one with `block_digest`.
+///
+/// It covers the `log_hash` after that block, so one commit certificate authenticates the whole log.
+pub fn compute_parent_digest(block_digest: Digest, log_hash: Digest) -> Digest {
+    Digest::compute("qlease/parent", &(block_digest, log_hash))
 }
 
 /// Replays an audit log: checks the hash chain, every signature and role, and every outcome.

@@ -219,7 +219,9 @@ impl<'a> BlockExecutor<'a> {
                 outcomes,
             },
         };
-        entry.record.log_hash = entry.compute_log_hash();
+        let signature_hash = (self.registry.rules_version >= RulesVersion::V3)
+            .then(|| signed.compute_signature_hash());
+        entry.record.log_hash = entry.compute_log_hash(signature_hash);
         entry
     }
 

@@ -58,6 +58,12 @@ impl SignedDecision {
         self.decision.compute_digest()
     }
 
+    /// Computes the hash of the approvals' signatures.
+    pub fn compute_signature_hash(&self) -> Digest {
+        let signatures = self.approvals.iter().map(|approval| &approval.signature);
+        Digest::compute("qlease/signatures", &Vec::from_iter(signatures))
+    }
+
     /// Adds the approval of `signing_key`, or replaces it.
     pub fn add_approval(&mut self, signing_key: &SigningKey) {
         let signer = signing_key.get_public_key().compute_fingerprint();

@@ -40,7 +40,7 @@ mod site;
 mod typography;
 mod validation;
 
-pub use audit::{AuditError, LogEntry, LogVerifier};
+pub use audit::{AuditError, LogEntry, LogVerifier, compute_parent_digest};
 pub use authorization::{Rejection, VerifiedDecision};
 pub use block::{BlockEffects, BlockExecutor};
 pub use command::{Command, ConfigurationChange, RobotAction, RobotChange, SiteDefinition};

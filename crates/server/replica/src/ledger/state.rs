@@ -6,7 +6,9 @@ use std::ops::ControlFlow;
 use qlease_consensus::{CommittedBlock, Tip, ValidatorSet};
 use qlease_core::feed::{FeedMessage, SNAPSHOT_REMOVAL_COUNT_MAX, SiteSnapshot, SiteUpdate};
 use qlease_core::{Digest, Height, SiteHeader, SiteId, codec};
-use qlease_registry::{DecisionRecord, Genesis, Registry, RegistryLoader};
+use qlease_registry::{
+    DecisionRecord, Genesis, Registry, RegistryLoader, RulesVersion, compute_parent_digest,
+};
 
 use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP, decode_record};
 use crate::ReplicaError;
@@ -155,7 +157,9 @@ impl State {
         }
         let effects = executor.finish();
         let mut digest = committed.certificate.block_digest;
-        if self.registry.get_rules_version() != rules_version {
+        if self.registry.get_rules_version() >= RulesVersion::V3 {
+            digest = compute_parent_digest(digest, self.registry.log_head().log_hash);
+        } else if self.registry.get_rules_version() != rules_version {
             // A replica without the new rules has applied this block as an empty one. It expects
             // another parent digest, so it rejects every later block and only falls behind.
             digest = Digest::compute("qlease/activation", &digest);
