@@ -37,8 +37,10 @@ pub enum Fault {
     InterruptWrite {
         /// The replica.
         node: Node,
-        /// Whether the write reaches the disk.
-        is_durable: bool,
+        /// The number of file operations that still succeed.
+        operation_count: usize,
+        /// Selects the unsynced sectors that reach the disk.
+        seed: u64,
     },
     /// Restarts a replica with an empty disk.
     EraseDisk(Node),

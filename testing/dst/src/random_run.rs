@@ -252,7 +252,9 @@ impl Generator {
         (0..self.rng.random_range(1..8))
             .map(|_| Fault::InterruptWrite {
                 node: self.sample_replica(),
-                is_durable: self.rng.random(),
+                // A vote or commit takes up to four operations, and a checkpoint about 30.
+                operation_count: self.rng.random_range(0..40) % self.choose_item(&[4, 40]),
+                seed: self.rng.random(),
             })
             .collect()
     }

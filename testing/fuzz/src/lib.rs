@@ -7,6 +7,7 @@ mod cores;
 mod join;
 mod proposal;
 mod registry;
+mod segment;
 mod text;
 mod transfer;
 mod vote_log;
@@ -25,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 14] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -55,6 +56,11 @@ pub const TARGETS: [Target; 13] = [
         name: "console",
         check_input: console::check_request,
         create_samples: console::create_samples,
+    },
+    Target {
+        name: "segment",
+        check_input: segment::check_file,
+        create_samples: segment::create_samples,
     },
     Target {
         name: "vote-log",

@@ -45,6 +45,11 @@ fn text_parsers_do_not_panic() {
 }
 
 #[test]
+fn damaged_segment_is_refused_or_usable() {
+    check_mutations("segment", 200);
+}
+
+#[test]
 fn damaged_vote_log_is_refused_or_usable() {
     check_mutations("vote-log", 40);
 }

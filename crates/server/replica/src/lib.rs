@@ -26,7 +26,7 @@ pub mod storage;
 pub use attester::AttestationSchedule;
 pub use datagram_feeds::DatagramFeeds;
 pub use error::ReplicaError;
-pub use ledger::initialize_storage;
+pub use ledger::{StoredLog, initialize_storage, read_blocks};
 pub use link::{ClientId, ConnectionId, LinkId, Transmit};
 pub use options::ReplicaOptions;
 pub use replica::Replica;

@@ -232,8 +232,11 @@ pub enum SnapshotScope {
 }
 
 impl SnapshotScope {
-    pub(crate) fn get_tables(self) -> &'static [Table] {
+    pub(crate) fn get_tables(self, rules_version: RulesVersion) -> &'static [Table] {
         match self {
+            Self::State if rules_version >= RulesVersion::V3 => {
+                &[Table::State, Table::Decisions, Table::Results, Table::Chain]
+            }
             Self::State => &[Table::State, Table::Decisions, Table::Chain],
             Self::Audit => &[Table::Audit],
         }

@@ -8,8 +8,9 @@ use qlease_replica::storage::{MemoryStorage, Storage, StorageError, View, VoteRe
 pub(super) enum PowerState {
     #[default]
     On,
-    FailsAtNextWrite {
-        is_durable: bool,
+    /// The contents fail at a later file operation, and then lose the writes that `seed` selects.
+    Failing {
+        seed: u64,
     },
     Failed,
 }
@@ -41,13 +42,13 @@ impl Disk {
         &mut self,
         write: impl FnOnce(&mut MemoryStorage) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
-        match self.get_power_state() {
-            PowerState::On => return write(&mut self.contents),
-            PowerState::FailsAtNextWrite { is_durable: true } => write(&mut self.contents)?,
-            PowerState::FailsAtNextWrite { is_durable: false } | PowerState::Failed => {}
-        }
-        self.set_power_state(PowerState::Failed);
-        Err(StorageError::Database("simulated power loss".into()))
+        let PowerState::Failing { seed } = self.get_power_state() else {
+            return write(&mut self.contents);
+        };
+        write(&mut self.contents).inspect_err(|_| {
+            self.contents.lose_power(seed);
+            self.set_power_state(PowerState::Failed);
+        })
     }
 }
 

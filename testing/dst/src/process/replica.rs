@@ -109,12 +109,14 @@ impl ReplicaProcess {
         self.core.iter().flat_map(Replica::iter_queued_updates)
     }
 
-    pub(crate) fn interrupt_next_write(&self, is_durable: bool) {
-        self.disk
-            .set_power_state(PowerState::FailsAtNextWrite { is_durable });
+    /// Cuts the power after `operation_count` further file operations. `seed` selects the torn writes.
+    pub fn schedule_power_loss(&self, operation_count: usize, seed: u64) {
+        self.disk.contents.fail_after(operation_count);
+        self.disk.set_power_state(PowerState::Failing { seed });
     }
 
-    pub(crate) fn has_lost_power(&self) -> bool {
+    /// Returns whether a scheduled power loss has occurred since the last start.
+    pub fn has_lost_power(&self) -> bool {
         self.disk.get_power_state() == PowerState::Failed
     }
 
@@ -167,6 +169,7 @@ impl ReplicaProcess {
 
     /// Starts a new core, without links, from the disk and the key store.
     pub(crate) fn start_core(&mut self, clocks: ClockReading, seed: [u8; 32]) -> Result<()> {
+        self.disk.contents.kill_process();
         self.disk.set_power_state(PowerState::On);
         self.links.clear();
         self.datagram_feeds = DatagramFeeds::new(seed);

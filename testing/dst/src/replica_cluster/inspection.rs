@@ -82,7 +82,14 @@ impl ReplicaCluster {
 
     /// Runs until the replicas `left` and `right` store the same replicated state.
     pub fn wait_until_tables_match(&mut self, left: usize, right: usize) {
-        let tables = [Table::State, Table::Decisions, Table::Audit, Table::Chain];
+        let tables = [
+            Table::State,
+            Table::Decisions,
+            Table::Results,
+            Table::DigestIndex,
+            Table::Audit,
+            Table::Chain,
+        ];
         self.wait_until(|cluster| {
             tables
                 .iter()

@@ -233,9 +233,11 @@ impl ReplicaCluster {
     fn run_step(&mut self, index: usize, input: Input) {
         let (node, replica) = (to_node(index), &mut self.replicas[index]);
         let mut context = self.event_loop.create_context(node);
-        replica
-            .run_step(&mut context, input)
-            .expect("the replica has no fatal error");
+        let result = replica.run_step(&mut context, input);
+        if replica.has_lost_power() {
+            return self.kill_nodes(&[index]);
+        }
+        result.expect("the replica has no fatal error");
         let deadline = replica
             .poll_timeout()
             .map(|time| MonotonicTime(time.0.next_multiple_of(TIMER_RESOLUTION_US)));

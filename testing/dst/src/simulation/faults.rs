@@ -47,9 +47,13 @@ impl Simulation {
             Fault::SetClockOffset(node, offset_ms) => {
                 self.event_loop.get_machine(node).clock_offset_ms = offset_ms
             }
-            Fault::InterruptWrite { node, is_durable } => {
-                self.update_replica(node, |replica| replica.interrupt_next_write(is_durable))
-            }
+            Fault::InterruptWrite {
+                node,
+                operation_count,
+                seed,
+            } => self.update_replica(node, |replica| {
+                replica.schedule_power_loss(operation_count, seed)
+            }),
             Fault::BackUpDisk(node) => self.update_replica(node, ReplicaProcess::back_up_disk),
             Fault::EraseDisk(node) => self.replace_disk(node, ReplicaProcess::erase_disk)?,
             Fault::RestoreDisk(node) => self.replace_disk(node, ReplicaProcess::restore_disk)?,

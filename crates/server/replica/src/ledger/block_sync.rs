@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use qlease_core::{Height, MonotonicTime, ReplicaId};
 
+use super::block_store::{SYNC_RESPONSE_BYTES, read_blocks};
 use super::context::Context;
 use super::peers::Peers;
-use super::state::{SYNC_RESPONSE_BYTES, read_blocks};
 use super::transfer::{HEDGE_DELAY, IncomingTransfers, Subject};
 use crate::ReplicaError;
 use crate::message::PeerMessage;

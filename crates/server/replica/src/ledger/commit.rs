@@ -71,7 +71,8 @@ pub(super) fn store_batch(
     }
     state.prune_blocks(context.options.retained_block_count, &mut batch);
     let (height, epoch) = (state.tip.height, state.registry.get_trust_bundle().epoch);
-    batch.writes.extend(batch.registry_records.into_writes());
+    // An open view would make the commit copy the write buffer.
+    drop(batch.registry_records);
     context.storage.commit(batch.writes)?;
 
     // R1, R2: only now that the blocks are durable does anybody learn of their effects.

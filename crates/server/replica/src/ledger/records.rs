@@ -5,8 +5,9 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{Digest, Epoch, Height, codec};
-use qlease_registry::{RecordChange, RecordSource};
+use qlease_registry::{RecordChange, RecordSource, RulesVersion};
 
+use super::results::{add_result_writes, find_result};
 use crate::storage::{StorageError, Table, View, Write};
 
 /// The location of a record, or of a series of records by epoch or index.
@@ -106,17 +107,18 @@ pub(super) fn decode_record<T: BorshDeserialize>(value: &[u8]) -> Result<T, Stor
         .map_err(|error| StorageError::Corrupt(format!("{}: {error}", std::any::type_name::<T>())))
 }
 
-/// The registry's tables: a view, and the changes of blocks that are not yet committed.
+/// The registry's tables: a view, and the results of decisions that are not yet committed.
 pub(super) struct RegistryRecords {
     view: Box<dyn View>,
-    changes: BTreeMap<(Table, Vec<u8>), Vec<u8>>,
+    /// The encoded records by digest. Applying a block reads nothing else.
+    pending_results: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl RegistryRecords {
     pub(super) fn new(view: Box<dyn View>) -> Self {
         Self {
             view,
-            changes: BTreeMap::new(),
+            pending_results: BTreeMap::new(),
         }
     }
 
@@ -124,19 +126,22 @@ impl RegistryRecords {
         &*self.view
     }
 
-    pub(super) fn add_changes(&mut self, changes: Vec<RecordChange>) {
-        self.changes.extend(
-            changes
-                .into_iter()
-                .map(|change| ((change.table.into(), change.key), change.value)),
-        );
-    }
-
-    pub(super) fn into_writes(self) -> Vec<Write> {
-        self.changes
-            .into_iter()
-            .map(|((table, key), value)| Write::Put(table, key, value))
-            .collect()
+    /// Converts the `changes` of a block after which `rules_version` is active.
+    pub(super) fn create_writes(
+        &mut self,
+        changes: Vec<RecordChange>,
+        rules_version: RulesVersion,
+    ) -> Result<Vec<Write>, StorageError> {
+        let mut writes = Vec::new();
+        for RecordChange { table, key, value } in changes {
+            if table == qlease_registry::Table::Decisions {
+                self.pending_results.insert(key, value.clone());
+                add_result_writes(&mut writes, value, rules_version)?;
+            } else {
+                writes.push(Write::Put(table.into(), key, value));
+            }
+        }
+        Ok(writes)
     }
 }
 
@@ -146,13 +151,12 @@ impl RecordSource for RegistryRecords {
         table: qlease_registry::Table,
         key: &[u8],
     ) -> Result<Option<Vec<u8>>, qlease_registry::StorageError> {
-        let table = Table::from(table);
-        if let Some(value) = self.changes.get(&(table, key.to_vec())) {
-            return Ok(Some(value.clone()));
+        match (Table::from(table), self.pending_results.get(key)) {
+            (Table::Decisions, Some(value)) => Ok(Some(value.clone())),
+            (Table::Decisions, None) => find_result(&*self.view, key),
+            (table, _) => self.view.get(table, key),
         }
-        self.view
-            .get(table, key)
-            .map_err(|error| qlease_registry::StorageError::Read(error.to_string()))
+        .map_err(|error| qlease_registry::StorageError::Read(error.to_string()))
     }
 }
 

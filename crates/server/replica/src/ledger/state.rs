@@ -5,12 +5,15 @@ use std::ops::ControlFlow;
 
 use qlease_consensus::{CommittedBlock, Tip, ValidatorSet};
 use qlease_core::feed::{FeedMessage, SNAPSHOT_REMOVAL_COUNT_MAX, SiteSnapshot, SiteUpdate};
-use qlease_core::{Digest, Height, SiteHeader, SiteId, codec};
+use qlease_core::{Digest, Height, SiteHeader, SiteId};
 use qlease_registry::{
     DecisionRecord, Genesis, Registry, RegistryLoader, RulesVersion, compute_parent_digest,
 };
 
-use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP, decode_record};
+use super::block_store::{
+    create_block_deletion, create_block_write, find_first_height, read_blocks,
+};
+use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP};
 use crate::ReplicaError;
 use crate::event::CommittedHeader;
 use crate::link::encode_frame;
@@ -20,9 +23,6 @@ use crate::storage::{Storage, StorageError, Table, View, Write};
 /// Headers kept per site for restarting gateways: 6.5 s of a site that changes in 40
 /// blocks a second.
 const RECENT_HEADER_COUNT: usize = 256;
-
-/// A sync response ends with the block that reaches this size: about 140 small blocks.
-pub(super) const SYNC_RESPONSE_BYTES: usize = 2 << 20;
 
 /// Writes the first state of a new cluster to `storage`, and returns false if it is not empty.
 ///
@@ -35,9 +35,8 @@ pub fn initialize_storage(
     if DISK_STATUS.read_value::<DiskStatus>(&*view)?.is_some() {
         return Ok(false);
     }
-    let mut records = RegistryRecords::new(view);
-    records.add_changes(Registry::create(genesis)?.1.changes);
-    let mut writes = records.into_writes();
+    let changes = Registry::create(genesis)?.1.changes;
+    let mut writes = RegistryRecords::new(view).create_writes(changes, genesis.rules_version)?;
     let status = DiskStatus {
         has_state: true,
         has_audit_log: true,
@@ -97,10 +96,9 @@ impl State {
             }
         })?;
         let registry = result.and_then(|()| loader.finish())?;
-        let first_block = read_blocks(view, Height(0))?.into_iter().next();
         Ok(Self {
             validators: ValidatorSet::new(registry.get_trust_bundle()),
-            first_block_height: first_block.map_or(tip.next_height(), |first| first.block.height),
+            first_block_height: find_first_height(view)?.unwrap_or(tip.next_height()),
             recent_headers: registry
                 .iter_sites()
                 .map(|site| (site.get_id(), [site.get_header().clone()].into()))
@@ -130,7 +128,6 @@ impl State {
         }
         let mut batch = Batch::new(view);
         self.execute_block(&committed, &mut batch)?;
-        batch.writes.extend(batch.registry_records.into_writes());
         Ok(storage.commit(batch.writes)?)
     }
 
@@ -169,7 +166,13 @@ impl State {
             digest,
             author: block.author,
         };
-        batch.registry_records.add_changes(effects.changes);
+        batch
+            .writes
+            .push(create_block_write(committed, &payload.decisions, &effects));
+        let records = &mut batch.registry_records;
+        batch
+            .writes
+            .extend(records.create_writes(effects.changes, self.registry.get_rules_version())?);
         batch.decisions.extend(effects.records);
         batch.versions.extend(
             effects
@@ -177,11 +180,6 @@ impl State {
                 .into_iter()
                 .map(|update| self.record_update(update)),
         );
-        batch.writes.push(Write::Put(
-            Table::Blocks,
-            encode_height(block.height),
-            codec::encode(committed),
-        ));
         batch.writes.push(TIP.create_write(&self.tip));
         if let Some(bundle) = effects.next_trust_bundle {
             self.validators = ValidatorSet::new(&bundle);
@@ -195,10 +193,9 @@ impl State {
     /// Deletes all but the last `retained_count` blocks. The audit table keeps their decisions.
     pub(super) fn prune_blocks(&mut self, retained_count: u64, batch: &mut Batch) {
         while self.tip.next_height().0 - self.first_block_height.0 > retained_count {
-            batch.writes.push(Write::Delete(
-                Table::Blocks,
-                encode_height(self.first_block_height),
-            ));
+            batch
+                .writes
+                .push(create_block_deletion(self.first_block_height));
             self.first_block_height = self.first_block_height.next();
         }
     }
@@ -248,31 +245,4 @@ impl State {
             update_frame: Some(encode_frame(&FeedMessage::Update(update))),
         }
     }
-}
-
-/// Reads one sync response of stored blocks, starting at the first from `first_height` on.
-pub(super) fn read_blocks(
-    view: &dyn View,
-    first_height: Height,
-) -> Result<Vec<CommittedBlock>, StorageError> {
-    let mut blocks = Vec::new();
-    let mut byte_count = 0;
-    view.scan(
-        Table::Blocks,
-        &encode_height(first_height),
-        &mut |_, value| {
-            blocks.push(decode_record(value));
-            byte_count += value.len();
-            if byte_count < SYNC_RESPONSE_BYTES {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            }
-        },
-    )?;
-    blocks.into_iter().collect()
-}
-
-fn encode_height(height: Height) -> Vec<u8> {
-    height.0.to_be_bytes().to_vec()
 }

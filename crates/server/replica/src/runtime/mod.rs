@@ -77,8 +77,10 @@ pub async fn run_until(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ReplicaError> {
     let (options, key_store) = load_startup_files(config)?;
-    let storage =
-        DiskStorage::open_with_files(&config.data_directory, |path| environment.open_file(path))?;
+    let file_source = environment.clone();
+    let storage = DiskStorage::open_with_files(&config.data_directory, move |path| {
+        file_source.open_file(path)
+    })?;
     // The lock of the data directory excludes a second process from here on.
     key_store.finish_erasure()?;
     let identity = Identity::new(&options.identity_key)?;

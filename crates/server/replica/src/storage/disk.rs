@@ -1,101 +1,209 @@
-//! Storage in a data directory: a redb database and the vote log.
+//! Storage in a data directory: the logs that make a commit durable, and the checkpoints behind them.
+//!
+//! A commit appends its audit entries to the audit log, and then its other writes to the commit log.
+//! They stay in a write buffer, through which views read. When a commit segment is full, another
+//! thread writes the buffer to the database and then removes the segment. A start replays the rest.
 
-use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
-use redb::{BackendError, ReadableDatabase, ReadableTable, TableDefinition};
-
-use super::verified_file::VerifiedFile;
-use super::vote_log::VoteLog;
+use super::audit_log::{AUDIT_SEGMENTS, AuditReader, AuditWriter, ResolvingView};
+use super::commit_log::{COMMIT_SEGMENTS, CommitLog, remove_covered_segments};
+use super::database::{CHECKSUM_FILE_NAME, DATABASE_FILE_NAME, Database, DatabaseView};
+use super::directory::{Directory, LockedDirectory, list_file_names};
+use super::read_only::ReadOnlyDirectory;
+use super::vote_log::{VOTE_LOG_FILE_NAME, VoteLog};
+use super::write_buffer::{BufferedView, WriteBuffer};
 use super::{
-    Storage, StorageError, StorageFile, Table, View, Visitor, VoteRecords, Write, open_storage_file,
+    Storage, StorageError, StorageFile, Table, View, VoteRecords, Write, open_storage_file,
 };
 
-const DATABASE_FILE_NAME: &str = "state.redb";
-const CHECKSUM_FILE_NAME: &str = "state.checksums";
-const VOTE_LOG_FILE_NAME: &str = "votes.log";
+/// The sizes of the files, and who writes checkpoints.
+#[derive(Clone, Copy)]
+pub(super) struct StorageOptions {
+    /// A checkpoint starts after this many bytes of commits. If the previous one still runs at twice
+    /// as many, the commit waits for it, which bounds memory and replay.
+    pub(super) checkpoint_interval_bytes: u64,
+    pub(super) audit_segment_bytes: u64,
+    /// The keys in the first level of [`Table::DigestIndex`].
+    pub(super) first_index_level_size: u64,
+    /// Without a thread, which is deterministic, a checkpoint runs when a commit waits for it.
+    pub(super) has_checkpoint_thread: bool,
+}
 
-/// Size of redb's page cache. The registry keeps the state in memory, so the cache only has to
-/// hold the inner pages of the trees. A larger one was no faster, and it fills with log pages, so
-/// memory grows for as long as that takes (`journal/scale.md`).
-const CACHE_BYTES: usize = 4 << 20;
-
-/// A larger file has held data, and is never discarded. redb creates a database of 72 KiB.
-const NEW_DATABASE_SIZE_MAX: u64 = 128 << 10;
+const DEFAULT_OPTIONS: StorageOptions = StorageOptions {
+    // About 50,000 decisions of a burst, or 2,500 blocks of one decision.
+    checkpoint_interval_bytes: 32 << 20,
+    audit_segment_bytes: 1 << 30,
+    first_index_level_size: 1 << 18,
+    has_checkpoint_thread: true,
+};
 
 /// The storage of a data directory, which it locks against other processes.
-#[derive(Debug)]
 pub struct DiskStorage {
-    database: redb::Database,
+    options: StorageOptions,
     vote_log: VoteLog,
-    _directory_lock: File,
+    commit_log: CommitLog,
+    audit_writer: AuditWriter,
+    audit_reader: Arc<AuditReader>,
+    /// The commits after those of `checkpoint_buffer`. A commit copies it if a view still has it.
+    buffer: Arc<WriteBuffer>,
+    /// The commits that `checkpoint` writes.
+    checkpoint_buffer: Arc<WriteBuffer>,
+    checkpoint: Option<Checkpoint>,
+    database_view: DatabaseView,
+    database: Arc<Database>,
+    /// Dropped last, because it holds the lock.
+    directory: Arc<dyn Directory>,
+}
+
+/// An unfinished checkpoint. Its result is the view after it.
+enum Checkpoint {
+    Running(JoinHandle<Result<DatabaseView, StorageError>>),
+    Deferred(Box<dyn FnOnce() -> Result<DatabaseView, StorageError> + Send>),
 }
 
 impl DiskStorage {
-    /// Opens the storage in `directory`, creating the directory and empty files if necessary.
+    /// Opens the storage in `directory`. Creates it, or migrates that of an earlier release, if
+    /// necessary.
     pub fn open(directory: &Path) -> Result<Self, StorageError> {
         Self::open_with_files(directory, open_storage_file)
-    }
-
-    /// Returns the paths of the files that the storage keeps in `directory`.
-    pub(crate) fn list_files(directory: &Path) -> [PathBuf; 3] {
-        [DATABASE_FILE_NAME, CHECKSUM_FILE_NAME, VOTE_LOG_FILE_NAME]
-            .map(|name| directory.join(name))
     }
 
     /// Like [`Self::open`], with all file access going through the results of `open_file`.
     pub fn open_with_files(
         directory: &Path,
-        open_file: impl Fn(&Path) -> io::Result<Box<dyn StorageFile>>,
+        open_file: impl Fn(&Path) -> io::Result<Box<dyn StorageFile>> + Send + Sync + 'static,
     ) -> Result<Self, StorageError> {
-        let directory_lock = lock_directory(directory)?;
-        let path = directory.join(DATABASE_FILE_NAME);
-        let file = open_file(&path).and_then(discard_unfinished_database);
-        let file = file.map_err(StorageError::with_path(&path))?;
-        let path = directory.join(CHECKSUM_FILE_NAME);
-        let file =
-            open_file(&path).and_then(|checksum_file| VerifiedFile::open(file, checksum_file));
-        let database =
-            open_database(file.map_err(StorageError::with_path(&path))?).map_err(wrap_error)?;
-        let path = directory.join(VOTE_LOG_FILE_NAME);
-        let file = open_file(&path).map_err(StorageError::with_path(&path))?;
-        // R6: the vote log is created before the first record, so a new one here means lost votes.
-        let is_vote_log_new = file.get_length().map_err(StorageError::with_path(&path))? == 0;
-        if is_vote_log_new && has_local_records(&database).map_err(wrap_error)? {
-            return Err(StorageError::Corrupt(format!(
-                "{} is missing or empty",
-                path.display()
-            )));
-        }
-        let vote_log = VoteLog::open(file, path)?;
-        // Makes the directory entries of newly created files durable.
-        directory_lock
-            .sync_all()
-            .map_err(StorageError::with_path(directory))?;
+        Self::open_directory(
+            Arc::new(LockedDirectory::open(directory, open_file)?),
+            DEFAULT_OPTIONS,
+        )
+    }
+
+    /// Like [`Self::open`], but every write stays in memory, so `directory` does not change.
+    pub(crate) fn open_read_only(directory: &Path) -> Result<Self, StorageError> {
+        Self::open_directory(
+            Arc::new(ReadOnlyDirectory::open(directory)?),
+            DEFAULT_OPTIONS,
+        )
+    }
+
+    /// Returns the paths of the storage's files that exist in `directory`.
+    pub(crate) fn list_files(directory: &Path) -> Vec<PathBuf> {
+        let mut names = list_file_names(directory).unwrap_or_default();
+        names.retain(|name| {
+            [DATABASE_FILE_NAME, CHECKSUM_FILE_NAME, VOTE_LOG_FILE_NAME].contains(&name.as_str())
+                || COMMIT_SEGMENTS
+                    .parse_name(name)
+                    .or(AUDIT_SEGMENTS.parse_name(name))
+                    .is_some()
+        });
+        names.iter().map(|name| directory.join(name)).collect()
+    }
+
+    pub(super) fn open_directory(
+        directory: Arc<dyn Directory>,
+        options: StorageOptions,
+    ) -> Result<Self, StorageError> {
+        let (database, position) =
+            Database::open(&*directory, || CommitLog::create_logs(&*directory))?;
+        let mut buffer = WriteBuffer::default();
+        let commit_log =
+            CommitLog::replay(&*directory, position, |writes| buffer.apply_writes(writes))?;
+        let view = BufferedView {
+            buffer: Arc::new(buffer),
+            base: database.open_view()?,
+        };
+        let mut has_local_records = false;
+        view.scan(Table::Local, &[], &mut |_, _| {
+            has_local_records = true;
+            std::ops::ControlFlow::Break(())
+        })?;
+        // R6: the vote log is created before the first record, so a new one after it means lost votes.
+        let vote_log = VoteLog::open(&*directory, has_local_records)?;
+        // Makes the entries of the files durable that this or a killed process has created.
+        directory
+            .sync()
+            .map_err(StorageError::with_path(directory.get_path()))?;
         Ok(Self {
-            database,
+            options,
             vote_log,
-            _directory_lock: directory_lock,
+            audit_writer: AuditWriter::open(&*directory, commit_log.get_audit_end())?,
+            audit_reader: Arc::new(AuditReader::new(directory.clone())),
+            commit_log,
+            buffer: view.buffer,
+            checkpoint_buffer: Arc::default(),
+            checkpoint: None,
+            database_view: view.base,
+            database: Arc::new(database),
+            directory,
         })
+    }
+
+    fn advance_checkpoints(&mut self) -> Result<(), StorageError> {
+        let interval_count =
+            self.commit_log.get_pending_size() / self.options.checkpoint_interval_bytes;
+        if let Some(checkpoint) = self
+            .checkpoint
+            .take_if(|checkpoint| interval_count >= 2 || checkpoint.is_finished())
+        {
+            self.database_view = checkpoint.wait_for_result()?;
+            let buffer = mem::take(&mut self.checkpoint_buffer);
+            if self.options.has_checkpoint_thread {
+                // Freeing several hundred thousand records would delay the next block.
+                thread::spawn(|| drop(buffer));
+            }
+        }
+        if interval_count == 0 || self.checkpoint.is_some() {
+            return Ok(());
+        }
+        let position = self.commit_log.start_segment(&*self.directory)?;
+        self.checkpoint_buffer = mem::take(&mut self.buffer);
+        let (database, directory) = (self.database.clone(), self.directory.clone());
+        let (buffer, options) = (self.checkpoint_buffer.clone(), self.options);
+        let write_checkpoint = move || {
+            database.write_checkpoint(&buffer, position, options.first_index_level_size)?;
+            remove_covered_segments(&*directory, position)?;
+            database.open_view()
+        };
+        self.checkpoint = Some(if options.has_checkpoint_thread {
+            Checkpoint::Running(thread::spawn(write_checkpoint))
+        } else {
+            Checkpoint::Deferred(Box::new(write_checkpoint))
+        });
+        Ok(())
     }
 }
 
 impl Storage for DiskStorage {
     fn open_view(&self) -> Result<Box<dyn View>, StorageError> {
-        let transaction = self.database.begin_read().map_err(wrap_error)?;
-        let tables = Table::ALL
-            .iter()
-            .map(|table| transaction.open_table(get_definition(*table)));
-        Ok(Box::new(DiskView(
-            tables.collect::<Result<_, _>>().map_err(wrap_error)?,
-        )))
+        let base = BufferedView {
+            buffer: self.checkpoint_buffer.clone(),
+            base: self.database_view.clone(),
+        };
+        Ok(Box::new(ResolvingView {
+            tables: BufferedView {
+                buffer: self.buffer.clone(),
+                base,
+            },
+            reader: self.audit_reader.clone(),
+        }))
     }
 
-    fn commit(&mut self, writes: Vec<Write>) -> Result<(), StorageError> {
-        commit_writes(&self.database, writes).map_err(wrap_error)
+    fn commit(&mut self, mut writes: Vec<Write>) -> Result<(), StorageError> {
+        self.audit_writer.store_values(
+            &*self.directory,
+            &mut writes,
+            self.options.audit_segment_bytes,
+        )?;
+        self.commit_log
+            .append_commit(&writes, self.audit_writer.get_end())?;
+        Arc::make_mut(&mut self.buffer).apply_writes(writes);
+        self.advance_checkpoints()
     }
 
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError> {
@@ -107,174 +215,28 @@ impl Storage for DiskStorage {
     }
 }
 
-/// The tables of one read transaction, indexed by [`Table`].
-struct DiskView(Vec<redb::ReadOnlyTable<&'static [u8], &'static [u8]>>);
-
-impl View for DiskView {
-    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        let value = self.0[table as usize].get(key).map_err(wrap_error)?;
-        Ok(value.map(|value| value.value().to_vec()))
-    }
-
-    fn scan(
-        &self,
-        table: Table,
-        first_key: &[u8],
-        visitor: &mut Visitor<'_>,
-    ) -> Result<(), StorageError> {
-        for record in self.0[table as usize]
-            .range(first_key..)
-            .map_err(wrap_error)?
+impl Drop for DiskStorage {
+    /// Waits for the checkpoint thread, which shares the directory's lock.
+    fn drop(&mut self) {
+        if let Some(Checkpoint::Running(thread)) = self.checkpoint.take()
+            && let Ok(Err(error)) = thread.join()
         {
-            let (key, value) = record.map_err(wrap_error)?;
-            if visitor(key.value(), value.value()).is_break() {
-                break;
-            }
-        }
-        Ok(())
-    }
-}
-
-fn lock_directory(directory: &Path) -> Result<File, StorageError> {
-    let attach_path = StorageError::with_path(directory);
-    let is_new = !directory.exists();
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory)
-        .map_err(&attach_path)?;
-    if is_new {
-        // Syncing a directory makes its entries durable, but not its own entry in its parent.
-        File::open(directory.join(".."))
-            .and_then(|parent| parent.sync_all())
-            .map_err(&attach_path)?;
-    }
-    let handle = File::open(directory).map_err(&attach_path)?;
-    match handle.try_lock() {
-        Ok(()) => Ok(handle),
-        Err(TryLockError::WouldBlock) => Err(StorageError::Locked(directory.to_owned())),
-        Err(TryLockError::Error(cause)) => Err(attach_path(cause)),
-    }
-}
-
-/// redb writes its magic number last when it creates a database, and refuses a file without one.
-/// This empties such a file, so that a crash during the first start needs no manual repair.
-fn discard_unfinished_database(file: Box<dyn StorageFile>) -> io::Result<Box<dyn StorageFile>> {
-    let mut magic = [0; 8];
-    if (magic.len() as u64..=NEW_DATABASE_SIZE_MAX).contains(&file.get_length()?) {
-        file.read_bytes(0, &mut magic)?;
-        if magic == [0; 8] {
-            file.set_length(0)?;
+            tracing::error!(%error, "the last checkpoint failed; the next start repeats it");
         }
     }
-    Ok(file)
 }
 
-fn has_local_records(database: &redb::Database) -> Result<bool, redb::Error> {
-    let table = database
-        .begin_read()?
-        .open_table(get_definition(Table::Local))?;
-    Ok(table.first()?.is_some())
-}
+impl Checkpoint {
+    fn is_finished(&self) -> bool {
+        matches!(self, Self::Running(thread) if thread.is_finished())
+    }
 
-fn open_database(file: VerifiedFile) -> Result<redb::Database, redb::Error> {
-    let file = Arc::new(file);
-    if file.has_complete_checksums() {
-        match open_verified_file(&file) {
-            Err(error) if is_corruption(&error) => file.discard_checksums()?,
-            result => return result,
+    fn wait_for_result(self) -> Result<DatabaseView, StorageError> {
+        match self {
+            Self::Running(thread) => thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            Self::Deferred(write_checkpoint) => write_checkpoint(),
         }
-    }
-    let byte_count = file.get_length()?;
-    if byte_count > 0 {
-        tracing::info!(byte_count, "verifying the whole database");
-    }
-    open_verified_file(&file)
-}
-
-fn open_verified_file(file: &Arc<VerifiedFile>) -> Result<redb::Database, redb::Error> {
-    let database = redb::Builder::new()
-        .set_cache_size(CACHE_BYTES)
-        .set_check_integrity_on_open(!file.has_complete_checksums())
-        .create_with_backend(Backend(file.clone()))?;
-    file.mark_checksums_complete()?;
-    // Creates the tables, and syncs a commit that a killed process left in the page cache (R2).
-    commit_writes(&database, Vec::new())?;
-    Ok(database)
-}
-
-fn commit_writes(database: &redb::Database, writes: Vec<Write>) -> Result<(), redb::Error> {
-    let mut transaction = database.begin_write()?;
-    // Quick repair keeps the restart time after a crash independent of the database's size. It
-    // implies two-phase commit, which redb recommends when an attacker chooses the written data.
-    transaction.set_quick_repair(true);
-    let tables = Table::ALL
-        .iter()
-        .map(|table| transaction.open_table(get_definition(*table)));
-    let mut tables = tables.collect::<Result<Vec<_>, _>>()?;
-    for write in writes {
-        match write {
-            Write::Put(table, key, value) => drop(tables[table as usize].insert(&*key, &*value)?),
-            Write::Delete(table, key) => drop(tables[table as usize].remove(&*key)?),
-            Write::Clear(table) => tables[table as usize].retain(|_, _| false)?,
-        }
-    }
-    drop(tables);
-    Ok(transaction.commit()?)
-}
-
-fn get_definition(table: Table) -> TableDefinition<'static, &'static [u8], &'static [u8]> {
-    TableDefinition::new(match table {
-        Table::State => "state",
-        Table::Decisions => "decisions",
-        Table::Audit => "audit",
-        Table::Chain => "chain",
-        Table::Blocks => "blocks",
-        Table::Local => "local",
-    })
-}
-
-fn is_corruption(error: &redb::Error) -> bool {
-    match error {
-        redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
-        redb::Error::Io(cause) => matches!(
-            cause.kind(),
-            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
-        ),
-        _ => false,
-    }
-}
-
-fn wrap_error(error: impl Into<redb::Error>) -> StorageError {
-    let error = error.into();
-    if is_corruption(&error) {
-        StorageError::Corrupt(format!("{DATABASE_FILE_NAME}: {error}"))
-    } else {
-        StorageError::Database(Box::new(error))
-    }
-}
-
-#[derive(Debug)]
-struct Backend(Arc<VerifiedFile>);
-
-impl redb::StorageBackend for Backend {
-    fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.get_length()?)
-    }
-
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_bytes(offset, out)?)
-    }
-
-    fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        Ok(self.0.set_length(len)?)
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync()?)
-    }
-
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write_bytes(offset, data)?)
     }
 }

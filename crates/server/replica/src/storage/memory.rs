@@ -1,93 +1,123 @@
-//! Storage in memory, for tests and deterministic simulation.
+//! The production storage on a simulated disk, for tests and deterministic simulation.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use super::{Storage, StorageError, Table, View, Visitor, VoteRecords, Write};
+use super::directory::Directory;
+use super::disk::StorageOptions;
+use super::simulated_disk::SimulatedDisk;
+use super::{DiskStorage, Storage, StorageError, View, VoteRecords, Write};
 
-/// A simulated disk. Clones share their contents, so a clone outlives a simulated crash.
-#[derive(Clone, Debug, Default)]
-pub struct MemoryStorage(Arc<Mutex<Contents>>);
+/// A short run has several segments, checkpoints and index levels.
+const OPTIONS: StorageOptions = StorageOptions {
+    checkpoint_interval_bytes: 48 << 10,
+    audit_segment_bytes: 16 << 10,
+    first_index_level_size: 2,
+    has_checkpoint_thread: false,
+};
 
-#[derive(Clone, Debug, Default)]
-struct Contents {
-    tables: Tables,
-    vote_log: VoteRecords,
+/// A [`DiskStorage`] in memory, which opens at its first use. Clones share their contents.
+#[derive(Clone, Default)]
+pub struct MemoryStorage(Arc<Mutex<Process>>);
+
+#[derive(Default)]
+struct Process {
+    disk: SimulatedDisk,
+    storage: Option<DiskStorage>,
 }
 
-type Records = BTreeMap<Vec<u8>, Vec<u8>>;
-
-/// Copy-on-write tables, indexed by [`Table`].
-#[derive(Clone, Debug, Default)]
-struct Tables([Arc<Records>; Table::ALL.len()]);
-
 impl MemoryStorage {
-    /// Returns an independent copy of the current contents, like a disk image.
-    pub fn copy_contents(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.lock_contents().clone())))
+    /// Creates a disk that durably holds `files`, by name.
+    pub fn from_files(files: &BTreeMap<String, Vec<u8>>) -> io::Result<Self> {
+        let disk = SimulatedDisk::default();
+        for (name, bytes) in files {
+            let file = disk.open_file(name)?;
+            file.write_bytes(0, bytes).and_then(|()| file.sync())?;
+        }
+        disk.sync()?;
+        Ok(Self::from_disk(disk))
     }
 
-    fn lock_contents(&self) -> MutexGuard<'_, Contents> {
+    /// Returns the contents of each file, by name.
+    pub fn read_files(&self) -> io::Result<BTreeMap<String, Vec<u8>>> {
+        let disk = &self.lock_process().disk;
+        let read_file = |name: String| {
+            let file = disk.open_file(&name)?;
+            let mut bytes = vec![0; file.get_length()? as usize];
+            file.read_bytes(0, &mut bytes)?;
+            Ok((name, bytes))
+        };
+        disk.list_files()?.into_iter().map(read_file).collect()
+    }
+
+    /// Returns an independent copy of the current contents, like a disk image.
+    pub fn copy_contents(&self) -> Self {
+        Self::from_disk(self.lock_process().disk.copy_contents())
+    }
+
+    /// Lets `operation_count` further writes, syncs, creations and removals succeed, and no more
+    /// until [`Self::kill_process`] or [`Self::lose_power`].
+    pub fn fail_after(&self, operation_count: usize) {
+        self.lock_process().disk.fail_after(operation_count);
+    }
+
+    /// Discards what is in the process's memory. Unsynced writes stay in the page cache.
+    pub fn kill_process(&self) {
+        let mut process = self.lock_process();
+        process.disk.fail_after(0);
+        *process = Process {
+            disk: process.disk.copy_contents(),
+            storage: None,
+        };
+    }
+
+    /// Kills the process, and drops a subset of the unsynced writes that `seed` determines.
+    pub fn lose_power(&self, seed: u64) {
+        self.kill_process();
+        self.lock_process().disk.lose_power(seed);
+    }
+
+    fn from_disk(disk: SimulatedDisk) -> Self {
+        Self(Arc::new(Mutex::new(Process {
+            disk,
+            storage: None,
+        })))
+    }
+
+    fn lock_process(&self) -> MutexGuard<'_, Process> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn use_storage<T>(
+        &self,
+        operation: impl FnOnce(&mut DiskStorage) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let Process { disk, storage } = &mut *self.lock_process();
+        operation(match storage {
+            Some(storage) => storage,
+            None => storage.insert(DiskStorage::open_directory(
+                Arc::new(disk.clone()),
+                OPTIONS,
+            )?),
+        })
     }
 }
 
 impl Storage for MemoryStorage {
     fn open_view(&self) -> Result<Box<dyn View>, StorageError> {
-        Ok(Box::new(self.lock_contents().tables.clone()))
+        self.use_storage(|storage| storage.open_view())
     }
 
     fn commit(&mut self, writes: Vec<Write>) -> Result<(), StorageError> {
-        let tables = &mut self.lock_contents().tables;
-        for write in writes {
-            match write {
-                Write::Put(table, key, value) => drop(tables.get_mut(table).insert(key, value)),
-                Write::Delete(table, key) => drop(tables.get_mut(table).remove(&key)),
-                Write::Clear(table) => tables.get_mut(table).clear(),
-            }
-        }
-        Ok(())
+        self.use_storage(|storage| storage.commit(writes))
     }
 
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError> {
-        let log = &mut self.lock_contents().vote_log;
-        if log.height != height {
-            log.height = height;
-            log.records.clear();
-        }
-        log.records.push(record.to_vec());
-        Ok(())
+        self.use_storage(|storage| storage.append_vote_record(height, record))
     }
 
     fn read_vote_log(&self) -> Result<VoteRecords, StorageError> {
-        Ok(self.lock_contents().vote_log.clone())
-    }
-}
-
-impl Tables {
-    fn get_mut(&mut self, table: Table) -> &mut Records {
-        Arc::make_mut(&mut self.0[table as usize])
-    }
-}
-
-impl View for Tables {
-    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.0[table as usize].get(key).cloned())
-    }
-
-    fn scan(
-        &self,
-        table: Table,
-        first_key: &[u8],
-        visitor: &mut Visitor<'_>,
-    ) -> Result<(), StorageError> {
-        let range = (Bound::Included(first_key), Bound::Unbounded);
-        for (key, value) in self.0[table as usize].range::<[u8], _>(range) {
-            if visitor(key, value).is_break() {
-                break;
-            }
-        }
-        Ok(())
+        self.use_storage(|storage| storage.read_vote_log())
     }
 }

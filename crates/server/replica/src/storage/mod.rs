@@ -1,13 +1,23 @@
 //! Durable state of a replica: ordered key-value tables and the consensus vote log.
 //!
-//! [`DiskStorage`] is the production implementation and [`MemoryStorage`] serves simulations.
+//! [`DiskStorage`] is the only implementation. [`MemoryStorage`] runs it on a simulated disk.
 //! Every [`StorageError`] is fatal: the replica stops before it signs anything else.
 
+mod audit_log;
+mod commit_log;
+mod database;
+mod directory;
 mod disk;
 mod file;
+mod frame;
+mod leveled_index;
 mod memory;
+mod read_only;
+mod segment;
+mod simulated_disk;
 mod verified_file;
 mod vote_log;
+mod write_buffer;
 
 use std::io;
 use std::ops::ControlFlow;
@@ -56,7 +66,7 @@ pub trait View: Send {
 pub enum Table {
     /// The registry's state, which is loaded into memory at start. Equal on all replicas.
     State,
-    /// The registry's index of past decisions, which is read on demand. Equal on all replicas.
+    /// The record of each decision before rules version 3, by digest. Equal on all replicas.
     Decisions,
     /// Every signed decision. Equal on all replicas, once a rejoining replica has fetched it.
     Audit,
@@ -66,22 +76,28 @@ pub enum Table {
     Blocks,
     /// Records that differ between replicas.
     Local,
+    /// The record of each decision from rules version 3 on, by sequence. Equal on all replicas.
+    Results,
+    /// Finds a record of [`Self::Results`] by its digest. Keys have 16 bytes, and values are empty.
+    DigestIndex,
 }
 
 impl Table {
     /// All tables, in the order of their discriminants.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::State,
         Self::Decisions,
         Self::Audit,
         Self::Chain,
         Self::Blocks,
         Self::Local,
+        Self::Results,
+        Self::DigestIndex,
     ];
 }
 
 /// One operation of a commit.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Write {
     /// Inserts or replaces the record with this key and value.
     Put(Table, Vec<u8>, Vec<u8>),

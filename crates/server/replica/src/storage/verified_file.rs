@@ -35,15 +35,10 @@ const UNKNOWN: Checksum = [0; 4];
 #[derive(Debug)]
 pub(super) struct VerifiedFile {
     database: Box<dyn StorageFile>,
-    /// The lock is held during I/O, so that a page and its checksum change together.
-    checksums: Mutex<Checksums>,
-}
-
-#[derive(Debug)]
-struct Checksums {
-    file: Box<dyn StorageFile>,
-    /// The checksum of the database's header at the last sync, or `None` while incomplete.
-    synced_header: Option<Checksum>,
+    checksum_file: Box<dyn StorageFile>,
+    /// The checksum of the database's header at the last sync, or `None` while incomplete. A read of
+    /// a valid page does not take the lock, so it never waits for a checkpoint.
+    synced_header: Mutex<Option<Checksum>>,
 }
 
 impl VerifiedFile {
@@ -60,10 +55,8 @@ impl VerifiedFile {
         let is_complete = prefix[0] == MAGIC && prefix[1..].contains(&header);
         let file = Self {
             database,
-            checksums: Mutex::new(Checksums {
-                file: checksum_file,
-                synced_header: Some(header),
-            }),
+            checksum_file,
+            synced_header: Mutex::new(Some(header)),
         };
         if !is_complete {
             file.discard_checksums()?;
@@ -72,30 +65,27 @@ impl VerifiedFile {
     }
 
     pub(super) fn has_complete_checksums(&self) -> bool {
-        self.lock_checksums().synced_header.is_some()
+        self.lock_synced_header().is_some()
     }
 
     pub(super) fn discard_checksums(&self) -> io::Result<()> {
-        let mut checksums = self.lock_checksums();
-        checksums.synced_header = None;
-        checksums.file.set_length(0)?;
-        checksums.file.sync()?;
-        checksums
-            .file
+        *self.lock_synced_header() = None;
+        self.checksum_file.set_length(0)?;
+        self.checksum_file.sync()?;
+        self.checksum_file
             .set_length(compute_entry_offset(self.database.get_length()?))
     }
 
     /// Records that redb has read and verified every page in use.
     pub(super) fn mark_checksums_complete(&self) -> io::Result<()> {
-        let mut checksums = self.lock_checksums();
         // The next write of the header attests the checksums, and must not become durable first.
-        checksums.file.sync()?;
-        checksums.synced_header = Some(compute_header_checksum(&*self.database)?);
+        self.checksum_file.sync()?;
+        *self.lock_synced_header() = Some(compute_header_checksum(&*self.database)?);
         Ok(())
     }
 
-    fn lock_checksums(&self) -> MutexGuard<'_, Checksums> {
-        self.checksums
+    fn lock_synced_header(&self) -> MutexGuard<'_, Option<Checksum>> {
+        self.synced_header
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
     }
@@ -107,46 +97,43 @@ impl StorageFile for VerifiedFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        let checksums = self.lock_checksums();
-        checksums.file.set_length(compute_entry_offset(length))?;
+        self.checksum_file
+            .set_length(compute_entry_offset(length))?;
         self.database.set_length(length)
     }
 
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let mut checksums = self.lock_checksums();
         self.database.read_bytes(offset, buffer)?;
         let Some(actual) = compute_page_checksums(offset, buffer)? else {
             return Ok(());
         };
         let entry_offset = compute_entry_offset(offset);
         let mut expected = vec![UNKNOWN; actual.len()];
-        checksums
-            .file
+        self.checksum_file
             .read_bytes(entry_offset, expected.as_flattened_mut())?;
         if actual == expected {
             return Ok(());
         }
-        if checksums.synced_header.is_none() && expected.iter().all(|entry| *entry == UNKNOWN) {
-            return checksums
-                .file
+        if !self.has_complete_checksums() && expected.iter().all(|entry| *entry == UNKNOWN) {
+            return self
+                .checksum_file
                 .write_bytes(entry_offset, actual.as_flattened());
         }
         // The next start scans the database, which shows whether the page or its checksum is damaged.
-        checksums.synced_header = None;
-        checksums.file.write_bytes(0, &[0; PREFIX_BYTES])?;
+        *self.lock_synced_header() = None;
+        self.checksum_file.write_bytes(0, &[0; PREFIX_BYTES])?;
         let message = format!("the page at offset {offset} does not match its checksum");
         Err(io::Error::new(io::ErrorKind::InvalidData, message))
     }
 
     fn write_bytes(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let checksums = self.lock_checksums();
         self.database.write_bytes(offset, data)?;
         match (
             compute_page_checksums(offset, data)?,
-            checksums.synced_header,
+            *self.lock_synced_header(),
         ) {
-            (Some(entries), _) => checksums
-                .file
+            (Some(entries), _) => self
+                .checksum_file
                 .write_bytes(compute_entry_offset(offset), entries.as_flattened()),
             (None, Some(synced_header)) => {
                 let prefix = [
@@ -154,17 +141,16 @@ impl StorageFile for VerifiedFile {
                     synced_header,
                     compute_header_checksum(&*self.database)?,
                 ];
-                checksums.file.write_bytes(0, prefix.as_flattened())
+                self.checksum_file.write_bytes(0, prefix.as_flattened())
             }
             (None, None) => Ok(()),
         }
     }
 
     fn sync(&self) -> io::Result<()> {
-        let mut checksums = self.lock_checksums();
-        checksums.file.sync()?;
+        self.checksum_file.sync()?;
         self.database.sync()?;
-        if let Some(header) = &mut checksums.synced_header {
+        if let Some(header) = &mut *self.lock_synced_header() {
             *header = compute_header_checksum(&*self.database)?;
         }
         Ok(())

@@ -1,47 +1,56 @@
 //! The file that holds the consensus records of the current height.
 //!
 //! ```text
-//! file   = magic (4) | salt (4) | record*
-//! record = magic (4) | checksum (4) | height (8) | length (4) | data
+//! file = magic (4) | salt (4) | frame*
 //! ```
 //!
-//! A new height overwrites the file from its start, so that a sync changes no file metadata. Each
-//! record is synced before the next is written. Therefore an invalid record is a torn write if it
-//! is the last of its height, and corruption if a valid record of that height follows it.
-//!
-//! The random salt seeds the CRC-32. Without it a proposer could embed a valid record in a block
-//! and make the remains of that block look like corruption.
+//! A frame's tag is its height. A new height overwrites the file from its start, so that a sync
+//! changes no file metadata. Each frame is synced before the next is written. Therefore an invalid
+//! frame is a torn write if it is the last of its height, and corruption if a valid one of that height
+//! follows it.
 
 use std::path::PathBuf;
 
+use super::directory::Directory;
+use super::frame::{FRAME_HEADER_BYTES, FrameCodec};
 use super::{StorageError, StorageFile, VoteRecords};
 
-/// Identifies the format; the last byte is its version.
+pub(super) const VOTE_LOG_FILE_NAME: &str = "votes.log";
+
 const MAGIC: [u8; 4] = *b"QVL\x01";
 const FILE_HEADER_BYTES: usize = 8;
-const RECORD_HEADER_BYTES: usize = 20;
 
-#[derive(Debug)]
 pub(super) struct VoteLog {
     file: Box<dyn StorageFile>,
     path: PathBuf,
-    salt: u32,
+    codec: FrameCodec,
     height: u64,
     end_offset: usize,
 }
 
 impl VoteLog {
-    pub(super) fn open(file: Box<dyn StorageFile>, path: PathBuf) -> Result<Self, StorageError> {
+    /// Opens the log, or creates it unless it `must_exist`.
+    pub(super) fn open(directory: &dyn Directory, must_exist: bool) -> Result<Self, StorageError> {
+        let path = directory.get_path().join(VOTE_LOG_FILE_NAME);
+        let file = directory
+            .open_file(VOTE_LOG_FILE_NAME)
+            .map_err(StorageError::with_path(&path))?;
         let mut log = Self {
             file,
             path,
-            salt: 0,
+            codec: FrameCodec::generate(MAGIC),
             height: 0,
             end_offset: FILE_HEADER_BYTES,
         };
         let contents = log.read_contents()?;
+        if contents.is_empty() && must_exist {
+            return Err(StorageError::Corrupt(format!(
+                "{} is missing or empty",
+                log.path.display()
+            )));
+        }
         if contents.len() <= FILE_HEADER_BYTES {
-            log.write_file_header()?;
+            log.write_durably(0, &[MAGIC, log.codec.salt].concat())?;
             return Ok(log);
         }
         let Some(salt) = contents.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk) else {
@@ -51,8 +60,8 @@ impl VoteLog {
                 MAGIC[3]
             )));
         };
-        log.salt = u32::from_le_bytes(*salt);
-        let (records, end_offset) = log.parse_records(&contents)?;
+        log.codec.salt = *salt;
+        let (records, end_offset) = log.parse_records(&contents);
         log.height = records.height;
         log.end_offset = end_offset;
         // A killed process can leave a complete record in the page cache only, and replay sends it.
@@ -67,72 +76,36 @@ impl VoteLog {
             self.height = height;
             self.end_offset = FILE_HEADER_BYTES;
         }
-        let length = u32::try_from(data.len())
-            .map_err(std::io::Error::other)
+        let mut frame = Vec::new();
+        self.codec
+            .append_frame(height, data, &mut frame)
             .map_err(StorageError::with_path(&self.path))?;
-        let checksum = self.compute_checksum(height, data);
-        let record = [
-            &MAGIC,
-            &checksum.to_le_bytes(),
-            &height.to_le_bytes()[..],
-            &length.to_le_bytes(),
-            data,
-        ]
-        .concat();
-        self.write_durably(self.end_offset, &record)?;
-        self.end_offset += record.len();
+        self.write_durably(self.end_offset, &frame)?;
+        self.end_offset += frame.len();
         Ok(())
     }
 
     pub(super) fn read_records(&self) -> Result<VoteRecords, StorageError> {
-        Ok(self.parse_records(&self.read_contents()?)?.0)
+        Ok(self.parse_records(&self.read_contents()?).0)
     }
 
     /// Returns the valid records and the offset of their end.
-    fn parse_records(&self, contents: &[u8]) -> Result<(VoteRecords, usize), StorageError> {
+    fn parse_records(&self, contents: &[u8]) -> (VoteRecords, usize) {
         let mut log = VoteRecords::default();
         let mut offset = FILE_HEADER_BYTES;
-        while let Some((height, data)) = self.parse_record(&contents[offset..]) {
+        while let Some((height, data)) = self.codec.parse_frame(&contents[offset..]) {
             if !log.records.is_empty() && height != log.height {
                 break;
             }
             log.height = height;
             log.records.push(data.to_vec());
-            offset += RECORD_HEADER_BYTES + data.len();
+            offset += FRAME_HEADER_BYTES + data.len();
         }
-        let highest_trailing_height = (offset..contents.len())
-            .filter_map(|start| Some(self.parse_record(&contents[start..])?.0))
-            .max();
+        let highest_trailing_height = self.codec.search_tags(&contents[offset..]).max();
         // If the first record is invalid, the trailing records are either the remains of a decided
         // height or evidence of corruption. Only the caller knows which heights are decided.
         log.damaged_height = highest_trailing_height.filter(|height| *height >= log.height);
-        Ok((log, offset))
-    }
-
-    fn parse_record<'a>(&self, bytes: &'a [u8]) -> Option<(u64, &'a [u8])> {
-        let (checksum, bytes) = bytes.strip_prefix(&MAGIC)?.split_first_chunk()?;
-        let (height, bytes) = bytes.split_first_chunk()?;
-        let (length, bytes) = bytes.split_first_chunk()?;
-        let height = u64::from_le_bytes(*height);
-        let data = bytes.get(..u32::from_le_bytes(*length) as usize)?;
-        (self.compute_checksum(height, data) == u32::from_le_bytes(*checksum))
-            .then_some((height, data))
-    }
-
-    fn compute_checksum(&self, height: u64, data: &[u8]) -> u32 {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.salt);
-        hasher.update(&height.to_le_bytes());
-        hasher.update(data);
-        hasher.finalize()
-    }
-
-    fn write_file_header(&mut self) -> Result<(), StorageError> {
-        let mut salt = [0; 4];
-        aws_lc_rs::rand::fill(&mut salt)
-            .map_err(std::io::Error::other)
-            .map_err(StorageError::with_path(&self.path))?;
-        self.salt = u32::from_le_bytes(salt);
-        self.write_durably(0, &[MAGIC, salt].concat())
+        (log, offset)
     }
 
     fn write_durably(&self, offset: usize, data: &[u8]) -> Result<(), StorageError> {
@@ -158,10 +131,14 @@ mod tests {
     use std::path::Path;
 
     use super::*;
+    use crate::storage::directory::LockedDirectory;
     use crate::storage::open_storage_file;
 
     fn open_log(path: &Path) -> VoteLog {
-        VoteLog::open(open_storage_file(path).unwrap(), path.to_owned()).unwrap()
+        let parent = tempfile::tempdir().unwrap();
+        let directory =
+            LockedDirectory::open(parent.path(), |_: &Path| open_storage_file(path)).unwrap();
+        VoteLog::open(&directory, false).unwrap()
     }
 
     fn create_log(records: &[(u64, &[u8])]) -> (tempfile::NamedTempFile, Vec<u8>) {
@@ -177,7 +154,7 @@ mod tests {
     #[test]
     fn final_record_truncated_at_any_byte_needs_no_repair() {
         let (file, contents) = create_log(&[(4, b"prevote"), (4, b"precommit")]);
-        let last_record_offset = contents.len() - RECORD_HEADER_BYTES - b"precommit".len();
+        let last_record_offset = contents.len() - FRAME_HEADER_BYTES - b"precommit".len();
         for length in last_record_offset..contents.len() {
             fs::write(file.path(), &contents[..length]).unwrap();
             open_log(file.path()).append_record(4, b"nil").unwrap();
@@ -198,7 +175,7 @@ mod tests {
     #[test]
     fn bit_error_before_the_last_record_is_reported() {
         let (file, contents) = create_log(&[(9, b"aa"), (9, b"bb"), (9, b"cc")]);
-        for offset in FILE_HEADER_BYTES..contents.len() - RECORD_HEADER_BYTES - 2 {
+        for offset in FILE_HEADER_BYTES..contents.len() - FRAME_HEADER_BYTES - 2 {
             let mut damaged = contents.clone();
             damaged[offset] ^= 1;
             fs::write(file.path(), damaged).unwrap();

@@ -1,7 +1,7 @@
 //! The activation of a rules version in a cluster that the previous release created.
 
 use qlease_consensus::{CommittedBlock, Tip};
-use qlease_core::codec;
+use qlease_core::{Height, codec};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{
     Command, ConfigurationChange, Genesis, LimitScope, Registry, Response, RulesVersion,
@@ -53,10 +53,8 @@ fn read_registry(cluster: &ReplicaCluster, index: usize) -> Registry {
 }
 
 fn read_blocks(cluster: &ReplicaCluster, index: usize) -> Vec<CommittedBlock> {
-    let values = cluster.read_table(index, Table::Blocks).into_values();
-    values
-        .map(|value| codec::decode(&value, usize::MAX).unwrap())
-        .collect()
+    let view = cluster.replicas[index].disk.contents.open_view().unwrap();
+    qlease_replica::read_blocks(&*view, Height(0)).unwrap()
 }
 
 #[test]

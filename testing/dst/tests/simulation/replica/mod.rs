@@ -7,6 +7,7 @@ mod decisions;
 mod feed_access;
 mod feed_load;
 mod overload;
+mod power_loss;
 mod reconfiguration;
 mod recovery;
 mod replaced_keys;

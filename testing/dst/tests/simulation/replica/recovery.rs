@@ -134,7 +134,7 @@ fn restart_of_all_at_any_point_of_a_height_loses_nothing() {
         cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 7);
         assert_eq!(cluster.get_status(0).evidence, []);
     }
-    assert_eq!(cluster.read_table(6, Table::Decisions).len(), 13);
+    assert_eq!(cluster.read_table(6, Table::Results).len(), 13);
     cluster.wait_until_tables_match(0, 6);
 }
 
@@ -216,7 +216,7 @@ fn replica_behind_the_pruned_log_restores_a_lost_quorum() {
 fn crash_during_a_snapshot_transfer_only_restarts_it() {
     let mut cluster = ReplicaCluster::start();
     cluster.filter = Box::new(
-        |_, _, message| !matches!(message, PeerMessage::Chunk(chunk) if chunk.table == Table::Decisions),
+        |_, _, message| !matches!(message, PeerMessage::Chunk(chunk) if chunk.table == Table::Results),
     );
     cluster.replicas[6].disk.contents = MemoryStorage::default();
     cluster.start_nodes(&[6]);

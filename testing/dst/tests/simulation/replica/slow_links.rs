@@ -152,7 +152,18 @@ fn commit_missed_import(cluster: &mut ReplicaCluster) -> usize {
     for _ in 0..30 {
         cluster.decide_command(create_site_enrolment("south", [0; 10_000]));
     }
-    measure_tables(cluster, 0, &[Table::Blocks]) - measure_tables(cluster, SLOW, &[Table::Blocks])
+    measure_blocks(cluster, 0) - measure_blocks(cluster, SLOW)
+}
+
+/// Returns the size of the stored blocks together with the decisions that they refer to.
+fn measure_blocks(cluster: &ReplicaCluster, index: usize) -> usize {
+    let view = cluster.replicas[index].disk.contents.open_view().unwrap();
+    let (mut height, mut size) = (qlease_core::Height(0), 0);
+    while let [committed, ..] = &qlease_replica::read_blocks(&*view, height).unwrap()[..] {
+        size += borsh::object_length(committed).unwrap();
+        height = committed.block.height.next();
+    }
+    size
 }
 
 fn sync_blocks(

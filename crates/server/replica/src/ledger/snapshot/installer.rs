@@ -4,6 +4,7 @@
 //! incomplete. Memory use is thus one chunk for each source, and a crash loses only those.
 
 use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_registry::RulesVersion;
 
 use super::checkpoint;
 use super::download::Download;
@@ -12,9 +13,10 @@ use crate::ledger::context::Context;
 use crate::ledger::peers::Peers;
 use crate::ledger::phase::Phase;
 use crate::ledger::records::{DISK_STATUS, SNAPSHOT_NONCE};
+use crate::ledger::results::add_result_writes;
 use crate::ledger::transfer::Subject;
 use crate::message::{Nonce, SnapshotChunk, SnapshotManifest, SnapshotRequest, SnapshotScope};
-use crate::storage::{Table, Write};
+use crate::storage::{StorageError, Table, View, Write};
 
 pub(in crate::ledger) struct SnapshotInstaller {
     download: Option<Download>,
@@ -139,9 +141,8 @@ impl SnapshotInstaller {
             .iter()
             .map(|(key, value)| (key.len() + value.len()) as u64)
             .sum();
-        let records = chunk.records.into_iter();
         let mut writes =
-            Vec::from_iter(records.map(|(key, value)| Write::Put(chunk.table, key, value)));
+            create_record_writes(&*context.storage.open_view()?, chunk.table, chunk.records)?;
         if !download.is_complete() {
             writes.push(checkpoint::create_chunk_write(
                 scope,
@@ -157,6 +158,7 @@ impl SnapshotInstaller {
         let byte_count = size + checkpoint::sum_installed_bytes(&*view, scope)?;
         writes.extend(checkpoint::create_removal(&*view, scope)?);
         writes.push(DISK_STATUS.create_write(&context.disk));
+        drop(view);
         context.storage.commit(writes)?;
         tracing::info!(?scope, byte_count, "installed a snapshot");
         Ok(Some(scope))
@@ -167,6 +169,23 @@ impl SnapshotInstaller {
             .as_ref()
             .is_some_and(|download| download.is_chunk_missing(index))
     }
+}
+
+fn create_record_writes(
+    view: &dyn View,
+    table: Table,
+    records: Vec<(Vec<u8>, Vec<u8>)>,
+) -> Result<Vec<Write>, StorageError> {
+    let mut writes = Vec::new();
+    for (key, value) in records {
+        match table {
+            Table::Results => add_result_writes(&mut writes, value, RulesVersion::LATEST)?,
+            // The audit segments never free the space of a replaced entry.
+            Table::Audit if view.get(table, &key)?.as_ref() == Some(&value) => {}
+            _ => writes.push(Write::Put(table, key, value)),
+        }
+    }
+    Ok(writes)
 }
 
 /// Clears the state, in memory and on disk, before the snapshot with `nonce` replaces it.
@@ -180,9 +199,9 @@ pub(in crate::ledger) fn clear_state(
     context.disk.has_audit_log = false;
     *phase = Phase::AwaitingSnapshot;
     let tables = SnapshotScope::State
-        .get_tables()
+        .get_tables(RulesVersion::LATEST)
         .iter()
-        .chain(&[Table::Blocks]);
+        .chain(&[Table::Blocks, Table::DigestIndex]);
     let writes = tables.map(|table| Write::Clear(*table)).chain([
         DISK_STATUS.create_write(&context.disk),
         SNAPSHOT_NONCE.create_write(&nonce),

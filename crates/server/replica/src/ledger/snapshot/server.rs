@@ -152,7 +152,7 @@ impl SnapshotServer {
                                 last_key: encode_log_key(state.registry.log_head().sequence),
                             },
                         },
-                        tables: request.scope.get_tables(),
+                        tables: request.scope.get_tables(state.registry.get_rules_version()),
                         manifest: SnapshotManifest {
                             nonce: request.nonce,
                             height: state.tip.height,

@@ -1,0 +1,191 @@
+//! The segments that hold the values of [`Table::Audit`], each written once and never moved.
+//!
+//! The table itself holds a value's location. A commit syncs its values here before the commit log
+//! refers to them, so whatever follows the last commit's [`AuditPosition`] is unused.
+
+use std::ops::ControlFlow;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::directory::Directory;
+use super::frame::FRAME_HEADER_BYTES;
+use super::segment::{SEGMENT_HEADER_BYTES, Segment, SegmentSeries};
+use super::{StorageError, Table, View, Visitor, Write};
+
+pub(super) const AUDIT_SEGMENTS: SegmentSeries = SegmentSeries("audit-");
+
+/// The first byte of a location. An entry that release 0.1 or 0.2 stored in the table starts with 1.
+const LOCATION_TAG: u8 = 0xff;
+
+/// An offset in a segment.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct AuditPosition {
+    segment_index: u32,
+    offset: u64,
+}
+
+impl AuditPosition {
+    pub(super) const START: Self = Self {
+        segment_index: 0,
+        offset: SEGMENT_HEADER_BYTES,
+    };
+}
+
+/// [`LOCATION_TAG`], the position of the frame and the length of its data.
+type Location = (u8, AuditPosition, u32);
+
+pub(super) struct AuditWriter {
+    segment: Segment,
+    end_offset: u64,
+}
+
+pub(super) struct AuditReader {
+    directory: Arc<dyn Directory>,
+    /// Only one segment stays open, so that open files and the start time do not follow the history.
+    last_segment: Mutex<Option<Segment>>,
+}
+
+/// A view that returns audit entries in place of their locations.
+pub(super) struct ResolvingView<V> {
+    pub(super) tables: V,
+    pub(super) reader: Arc<AuditReader>,
+}
+
+impl AuditWriter {
+    /// Continues the log at `end`, the position of the last commit.
+    pub(super) fn open(
+        directory: &dyn Directory,
+        end: AuditPosition,
+    ) -> Result<Self, StorageError> {
+        let indexes = AUDIT_SEGMENTS.list_indexes(directory)?;
+        AUDIT_SEGMENTS.check_presence(&indexes, 0..=end.segment_index)?;
+        let segment = AUDIT_SEGMENTS.open_segment(directory, end.segment_index)?;
+        if segment.get_length()? < end.offset {
+            return Err(segment.create_corruption_error("is truncated"));
+        }
+        Ok(Self {
+            segment,
+            end_offset: end.offset,
+        })
+    }
+
+    pub(super) fn get_end(&self) -> AuditPosition {
+        AuditPosition {
+            segment_index: self.segment.index,
+            offset: self.end_offset,
+        }
+    }
+
+    /// Durably appends the audit values of `writes`, and replaces each with its location. A segment
+    /// ends with the commit that reaches `segment_size`.
+    pub(super) fn store_values(
+        &mut self,
+        directory: &dyn Directory,
+        writes: &mut [Write],
+        segment_size: u64,
+    ) -> Result<(), StorageError> {
+        let values = Vec::from_iter(writes.iter_mut().filter_map(|write| match write {
+            Write::Put(Table::Audit, _, value) => Some(value),
+            _ => None,
+        }));
+        if values.is_empty() {
+            return Ok(());
+        }
+        if self.end_offset >= segment_size {
+            self.segment = AUDIT_SEGMENTS.create_segment(directory, self.segment.index + 1)?;
+            self.end_offset = SEGMENT_HEADER_BYTES;
+        }
+        let mut frames = Vec::with_capacity(
+            values
+                .iter()
+                .map(|value| FRAME_HEADER_BYTES + value.len())
+                .sum(),
+        );
+        for value in values {
+            let offset = self.end_offset + frames.len() as u64;
+            let location: Location = (
+                LOCATION_TAG,
+                AuditPosition {
+                    offset,
+                    ..self.get_end()
+                },
+                value.len() as u32,
+            );
+            *value = (self.segment.codec.append_frame(offset, value, &mut frames))
+                .and_then(|()| borsh::to_vec(&location))
+                .map_err(self.segment.attach_path())?;
+            value.shrink_to_fit();
+        }
+        self.segment.write_durably(self.end_offset, &frames)?;
+        self.end_offset += frames.len() as u64;
+        Ok(())
+    }
+}
+
+impl AuditReader {
+    pub(super) fn new(directory: Arc<dyn Directory>) -> Self {
+        Self {
+            directory,
+            last_segment: Mutex::default(),
+        }
+    }
+
+    fn resolve_value(&self, stored: &[u8]) -> Result<Vec<u8>, StorageError> {
+        let Ok((LOCATION_TAG, position, length)) = borsh::from_slice::<Location>(stored) else {
+            return Ok(stored.to_vec());
+        };
+        let mut last_segment = self
+            .last_segment
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        let segment = match &mut *last_segment {
+            Some(segment) if segment.index == position.segment_index => segment,
+            other => {
+                other.insert(AUDIT_SEGMENTS.open_segment(&*self.directory, position.segment_index)?)
+            }
+        };
+        let frame = segment.read_bytes(position.offset, FRAME_HEADER_BYTES + length as usize)?;
+        match segment.codec.parse_frame(&frame) {
+            Some((offset, value)) if offset == position.offset => Ok(value.to_vec()),
+            _ => Err(segment.create_corruption_error(&format!(
+                "has an invalid entry at offset {}",
+                position.offset
+            ))),
+        }
+    }
+}
+
+impl<V: View> View for ResolvingView<V> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        match self.tables.get(table, key)? {
+            Some(stored) if table == Table::Audit => self.reader.resolve_value(&stored).map(Some),
+            value => Ok(value),
+        }
+    }
+
+    fn scan(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), StorageError> {
+        if table != Table::Audit {
+            return self.tables.scan(table, first_key, visitor);
+        }
+        let mut result = Ok(());
+        self.tables
+            .scan(
+                table,
+                first_key,
+                &mut |key, stored| match self.reader.resolve_value(stored) {
+                    Ok(value) => visitor(key, &value),
+                    Err(error) => {
+                        result = Err(error);
+                        ControlFlow::Break(())
+                    }
+                },
+            )?;
+        result
+    }
+}

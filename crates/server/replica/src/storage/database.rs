@@ -1,0 +1,347 @@
+//! The redb database that holds the last checkpoint of the tables.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qlease_core::codec;
+use redb::{BackendError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle, TypeName};
+
+use super::commit_log::LogPosition;
+use super::directory::Directory;
+use super::leveled_index::{self, IndexView, MergeCursors};
+use super::verified_file::VerifiedFile;
+use super::write_buffer::WriteBuffer;
+use super::{StorageError, StorageFile, Table, View, Visitor};
+
+pub(super) const DATABASE_FILE_NAME: &str = "state.redb";
+pub(super) const CHECKSUM_FILE_NAME: &str = "state.checksums";
+
+/// Size of redb's page cache. The registry keeps the state in memory, so the cache only has to
+/// hold the inner pages of the trees and the first level of the digest index.
+const CACHE_BYTES: usize = 16 << 20;
+
+/// A larger file has held data, and is never discarded. redb creates a database of 72 KiB.
+const NEW_DATABASE_SIZE_MAX: u64 = 128 << 10;
+
+/// Releases 0.1 and 0.2 kept [`Table::Local`] under this name. They would ignore the logs, so they
+/// must fail to open the table. Their error message has the name of the value's type.
+const CHECKPOINT_TABLE: TableDefinition<'static, (), FormatMarker> = TableDefinition::new("local");
+
+pub(super) struct Database(redb::Database);
+
+/// The tables of one read transaction.
+#[derive(Clone)]
+pub(super) struct DatabaseView(Arc<[TableView]>);
+
+enum TableView {
+    Tree(redb::ReadOnlyTable<&'static [u8], &'static [u8]>),
+    Index(IndexView),
+}
+
+/// The only record of [`CHECKPOINT_TABLE`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CheckpointRecord {
+    /// The start of the commits that the tables lack.
+    position: LogPosition,
+    merge_cursors: MergeCursors,
+}
+
+impl Database {
+    /// Opens the database, and returns the position of its checkpoint. If it has none, because it is
+    /// new or of an earlier release, one transaction migrates it to the result of `create_logs`.
+    pub(super) fn open(
+        directory: &dyn Directory,
+        create_logs: impl FnOnce() -> Result<LogPosition, StorageError>,
+    ) -> Result<(Self, LogPosition), StorageError> {
+        let [path, checksum_path] =
+            [DATABASE_FILE_NAME, CHECKSUM_FILE_NAME].map(|name| directory.get_path().join(name));
+        let file = directory
+            .open_file(DATABASE_FILE_NAME)
+            .and_then(discard_unfinished_database);
+        let file = file.map_err(StorageError::with_path(&path))?;
+        let file = directory
+            .open_file(CHECKSUM_FILE_NAME)
+            .and_then(|checksum_file| VerifiedFile::open(file, checksum_file));
+        let database = open_database(file.map_err(StorageError::with_path(&checksum_path))?)
+            .map_err(wrap_error)?;
+
+        let transaction = begin_write(&database).map_err(wrap_error)?;
+        let record = match read_checkpoint_record(&transaction).map_err(wrap_error)? {
+            Some(record) => record,
+            None => CheckpointRecord {
+                position: create_logs()?,
+                merge_cursors: MergeCursors::default(),
+            },
+        };
+        let position = record.position;
+        // Creates the tables, and syncs a checkpoint that a killed process left in the page cache.
+        commit_buffer(
+            transaction,
+            &WriteBuffer::default(),
+            record,
+            u32::MAX.into(),
+        )
+        .map_err(wrap_error)?;
+        Ok((Self(database), position))
+    }
+
+    /// Durably applies `buffer`, which holds the commits from the last checkpoint to `position`.
+    pub(super) fn write_checkpoint(
+        &self,
+        buffer: &WriteBuffer,
+        position: LogPosition,
+        first_index_level_size: u64,
+    ) -> Result<(), StorageError> {
+        let transaction = begin_write(&self.0).map_err(wrap_error)?;
+        let previous = read_checkpoint_record(&transaction).map_err(wrap_error)?;
+        let merge_cursors = previous
+            .map(|record| record.merge_cursors)
+            .unwrap_or_default();
+        commit_buffer(
+            transaction,
+            buffer,
+            CheckpointRecord {
+                position,
+                merge_cursors,
+            },
+            first_index_level_size,
+        )
+        .map_err(wrap_error)
+    }
+
+    pub(super) fn open_view(&self) -> Result<DatabaseView, StorageError> {
+        let transaction = self.0.begin_read().map_err(wrap_error)?;
+        let tables = Table::ALL
+            .into_iter()
+            .map(|table| match get_definition(table) {
+                Some(definition) => Ok(TableView::Tree(transaction.open_table(definition)?)),
+                None => IndexView::open(&transaction).map(TableView::Index),
+            });
+        Ok(DatabaseView(
+            tables.collect::<Result<_, _>>().map_err(wrap_error)?,
+        ))
+    }
+}
+
+impl View for DatabaseView {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        Ok(match &self.0[table as usize] {
+            TableView::Tree(tree) => tree
+                .get(key)
+                .map_err(wrap_error)?
+                .map(|value| value.value().to_vec()),
+            TableView::Index(index) => index.contains_key(key).map_err(wrap_error)?.then(Vec::new),
+        })
+    }
+
+    fn scan(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), StorageError> {
+        let tree = match &self.0[table as usize] {
+            TableView::Tree(tree) => tree,
+            TableView::Index(index) => {
+                return index.scan_keys(first_key, visitor).map_err(wrap_error);
+            }
+        };
+        for record in tree.range(first_key..).map_err(wrap_error)? {
+            let (key, value) = record.map_err(wrap_error)?;
+            if visitor(key.value(), value.value()).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// redb writes its magic number last when it creates a database, and refuses a file without one.
+/// This empties such a file, so that a crash during the first start needs no manual repair.
+fn discard_unfinished_database(file: Box<dyn StorageFile>) -> io::Result<Box<dyn StorageFile>> {
+    let mut magic = [0; 8];
+    if (magic.len() as u64..=NEW_DATABASE_SIZE_MAX).contains(&file.get_length()?) {
+        file.read_bytes(0, &mut magic)?;
+        if magic == [0; 8] {
+            file.set_length(0)?;
+        }
+    }
+    Ok(file)
+}
+
+fn open_database(file: VerifiedFile) -> Result<redb::Database, redb::Error> {
+    let file = Arc::new(file);
+    if file.has_complete_checksums() {
+        match open_verified_file(&file) {
+            Err(error) if is_corruption(&error) => file.discard_checksums()?,
+            result => return result,
+        }
+    }
+    let byte_count = file.get_length()?;
+    if byte_count > 0 {
+        tracing::info!(byte_count, "verifying the whole database");
+    }
+    open_verified_file(&file)
+}
+
+fn open_verified_file(file: &Arc<VerifiedFile>) -> Result<redb::Database, redb::Error> {
+    let database = redb::Builder::new()
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(!file.has_complete_checksums())
+        .create_with_backend(Backend(file.clone()))?;
+    file.mark_checksums_complete()?;
+    Ok(database)
+}
+
+fn begin_write(database: &redb::Database) -> Result<redb::WriteTransaction, redb::Error> {
+    let mut transaction = database.begin_write()?;
+    // Quick repair keeps the restart time after a crash independent of the database's size. It
+    // implies two-phase commit, which redb recommends when an attacker chooses the written data.
+    transaction.set_quick_repair(true);
+    Ok(transaction)
+}
+
+/// Also renames the local table of an earlier release, which has no checkpoint record.
+fn read_checkpoint_record(
+    transaction: &redb::WriteTransaction,
+) -> Result<Option<CheckpointRecord>, redb::Error> {
+    if !transaction
+        .list_tables()?
+        .any(|table| table.name() == LOCAL_TABLE.name())
+    {
+        let released_table = TreeDefinition::new(CHECKPOINT_TABLE.name());
+        transaction.rename_table(transaction.open_table(released_table)?, LOCAL_TABLE)?;
+    }
+    let table = transaction.open_table(CHECKPOINT_TABLE)?;
+    let record = table
+        .get(())?
+        .map(|value| codec::decode(value.value(), usize::MAX));
+    record
+        .transpose()
+        .map_err(|error| redb::Error::Corrupted(format!("checkpoint record: {error}")))
+}
+
+fn commit_buffer(
+    transaction: redb::WriteTransaction,
+    buffer: &WriteBuffer,
+    mut record: CheckpointRecord,
+    first_index_level_size: u64,
+) -> Result<(), redb::Error> {
+    for (table, changes) in Table::ALL.into_iter().zip(&buffer.0) {
+        let Some(definition) = get_definition(table) else {
+            leveled_index::apply_changes(
+                &transaction,
+                changes,
+                &mut record.merge_cursors,
+                first_index_level_size,
+            )?;
+            continue;
+        };
+        if changes.is_cleared {
+            transaction.delete_table(definition)?;
+        }
+        let mut tree = transaction.open_table(definition)?;
+        for (key, value) in &changes.records {
+            match value {
+                Some(value) => tree.insert(&**key, &**value)?,
+                None => tree.remove(&**key)?,
+            };
+        }
+    }
+    transaction
+        .open_table(CHECKPOINT_TABLE)?
+        .insert((), &*codec::encode(&record))?;
+    Ok(transaction.commit()?)
+}
+
+type TreeDefinition<'a> = TableDefinition<'a, &'static [u8], &'static [u8]>;
+
+const LOCAL_TABLE: TreeDefinition<'static> = TableDefinition::new("local-2");
+
+/// Returns `None` for the table that [`leveled_index`] stores.
+fn get_definition(table: Table) -> Option<TreeDefinition<'static>> {
+    Some(TableDefinition::new(match table {
+        Table::State => "state",
+        Table::Decisions => "decisions",
+        Table::Audit => "audit",
+        Table::Chain => "chain",
+        Table::Blocks => "blocks",
+        Table::Results => "results",
+        Table::Local => return Some(LOCAL_TABLE),
+        Table::DigestIndex => return None,
+    }))
+}
+
+fn is_corruption(error: &redb::Error) -> bool {
+    match error {
+        redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
+        redb::Error::Io(cause) => matches!(
+            cause.kind(),
+            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
+        ),
+        _ => false,
+    }
+}
+
+fn wrap_error(error: impl Into<redb::Error>) -> StorageError {
+    let error = error.into();
+    if is_corruption(&error) {
+        StorageError::Corrupt(format!("{DATABASE_FILE_NAME}: {error}"))
+    } else {
+        StorageError::Database(Box::new(error))
+    }
+}
+
+/// Bytes, under a type name that tells the user of an earlier release why it does not start.
+#[derive(Debug)]
+struct FormatMarker;
+
+impl redb::Value for FormatMarker {
+    type SelfType<'a> = &'a [u8];
+    type AsBytes<'a> = &'a [u8];
+
+    fn fixed_width() -> Option<usize> {
+        None
+    }
+
+    fn from_bytes<'a>(data: &'a [u8]) -> &'a [u8]
+    where
+        Self: 'a,
+    {
+        data
+    }
+
+    fn as_bytes<'a, 'b: 'a>(value: &'a &'b [u8]) -> &'a [u8] {
+        value
+    }
+
+    fn type_name() -> TypeName {
+        TypeName::new("data that needs qlease 0.3.0 or later")
+    }
+}
+
+#[derive(Debug)]
+struct Backend(Arc<VerifiedFile>);
+
+impl redb::StorageBackend for Backend {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.get_length()?)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.0.read_bytes(offset, out)?)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        Ok(self.0.set_length(len)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(self.0.sync()?)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        Ok(self.0.write_bytes(offset, data)?)
+    }
+}

@@ -1,0 +1,96 @@
+//! The commits that no checkpoint covers yet, in memory, and views through them.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use super::{StorageError, Table, View, Visitor, Write};
+
+/// The combined effect of consecutive commits, indexed by [`Table`].
+#[derive(Clone, Default)]
+pub(super) struct WriteBuffer(pub(super) [TableChanges; Table::ALL.len()]);
+
+#[derive(Clone, Default)]
+pub(super) struct TableChanges {
+    /// Whether all earlier records are removed.
+    pub(super) is_cleared: bool,
+    /// `None` is a deletion.
+    pub(super) records: BTreeMap<Box<[u8]>, Option<Box<[u8]>>>,
+}
+
+/// The tables after applying `buffer` to `base`.
+pub(super) struct BufferedView<V> {
+    pub(super) buffer: Arc<WriteBuffer>,
+    pub(super) base: V,
+}
+
+impl WriteBuffer {
+    pub(super) fn apply_writes(&mut self, writes: Vec<Write>) {
+        for write in writes {
+            match write {
+                Write::Put(table, key, value) => drop(
+                    self.0[table as usize]
+                        .records
+                        .insert(key.into(), Some(value.into())),
+                ),
+                Write::Delete(table, key) => {
+                    drop(self.0[table as usize].records.insert(key.into(), None))
+                }
+                Write::Clear(table) => {
+                    self.0[table as usize] = TableChanges {
+                        is_cleared: true,
+                        records: BTreeMap::new(),
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl<V: View> View for BufferedView<V> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        let changes = &self.buffer.0[table as usize];
+        match changes.records.get(key) {
+            Some(value) => Ok(value.as_deref().map(Vec::from)),
+            None if changes.is_cleared => Ok(None),
+            None => self.base.get(table, key),
+        }
+    }
+
+    fn scan(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), StorageError> {
+        let changes = &self.buffer.0[table as usize];
+        let range = (Bound::Included(first_key), Bound::Unbounded);
+        let mut buffered = changes.records.range::<[u8], _>(range).peekable();
+        let mut visit_record = |key: &[u8], value: Option<&[u8]>| {
+            value.map_or(ControlFlow::Continue(()), |value| visitor(key, value))
+        };
+        let mut merge_record = |base_key: &[u8], base_value: &[u8]| {
+            while let Some((key, value)) = buffered.next_if(|(key, _)| ***key < *base_key) {
+                visit_record(key, value.as_deref())?;
+            }
+            let replacement = buffered.next_if(|(key, _)| ***key == *base_key);
+            visit_record(
+                base_key,
+                replacement.map_or(Some(base_value), |(_, value)| value.as_deref()),
+            )
+        };
+        let mut flow = ControlFlow::Continue(());
+        if !changes.is_cleared {
+            self.base.scan(table, first_key, &mut |key, value| {
+                flow = merge_record(key, value);
+                flow
+            })?;
+        }
+        while flow.is_continue()
+            && let Some((key, value)) = buffered.next()
+        {
+            flow = visit_record(key, value.as_deref());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! P1: all replicas lose power together, at each file operation of votes, commits and checkpoints.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use qlease_core::Height;
+use qlease_dst::{ALL, ReplicaCluster};
+use qlease_registry::{Request, Response};
+use qlease_replica::message::PeerMessage;
+use qlease_replica::storage::{MemoryStorage, Table};
+
+use super::create_enrolment;
+
+/// With this many blocks, every replica finishes a checkpoint and starts a second audit segment.
+const BLOCK_COUNT: u32 = 12;
+
+/// Submits one decision for each block until a quorum is lost, then restarts all replicas and checks
+/// that every result that any of them reported is unchanged. Returns whether a replica lost power.
+fn check_power_loss(first_operation_count: usize) -> bool {
+    let mut cluster = ReplicaCluster::start();
+    for index in ALL {
+        let operation_count = first_operation_count + index;
+        cluster.replicas[index].schedule_power_loss(operation_count, operation_count as u64);
+    }
+    let reported_heights = Rc::new(RefCell::new([Height(0); ALL.len()]));
+    let heights = reported_heights.clone();
+    cluster.filter = Box::new(move |sender, _, message| {
+        if let PeerMessage::Heartbeat(heartbeat) = message {
+            heights.borrow_mut()[sender] = heartbeat.height;
+        }
+        true
+    });
+    let mut reported = Vec::new();
+    for robot_index in 1..=BLOCK_COUNT {
+        let signed = cluster.sign_command(create_enrolment(robot_index));
+        reported.push((
+            cluster.send_request(&ALL, Request::Submit(signed.clone())),
+            signed,
+        ));
+        cluster.run_millis(300);
+    }
+    cluster.run_millis(1000);
+    let has_lost_power = cluster
+        .replicas
+        .iter()
+        .any(|replica| replica.has_lost_power());
+    let heights = *reported_heights.borrow();
+    for replica in &cluster.replicas {
+        replica
+            .disk
+            .contents
+            .lose_power(first_operation_count as u64);
+    }
+    cluster.start_nodes(&ALL);
+    for index in ALL {
+        assert!(
+            cluster.get_status(index).height >= heights[index],
+            "replica {index}"
+        );
+    }
+    cluster.wait_until_attesting(&ALL);
+
+    let list_records = |cluster: &ReplicaCluster, id| {
+        Vec::from_iter(
+            cluster
+                .list_responses(id)
+                .filter_map(|(_, response)| match response {
+                    Response::Receipt(receipt) => Some(receipt.record.clone()),
+                    _ => None,
+                }),
+        )
+    };
+    let ids = reported
+        .into_iter()
+        .map(|(id, signed)| (id, cluster.send_request(&ALL, Request::Submit(signed))));
+    for (first_id, second_id) in Vec::from_iter(ids) {
+        cluster.wait_until(|cluster| list_records(cluster, second_id).len() == ALL.len());
+        let mut records = [first_id, second_id]
+            .map(|id| list_records(&cluster, id))
+            .concat();
+        records.dedup();
+        assert_eq!(records.len(), 1);
+    }
+    for index in ALL {
+        cluster.wait_until_tables_match(0, index);
+        let files = cluster.replicas[index].disk.contents.read_files().unwrap();
+        assert!(
+            has_lost_power
+                || !files.contains_key("commits-00000000.log")
+                    && files.contains_key("audit-00000001.log")
+        );
+    }
+    assert_eq!(
+        cluster.read_table(0, Table::Audit).len(),
+        BLOCK_COUNT as usize + 1
+    );
+    has_lost_power
+}
+
+#[test]
+fn p1_power_loss_at_every_file_operation_loses_no_reported_block() {
+    let mut operation_counts = (0..).step_by(ALL.len());
+    let last_count = operation_counts.find(|count| {
+        println!("first_operation_count {count}");
+        !check_power_loss(*count)
+    });
+    assert!(last_count > Some(8 * BLOCK_COUNT as usize));
+}
+
+#[test]
+fn r6_power_loss_at_every_file_operation_of_a_snapshot_leaves_a_replica_that_rejoins() {
+    let mut cluster = ReplicaCluster::start();
+    (1..=3).for_each(|robot_index| cluster.decide_command(create_enrolment(robot_index)));
+    for operation_count in 0.. {
+        cluster.replicas[6].disk.contents = MemoryStorage::default();
+        cluster.start_nodes(&[6]);
+        cluster.replicas[6].schedule_power_loss(operation_count, operation_count as u64);
+        cluster.wait_until(|cluster| {
+            cluster.replicas[6].has_lost_power() || cluster.read_table(6, Table::Audit).len() == 4
+        });
+        let has_lost_power = cluster.replicas[6].has_lost_power();
+        cluster.start_nodes(&[6]);
+        cluster.wait_until_attesting(&[6]);
+        cluster.wait_until_tables_match(0, 6);
+        if !has_lost_power {
+            return assert!(operation_count > 10);
+        }
+    }
+}
+
+#[test]
+fn a_decision_is_stored_once_also_after_a_second_download_of_the_audit_log() {
+    let mut cluster = ReplicaCluster::with_options(|options| options.retained_block_count = 5);
+    let signed = cluster.sign_command(create_enrolment(1));
+    let signature = borsh::to_vec(&signed.approvals).unwrap();
+    let count_copies = |cluster: &ReplicaCluster| {
+        let mut files = cluster.replicas[6].disk.contents.read_files().unwrap();
+        files.remove("votes.log");
+        let windows = files.values().flat_map(|bytes| bytes.windows(100));
+        windows
+            .filter(|window| **window == signature[1000..1100])
+            .count()
+    };
+    cluster.send_request(&ALL, Request::Submit(signed));
+    cluster.run_millis(1000);
+    assert_eq!(count_copies(&cluster), 1);
+    cluster.kill_nodes(&[6]);
+    (2..10).for_each(|robot_index| cluster.decide_command(create_enrolment(robot_index)));
+    cluster.start_nodes(&[6]);
+    cluster.wait_until_tables_match(0, 6);
+    assert_eq!(count_copies(&cluster), 1);
+}
