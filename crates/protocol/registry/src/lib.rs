@@ -60,7 +60,8 @@ pub use operator::{Operator, Role};
 pub use outcome::{DecisionRecord, EntryError, Outcome};
 pub use person::{InvalidPersonError, Person, encode_reason, split_reason};
 pub use protocol::{
-    ClientRequest, ClientResponse, Evidence, PeerStatus, ReplicaStatus, Request, Response,
+    ClientRequest, ClientResponse, DiskUsage, Evidence, PeerStatus, ReplicaStatus, Request,
+    Response,
 };
 pub use query::{
     LogHead, Query, QueryAnswer, QueryResult, RobotEvent, RobotFilter, RobotPage, SiteSummary,

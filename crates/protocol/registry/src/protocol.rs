@@ -56,6 +56,8 @@ pub enum Request {
     },
     /// The response is `SiteGatewayKeys`. A gateway asks with its own key, after `SignDirectory`.
     GetSiteGatewayKeys,
+    /// The response is `DiskUsage`. Needs rules version 3.
+    GetDiskUsage,
 }
 
 /// A message from a replica.
@@ -96,6 +98,27 @@ pub enum Response {
     ZoneTable(Option<ZoneTable>),
     /// The fingerprints of the gateway keys of the caller's site. Empty if its key is not registered.
     SiteGatewayKeys(BTreeSet<Digest>),
+    /// The file system of the replica's data directory, once the replica has measured it.
+    DiskUsage(Option<DiskUsage>),
+}
+
+/// One replica's unverified measurement of its file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct DiskUsage {
+    /// The used and the available bytes together.
+    pub capacity_bytes: u64,
+    /// The bytes that the replica can still write.
+    pub available_bytes: u64,
+    /// The mean growth of the used bytes, by any process, in the last week or since the replica's
+    /// start. On the first day it is the growth so far.
+    pub growth_bytes_per_day: u64,
+}
+
+impl DiskUsage {
+    /// Returns the whole days until the file system is full, or `None` if it does not grow.
+    pub fn estimate_remaining_days(&self) -> Option<u64> {
+        self.available_bytes.checked_div(self.growth_bytes_per_day)
+    }
 }
 
 /// One replica's unverified view of itself and its peers.

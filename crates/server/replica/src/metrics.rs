@@ -6,6 +6,7 @@ use qlease_monitoring::prometheus_client::metrics::counter::Counter;
 use qlease_monitoring::prometheus_client::metrics::family::Family;
 use qlease_monitoring::prometheus_client::metrics::gauge;
 use qlease_monitoring::prometheus_client::registry::Registry;
+use qlease_registry::DiskUsage;
 
 type Gauge = gauge::Gauge<u64, AtomicU64>;
 type Labels = Vec<(&'static str, String)>;
@@ -40,6 +41,9 @@ define_metrics! {
     pending_decisions: Gauge = "Decisions that wait for a block",
     connected_peers: Gauge = "Other replicas with a recent heartbeat",
     gateways: Gauge = "Subscribed gateways",
+    disk_capacity_bytes: Gauge = "Used and available bytes of the data directory's file system",
+    disk_available_bytes: Gauge = "Bytes that the replica can still write",
+    disk_growth_bytes_per_day: Gauge = "Mean daily growth of the used bytes in the last week",
     decisions: Counter = "Decisions applied",
     receipts: Counter = "Receipts signed",
     attestation_signatures: Counter = "Attestations signed, without chain extensions",
@@ -49,6 +53,15 @@ define_metrics! {
 }
 
 impl Metrics {
+    pub(crate) fn get_disk_usage(&self) -> Option<DiskUsage> {
+        let capacity_bytes = self.disk_capacity_bytes.get();
+        (capacity_bytes > 0).then(|| DiskUsage {
+            capacity_bytes,
+            available_bytes: self.disk_available_bytes.get(),
+            growth_bytes_per_day: self.disk_growth_bytes_per_day.get(),
+        })
+    }
+
     /// Returns why the replica is not in full service, for `/readyz`.
     pub(crate) fn check_readiness(&self) -> Result<(), String> {
         let conditions = [

@@ -20,7 +20,13 @@ fn create_storage(directory: &Path, record_count: u32) -> (DiskStorage, Records)
         .cloned()
         .map(|(key, value)| Write::Put(Table::State, key, value));
     storage.commit(writes.collect()).unwrap();
-    (storage, records)
+    // A commit of this size starts a checkpoint, and dropping the storage waits for it.
+    let padding = Write::Put(Table::Blocks, Vec::new(), vec![0; 32 << 20]);
+    storage
+        .commit(vec![padding, Write::Clear(Table::Blocks)])
+        .unwrap();
+    drop(storage);
+    (DiskStorage::open(directory).unwrap(), records)
 }
 
 fn read_records(storage: &DiskStorage) -> Result<Records, StorageError> {
@@ -102,7 +108,7 @@ fn bit_error_while_the_database_is_open_is_reported() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("state.redb");
     // The records exceed the page cache, so the scan evicts the first of them.
-    let (storage, expected) = create_storage(directory.path(), 20_000);
+    let (storage, expected) = create_storage(directory.path(), 80_000);
     assert!(read_records(&storage).unwrap() == expected);
     let (mut contents, value) = (fs::read(&path).unwrap(), &expected[77].1);
     let offset = contents

@@ -5,13 +5,13 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use qlease_client::Client;
-use qlease_consensus::CommittedBlock;
 use qlease_core::{Digest, Height, SiteId, codec};
 use qlease_fixtures::{create_enrol_action, create_site};
 use qlease_registry::{
     Command, GatewayKey, GatewayKeyChange, MemoryRecords, Outcome, Registry, RobotAction,
     RobotChange, SignedDecision,
 };
+use qlease_replica::read_blocks;
 use qlease_replica::storage::{DiskStorage, Storage, Table, Write};
 use qlease_sim::{RobotIndex, World};
 use rayon::prelude::*;
@@ -72,21 +72,17 @@ pub(crate) fn write_history(
 
 /// Describes the commit certificates in `data_directory`, whose replica must not be running.
 pub(crate) fn describe_certificates(data_directory: &Path) -> Result<String> {
-    let mut certificates = Vec::new();
     let storage = DiskStorage::open(data_directory)?;
-    storage
-        .open_view()?
-        .scan(Table::Blocks, &[], &mut |_, value| {
-            let block = codec::decode::<CommittedBlock>(value, value.len());
-            certificates.push(block.map(|block| block.certificate));
-            ControlFlow::Continue(())
-        })?;
-    let certificates = certificates.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let (mut certificates, mut height) = (Vec::new(), Height(0));
+    while let blocks @ [.., last] = &read_blocks(&*storage.open_view()?, height.next())?[..] {
+        height = last.block.height;
+        certificates.extend(blocks.iter().map(|block| block.certificate.clone()));
+    }
     Ok(format!(
         "{} commit certificates of {} MB at height {}",
         certificates.len(),
         codec::encode(&certificates).len() / 1_000_000,
-        certificates.last().map_or(Height(0), |last| last.height)
+        height
     ))
 }
 

@@ -267,6 +267,7 @@ fn describe_response(response: &Response) -> String {
         | Response::EpochChanges(_)
         | Response::OperatorKeys(_)
         | Response::SiteGatewayKeys(_)
+        | Response::DiskUsage(_)
         | Response::ZoneTable(_)
         | Response::SignedDirectory(_)
         | Response::Subscriptions(_) => "answered".into(),

@@ -183,6 +183,7 @@ impl ClusterState {
             (_, Request::GetReceipt(digest)) => self.create_receipt(index, digest),
             (_, Request::Query(query)) => self.answer_query(behaviour, caller, &query),
             (_, Request::GetStatus) => Response::Status(ReplicaStatus::default()),
+            (_, Request::GetDiskUsage) => Response::DiskUsage(None),
             (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
             (
                 _,

@@ -140,6 +140,9 @@ impl Clients {
             Request::GetSubscriptions => {
                 Some(Response::Subscriptions(scope.gateways.list_subscriptions()))
             }
+            Request::GetDiskUsage => {
+                Some(Response::DiskUsage(scope.context.metrics.get_disk_usage()))
+            }
             Request::GetStatus => return Ok(RequestOutcome::ReportStatus),
             Request::Query(query) => Some(self.answer_query(scope, now, requester, &query)?),
         };

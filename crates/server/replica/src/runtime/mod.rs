@@ -1,6 +1,7 @@
 //! Runs a replica on real threads, sockets and files.
 
 mod admission;
+mod disk_usage;
 mod environment;
 mod epoch_fetch;
 mod feed_socket;
@@ -128,6 +129,7 @@ pub async fn run_until(
         () = network.serve_connections(listener, bundle) => {}
         () = context.router.answer_probes() => {}
         () = context.stop.cancelled() => {}
+        () = disk_usage::measure_disk_usage(&config.data_directory, &context.metrics) => {}
         () = shutdown => {}
     }
     drop(stop_guard);

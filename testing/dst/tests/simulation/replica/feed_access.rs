@@ -145,6 +145,7 @@ fn nothing_is_readable_without_a_key_of_the_site() {
         for request in [
             Request::GetStatus,
             Request::GetSubscriptions,
+            Request::GetDiskUsage,
             Request::Query(Query::GatewayKeys),
         ] {
             assert!(is_rejected(&mut cluster, key_hash, request));
