@@ -43,7 +43,8 @@ struct Memory {
     position: LogPosition,
     /// The attester has made the first of its two reads, and the result allows a stale attestation.
     is_attester_between_reads: bool,
-    has_old_chain: bool,
+    /// The epoch of a chain of the old header that the attester can still extend.
+    old_chain_epoch: Option<u8>,
     /// The receipt delay has started early enough to end by time 0.
     is_receipt_due: bool,
 }
@@ -74,7 +75,6 @@ pub(crate) enum Action {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReplicaAction {
-    StartChain,
     EndChain,
     StartAttestation,
     FinishAttestation,
@@ -86,8 +86,7 @@ pub(crate) enum ReplicaAction {
 }
 
 impl ReplicaAction {
-    const ALL: [Self; 9] = [
-        Self::StartChain,
+    const ALL: [Self; 8] = [
         Self::EndChain,
         Self::StartAttestation,
         Self::FinishAttestation,
@@ -97,6 +96,12 @@ impl ReplicaAction {
         Self::Restart,
         Self::RestartWithEmptyDisk,
     ];
+}
+
+impl LogPosition {
+    fn get_epoch(self) -> u8 {
+        (self >= Self::NewEpoch).into()
+    }
 }
 
 impl State {
@@ -152,14 +157,10 @@ impl AuthorityModel {
         let mut replica = state.replicas[index];
         let memory = &mut replica.memory;
         match action {
-            ReplicaAction::StartChain => {
-                check_guard(
-                    self.configuration == Configuration::Chains
-                        && memory.position < LogPosition::Revocation,
-                )?;
-                memory.has_old_chain = true;
+            ReplicaAction::EndChain => {
+                check_guard(memory.position == LogPosition::Revocation)?;
+                memory.old_chain_epoch = None;
             }
-            ReplicaAction::EndChain => memory.has_old_chain = false,
             ReplicaAction::StartAttestation => {
                 check_guard(self.read_for_attestation(state, memory)[0])?;
                 memory.is_attester_between_reads = true;
@@ -182,8 +183,6 @@ impl AuthorityModel {
                         && self.can_finish_delay(state.now_ms),
                 )?;
                 check_guard(replica.membership != Membership::OldEpochOnly)?;
-                // R2: the overlap has ended.
-                check_guard(!(memory.has_old_chain && self.rules.ends_chain_before_delay))?;
                 // R11: the delay starts only after a quorum has closed the old epoch.
                 check_guard(
                     state.count_signers(|other| other.has_signed_closing)
@@ -193,6 +192,10 @@ impl AuthorityModel {
             }
             ReplicaAction::SignReceipt => {
                 check_guard(memory.is_receipt_due && state.now_ms == 0)?;
+                // R2: the overlap has ended.
+                check_guard(
+                    memory.old_chain_epoch.is_none() || !self.rules.ends_chain_before_receipt,
+                )?;
                 memory.is_receipt_due = false;
                 replica.has_signed_receipt = true;
             }
@@ -209,9 +212,9 @@ impl AuthorityModel {
     fn read_for_attestation(&self, state: &State, memory: &Memory) -> [bool; 2] {
         let is_clock_late = self.is_expiry_beyond_bound(state.now_ms);
         let mut is_header_old = memory.position < LogPosition::Revocation;
-        if self.configuration == Configuration::Chains {
+        if self.configuration != Configuration::Signatures {
             // In the overlap, which may last for any time, the chain outlives its header.
-            is_header_old = memory.has_old_chain;
+            is_header_old = memory.old_chain_epoch.is_some();
         }
         if self.rules.reads_clock_before_header {
             [is_clock_late, is_header_old]
@@ -225,17 +228,37 @@ impl AuthorityModel {
             replica.memory.is_attester_between_reads
                 && self.read_for_attestation(state, &replica.memory)[1],
         )?;
-        let epoch = usize::from(replica.memory.position >= LogPosition::NewEpoch);
+        let memory = &mut replica.memory;
+        let epoch = usize::from(
+            memory
+                .old_chain_epoch
+                .unwrap_or(memory.position.get_epoch()),
+        );
         check_guard(
             replica.membership != [Membership::NewEpochOnly, Membership::OldEpochOnly][epoch],
         )?;
-        replica.memory.is_attester_between_reads = false;
+        memory.is_attester_between_reads = false;
+        // R2: the delay starts after the old chain's last value.
+        memory.is_receipt_due &= !self.rules.restarts_delay_after_value;
         replica.has_stale_attestation[epoch] = true;
         Some(replica)
     }
 
     fn apply_through(&self, replica: &mut Replica, position: LogPosition) {
         let position = position.max(replica.memory.position);
+        // R11: no chain continues after the closing of its epoch.
+        if self.rules.ends_chains_with_epoch {
+            replica
+                .memory
+                .old_chain_epoch
+                .take_if(|epoch| *epoch < position.get_epoch());
+        }
+        if self.configuration != Configuration::Signatures && position < LogPosition::Revocation {
+            replica
+                .memory
+                .old_chain_epoch
+                .get_or_insert(position.get_epoch());
+        }
         replica.memory.position = position;
         let synced_position = if self.rules.syncs_before_receipt {
             position
@@ -275,6 +298,7 @@ impl AuthorityModel {
         if is_disk_empty && self.rules.requires_recovery_nonce {
             // A block with a fresh nonce follows everything that was committed before.
             self.apply_through(&mut replica, LogPosition::Revocation);
+            replica.memory.old_chain_epoch = None;
         }
         replica.memory.is_receipt_due =
             position == LogPosition::Revocation && !self.rules.waits_again_after_restart;

@@ -25,7 +25,9 @@ pub(crate) struct Rules {
     pub(crate) syncs_before_receipt: bool,
     pub(crate) waits_again_after_restart: bool,
     pub(crate) requires_recovery_nonce: bool,
-    pub(crate) ends_chain_before_delay: bool,
+    pub(crate) ends_chain_before_receipt: bool,
+    pub(crate) restarts_delay_after_value: bool,
+    pub(crate) ends_chains_with_epoch: bool,
     pub(crate) key_proof_lifetime_ms: i32,
     pub(crate) dates_proof_from_nonce: bool,
     pub(crate) draws_random_nonces: bool,
@@ -61,7 +63,9 @@ impl Default for Rules {
             syncs_before_receipt: true,
             waits_again_after_restart: true,
             requires_recovery_nonce: true,
-            ends_chain_before_delay: true,
+            ends_chain_before_receipt: true,
+            restarts_delay_after_value: true,
+            ends_chains_with_epoch: true,
             key_proof_lifetime_ms: to_ms(KEY_PROOF_LIFETIME),
             dates_proof_from_nonce: true,
             draws_random_nonces: true,
@@ -86,7 +90,7 @@ pub(crate) enum Configuration {
     Signatures,
     /// Replicas that extend attestations with hash chains.
     Chains,
-    /// A replica is replaced just before the revocation.
+    /// Replicas with hash chains, one of which is replaced just before the revocation.
     Reconfiguration,
     /// A robot that accepts a certificate.
     Robot,
@@ -111,7 +115,7 @@ impl Configuration {
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 27] = {
+pub(crate) const MUTANTS: [Mutant; 29] = {
     use Configuration::{CarryOver, Chains, Holder, Reconfiguration, Robot, Signatures};
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
@@ -123,7 +127,9 @@ pub(crate) const MUTANTS: [Mutant; 27] = {
         ("replica-read-order", Signatures, |rules| rules.reads_clock_before_header = false),
         ("replica-clock-250-ms", Signatures, |rules| rules.replica_clock_error_ms = 250),
         ("empty-disk-rejoins", Signatures, |rules| rules.requires_recovery_nonce = false),
-        ("chain-outlives-overlap", Chains, |rules| rules.ends_chain_before_delay = false),
+        ("chain-outlives-overlap", Chains, |rules| rules.ends_chain_before_receipt = false),
+        ("delay-before-last-value", Chains, |rules| rules.restarts_delay_after_value = false),
+        ("chain-outlives-epoch", Reconfiguration, |rules| rules.ends_chains_with_epoch = false),
         ("chain-released-early", Chains, |rules| rules.chain_lead_ms = 250),
         ("four-closings", Reconfiguration, |rules| rules.closing_quorum = 4),
         ("drift-allowance-reversed", Robot, |rules| rules.drift_allowance_ms *= -1),
