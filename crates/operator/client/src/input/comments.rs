@@ -25,7 +25,15 @@ pub(super) fn split_comment(line: &str) -> (&str, &str) {
     if has_prefix(line, &AMBIGUOUS_MARKERS) {
         return ("", line);
     }
-    let offsets = ["#", "//", " -- ", "/*", "<!--", "~~"].map(|marker| line.find(marker));
+    // `amr#4` is a mistyped ID.
+    let is_in_id = |offset: usize| {
+        line[..offset].ends_with(|character| !is_separator(character))
+            && line[offset + 1..].starts_with(char::is_numeric)
+    };
+    let offsets = ["#", "//", " -- ", "/*", "<!--", "~~"].map(|marker| {
+        let mut offsets = line.match_indices(marker).map(|(offset, _)| offset);
+        offsets.find(|&offset| !is_in_id(offset))
+    });
     line.split_at(offsets.into_iter().flatten().min().unwrap_or(line.len()))
 }
 
