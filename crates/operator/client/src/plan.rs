@@ -46,6 +46,8 @@ pub struct ChangePlan {
     pub robots: Vec<RobotView>,
     /// The IDs that do not.
     pub not_applied: Vec<UnappliedId>,
+    /// The `robots` that already have the requested zones, site or labels. Their entries are still signed.
+    pub unchanged_ids: Vec<RobotId>,
     /// The IDs that select a robot with another spelling.
     pub corrected_ids: Vec<CorrectedId>,
     /// The revocations that a reinstatement lifts.
@@ -337,6 +339,9 @@ impl ChangePlan {
                     {
                         action = RobotAction::Block;
                     }
+                    if is_already_in_effect(&action, record) {
+                        self.unchanged_ids.push(robot_id.clone());
+                    }
                     self.changes.push(RobotChange {
                         robot_id: robot_id.clone(),
                         action,
@@ -364,6 +369,23 @@ impl ChangePlan {
             suggestions: Vec::new(),
         });
     }
+}
+
+fn is_already_in_effect(action: &RobotAction, record: &RobotRecord) -> bool {
+    record
+        .enrolment
+        .as_ref()
+        .is_some_and(|enrolment| match action {
+            RobotAction::Admit { zones, .. } => zones.is_subset(&enrolment.zones),
+            RobotAction::RemoveZones { zones, .. } => {
+                !zones.iter().any(|zone| enrolment.zones.contains(zone))
+            }
+            RobotAction::Move { site_id, zones, .. } => {
+                (site_id, zones) == (&enrolment.site_id, &enrolment.zones)
+            }
+            RobotAction::SetLabels { labels, .. } => *labels == enrolment.labels,
+            _ => false,
+        })
 }
 
 /// A retired key can never be used again, so an active robot is retired only alone and by its ID.

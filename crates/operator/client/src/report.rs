@@ -31,6 +31,8 @@ pub struct ChangeReport {
     pub effective_at: Option<String>,
     /// The selected IDs for which the change has no entry, or none that does what was asked.
     pub not_applied: Vec<UnappliedId>,
+    /// The robots that had the requested zones, site or labels before the change.
+    pub unchanged_ids: Vec<RobotId>,
     /// The IDs that selected a robot with another spelling.
     pub corrected_ids: Vec<CorrectedId>,
     /// The IDs of `not_applied` with which no robot is enrolled.

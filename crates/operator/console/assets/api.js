@@ -6,6 +6,7 @@
 const READ_TIMEOUT_MS = 15_000;
 /** A poll takes up to 2 s, and so does the one that replaces it. */
 const POLL_AGE_MAX_MS = 5000;
+const TOKEN_PATTERN = /^[0-9a-f]{64}$/i;
 
 /** The signer that the page shows. The console refuses a write if another would sign it. */
 let expectedSignerId = "";
@@ -21,9 +22,27 @@ export function setExpectedSigner(id) {
 export function storeToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    localStorage.setItem("token", token);
+    if (TOKEN_PATTERN.test(token)) localStorage.setItem("token", token);
     history.replaceState(null, "", "#/fleet");
   }
+}
+
+/**
+ * Stores the token in `text`, and fails unless the console accepts it.
+ * @param {string} text A token, or a URL that ends with one.
+ */
+export async function submitToken(text) {
+  const token = text.replace(/.*#token=/, "").replace(/\s/g, "");
+  if (!TOKEN_PATTERN.test(token))
+    throw new Error(
+      "This is not a whole token of 64 hexadecimal digits. Copy the whole address that `qlease console` printed.",
+    );
+  localStorage.setItem("token", token);
+  await callApi("/overview").catch((error) => {
+    throw error instanceof TokenError
+      ? new Error("The console does not accept this token. It prints a new one at each start.")
+      : error;
+  });
 }
 
 /** The console does not accept the stored token. */
@@ -61,7 +80,7 @@ export async function downloadFile(path, fileName) {
  */
 async function sendRequest(path, options) {
   const headers = {
-    Authorization: `Bearer ${localStorage.getItem("token")}`,
+    Authorization: `Bearer ${encodeURIComponent(localStorage.getItem("token") ?? "")}`,
     "Content-Type": "application/json",
     ...(expectedSignerId && { "X-Expected-Signer": expectedSignerId }),
   };

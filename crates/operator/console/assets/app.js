@@ -1,12 +1,13 @@
 // Routing and periodic refresh. A route has the form #/SECTION/KEY?PARAMETERS.
 
 /** @import { Schemas } from "./api.js" */
-import { callApi, getOverview, setExpectedSigner, storeToken, TokenError } from "./api.js";
+import { callApi, getOverview, setExpectedSigner, storeToken, submitToken, TokenError } from "./api.js";
 import { createBanners } from "./banners.js";
 import {
   createAlert,
   createElement,
   createErrorAlert,
+  createLink,
   createNote,
   createSection,
   createTime,
@@ -21,7 +22,7 @@ import { createTokenListPage, createTokenPage } from "./pages/join.js";
 import { createOperationPage } from "./pages/operation.js";
 import { createReplicaListPage } from "./pages/replicas.js";
 import { createRobotListPage, createRobotPage } from "./pages/robots.js";
-import { createStaleAlert, refreshPeriodically } from "./refresh.js";
+import { createStaleAlert, LateAnswerError, refreshPeriodically, requestRefresh } from "./refresh.js";
 import { updateChildren } from "./update.js";
 
 /**
@@ -53,8 +54,8 @@ const getElement = (selector) => /** @type {HTMLElement} */ (document.querySelec
 function showRoute() {
   storeToken();
   const [path, query] = location.hash.split("?");
-  const [, section = "fleet", key = ""] = path.split("/").map(decodeURIComponent);
-  const createPage = SECTIONS[section]?.[key ? 1 : 0] ?? createFleetPage;
+  const [, section = "fleet", key = ""] = path.split("/").map(decodeSegment);
+  const createPage = SECTIONS[section || "fleet"]?.[key ? 1 : 0] ?? createMissingPage;
   const page = createPage({ key, parameters: Object.fromEntries(new URLSearchParams(query)) });
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#/${section}` ? "page" : null;
@@ -63,28 +64,53 @@ function showRoute() {
   document.title = `${page.title} – qlease`;
   getElement("main").replaceChildren(heading, controls);
   heading.focus();
-  appendRegion(page.refreshIntervalMs ?? REFRESH_INTERVAL_MS, async () => {
-    if (page.loadControls && !controls.hasChildNodes()) controls.append(await page.loadControls());
-    return page.loadContent?.() ?? [];
-  });
-  if (page.loadFooter) appendRegion(REFRESH_INTERVAL_MS, page.loadFooter);
+  appendRegion(
+    () => page.refreshIntervalMs ?? REFRESH_INTERVAL_MS,
+    async () => {
+      if (page.loadControls && !controls.hasChildNodes()) controls.append(await page.loadControls());
+      return page.loadContent?.() ?? [];
+    },
+  );
+  if (page.loadFooter) appendRegion(() => REFRESH_INTERVAL_MS, page.loadFooter);
+}
+
+/** @type {PageFactory} */
+function createMissingPage() {
+  const message = createElement(
+    "p",
+    {},
+    "The console has no page at this address. ",
+    createLink("fleet", "Open the fleet page."),
+  );
+  return { title: "Page not found", loadControls: async () => message };
+}
+
+/** @param {string} segment */
+function decodeSegment(segment) {
+  try {
+    return decodeURIComponent(segment);
+  } catch {
+    // The API reports the malformed text as an invalid ID.
+    return segment;
+  }
 }
 
 /**
  * Appends content that is reloaded until the next navigation disconnects it.
- * @param {number} intervalMs
+ * @param {() => number} getIntervalMs
  * @param {() => Promise<Node[]>} loadContent
  */
-function appendRegion(intervalMs, loadContent) {
+function appendRegion(getIntervalMs, loadContent) {
   const alert = createElement("div", { role: "alert" });
   const [content, age] = [createElement("div", {}, createNote("Loading…")), createNote("")];
   getElement("main").append(alert, content, age);
   const updateContent = async () => updateChildren(content, await loadContent());
-  refreshPeriodically(content, intervalMs, updateContent, (loadTimeMs, error) => {
+  refreshPeriodically(content, getIntervalMs, updateContent, (loadTimeMs, error) => {
     content.classList.toggle("stale", error !== null);
+    if (loadTimeMs === null && !(error instanceof LateAnswerError)) content.replaceChildren();
     const hasData = loadTimeMs !== null && content.hasChildNodes();
     if (hasData) updateChildren(age, [new Text("Updated "), createTime(new Date(loadTimeMs).toISOString())]);
-    if (error === null) updateChildren(alert, []);
+    if (error === null || (error instanceof TokenError && !hasData)) updateChildren(alert, []);
     else
       updateChildren(alert, [
         hasData ? createStaleAlert(loadTimeMs, error.message) : createErrorAlert(error),
@@ -95,9 +121,10 @@ function appendRegion(intervalMs, loadContent) {
 /** Asks for the token without leaving the page, so that a shared address keeps its view. */
 function createTokenPrompt() {
   const field = createField("Token, or the address that the console printed", createNameInput("token", {}));
-  const form = createForm([field], createElement("button", {}, "Continue"), ({ token }) =>
-    localStorage.setItem("token", token.replace(/.*#token=/, "")),
-  );
+  const form = createForm([field], createElement("button", {}, "Continue"), async ({ token }) => {
+    await submitToken(token);
+    requestRefresh();
+  });
   return createSection("Enter the console's token", form);
 }
 
@@ -107,7 +134,6 @@ function refreshHeader() {
   const loadHeader = async () => {
     const overview = await getOverview();
     updateChildren(banners, createBanners(overview));
-    getElement('nav [href="#/join"]').hidden = !overview.can_add_trust;
     const { id, person } = overview.signer;
     if (id !== signerId) [signerId, isRoleShown, operatorLabel.textContent] = [id, false, person];
     setExpectedSigner(id);
@@ -117,11 +143,16 @@ function refreshHeader() {
       [isRoleShown, operatorLabel.textContent] = [true, `${person ?? name} (${role})`];
     }
   };
-  return refreshPeriodically(banners, REFRESH_INTERVAL_MS, loadHeader, (_, error) => {
-    if (error instanceof TokenError) updateChildren(banners, [createTokenPrompt()]);
-    else if (error)
-      updateChildren(banners, [createAlert("error", `This page is not being updated. ${error.message}`)]);
-  });
+  return refreshPeriodically(
+    banners,
+    () => REFRESH_INTERVAL_MS,
+    loadHeader,
+    (_, error) => {
+      if (error instanceof TokenError) updateChildren(banners, [createTokenPrompt()]);
+      else if (error)
+        updateChildren(banners, [createAlert("error", `This page is not being updated. ${error.message}`)]);
+    },
+  );
 }
 
 /** Discards the second click of a double click if the first one has moved another control under the pointer. */

@@ -29,6 +29,12 @@ export async function previewDraft(draft, replacedId) {
   const { action } = draft;
   const zones = takesZones(action) ? splitList(draft.zones, /,/) : undefined;
   if (zones?.length === 0) throw new Error("Enter at least one zone to add or remove.");
+  const digests = action === "reinstate" ? splitList(draft.revoked_by, /[\s,]/) : [];
+  const invalidDigest = digests.find((digest) => !/^[0-9a-f]{64}$/i.test(digest));
+  if (invalidDigest)
+    throw new Error(
+      `"${invalidDigest}" is not a whole digest of 64 hexadecimal digits. Copy it from the decision's page.`,
+    );
   /** @type {Schemas["Operation"]} */
   const operation = await callApi("/operations", {
     selector: {
@@ -38,7 +44,7 @@ export async function previewDraft(draft, replacedId) {
       labels: draft.labels,
       status: draft.status || undefined,
       search: draft.search,
-      revoked_by: action === "reinstate" ? splitList(draft.revoked_by, /[\s,]/) : [],
+      revoked_by: digests,
     },
     change: { action, zones },
     replaces: replacedId,
@@ -47,6 +53,9 @@ export async function previewDraft(draft, replacedId) {
   });
   return operation.id;
 }
+
+/** @param {Draft} draft */
+export const openPreview = async (draft) => openWithDraft(draft, `change/${await previewDraft(draft)}`);
 
 /**
  * Follows the replacements of the operation `id`, and returns the last one.

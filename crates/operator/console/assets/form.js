@@ -1,7 +1,7 @@
 // Form constructors.
 
 /** @import { Schemas } from "./api.js" */
-import { createElement, createErrorAlert } from "./dom.js";
+import { createButton, createElement, createErrorAlert } from "./dom.js";
 
 /** Keeps an on-screen keyboard from altering IDs and names. */
 export const VERBATIM_INPUT = { autocapitalize: "none", autocorrect: false, spellcheck: false };
@@ -57,6 +57,19 @@ export function createForm(fields, button, handleSubmit) {
     button.disabled = false;
   });
   return createElement("div", {}, form, alert);
+}
+
+/** @type {(question: string, buttonText: string, runAction: () => Promise<void>) => void} */
+export function showConfirmation(question, buttonText, runAction) {
+  const dialog = createElement("dialog", {}, createElement("p", {}, question));
+  const button = createElement("button", { className: "error" }, buttonText);
+  const closeDialog = () => dialog.close();
+  dialog.append(
+    createForm([createButton("Cancel", closeDialog)], button, () => runAction().then(closeDialog)),
+  );
+  dialog.addEventListener("close", () => dialog.remove());
+  document.querySelector("main")?.append(dialog);
+  dialog.showModal();
 }
 
 /**

@@ -326,7 +326,7 @@ components:
       properties: { person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, signer, can_add_trust, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots]
+      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
         decision_count: { type: integer, description: The audit log has at least this many decisions }
@@ -335,6 +335,7 @@ components:
           required: [id, person]
           properties: { id: { type: string, description: Changes with the key or the person }, person: { type: [string, "null"] } }
         can_add_trust: { type: boolean, description: False once the key is known to be that of a responder or viewer }
+        can_remove_trust: { type: boolean, description: False once the key is known to be that of a viewer }
         health: { $ref: "#/components/schemas/Health" }
         read_error: { type: [string, "null"], description: If set then sites come from an earlier poll }
         age_ms: { type: integer, description: The time since the poll began }
@@ -349,8 +350,9 @@ components:
         sites: { type: array, items: { $ref: "#/components/schemas/Site" } }
     Site:
       type: object
-      required: [id, name, zone_names, version, active_count, revoked_count, modes, gateways]
+      required: [id, name, zone_names, version, active_count, revoked_count, is_in_role, modes, gateways]
       properties:
+        is_in_role: { type: boolean, description: False once it is known that the key cannot change this site }
         id: { type: integer }
         name: { type: string }
         zone_names: { $ref: "#/components/schemas/Names" }
@@ -431,8 +433,9 @@ components:
         next_cursor: { type: [string, "null"] }
     Exposure:
       type: object
-      required: [since, until, contacts, uncovered_robots, warnings]
+      required: [since, until, contacts, statuses, uncovered_robots, warnings]
       properties:
+        statuses: { type: object, description: By the ID of each contact, additionalProperties: { $ref: "#/components/schemas/RobotStatus" } }
         since: { type: string }
         until: { type: string }
         contacts:
@@ -553,8 +556,9 @@ components:
       type: array
       items:
         type: object
-        required: [digest, created_at, author, reason, robot_count]
+        required: [digest, created_at, author, person, reason, robot_count]
         properties:
+          person: { type: [string, "null"] }
           digest: { $ref: "#/components/schemas/Digest" }
           created_at: { type: string, format: date-time }
           author: { type: string }
@@ -567,7 +571,7 @@ components:
     Operation:
       type: object
       required:
-        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
+        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
       properties:
         id: { type: string }
         state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation] }
@@ -579,6 +583,7 @@ components:
         entry_count: { type: integer, description: Includes lifts from robots that another revocation keeps revoked }
         unenrolled_count: { type: integer, description: Given IDs that were never enrolled and may be mistyped }
         is_verified: { type: boolean, description: Whether a quorum confirmed the selection }
+        unchanged_ids: { $ref: "#/components/schemas/Names", description: "The robots that already have the requested zones, site or labels" }
         unverified_ids: { $ref: "#/components/schemas/Names", description: The IDs unless is_verified }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
         still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }

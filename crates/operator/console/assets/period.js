@@ -15,10 +15,13 @@ export const createPeriodFields = ({ since, until }) => [
  * Converts the fields' values to RFC 3339 times. The period includes its last minute.
  * @param {Record<string, string>} values
  */
-export const parsePeriod = ({ since, until }) => ({
-  since: since && new Date(since).toISOString(),
-  until: until && new Date(Date.parse(until) + MINUTE_MS - 1).toISOString(),
-});
+export function parsePeriod({ since, until }) {
+  if (Date.parse(since) > Date.parse(until)) throw new Error("Since is later than Until.");
+  return {
+    since: since && new Date(since).toISOString(),
+    until: until && new Date(Date.parse(until) + MINUTE_MS - 1).toISOString(),
+  };
+}
 
 /**
  * @param {string} name

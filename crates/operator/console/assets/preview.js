@@ -11,6 +11,7 @@ import {
   formatCount,
 } from "./dom.js";
 import { createPagedTable } from "./paging.js";
+import { formatAuthor } from "./pages/audit.js";
 import { formatLabels } from "./pages/robots.js";
 import { createStillRevokedTable, UNAPPLIED_COLUMNS } from "./progress.js";
 
@@ -58,6 +59,7 @@ export function createFindings(operation, replaceId) {
           "warning",
           "No quorum answered, so the IDs are not checked. The result will name any that are unknown.",
         ),
+    describeUnchangedRobots(operation),
     corrections ? createAlert("neutral", `Letter case corrected: ${corrections}.`) : "",
     ...describeRevocations("Lifts the revocation of", operation.revocations),
     createStillRevokedTable(operation.still_revoked),
@@ -67,16 +69,32 @@ export function createFindings(operation, replaceId) {
   ];
 }
 
+/** @param {Schemas["Operation"]} operation */
+export function describeUnchangedRobots({
+  unchanged_ids: { length: count },
+  robot_count: robotCount,
+  change,
+}) {
+  if (count === 0) return "";
+  /** @type {Record<string, string>} */
+  const causes = { admit: "already admitted to these zones", remove_zones: "not admitted to these zones" };
+  const cause = causes[change?.action ?? ""] ?? "already as requested";
+  return createAlert(
+    "warning",
+    `Nothing changes for ${count.toLocaleString()} of ${formatCount(robotCount, "robot")}: ${cause}.`,
+  );
+}
+
 /** @type {(id: string, replaceId: ReplaceId) => HTMLElement} */
 export const createRemoveButton = (id, replaceId) =>
   createButton("Remove", () => replaceId(id, []), `Remove ${id}`);
 
 /** @type {(prefix: string, revocations: Schemas["Revocations"]) => HTMLElement[]} */
 export const describeRevocations = (prefix, revocations) =>
-  revocations.map(({ digest, robot_count: count, author, reason, created_at: createdAt }) =>
+  revocations.map(({ digest, robot_count: count, author, person, reason, created_at: createdAt }) =>
     createAlert(
       "neutral",
-      `${prefix} ${formatCount(count, "robot")} by ${author} at `,
+      `${prefix} ${formatCount(count, "robot")} by ${formatAuthor({ author, person })} at `,
       createLink(`decisions/${digest}`, createTime(createdAt)),
       `: ${reason}`,
     ),

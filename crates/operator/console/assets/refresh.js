@@ -2,25 +2,40 @@
 
 import { createAlert, createElement, createTime } from "./dom.js";
 
-/** Data is out of date after this long without a reload, for example on a stalled connection. */
-const DATA_AGE_MAX_MS = 4000;
+/** Data is out of date if a reload is this late, for example on a stalled connection. */
+const RELOAD_DELAY_MAX_MS = 2000;
+const DATA_LIFETIME_MIN_MS = 4000;
+
+/** A request is still in progress. */
+export class LateAnswerError extends Error {}
+
+let refreshRequests = new AbortController();
+
+/** Reloads everything on the page without waiting for its interval. */
+export function requestRefresh() {
+  refreshRequests.abort();
+  refreshRequests = new AbortController();
+}
 
 /**
  * Calls `loadData` periodically while `element` is in the document. Calls `showState` after each attempt, and
  * when an attempt takes so long that the data is out of date.
  * @param {Element} element
- * @param {number} intervalMs
+ * @param {() => number} getIntervalMs
  * @param {() => Promise<void>} loadData
  * @param {(loadTimeMs: number | null, error: Error | null) => void} showState
  */
-export async function refreshPeriodically(element, intervalMs, loadData, showState) {
+export async function refreshPeriodically(element, getIntervalMs, loadData, showState) {
   /** @type {number | null} */
   let loadTimeMs = null;
   const startTimer = () =>
-    setTimeout(() => showState(loadTimeMs, new Error("No answer has arrived yet.")), DATA_AGE_MAX_MS);
+    setTimeout(
+      () => showState(loadTimeMs, new LateAnswerError("No answer has arrived yet.")),
+      Math.max(DATA_LIFETIME_MIN_MS, getIntervalMs() + RELOAD_DELAY_MAX_MS),
+    );
   let timer = startTimer();
   while (element.isConnected) {
-    const interval = new Promise((resolve) => setTimeout(resolve, intervalMs));
+    const [startTimeMs, { signal }] = [performance.now(), refreshRequests];
     try {
       await loadData().finally(() => clearTimeout(timer));
       [loadTimeMs, timer] = [Date.now(), startTimer()];
@@ -28,10 +43,18 @@ export async function refreshPeriodically(element, intervalMs, loadData, showSta
     } catch (error) {
       showState(loadTimeMs, error instanceof Error ? error : new Error(String(error)));
     }
-    await interval;
+    await waitUnlessAborted(startTimeMs + getIntervalMs() - performance.now(), signal);
   }
   clearTimeout(timer);
 }
+
+/** @type {(durationMs: number, signal: AbortSignal) => Promise<void>} */
+const waitUnlessAborted = (durationMs, signal) =>
+  new Promise((resolve) => {
+    const finishWait = () => resolve(signal.removeEventListener("abort", finishWait));
+    signal.addEventListener("abort", finishWait);
+    setTimeout(finishWait, signal.aborted ? 0 : durationMs);
+  });
 
 /** @type {(timeMs: number, problem: string) => HTMLElement} */
 export const createStaleAlert = (timeMs, problem) =>

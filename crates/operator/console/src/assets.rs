@@ -1,23 +1,28 @@
 //! The static files, embedded in the binary.
 
-use axum::http::Uri;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Uri};
 use axum::response::IntoResponse;
-
-use crate::error::ApiError;
 
 #[derive(rust_embed::Embed)]
 #[folder = "assets"]
 struct Assets;
 
-pub(crate) async fn get_asset(uri: Uri) -> Result<impl IntoResponse, ApiError> {
+pub(crate) async fn get_asset(uri: Uri) -> impl IntoResponse {
     let name = match uri.path().trim_start_matches('/') {
         "" => "index.html",
         name => name,
     };
-    let file = Assets::get(name).ok_or_else(|| ApiError::NotFound(format!("file {name:?}")))?;
-    Ok((
+    let (status, file) = match Assets::get(name) {
+        Some(file) => (StatusCode::OK, file),
+        None => (
+            StatusCode::NOT_FOUND,
+            Assets::get("not-found.html").expect("the file is embedded"),
+        ),
+    };
+    (
+        status,
         [(CONTENT_TYPE, file.metadata.mimetype().to_owned())],
         file.data,
-    ))
+    )
 }

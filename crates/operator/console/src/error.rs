@@ -1,11 +1,14 @@
 //! Start-up errors, and API errors with their status and stable code.
 
 use axum::Json;
+use axum::extract::path::ErrorKind;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use qlease_client::{ClientError, InputError};
 use qlease_config::ConfigError;
+
+const QUERY_ERROR_PREFIX: &str = "Failed to deserialize query string: ";
 
 /// Why the console could not start.
 #[derive(Debug, thiserror::Error)]
@@ -53,9 +56,9 @@ pub(crate) enum ApiError {
     UnknownSites,
     #[error("{}", .0.body_text())]
     Body(#[from] JsonRejection),
-    #[error("{}", .0.body_text())]
+    #[error("the address is invalid: {}", describe_path_error(.0))]
     Path(#[from] PathRejection),
-    #[error("{}", .0.body_text())]
+    #[error("the address has an invalid parameter: {}", .0.body_text().trim_start_matches(QUERY_ERROR_PREFIX))]
     Query(#[from] QueryRejection),
     #[error(transparent)]
     Input(#[from] InputError),
@@ -92,4 +95,14 @@ impl IntoResponse for ApiError {
         )
             .into_response()
     }
+}
+
+fn describe_path_error(rejection: &PathRejection) -> String {
+    if let PathRejection::FailedToDeserializePathParams(error) = rejection
+        && let ErrorKind::DeserializeError { message, .. } | ErrorKind::Message(message) =
+            error.kind()
+    {
+        return message.clone();
+    }
+    rejection.body_text()
 }

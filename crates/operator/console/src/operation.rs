@@ -83,6 +83,7 @@ pub(crate) struct Preview {
     unverified_ids: Vec<RobotId>,
     #[serde(serialize_with = "serialize_first_robots")]
     pub(crate) robots: Vec<RobotView>,
+    unchanged_ids: Vec<RobotId>,
     not_applied: Vec<UnappliedId>,
     still_revoked: Vec<StillRevokedRobot>,
     corrected_ids: Vec<CorrectedId>,
@@ -119,6 +120,7 @@ impl Operation {
             unenrolled_count: blocked.count() + unknown.count(),
             is_verified: plan.is_verified,
             robots: plan.robots.clone(),
+            unchanged_ids: plan.unchanged_ids.clone(),
             not_applied: plan.not_applied.clone(),
             still_revoked: plan.still_revoked.clone(),
             corrected_ids: plan.corrected_ids.clone(),

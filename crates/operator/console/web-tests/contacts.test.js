@@ -38,5 +38,38 @@ test("a robot's page leads to its contacts in a chosen period", async () => {
   await page.getByLabel("Until").fill("2026-01-01T12:00");
   await clickButton("Search");
   await waitForText("No contact was reported.");
+});
+
+test("a wrong period keeps the form", async () => {
+  await page.getByLabel("Since").fill("2026-01-02T12:00");
+  await clickButton("Search");
+  await waitForText("Since is later than Until");
+  await page.getByLabel("Until").clear();
+  await page.getByLabel("Since").fill("2999-01-01T12:00");
+  await clickButton("Search");
+  await page.locator("main .alert.error", { hasText: "since" }).waitFor();
+  assert.equal(await page.getByLabel("Since").inputValue(), "2999-01-01T12:00");
+});
+
+test("contacts on any page are selected and revoked from the list", async () => {
+  const { result } = await callApi("/robots/north-0007/contacts");
+  assert.equal(result.statuses[result.contacts[0].id], "active");
+  // The fleet is too small for 255 real contacts.
+  const ids = ["south-0000", ...Array.from({ length: 253 }, (_, index) => `x-${index}`), "south-0001"];
+  const contacts = ids.map((id) => ({ ...result.contacts[0], id }));
+  const statuses = Object.fromEntries(ids.map((id, index) => [id, index === 0 ? "revoked" : "active"]));
+  await page.route("**/contacts?*", (route) => route.fulfill({ json: { ...result, contacts, statuses } }));
+  await page.goto(`${cluster.origin}/#/contacts/north-0007`);
+  await waitForText("Revoke 254 robots…");
+  await page.getByRole("row", { name: /south-0000 revoked/ }).waitFor();
+  await saveScreenshot("contact-selection");
+  await clickButton("Select none");
+  for (let pageCount = 0; pageCount < 5; pageCount++) await clickButton("Next page");
+  await page.getByLabel("Select south-0001").check();
+  await clickButton("Revoke 1 robot…");
+  await page.getByLabel("Reason").fill("contact");
+  await clickButton("Revoke 1 robot");
+  await waitForText("✓ acknowledged");
+  assert.equal((await callApi("/robots/south-0001")).result.robot.status, "revoked");
   assert.deepEqual(pageErrors, []);
 });

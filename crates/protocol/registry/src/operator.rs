@@ -51,7 +51,7 @@ impl Role {
     }
 
     /// Returns whether the role may make any change in `site_id`.
-    pub(crate) fn can_change_site(&self, site_id: SiteId) -> bool {
+    pub fn can_change_site(&self, site_id: SiteId) -> bool {
         match self {
             Self::Administrator => true,
             Self::SiteOperator(site_ids) | Self::Responder(site_ids) => site_ids.contains(&site_id),

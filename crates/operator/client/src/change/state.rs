@@ -202,6 +202,7 @@ impl SignedChange {
         }
         (report.not_applied, report.corrected_ids) = (plan.not_applied, plan.corrected_ids);
         report.not_applied.extend_from_slice(&self.undone_ids);
+        report.unchanged_ids = plan.unchanged_ids;
         report.set_still_revoked(plan.still_revoked);
         report.update_state(
             self.states

@@ -58,12 +58,12 @@ impl Client {
         let mut causes = Vec::from_iter(revocations.recorded.iter().rev().map(|revocation| {
             let digest = revocation.digest;
             match summaries.iter().find(|summary| summary.digest == digest) {
-                Some(RevocationSummary {
-                    author,
-                    created_at,
-                    reason,
-                    ..
-                }) => {
+                Some(
+                    summary @ RevocationSummary {
+                        created_at, reason, ..
+                    },
+                ) => {
+                    let author = summary.format_author();
                     format!(
                         "by {author} at {created_at} with reason {reason:?} in decision {digest}"
                     )

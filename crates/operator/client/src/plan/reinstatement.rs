@@ -7,6 +7,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_core::RobotId;
 use qlease_registry::{
     DecisionDigest, Revocation, Revocations, RobotAction, RobotChange, RobotRecord, RulesVersion,
+    split_reason,
 };
 use serde::Serialize;
 
@@ -29,10 +30,21 @@ pub struct RevocationSummary {
     pub created_at: String,
     /// The author's name.
     pub author: String,
+    /// Who was signed in, if the author is a shared console.
+    pub person: Option<String>,
     /// The author's reason.
     pub reason: String,
     /// The number of selected robots that it covers.
     pub robot_count: usize,
+}
+
+impl RevocationSummary {
+    pub(crate) fn format_author(&self) -> String {
+        match &self.person {
+            Some(person) => format!("{person} through {}", self.author),
+            None => self.author.clone(),
+        }
+    }
 }
 
 impl fmt::Display for RevocationSummary {
@@ -40,11 +52,11 @@ impl fmt::Display for RevocationSummary {
         let Self {
             digest,
             created_at,
-            author,
             reason,
             robot_count,
             ..
         } = self;
+        let author = self.format_author();
         write!(
             formatter,
             "{digest} by {author} at {created_at}, reason {reason:?}, robot count {robot_count}"
@@ -170,12 +182,14 @@ impl Client {
                     .unwrap_or_default()
                     .pop()
                     .ok_or(ClientError::LogUnavailable(sequence))?;
+                let (person, reason) = split_reason(&entry.signed.decision.reason);
                 Ok(RevocationSummary {
                     digest,
                     sequence,
                     created_at: format_time(entry.signed.decision.created_at),
                     author: entry.get_author_name().into(),
-                    reason: entry.signed.decision.reason,
+                    person: person.map(String::from),
+                    reason: reason.into(),
                     robot_count,
                 })
             },

@@ -53,7 +53,7 @@ export function createRecentChangeLoader() {
   ];
 }
 
-/** @param {Schemas["Decision"]} decision */
+/** @param {{ author: string, person?: string | null }} decision */
 export const formatAuthor = ({ author, person }) => (person ? `${person} through ${author}` : author);
 
 /**

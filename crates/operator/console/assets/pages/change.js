@@ -19,6 +19,7 @@ import {
   createSelectorFields,
   VERBATIM_INPUT,
 } from "../form.js";
+import { createPermissionNote } from "../permissions.js";
 import { createRecentChangeLoader } from "./audit.js";
 
 /** @type {Record<string, string>} */
@@ -35,7 +36,15 @@ export const createChangePage = (route) => ({
   loadFooter: createRecentChangeLoader(),
   async loadControls() {
     const parameters = getDraft() ?? route.parameters;
-    const { sites, can_add_trust: canAddTrust } = await getOverview();
+    const overview = await getOverview();
+    const { sites, can_add_trust: canAddTrust } = overview;
+    const permissionNote = createPermissionNote(overview, {
+      addition: "reinstate or admit robots",
+      removal: "revoke robots",
+    });
+    // A link that asks for a reinstatement must not turn into a revocation.
+    const isActionRefused = !canAddTrust && ["admit", "reinstate"].includes(parameters.action);
+    if (permissionNote && (isActionRefused || !overview.can_remove_trust)) return permissionNote;
     const actions = canAddTrust ? Object.keys(ACTION_NAMES) : ["revoke", "remove_zones"];
     const actionSelect = createSelect(
       "action",
@@ -108,6 +117,7 @@ export const createChangePage = (route) => ({
       {},
       form,
       createNote("A robot must match every field that is filled in. The preview changes nothing."),
+      permissionNote,
     );
   },
 });

@@ -2,21 +2,25 @@
 
 /** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
-import { callApi, formatQuery } from "../api.js";
+import { callApi, formatQuery, getOverview } from "../api.js";
 import {
   createAlert,
+  createBadge,
   createElement,
+  createErrorAlert,
   createLink,
+  createNote,
   createSection,
-  createTable,
   createTime,
   formatCount,
   localizeTimes,
 } from "../dom.js";
+import { formatIds, openPreview } from "../draft.js";
 import { createField, createForm } from "../form.js";
+import { createPagedTable } from "../paging.js";
 import { createPeriodFields, parsePeriod } from "../period.js";
-
-const LISTED_ROBOT_COUNT_MAX = 200;
+import { createPermissionNote } from "../permissions.js";
+import { createSelectionTable, SelectionState } from "../selection.js";
 
 /** @type {PageFactory} */
 export const createContactPage = ({ key: id, parameters }) => ({
@@ -24,18 +28,19 @@ export const createContactPage = ({ key: id, parameters }) => ({
   // The result is reloaded only on request, because the gateways scan every report for it.
   async loadControls() {
     const path = `/robots/${encodeURIComponent(id)}/contacts?${formatQuery(parameters)}`;
-    const result = createElement("div", {});
-    const loadResult = async () => result.replaceChildren(createResultSection(id, await callApi(path)));
+    const result = createElement("div", {}, createNote("Loading…"));
+    const loadResult = async () =>
+      result.replaceChildren(createResultSection(id, await callApi(path), await getOverview()));
     const form = createForm(
       createPeriodFields(parameters),
       createElement("button", {}, "Search"),
       (values) => {
-        const route = `#/contacts/${id}?${formatQuery(parsePeriod(values))}`;
+        const route = `#/contacts/${encodeURIComponent(id)}?${formatQuery(parsePeriod(values))}`;
         if (route === location.hash) return loadResult();
         location.hash = route;
       },
     );
-    await loadResult();
+    loadResult().catch((error) => result.replaceChildren(createErrorAlert(error)));
     return createElement("div", {}, createElement("section", {}, form), result);
   },
 });
@@ -43,27 +48,34 @@ export const createContactPage = ({ key: id, parameters }) => ({
 /**
  * @param {string} id
  * @param {Schemas["Exposure"]} exposure
+ * @param {Schemas["Overview"]} overview
  */
-function createResultSection(id, { since, until, contacts, uncovered_robots: uncoveredRobots, warnings }) {
-  const table = createTable(
-    contacts.slice(0, LISTED_ROBOT_COUNT_MAX),
-    {
-      Robot: (contact) => createLink(`robots/${contact.id}`, contact.id),
-      From: (contact) => createTime(contact.first_at),
-      To: (contact) => createTime(contact.last_at),
-      "Reported by": (contact) => (contact.is_confirmed ? contact.id : `only ${id}`),
-    },
-    "No contact was reported.",
-  );
-  const limitText =
-    contacts.length > LISTED_ROBOT_COUNT_MAX ? ` The table has the latest ${LISTED_ROBOT_COUNT_MAX}.` : "";
+function createResultSection(id, exposure, overview) {
+  const { since, until, contacts, statuses, uncovered_robots: uncoveredRobots, warnings } = exposure;
+  /** @type {Record<string, (contact: (typeof contacts)[number]) => Node | string>} */
+  const columns = {
+    Robot: (contact) => createLink(`robots/${contact.id}`, contact.id),
+    Status: (contact) => createBadge(statuses[contact.id]),
+    From: (contact) => createTime(contact.first_at),
+    To: (contact) => createTime(contact.last_at),
+    "Reported by": (contact) => (contact.is_confirmed ? contact.id : `only ${id}`),
+  };
+  const table = overview.can_remove_trust
+    ? createSelectionTable(contacts, columns, new SelectionState(), {
+        formatLabel: (robotCount) => `Revoke ${robotCount}…`,
+        isPreselected: (contact) => statuses[contact.id] === "active",
+        submitSelection: (robots) =>
+          openPreview({ action: "revoke", ids: formatIds(robots.map((robot) => robot.id)) }),
+      })
+    : createPagedTable(contacts, columns);
   return createSection(
     `${formatCount(contacts.length, "robot")} had a contact`,
     ...warnings.map((warning) => createAlert("warning", warning)),
-    createElement("p", {}, ...localizeTimes(`From ${since} to ${until}. The list is advisory.${limitText}`)),
-    table,
+    createElement("p", {}, ...localizeTimes(`From ${since} to ${until}. The list is advisory.`)),
+    createPermissionNote(overview, { removal: "revoke robots" }),
+    contacts.length > 0 ? table : createNote("No contact was reported."),
     ...createIdField(
-      "All IDs, to paste into a change",
+      "All IDs",
       contacts.map((contact) => contact.id),
     ),
     ...createIdField("Robots whose reports do not cover the period", uncoveredRobots),

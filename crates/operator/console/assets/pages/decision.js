@@ -14,9 +14,10 @@ import {
   createTime,
   formatState,
 } from "../dom.js";
-import { openWithDraft, previewDraft } from "../draft.js";
+import { openPreview } from "../draft.js";
 import { createForm } from "../form.js";
 import { createPagedTable } from "../paging.js";
+import { createPermissionNote } from "../permissions.js";
 import { formatAuthor } from "./audit.js";
 
 /** @type {PageFactory} */
@@ -50,6 +51,7 @@ export const createDecisionPage = ({ key: digest }) => ({
           `By ${formatAuthor(decision)} at `,
           createTime(decision.created_at),
         ),
+        createNote(`Digest ${decision.digest}`),
         await createLiftControl(decision),
       ),
       createSection("Entries", table),
@@ -61,12 +63,9 @@ export const createDecisionPage = ({ key: digest }) => ({
 async function createLiftControl({ digest, entries }) {
   if (!entries.some(({ action, result }) => ["revoke", "block"].includes(action) && result === "applied"))
     return "";
-  if (!(await getOverview()).can_add_trust) {
-    return createNote(
-      `This console cannot lift the revocation. A site operator can: qlease robot reinstate --revoked-by ${digest}`,
-    );
-  }
-  const draft = { action: "reinstate", revoked_by: digest };
-  const openPreview = async () => openWithDraft(draft, `change/${await previewDraft(draft)}`);
-  return createRow(createForm([], createElement("button", {}, "Lift this revocation…"), openPreview));
+  const previewLift = () => openPreview({ action: "reinstate", revoked_by: digest });
+  return (
+    createPermissionNote(await getOverview(), { addition: "lift the revocation" }) ||
+    createRow(createForm([], createElement("button", {}, "Lift this revocation…"), previewLift))
+  );
 }

@@ -6,7 +6,9 @@ import { callApi, getOverview } from "../api.js";
 import {
   createAlert,
   createBadge,
+  createButton,
   createElement,
+  createErrorAlert,
   createLink,
   createNote,
   createRow,
@@ -15,54 +17,134 @@ import {
   createTime,
   formatCount,
 } from "../dom.js";
-import { createField, createForm, createNameInput, createSelect } from "../form.js";
+import { createField, createForm, createNameInput, createSelect, showConfirmation } from "../form.js";
+import { createPermissionNote } from "../permissions.js";
+import { requestRefresh } from "../refresh.js";
+import { createSelectionTable, SelectionState } from "../selection.js";
 
 const LISTED_ROBOT_COUNT_MAX = 10_000;
 const SECONDS_PER_DAY = 86_400;
-/** Each refresh reads every request from each gateway, over the site's uplink. */
-const REFRESH_INTERVAL_MS = 10_000;
+/** Each refresh reads every request from each gateway over the site's uplink, so a long list is read less often. */
+const LONG_LIST = { robotCount: 500, refreshIntervalMs: 10_000 };
 
 /** @type {PageFactory} */
 export const createTokenListPage = () => ({
   title: "Add robots",
-  loadControls: async () => createTokenForm((await getOverview()).sites),
-  loadContent: async () => [createSection("Join tokens", createTokenTable(await callApi("/join-tokens")))],
+  async loadControls() {
+    const overview = await getOverview();
+    return (
+      createPermissionNote(overview, { addition: "create join tokens or approve robots" }) ||
+      createTokenForm(overview.sites.filter((site) => site.is_in_role))
+    );
+  },
+  async loadContent() {
+    /** @type {Schemas["JoinToken"][]} */
+    const tokens = await callApi("/join-tokens");
+    const newestOffer = tokens.map(createDownloadOffer).find(Boolean) ?? "";
+    return [
+      createElement("div", { role: "status" }, newestOffer),
+      createSection("Join tokens", createTokenTable(tokens)),
+    ];
+  },
 });
 
 /** @type {PageFactory} */
-export function createTokenPage({ key }) {
-  const fileInput = createElement("input", { type: "file" });
-  const result = createElement("div", { role: "status" });
-  /** @type {<T>(action: string, body?: object) => Promise<T>} */
-  const callTokenApi = async (action, body) =>
-    callApi(`/join-tokens/${encodeURIComponent(key)}/${action}`, {
-      token_file: await fileInput.files?.[0]?.text(),
-      ...body,
-    });
-  const revokeToken = async () => {
-    await callTokenApi("revoke");
-    result.replaceChildren(createAlert("success", "The token is revoked. The robots that it enrolled stay."));
-  };
+export const createTokenPage = ({ key }) => new TokenPage(key);
+
+class TokenPage {
+  /** @type {number | undefined} */
+  refreshIntervalMs;
+  fileInput = createElement("input", { type: "file" });
+  fileField = createElement(
+    "section",
+    { hidden: true },
+    createField("Token file, if another operator created this token", this.fileInput),
+  );
+  result = createElement("div", { role: "status" });
+  selection = new SelectionState();
+
+  /** @param {string} id */
+  constructor(id) {
+    this.id = id;
+    this.title = `Join token ${id}`;
+    this.fileInput.addEventListener("change", requestRefresh);
+  }
+
+  loadControls = async () => createElement("div", {}, this.fileField, this.result);
+
+  async loadContent() {
+    /** @type {[Schemas["Overview"], Schemas["JoinToken"][]]} */
+    const [overview, tokens] = await Promise.all([getOverview(), callApi("/join-tokens")]);
+    const token = tokens.find(({ id }) => id === this.id);
+    if (!token) throw new Error("No join token has this ID.");
+    const permissionNote = createPermissionNote(
+      overview,
+      { addition: "approve robots or revoke this token" },
+      token.site,
+    );
+    const summary = createSection(
+      "Terms",
+      createTokenTable([token]),
+      createDownloadOffer(token),
+      permissionNote || this.createRevocationControl(token),
+    );
+    if (permissionNote) return [summary];
+    try {
+      /** @type {Schemas["WaitingList"]} */
+      const list = await this.callTokenApi("waiting", { token_file: await this.readFile() });
+      this.refreshIntervalMs =
+        list.robots.length > LONG_LIST.robotCount ? LONG_LIST.refreshIntervalMs : undefined;
+      return [summary, ...createWaitingList(list, this.selection, this.approveRobots)];
+    } catch (error) {
+      // A leaked token must remain revocable without its file or a gateway.
+      this.fileField.hidden = false;
+      return [createErrorAlert(error), summary];
+    }
+  }
+
+  readFile = async () => this.fileInput.files?.[0]?.text();
+
+  /** @type {<T>(action: string, body: object) => Promise<T>} */
+  callTokenApi = (action, body) => callApi(`/join-tokens/${encodeURIComponent(this.id)}/${action}`, body);
+
   /** @param {Schemas["WaitingRobot"][]} selection */
-  const approveRobots = async (selection) => {
+  approveRobots = async (selection) => {
     const robots = selection.map(({ id, key_hash }) => ({ id, key_hash }));
-    result.replaceChildren(...createReport(await callTokenApi("approve", { robots })));
+    const body = { robots, token_file: await this.readFile() };
+    this.result.replaceChildren(...createReport(await this.callTokenApi("approve", body)));
+    this.result.scrollIntoView({ block: "nearest" });
+    requestRefresh();
   };
-  return {
-    title: `Join token ${key}`,
-    refreshIntervalMs: REFRESH_INTERVAL_MS,
-    loadControls: async () =>
-      createElement(
-        "div",
-        {},
-        createRow(
-          createField("Token file, if another operator created it", fileInput),
-          createForm([], createElement("button", {}, "Revoke token"), revokeToken),
-        ),
-        result,
-      ),
-    loadContent: async () => createWaitingList(await callTokenApi("waiting"), approveRobots),
-  };
+
+  /** @param {Schemas["JoinToken"]} token */
+  createRevocationControl({ state }) {
+    const revokeToken = async () => {
+      await this.callTokenApi("revoke", {});
+      this.result.replaceChildren(
+        createAlert("success", "The token is revoked. The robots that it enrolled stay."),
+      );
+      requestRefresh();
+    };
+    const question = `Revoke token ${this.id}? No more robots can be approved with it. This cannot be undone.`;
+    return state === "usable"
+      ? createRow(
+          createButton("Revoke token…", () => showConfirmation(question, "Revoke the token", revokeToken)),
+        )
+      : "";
+  }
+}
+
+/** @param {Schemas["JoinToken"]} token */
+function createDownloadOffer({ id, state }) {
+  const text = sessionStorage.getItem(`join-token/${id}`);
+  if (!text || state !== "usable") return "";
+  const href = `data:application/octet-stream,${encodeURIComponent(text)}`;
+  return createAlert(
+    "success",
+    createElement("a", { href, download: `${id}.token` }, "Download the token file"),
+    " before you close this tab. On each robot, run ",
+    createElement("code", {}, `qlease-agent join ID --token-file ${id}.token`),
+  );
 }
 
 /** @param {Schemas["Site"][]} sites */
@@ -88,7 +170,6 @@ function createTokenForm(sites) {
     ),
     createField("Days valid", createElement("input", { name: "days", type: "number", min: 1, value: 7 })),
   ];
-  const result = createElement("div", { role: "status" });
   const form = createForm(fields, createElement("button", {}, "Create token"), async (values) => {
     /** @type {Schemas["CreatedToken"]} */
     const { id, token_file: text } = await callApi("/join-tokens", {
@@ -98,17 +179,10 @@ function createTokenForm(sites) {
       count: Number(values.count),
       lifetime_s: Number(values.days) * SECONDS_PER_DAY,
     });
-    const link = createElement(
-      "a",
-      { href: URL.createObjectURL(new Blob([text])), download: `${id}.token` },
-      "Download the token file",
-    );
-    const command = createElement("code", {}, `qlease-agent join ID --token-file ${id}.token`);
-    result.replaceChildren(
-      createAlert("success", link, " now; it is offered only once. On each robot, run ", command),
-    );
+    sessionStorage.setItem(`join-token/${id}`, text);
+    requestRefresh();
   });
-  return createSection("New join token", form, result);
+  return createSection("New join token", form);
 }
 
 /** @param {Schemas["JoinToken"][]} tokens */
@@ -132,16 +206,11 @@ const createTokenTable = (tokens) =>
 
 /**
  * @param {Schemas["WaitingList"]} list
+ * @param {SelectionState} selection
  * @param {(robots: Schemas["WaitingRobot"][]) => Promise<void>} approveRobots
  */
-function createWaitingList({ token, robots, warnings }, approveRobots) {
-  /** @type {(selection: Schemas["WaitingRobot"][], text: string) => HTMLElement} */
-  const createApprovalForm = (selection, text) =>
-    createForm(
-      [],
-      createElement("button", { disabled: token.state !== "usable" || selection.length === 0 }, text),
-      () => approveRobots(selection),
-    );
+function createWaitingList({ token, robots, warnings }, selection, approveRobots) {
+  const isUsable = token.state === "usable";
   /** @type {Record<string, (robot: Schemas["WaitingRobot"]) => Node | string>} */
   const columns = {
     Robot: (robot) => robot.id,
@@ -153,7 +222,6 @@ function createWaitingList({ token, robots, warnings }, approveRobots) {
   );
   const unlistedCount = robots.length - ready.length - conflicts.length;
   return [
-    createTokenTable([token]),
     createElement("div", {}, ...warnings.map((warning) => createAlert("warning", warning))),
     createSection(
       "Conflicts",
@@ -162,15 +230,23 @@ function createWaitingList({ token, robots, warnings }, approveRobots) {
         {
           ...columns,
           Problem: (robot) => robot.problem,
-          Action: (robot) => createApprovalForm([robot], "Choose this key"),
+          Action: (robot) =>
+            createForm([], createElement("button", { disabled: !isUsable }, "Choose this key"), () =>
+              approveRobots([robot]),
+            ),
         },
         "No request conflicts with another or with an enrolled robot.",
       ),
     ),
     createSection(
       "Waiting robots",
-      createApprovalForm(ready, `Approve ${formatCount(ready.length, "robot")}`),
-      createTable(ready, columns, "No robot waits with this token."),
+      isUsable && ready.length > 0
+        ? createSelectionTable(ready, columns, selection, {
+            formatLabel: (robotCount) => `Approve ${robotCount}`,
+            isPreselected: () => true,
+            submitSelection: approveRobots,
+          })
+        : createTable(ready, columns, "No robot waits with this token."),
       createNote(
         unlistedCount > 0 ? `${formatCount(unlistedCount, "more robot")} will be listed after these.` : "",
       ),

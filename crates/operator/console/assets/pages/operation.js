@@ -6,6 +6,7 @@
 import { callApi } from "../api.js";
 import {
   createAlert,
+  createBadge,
   createButton,
   createButtonLink,
   createElement,
@@ -24,7 +25,13 @@ import {
 } from "../draft.js";
 import { createField, createForm } from "../form.js";
 import { createPagedTable } from "../paging.js";
-import { createFindings, createRemoveButton, describeRevocations, describeSelector } from "../preview.js";
+import {
+  createFindings,
+  createRemoveButton,
+  describeRevocations,
+  describeSelector,
+  describeUnchangedRobots,
+} from "../preview.js";
 import { createProgress } from "../progress.js";
 import { ACTION_NAMES } from "./change.js";
 import { ROBOT_COLUMNS } from "./robots.js";
@@ -79,13 +86,18 @@ class OperationPage {
     );
     const body = isPreview
       ? [...createFindings(operation, replaceId), ...this.createControls(operation, summary)]
-      : [...createProgress(operation), createRow(...links)];
+      : [...createProgress(operation), describeUnchangedRobots(operation), createRow(...links)];
+    const unchangedIds = new Set(operation.unchanged_ids);
     const table = operation.is_verified
       ? createPagedTable(
           robots,
           {
             ...ROBOT_COLUMNS,
             Zones: (robot) => robot.zones.join(", ") || null,
+            ...(unchangedIds.size > 0 && {
+              Effect: ({ id }) =>
+                unchangedIds.has(id) ? createBadge("unchanged", "warning") : createBadge("changes"),
+            }),
             ...(replaceId && { Selection: (robot) => createRemoveButton(robot.id, replaceId) }),
           },
           this.tablePosition,

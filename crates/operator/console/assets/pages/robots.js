@@ -20,6 +20,7 @@ import {
 } from "../dom.js";
 import { createField, createForm, createSelect, createSelectorFields } from "../form.js";
 import { createPageLinks, formatRange } from "../paging.js";
+import { createPermissionNote, getPermissions } from "../permissions.js";
 import { MODE_NAMES } from "../plot.js";
 
 const LISTED_ZONE_COUNT_MAX = 4;
@@ -79,10 +80,14 @@ export const createRobotPage = ({ key: id }) => ({
   async loadContent() {
     /** @type {Schemas["Explanation"]} */
     const { robot, mode, report, findings, history } = await callApi(`/robots/${encodeURIComponent(id)}`);
-    const causes = findings.map((finding) =>
-      createAlert("warning", ...localizeTimes(`${finding.message} ${finding.next_step}`)),
-    );
-    const { can_add_trust: canAddTrust } = await getOverview();
+    const overview = await getOverview();
+    const { canAddTrust, canRemoveTrust } = getPermissions(overview, robot.site);
+    const causes = findings.map(({ message, next_step: nextStep }) => {
+      // A command needs an operator's key, and most need one that can add trust.
+      const isDelegated = !canAddTrust && nextStep.includes("`qlease ");
+      const advice = isDelegated ? "A site operator or an administrator can take the next step." : nextStep;
+      return createAlert("warning", ...localizeTimes(`${message} ${advice}`));
+    });
     const actions =
       robot.status === "revoked"
         ? { reinstate: "Reinstate…" }
@@ -111,9 +116,14 @@ export const createRobotPage = ({ key: id }) => ({
         ...causes,
         createRow(
           ...Object.entries(actions)
-            .filter(([action]) => canAddTrust || action === "revoke")
+            .filter(([action]) => (action === "revoke" ? canRemoveTrust : canAddTrust))
             .map(([action, text]) => createButtonLink(`change?${formatQuery({ action, ids: id })}`, text)),
           createButtonLink(`contacts/${id}`, "Robots that were near"),
+        ),
+        createPermissionNote(
+          overview,
+          { addition: "reinstate or admit this robot", removal: "revoke" },
+          robot.site,
         ),
       ),
       createSection(

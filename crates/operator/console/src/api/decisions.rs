@@ -107,10 +107,12 @@ pub(super) async fn download_decisions(
     ))
 }
 
-pub(super) async fn get_decision(
-    state: SharedState,
-    Path(digest): Path<DecisionDigest>,
-) -> ApiResult<Value> {
+pub(super) async fn get_decision(state: SharedState, Path(text): Path<String>) -> ApiResult<Value> {
+    let digest: DecisionDigest = text.parse().map_err(|_| {
+        ApiError::InvalidRequest(format!(
+            "decision digest is {text:?}, expected all 64 hexadecimal digits"
+        ))
+    })?;
     // The console knows this without a quorum.
     let operations = state
         .operations

@@ -17,6 +17,7 @@ pub(super) struct Overview {
     age_ms: u64,
     signer: Signer,
     can_add_trust: bool,
+    can_remove_trust: bool,
     decision_count: u64,
     health: ClusterHealth,
     read_error: Option<String>,
@@ -38,6 +39,7 @@ struct PendingOperation {
 struct SiteOverview {
     #[serde(flatten)]
     summary: SiteSummary,
+    is_in_role: bool,
     modes: ModeCounts,
     gateways: Vec<GatewayStatus>,
 }
@@ -65,10 +67,12 @@ pub(super) async fn get_overview(
     Extension(signer): Extension<Signer>,
 ) -> Json<Overview> {
     let snapshot = state.get_snapshot();
+    let role = state.client.get_known_role();
     let sites = snapshot.registry.sites.iter().filter_map(|site| {
         let reports = snapshot.reports.get(&site.name);
         Some(SiteOverview {
             summary: site.clone(),
+            is_in_role: role.is_none_or(|role| role.can_change_site(site.id)),
             modes: *snapshot.samples.back()?.sites.get(&site.name)?,
             gateways: reports
                 .map(|status| status.gateways.clone())
@@ -90,10 +94,8 @@ pub(super) async fn get_overview(
         time_ms: snapshot.time_ms,
         age_ms: read_time_ms().saturating_sub(snapshot.time_ms),
         signer,
-        can_add_trust: state
-            .client
-            .get_known_role()
-            .is_none_or(Role::can_add_trust),
+        can_add_trust: role.is_none_or(Role::can_add_trust),
+        can_remove_trust: role != Some(&Role::Viewer),
         decision_count: snapshot.registry.sequence.unwrap_or(0),
         health: snapshot.health.clone(),
         read_error: newest_error

@@ -1,5 +1,7 @@
 //! Robot search and explanation.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use qlease_client::{
     Explanation, Exposure, ExposurePeriod, ReportedMode, RobotView, RobotViewPage, Selector,
@@ -56,6 +58,13 @@ pub(super) struct WithMode<T> {
     #[serde(flatten)]
     value: T,
     mode: ReportedMode,
+}
+
+#[derive(Serialize)]
+pub(super) struct ContactList {
+    #[serde(flatten)]
+    exposure: Exposure,
+    statuses: BTreeMap<RobotId, RobotStatus>,
 }
 
 pub(super) async fn list_robots(
@@ -119,10 +128,19 @@ pub(super) async fn list_contacts(
     state: SharedState,
     id: Path<RobotId>,
     Query(query): Query<PeriodQuery>,
-) -> ApiResult<Exposure> {
+) -> ApiResult<ContactList> {
     let period = ExposurePeriod::new(query.since, query.until)?;
     let subject = get_robot(state.clone(), id).await?.0.value;
-    Ok(Json(state.client.find_exposure(&subject, period).await))
+    let exposure = state.client.find_exposure(&subject, period).await;
+    let ids = Vec::from_iter(exposure.contacts.iter().map(|contact| contact.id.clone()));
+    let records = state.client.get_robots(&ids).await?;
+    let statuses = records
+        .into_iter()
+        .map(|record| record.unwrap_or_default().status);
+    Ok(Json(ContactList {
+        exposure,
+        statuses: ids.into_iter().zip(statuses).collect(),
+    }))
 }
 
 fn get_mode(snapshot: &Snapshot, robot: &RobotView) -> ReportedMode {

@@ -3,6 +3,7 @@
 use qlease_client::{
     ChangeReport, ChangeState, CorrectedId, EntryResult, StillRevokedRobot, UnappliedId,
 };
+use qlease_core::RobotId;
 
 use crate::exit_code::CommandError;
 use crate::terminal::{escape_text, format_count, print_note, print_notes};
@@ -30,7 +31,27 @@ pub fn format_report(report: &ChangeReport) -> String {
     if let Some(effective_at) = &report.effective_at {
         text += &format!(" The removed trust ends on every robot by {effective_at}.");
     }
-    text
+    text + &describe_unchanged_robots(&report.unchanged_ids, report.entries.len())
+}
+
+/// Returns a further line of output, or nothing if all `selected_count` robots change.
+pub fn describe_unchanged_robots(unchanged_ids: &[RobotId], selected_count: usize) -> String {
+    const LISTED_ID_COUNT_MAX: usize = 10;
+    let mut ids = Vec::from_iter(
+        unchanged_ids
+            .iter()
+            .take(LISTED_ID_COUNT_MAX)
+            .map(RobotId::as_str),
+    );
+    ids.extend((unchanged_ids.len() > LISTED_ID_COUNT_MAX).then_some("..."));
+    match unchanged_ids.len() {
+        0 => String::new(),
+        count => format!(
+            "\nUnchanged, because already as requested: {count} of {} ({}).",
+            format_count(selected_count, "robot"),
+            ids.join(", ")
+        ),
+    }
 }
 
 /// Names every ID that the change misses, however many there are.

@@ -6,7 +6,9 @@ use qlease_registry::Labels;
 
 use super::inspect::{ROBOT_HEADER, format_robot};
 use super::selector::{SelectorArguments, merge_labels, parse_label};
-use crate::commands::client::report::{print_selection_notes, print_still_revoked};
+use crate::commands::client::report::{
+    describe_unchanged_robots, print_selection_notes, print_still_revoked,
+};
 use crate::commands::client::session::{DecisionArguments, OperatorSession};
 use crate::exit_code::CommandError;
 use crate::terminal::{format_count, format_preview, print_note, print_notes};
@@ -217,7 +219,11 @@ fn format_plan(plan: &ChangePlan, verb: &str) -> String {
             .map(|change| [change.robot_id.to_string()]);
         (format_preview(["ID"], rows), plan.changes.len())
     };
-    format!("{preview}\n{verb} {}", format_count(robot_count, "robot"))
+    let unchanged = describe_unchanged_robots(&plan.unchanged_ids, robot_count);
+    format!(
+        "{preview}{unchanged}\n{verb} {}",
+        format_count(robot_count, "robot")
+    )
 }
 
 fn parse_label_key(text: &str) -> Result<String, qlease_registry::LabelError> {

@@ -1,0 +1,72 @@
+// A paged table in which the operator selects the rows for one action.
+
+/** @import { Content } from "./dom.js" */
+import { createButton, createElement, createRow, formatCount } from "./dom.js";
+import { createForm } from "./form.js";
+import { createPagedTable } from "./paging.js";
+
+/** The operator's choices and page, which outlast a refresh of the table. */
+export class SelectionState {
+  /** @type {Map<string, boolean>} */
+  choices = new Map();
+  offset = 0;
+}
+
+/**
+ * @template {{ id: string, key_hash?: string }} Robot
+ * @param {Robot[]} robots
+ * @param {Record<string, (robot: Robot) => Content | null>} columns
+ * @param {SelectionState} state
+ * @param {object} action
+ * @param {(robotCount: string) => string} action.formatLabel
+ * @param {(robot: Robot) => boolean} action.isPreselected
+ * @param {(robots: Robot[]) => Promise<void>} action.submitSelection
+ */
+export function createSelectionTable(
+  robots,
+  columns,
+  state,
+  { formatLabel, isPreselected, submitSelection },
+) {
+  /** @type {(robot: Robot) => boolean} */
+  const isSelected = (robot) =>
+    state.choices.get(robot.id) ?? (state.choices.size === 0 && isPreselected(robot));
+  const button = createElement("button", {});
+  const updateButton = () => {
+    const count = robots.filter(isSelected).length;
+    [button.textContent, button.disabled] = [formatLabel(formatCount(count, "robot")), count === 0];
+  };
+  /** @param {Robot} robot */
+  const createCheckbox = (robot) => {
+    const input = createElement("input", {
+      type: "checkbox",
+      checked: isSelected(robot),
+      ariaLabel: `Select ${robot.id}`,
+    });
+    input.addEventListener("change", () => {
+      // The first choice fixes the selection, so a robot that appears later does not join it.
+      if (state.choices.size === 0)
+        state.choices = new Map(robots.map((row) => [row.id, isPreselected(row)]));
+      state.choices.set(robot.id, input.checked);
+      updateButton();
+    });
+    return createElement("label", {}, input);
+  };
+  const table = createPagedTable(robots, { Selected: createCheckbox, ...columns }, state);
+  /** @param {boolean} isChecked */
+  const setAllChoices = (isChecked) => {
+    robots.forEach((robot) => state.choices.set(robot.id, isChecked));
+    table.querySelectorAll("input").forEach((input) => (input.checked = isChecked));
+    updateButton();
+  };
+  updateButton();
+  const controls = createRow(
+    createButton("Select all", () => setAllChoices(true)),
+    createButton("Select none", () => setAllChoices(false)),
+    createForm([], button, () => submitSelection(robots.filter(isSelected))),
+  );
+  const element = createElement("div", { className: "stack" }, controls, table);
+  // A refresh must replace the table even if only the rows of other pages have changed.
+  element.dataset.rows = robots.map((robot) => [robot.id, robot.key_hash]).join();
+  return element;
+}
