@@ -85,8 +85,7 @@ pub enum FeedMessage {
     UnknownSite,
     /// The connection's key may not read the site. The subscription stays and starts when it may.
     Refused(FeedRefusal),
-    /// An extension of a replaced header's attestation, during its overlap (R1). Only for a gateway
-    /// that has sent [`FeedRequest::SetDatagramRoute`].
+    /// An extension of a replaced header's attestation, during its overlap (R1).
     OverlapExtension(ChainTag, ChainExtension),
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use aws_lc_rs::hmac;
 use qlease_core::feed::datagram::{
     AddressTicket, ChainTag, DatagramBody, DatagramRoute, FRAGMENTED_FRAME_SIZE_MAX, FeedDatagram,
-    split_frame,
+    OVERLAP_CHAIN_COUNT_MAX, split_frame,
 };
 use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::rate_limit::TokenBucket;
@@ -39,6 +39,8 @@ struct Feed {
     /// The chain of the last attestation, whichever transport carried it.
     chain: Option<ChainTag>,
     sequence: u16,
+    /// The values of replaced headers, which leave with the same tick's value of `chain`.
+    overlap_extensions: Vec<(ChainTag, ChainExtension)>,
     /// The frame of the last attestation if it is deferred, and when it is due.
     deferred_attestation: Option<(Vec<u8>, MonotonicTime)>,
 }
@@ -112,6 +114,7 @@ impl DatagramFeeds {
         };
         let bodies = match codec::decode(frame, FRAGMENTED_FRAME_SIZE_MAX).ok()? {
             FeedMessage::Extension(extension) if feed.route.is_some() => {
+                let overlap_extensions = std::mem::take(&mut feed.overlap_extensions);
                 let chain = feed.chain?;
                 let due = feed.deferred_attestation.take_if(|(_, due_time)| {
                     (!is_standby || now >= *due_time) && try_charge_fragmentation()
@@ -119,13 +122,20 @@ impl DatagramFeeds {
                 let mut bodies =
                     due.map_or_else(Vec::new, |(frame, _)| feed.wrap_fragments(&frame));
                 if feed.deferred_attestation.is_none() {
-                    bodies.push(feed.wrap_extension(chain, extension, false));
+                    bodies.push(DatagramBody::Extension {
+                        sequence: feed.allocate_sequence(),
+                        chain,
+                        extension,
+                        overlap_extensions,
+                    });
                 }
                 bodies
             }
             FeedMessage::OverlapExtension(..) if is_standby => Vec::new(),
             FeedMessage::OverlapExtension(chain, extension) if feed.route.is_some() => {
-                vec![feed.wrap_extension(chain, extension, true)]
+                feed.overlap_extensions.push((chain, extension));
+                feed.overlap_extensions.truncate(OVERLAP_CHAIN_COUNT_MAX);
+                Vec::new()
             }
             FeedMessage::Attestation { attestation, .. } => {
                 feed.chain = ChainTag::from_attestation(&attestation);
@@ -159,20 +169,6 @@ impl Feed {
                     fragment,
                 }),
         )
-    }
-
-    fn wrap_extension(
-        &mut self,
-        chain: ChainTag,
-        extension: ChainExtension,
-        is_overlap: bool,
-    ) -> DatagramBody {
-        DatagramBody::Extension {
-            sequence: self.allocate_sequence(),
-            chain,
-            extension,
-            is_overlap,
-        }
     }
 
     fn allocate_sequence(&mut self) -> u16 {

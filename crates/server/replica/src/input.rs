@@ -66,8 +66,6 @@ pub(crate) enum AttesterInput {
         link: LinkId,
         nonce_root: Digest,
     },
-    /// The gateway decodes overlap extensions.
-    EnableOverlap(LinkId),
     Unsubscribe(LinkId),
 }
 
@@ -111,7 +109,7 @@ impl Inputs {
                     AttesterInput::GetTime { link, nonce_root }.into()
                 }
                 // The transport applies the route.
-                FeedRequest::SetDatagramRoute(_) => AttesterInput::EnableOverlap(link).into(),
+                FeedRequest::SetDatagramRoute(_) => Self::default(),
             },
             LinkId::Client(client) => {
                 LedgerInput::Client(client, codec::decode(frame, size_max)?).into()

@@ -88,11 +88,6 @@ impl Replica {
         self.ledger.get_certified_bundle()
     }
 
-    /// Returns the encoded site updates that are durable but not yet sent. A crash discards them.
-    pub fn iter_queued_updates(&self) -> impl Iterator<Item = &[u8]> {
-        self.attester.iter_queued_updates().map(AsRef::as_ref)
-    }
-
     /// Returns the status that a client would get.
     pub fn create_status(&self, now: ClockReading) -> ReplicaStatus {
         let mut status = self.ledger.create_status(now.monotonic);
@@ -109,8 +104,9 @@ impl Replica {
             self.ledger.advance(now.monotonic)?;
         }
         while let Some(event) = self.ledger.poll_event() {
-            self.attester.handle_event(now, event);
+            self.attester.push_event(event);
         }
+        while self.attester.apply_next_event(now) {}
         if let Some(input) = inputs.attester {
             self.attester.handle_input(now, input);
         }

@@ -105,10 +105,6 @@ impl ReplicaProcess {
         Some(self.core.as_ref()?.create_status(clocks))
     }
 
-    pub(crate) fn iter_queued_updates(&self) -> impl Iterator<Item = &[u8]> {
-        self.core.iter().flat_map(Replica::iter_queued_updates)
-    }
-
     /// Cuts the power after `operation_count` further file operations. `seed` selects the torn writes.
     pub fn schedule_power_loss(&self, operation_count: usize, seed: u64) {
         self.disk.contents.fail_after(operation_count);

@@ -16,6 +16,8 @@ const GATEWAY_CONNECTION: ConnectionId = ConnectionId(0);
 pub struct ReplicaOutput {
     /// Each attestation and extension, with the true time at which it was sent.
     pub attestations: Vec<(WallTime, VerifiedAttestation)>,
+    /// The same for the values of replaced headers.
+    pub overlap_attestations: Vec<(WallTime, VerifiedAttestation)>,
     /// The gateway's other messages, except changes to a new epoch.
     pub other_feed_messages: Vec<FeedMessage>,
     /// What further subscribers received, with the fingerprint of each one's key.
@@ -131,6 +133,17 @@ impl ReplicaCluster {
                     .apply_extension(extension)
                     .expect("the extension is valid");
                 output.attestations.push((self.event_loop.now, attestation));
+            }
+            FeedMessage::OverlapExtension(_, extension) => {
+                let mut attestations = output.attestations.iter().rev();
+                let attestation = attestations.find_map(|&(_, mut attestation)| {
+                    attestation.apply_extension(extension).ok()?;
+                    (attestation.get_extension() == Some(extension)).then_some(attestation)
+                });
+                output.overlap_attestations.push((
+                    self.event_loop.now,
+                    attestation.expect("the extension is valid"),
+                ));
             }
             FeedMessage::EpochChange(change) if change.next_bundle.epoch > self.bundle.epoch => {
                 self.bundle = change

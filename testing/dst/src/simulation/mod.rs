@@ -125,14 +125,6 @@ impl Simulation {
                 .inputs
                 .push((context.clocks, self.event_loop.now, input.clone()));
         }
-        if let (Node::Replica(index), Input::Start { .. }) = (node, &input) {
-            // The observer needs every removal set, even if all replicas crash before sending it.
-            for frame in self.replicas[usize::from(index)].iter_queued_updates() {
-                if let Some(FeedMessage::Update(update)) = decode_frame(frame) {
-                    self.observer.record_update(update);
-                }
-            }
-        }
         let process: &mut dyn Process = match node {
             Node::Replica(index) => &mut self.replicas[usize::from(index)],
             Node::Gateway(index) => &mut self.gateways[usize::from(index)],

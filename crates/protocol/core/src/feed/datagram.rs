@@ -24,6 +24,9 @@ pub const PROBE_PADDING_SIZE: usize = 51;
 /// The number of fragments that restore a frame.
 pub const DATA_FRAGMENT_COUNT: usize = 3;
 
+/// The most replaced headers of one site whose chains continue at one time (R1).
+pub const OVERLAP_CHAIN_COUNT_MAX: usize = 7;
+
 const FRAGMENT_SIZE_MAX: usize = 1100;
 
 /// A random value that a gateway chooses for each connection. It keeps hosts that are not on the
@@ -40,25 +43,30 @@ pub struct FeedDatagram {
 }
 
 /// The content of a [`FeedDatagram`]. `sequence` counts the datagrams of one connection.
+///
+/// Types 0 and 2 are those of version 0.2. Neither version answers the other's probe.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the descriptions cover the fields")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum DatagramBody {
     /// Requests a ticket, and keeps NAT and firewall entries open.
-    Probe([u8; PROBE_PADDING_SIZE]),
+    Probe([u8; PROBE_PADDING_SIZE]) = 4,
     /// The answer to a probe.
-    Ticket(AddressTicket),
-    /// An extension of the attestation that `chain` names: the latest one, unless `is_overlap`.
+    Ticket(AddressTicket) = 1,
+    /// One tick's values: that of the latest attestation, which `chain` names, and those of an overlap.
     Extension {
         sequence: u16,
         chain: ChainTag,
         extension: ChainExtension,
-        is_overlap: bool,
-    },
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, OVERLAP_CHAIN_COUNT_MAX>")]
+        overlap_extensions: Vec<(ChainTag, ChainExtension)>,
+    } = 5,
     /// A part of an encoded attestation message. The parts have consecutive sequence numbers.
     Fragment {
         sequence: u16,
         fragment: FrameFragment,
-    },
+    } = 3,
 }
 
 /// Proves to a replica that a gateway receives datagrams at `address`.

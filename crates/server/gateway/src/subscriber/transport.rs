@@ -68,18 +68,21 @@ impl Subscriber {
                 sequence,
                 chain,
                 extension,
-                is_overlap,
+                overlap_extensions,
             }) => {
                 feed.path.record_sequence(now, sequence);
-                if is_overlap {
-                    self.handle_message(
-                        now,
-                        replica,
-                        FeedMessage::OverlapExtension(chain, extension),
-                    )
-                } else {
-                    self.extend_chain(now, replica, chain, extension)
-                }
+                let result = self.extend_chain(now, replica, chain, extension);
+                result.and(
+                    overlap_extensions
+                        .into_iter()
+                        .try_for_each(|(chain, extension)| {
+                            self.handle_message(
+                                now,
+                                replica,
+                                FeedMessage::OverlapExtension(chain, extension),
+                            )
+                        }),
+                )
             }
             Ok(DatagramBody::Fragment { sequence, fragment }) => {
                 feed.path.record_sequence(now, sequence);

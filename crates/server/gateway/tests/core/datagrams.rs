@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use qlease_core::feed::datagram::{DatagramBody, FeedDatagram, PROBE_PADDING_SIZE};
+use qlease_core::feed::datagram::{ChainTag, DatagramBody, FeedDatagram, PROBE_PADDING_SIZE};
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{Digest, ReplicaId, codec};
 use qlease_replica::{ClientId, ConnectionId, DatagramFeeds, LinkId};
@@ -108,6 +108,37 @@ fn lost_chain_value_costs_one_step() {
         panic!("expected a new route after the loss");
     };
     assert!(route.includes_attestations);
+}
+
+#[test]
+fn overlap_value_shares_the_datagram_of_its_tick() {
+    let mut feed = Feed::open(0);
+    let message = feed.harness.sign_attestation(0);
+    let FeedMessage::Attestation { attestation, .. } = &message else {
+        panic!("expected an attestation");
+    };
+    let chain = ChainTag::from_attestation(attestation).unwrap();
+    feed.send_message(message, &[]);
+    feed.harness.advance_time(STEP_MS);
+    feed.harness.send_extensions(1..5);
+    let FeedMessage::Extension(extension) = feed.harness.create_extension(0) else {
+        panic!("expected an extension");
+    };
+    let old_snapshot = feed.harness.snapshot.clone();
+    feed.harness.commit_version(0..1, []);
+    let next_attestation = feed.harness.sign_attestation(0);
+    feed.send_message(next_attestation, &[]);
+    feed.harness.advance_time(STEP_MS);
+    let messages = [
+        FeedMessage::OverlapExtension(chain, extension),
+        feed.harness.create_extension(0),
+    ];
+    assert_eq!(
+        messages.map(|message| feed.send_message(message, &[])),
+        [0, 1]
+    );
+    feed.harness.snapshot = old_snapshot;
+    assert_eq!(feed.measure_lease_age_ms(), STEP_MS);
 }
 
 #[test]

@@ -29,7 +29,6 @@ pub(super) struct Subscription {
     access: Option<Result<(), FeedRefusal>>,
     /// The latest unanswered time request.
     nonce_root: Option<Digest>,
-    decodes_overlap: bool,
 }
 
 impl Attester {
@@ -52,7 +51,6 @@ impl Attester {
             site: id,
             access: None,
             nonce_root: None,
-            decodes_overlap: false,
         });
         // Epoch changes hold only the replicas' public keys, and need no access.
         let sent = &mut subscription.sent_epochs;
@@ -122,7 +120,7 @@ impl Attester {
             self.outbox.send_message(link, &FeedMessage::UnknownSite);
         }
         site.repeat_attestation(link, &mut self.outbox);
-        site.subscribers.insert(link, subscription.decodes_overlap);
+        site.subscribers.insert(link);
         self.attest_sites(now, id..=id);
     }
 
@@ -134,18 +132,6 @@ impl Attester {
             if site.subscribers.is_empty() && !site.has_header() {
                 self.sites.remove(&id);
             }
-        }
-    }
-
-    pub(super) fn enable_overlap(&mut self, link: LinkId) {
-        let Some(subscription) = self.subscriptions.get_mut(&link) else {
-            return;
-        };
-        subscription.decodes_overlap = true;
-        if let Some(site) = self.sites.get_mut(&subscription.site)
-            && let Some(decodes_overlap) = site.subscribers.get_mut(&link)
-        {
-            *decodes_overlap = true;
         }
     }
 
@@ -167,7 +153,7 @@ impl Attester {
 
     pub(super) fn answer_time_request(&mut self, now: ClockReading) {
         if let Some(signer) = &self.signer
-            && self.clock.is_trusted()
+            && self.can_sign()
             && now.monotonic >= self.get_next_signature_time()
             && let Some(link) = self.time_requests.pop_front()
             && let Some(nonce_root) = self

@@ -5,10 +5,10 @@
 //! receipt delay, which gives the order that the revocation bound needs: every clock reading under
 //! an attestation of the old header precedes the reading at which the delay starts.
 //!
-//! The caller must pass each method a reading taken after the previous call returned.
+//! The caller must pass each method a reading taken after the previous call returned. R11: it must
+//! push the ledger's events after it takes that reading, so that no reading outlasts a suspension.
 
 mod clock_monitor;
-mod event_queue;
 mod gateways;
 mod overlap;
 mod receipts;
@@ -26,9 +26,8 @@ use qlease_registry::{GatewayKeys, Receipt, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
 
 use self::clock_monitor::ClockMonitor;
-use self::event_queue::EventQueue;
 use self::gateways::Subscription;
-use self::overlap::Overlaps;
+use self::overlap::{Overlaps, StoredBlock};
 use self::receipts::ReceiptQueue;
 pub use self::site::AttestationSchedule;
 use self::site::SiteAttester;
@@ -61,11 +60,12 @@ pub(crate) struct Attester {
     /// `None` while the replica is suspended or lacks the attestation key of its epoch.
     signer: Option<EpochSigner>,
     clock: ClockMonitor,
-    events: EventQueue,
-    /// The height of the last [`LedgerEvent::Stored`]. No header that follows it has a lower one.
-    stored_height: Height,
+    events: VecDeque<LedgerEvent>,
+    /// The number of [`LedgerEvent::Suspended`] in `events`. Nothing is attested while there is one.
+    suspension_count: usize,
+    /// The last [`LedgerEvent::Stored`]. No header that follows it has a lower height.
+    stored_block: StoredBlock,
     overlaps: Overlaps,
-    overlap_budget: TokenBucket,
     deadlines: Deadlines,
     sites: BTreeMap<SiteId, SiteAttester>,
     subscriptions: BTreeMap<LinkId, Subscription>,
@@ -93,10 +93,10 @@ impl Attester {
             is_active: false,
             signer: None,
             clock: ClockMonitor::new(now, options.trust_bundle.get_fault_count_max()),
-            events: EventQueue::default(),
-            stored_height: Height(0),
-            overlaps: Overlaps::default(),
-            overlap_budget: TokenBucket::default(),
+            events: VecDeque::new(),
+            suspension_count: 0,
+            stored_block: StoredBlock::default(),
+            overlaps: Overlaps::new(options.trust_bundle.get_fault_count_max()),
             deadlines: Deadlines::default(),
             sites: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
@@ -112,11 +112,22 @@ impl Attester {
         }
     }
 
-    pub(crate) fn handle_event(&mut self, now: ClockReading, event: LedgerEvent) {
-        self.clock.check_reading(now);
-        for event in self.events.push_event(now.monotonic, event) {
+    pub(crate) fn push_event(&mut self, event: LedgerEvent) {
+        self.suspension_count += usize::from(matches!(event, LedgerEvent::Suspended));
+        self.events.push_back(event);
+    }
+
+    /// Applies the oldest event, and returns whether there was one. A due tick comes first, so that
+    /// signing the headers of a large block delays no chain value.
+    pub(crate) fn apply_next_event(&mut self, now: ClockReading) -> bool {
+        if self.events.is_empty() {
+            return false;
+        }
+        self.attest_due_sites(now);
+        if let Some(event) = self.events.pop_front() {
             self.apply_event(now, event);
         }
+        true
     }
 
     fn apply_event(&mut self, now: ClockReading, event: LedgerEvent) {
@@ -135,21 +146,33 @@ impl Attester {
                 self.is_active = true;
                 // R2, R11: the delay of every decision starts again after a restart or a new epoch.
                 self.overlaps.cancel_overlaps();
-                self.start_receipt_delay(now, height);
+                self.end_overlap(height, now.monotonic);
                 self.next_tick_at = now.monotonic;
             }
             LedgerEvent::Suspended => {
+                self.suspension_count -= 1;
                 self.is_active = false;
                 self.signer = None;
                 self.receipts.cancel_delays();
                 self.attest_all_sites(now);
             }
-            LedgerEvent::Stored { height, .. } => self.stored_height = height,
+            LedgerEvent::Stored {
+                height,
+                decision_count,
+            } => {
+                self.stored_block = StoredBlock {
+                    height,
+                    decision_count,
+                    stored_at: now.monotonic,
+                };
+            }
             LedgerEvent::GatewayKeys(keys) => self.set_gateway_keys(now, keys),
             LedgerEvent::SiteChanged(version) => self.publish_version(now, version),
             LedgerEvent::Committed { height } => {
-                self.overlaps.start_overlap(now.monotonic, height);
-                self.end_due_overlaps(now);
+                // A log that is loaded from storage has no `Stored` event.
+                self.stored_block.height = height;
+                self.overlaps
+                    .start_overlap(now.monotonic, self.stored_block);
             }
             LedgerEvent::Deadlines(deadlines) => {
                 let previous = std::mem::replace(&mut self.deadlines, deadlines);
@@ -186,19 +209,23 @@ impl Attester {
         }
     }
 
-    fn end_due_overlaps(&mut self, now: ClockReading) {
-        while let Some(height) = self.overlaps.pop_due_height(now.monotonic, &self.events) {
-            self.start_receipt_delay(now, height);
+    fn attest_due_sites(&mut self, now: ClockReading) {
+        self.clock.check_reading(now);
+        while let Some((height, delay_start)) = self.overlaps.pop_ended_overlap(now.monotonic) {
+            self.end_overlap(height, delay_start);
+        }
+        if now.monotonic >= self.next_tick_at {
+            self.attest_all_sites(now);
         }
     }
 
-    /// R2: no chain of a header from before `height` remains when the delay starts.
-    fn start_receipt_delay(&mut self, now: ClockReading, height: Height) {
+    /// R2: no chain of a header from before `height` remains, or has a value after `delay_start`.
+    fn end_overlap(&mut self, height: Height, delay_start: MonotonicTime) {
         for site in self.sites.values_mut() {
             site.end_overlap(height);
         }
         if self.is_active {
-            let release_at = now.monotonic + self.bundle.timing.get_receipt_delay();
+            let release_at = delay_start + self.bundle.timing.get_receipt_delay();
             self.receipts.start_delay(height, release_at);
         }
     }
@@ -227,14 +254,13 @@ impl Attester {
                     .get_samples()
                     .values()
                     .map(|sample| sample.round_trip);
-                self.overlaps
-                    .set_round_trips(round_trips, self.bundle.get_fault_count_max());
+                self.overlaps.set_round_trips(round_trips);
                 if self.clock.is_trusted() != was_trusted {
                     self.attest_all_sites(now);
                 }
             }
             AttesterInput::PeerHeight(peer, height) => {
-                self.events.set_peer_height(now.monotonic, peer, height)
+                self.overlaps.set_peer_height(now.monotonic, peer, height)
             }
             AttesterInput::Subscribe { link, site, epoch } => {
                 self.add_subscription(now, link, site, epoch)
@@ -242,21 +268,13 @@ impl Attester {
             AttesterInput::GetTime { link, nonce_root } => {
                 self.queue_time_request(link, nonce_root)
             }
-            AttesterInput::EnableOverlap(link) => self.enable_overlap(link),
             AttesterInput::Unsubscribe(link) => self.remove_subscription(link),
         }
     }
 
     /// Does the work that is due. Calling it early is harmless.
     pub(crate) fn handle_timeout(&mut self, now: ClockReading) {
-        self.clock.check_reading(now);
-        self.end_due_overlaps(now);
-        for event in self.events.pop_due_events(now.monotonic) {
-            self.apply_event(now, event);
-        }
-        if now.monotonic >= self.next_tick_at {
-            self.attest_all_sites(now);
-        }
+        self.attest_due_sites(now);
         if self.clock.poll_probe(now.monotonic) {
             let peers = self
                 .bundle
@@ -272,11 +290,10 @@ impl Attester {
     }
 
     pub(crate) fn poll_timeout(&self) -> MonotonicTime {
-        let can_sign_time =
-            !self.time_requests.is_empty() && self.signer.is_some() && self.clock.is_trusted();
+        let can_sign_time = !self.time_requests.is_empty() && self.can_sign();
         let timeouts = [
-            self.events.poll_timeout(),
-            self.overlaps.poll_timeout(&self.events),
+            self.events.front().map(|_| MonotonicTime::ZERO),
+            self.overlaps.poll_timeout(),
             self.receipts.poll_timeout(),
             can_sign_time.then_some(self.get_next_signature_time()),
             Some(self.clock.poll_timeout()),
@@ -291,12 +308,12 @@ impl Attester {
         self.outbox.pop_transmit()
     }
 
-    pub(crate) fn iter_queued_updates(&self) -> impl Iterator<Item = &Bytes> {
-        self.events.iter_update_frames()
+    fn can_sign(&self) -> bool {
+        self.signer.is_some() && self.suspension_count == 0 && self.clock.is_trusted()
     }
 
     fn can_attest(&self, now: MonotonicTime) -> bool {
-        self.signer.is_some() && self.clock.is_trusted() && now < self.deadlines.all_sites
+        self.can_sign() && now < self.deadlines.all_sites
     }
 
     fn find_overdue_sites(&self, now: MonotonicTime) -> impl Iterator<Item = SiteId> {
@@ -328,10 +345,7 @@ impl Attester {
 
     /// The only path to an attestation or a chain value: it enforces R6, R7, R8 and R11.
     fn attest_sites(&mut self, now: ClockReading, range: impl std::ops::RangeBounds<SiteId>) {
-        let signer = self
-            .signer
-            .as_ref()
-            .filter(|_| self.can_attest(now.monotonic));
+        let signer = self.signer.as_ref().filter(|_| self.can_sign());
         for (id, site) in self.sites.range_mut(range) {
             let is_overdue = self
                 .deadlines
@@ -342,7 +356,14 @@ impl Attester {
                 site.discard_chain();
                 continue;
             };
-            site.extend_replaced_chains(now, &mut self.overlap_budget, &mut self.outbox);
+            // The chains remain, so that the end of a stall needs no signature for any site.
+            if now.monotonic >= self.deadlines.all_sites {
+                continue;
+            }
+            let spacing = self.overlaps.get_value_spacing();
+            if let Some(height) = site.extend_replaced_chains(now.wall, spacing, &mut self.outbox) {
+                self.overlaps.record_value(now.monotonic, height);
+            }
             if site.attest_header(now.wall, signer, &mut self.rng, &mut self.outbox) {
                 self.metrics.attestation_signatures.inc();
             }
@@ -355,7 +376,7 @@ impl Attester {
             .sites
             .entry(id)
             .or_insert_with(|| SiteAttester::new(id, self.schedule));
-        site.set_header(version.header_hash, self.stored_height);
+        site.set_header(version.header_hash, self.stored_block.height);
         if let Some(frame) = &version.update_frame {
             site.broadcast_frame(frame, &mut self.outbox);
         }

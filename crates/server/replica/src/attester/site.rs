@@ -1,16 +1,15 @@
 //! The attestations of one site (R1).
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
 use qlease_core::chain::CHAIN_LENGTH_MAX;
 use qlease_core::feed::FeedMessage;
-use qlease_core::feed::datagram::ChainTag;
-use qlease_core::rate_limit::TokenBucket;
+use qlease_core::feed::datagram::{ChainTag, OVERLAP_CHAIN_COUNT_MAX};
 use qlease_core::{
-    AttestationStatement, ChainExtension, ClockReading, Digest, HashChain, Height, SiteId, WallTime,
+    AttestationStatement, ChainExtension, Digest, HashChain, Height, SiteId, WallTime,
 };
 use rand::Rng;
 
@@ -19,20 +18,19 @@ use crate::link::{LinkId, Outbox, encode_frame};
 
 /// The least time between the ticks of two groups of sites. With a long interval and many gateways,
 /// the groups spread a replica's packets over the interval (`journal/scale.md`).
-const GROUP_SPACING_MIN_MS: u16 = 16;
+const GROUP_SPACING_MIN_MS: u16 = 4;
+
+/// With a shorter interval all sites are one group, which saves wake-ups.
+const GROUPED_INTERVAL_MIN_MS: u16 = 32;
+
+/// After a gap of this length, grouped sites resume at their next tick and not all at once.
+const STALL_DURATION_MIN_MS: u64 = 1000;
 
 /// The chain values that a replica sends to all gateways in one second, each in a packet of its own.
 const VALUES_PER_SECOND_MAX: usize = 13_000;
 
 /// An interval that the load determines is a multiple of this. Each change restarts every chain.
 const INTERVAL_STEP_MS: usize = 5;
-
-/// The versions that one site can have within the longest overlap.
-const REPLACED_CHAIN_COUNT_MAX: usize = 3;
-
-/// Overlaps add at most 2,500 packets a second, even if every site changes.
-const OVERLAP_VALUE_COST: Duration = Duration::from_micros(400);
-const OVERLAP_BUDGET_CAPACITY: Duration = Duration::from_millis(250);
 
 /// When a replica attests, and for how long one signature can be extended.
 ///
@@ -79,7 +77,15 @@ impl AttestationSchedule {
     }
 
     fn count_groups(&self) -> u32 {
-        (self.interval_ms / GROUP_SPACING_MIN_MS).max(1).into()
+        if self.interval_ms < GROUPED_INTERVAL_MIN_MS {
+            return 1;
+        }
+        (self.interval_ms / GROUP_SPACING_MIN_MS).into()
+    }
+
+    fn should_skip_tick(&self, last_tick: u64, tick: u64) -> bool {
+        self.count_groups() > 1
+            && (tick - last_tick) * u64::from(self.interval_ms) >= STALL_DURATION_MIN_MS
     }
 
     /// Returns the last tick of `site` that is not after `time`.
@@ -94,11 +100,11 @@ impl AttestationSchedule {
         WallTime::from_millis(tick * interval_ms + offset_ms)
     }
 
-    /// Returns how many ticks follow `tick` before the next chain of `site` starts. The site ID
+    /// Returns the number of ticks from `tick` until the next chain of `site` starts. The site ID
     /// shifts the boundary, so that hundreds of sites do not need new signatures in one tick.
     fn compute_chain_length(&self, site: SiteId, tick: u64) -> u16 {
         let period = u64::from(self.ticks_per_signature);
-        (period - 1 - (tick + u64::from(site.0)) % period) as u16
+        (period - (tick + u64::from(site.0)) % period) as u16
     }
 }
 
@@ -107,6 +113,8 @@ impl AttestationSchedule {
 struct SignedAttestation {
     first_tick: u64,
     last_tick: u64,
+    /// The tick of the next signature, and of the chain's last value.
+    end_tick: u64,
     chain: Option<(ChainTag, HashChain)>,
     frame: Bytes,
     extension_frame: Option<Bytes>,
@@ -131,8 +139,7 @@ pub(super) struct SiteAttester {
     attestation: Option<SignedAttestation>,
     /// The attestations in an overlap, each with the height that replaced its header.
     replaced: Vec<(Height, SignedAttestation)>,
-    /// Each with whether it decodes the values of `replaced`.
-    pub(super) subscribers: BTreeMap<LinkId, bool>,
+    pub(super) subscribers: BTreeSet<LinkId>,
 }
 
 impl SiteAttester {
@@ -143,7 +150,7 @@ impl SiteAttester {
             header_hash: None,
             attestation: None,
             replaced: Vec::new(),
-            subscribers: BTreeMap::new(),
+            subscribers: BTreeSet::new(),
         }
     }
 
@@ -158,7 +165,7 @@ impl SiteAttester {
                 .take()
                 .map(|attestation| (height, attestation)),
         );
-        self.replaced.truncate(REPLACED_CHAIN_COUNT_MAX);
+        self.replaced.truncate(OVERLAP_CHAIN_COUNT_MAX);
     }
 
     /// Forgets the unreleased chain values of the headers that were replaced up to `height`.
@@ -202,7 +209,7 @@ impl SiteAttester {
         let mut statement =
             AttestationStatement::new(&signer.bundle, signer.replica, header_hash, expiry);
         let length = self.schedule.compute_chain_length(self.site, tick);
-        let chain = (length > 0).then(|| {
+        let chain = (self.schedule.ticks_per_signature > 1).then(|| {
             let mut seed = [0; 32];
             rng.fill_bytes(&mut seed);
             statement.attach_chain(seed, self.schedule.interval_ms, length)
@@ -217,6 +224,7 @@ impl SiteAttester {
         self.attestation = Some(SignedAttestation {
             first_tick: tick,
             last_tick: tick,
+            end_tick: tick + u64::from(length),
             chain,
             frame,
             extension_frame: None,
@@ -238,31 +246,31 @@ impl SiteAttester {
     }
 
     pub(super) fn broadcast_frame(&self, frame: &Bytes, outbox: &mut Outbox) {
-        outbox.send_frame(self.subscribers.keys().copied(), frame);
+        outbox.send_frame(self.subscribers.iter().copied(), frame);
     }
 
-    /// Releases the due values of the chains in an overlap, as far as `budget` allows.
+    /// Releases the due values of the chains in an overlap. If there was one, returns the height that
+    /// replaced the oldest of their headers.
     pub(super) fn extend_replaced_chains(
         &mut self,
-        now: ClockReading,
-        budget: &mut TokenBucket,
+        now: WallTime,
+        spacing: Duration,
         outbox: &mut Outbox,
-    ) {
-        let tick = self.schedule.compute_tick(self.site, now.wall);
-        let cost = OVERLAP_VALUE_COST * self.subscribers.len() as u32;
-        let receivers = self
-            .subscribers
-            .iter()
-            .filter_map(|(link, decodes_overlap)| decodes_overlap.then_some(*link));
-        for (_, attestation) in &mut self.replaced {
-            if tick > attestation.last_tick
+    ) -> Option<Height> {
+        let mut oldest_height = None;
+        for (height, attestation) in &mut self.replaced {
+            let tick = self.schedule.compute_tick(self.site, now);
+            let skipped_tick_count =
+                spacing.as_millis() as u64 / u64::from(self.schedule.interval_ms);
+            if tick > attestation.last_tick + skipped_tick_count
                 && let Some((tag, extension)) = attestation.release_value(tick)
-                && budget.try_charge_cost(now.monotonic, cost, OVERLAP_BUDGET_CAPACITY)
             {
                 let frame = encode_frame(&FeedMessage::OverlapExtension(tag, extension));
-                outbox.send_frame(receivers.clone(), &frame);
+                outbox.send_frame(self.subscribers.iter().copied(), &frame);
+                oldest_height.get_or_insert(*height);
             }
         }
+        oldest_height
     }
 
     /// Returns whether the last signature covers `tick`, releasing a chain value if necessary.
@@ -273,12 +281,21 @@ impl SiteAttester {
         if tick <= attestation.last_tick {
             return true;
         }
+        let is_covered = tick < attestation.end_tick;
+        if is_covered && self.schedule.should_skip_tick(attestation.last_tick, tick) {
+            attestation.last_tick = tick;
+            return true;
+        }
+        // A new signature makes the last value redundant, but overlap values share its datagram.
+        if !is_covered && self.replaced.is_empty() {
+            return false;
+        }
         let Some((_, extension)) = attestation.release_value(tick) else {
             return false;
         };
         let frame = encode_frame(&FeedMessage::Extension(extension));
         attestation.extension_frame = Some(frame.clone());
         self.broadcast_frame(&frame, outbox);
-        true
+        is_covered
     }
 }

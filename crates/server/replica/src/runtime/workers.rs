@@ -99,7 +99,17 @@ pub(super) fn run_attester(
     inputs: &Receiver<Queued<AttesterInput>>,
     context: &Context,
 ) {
-    let environment = &context.environment;
+    // R11: the clock is read first, so every reading under an attestation precedes a suspension.
+    let read_clock_and_events = |attester: &mut Attester| {
+        let now = context.environment.read_clocks();
+        loop {
+            match events.try_recv() {
+                Ok(event) => attester.push_event(event),
+                Err(TryRecvError::Empty) => return Some(now),
+                Err(TryRecvError::Disconnected) => return None,
+            }
+        }
+    };
     let busy_seconds = context
         .metrics
         .busy_seconds
@@ -109,21 +119,21 @@ pub(super) fn run_attester(
     select.recv(inputs);
     loop {
         let start = Instant::now();
-        // R1: the attester receives every event before its next tick.
-        loop {
-            match events.try_recv() {
-                Ok(event) => attester.handle_event(environment.read_clocks(), event),
-                Err(TryRecvError::Empty) => break,
-                Err(TryRecvError::Disconnected) => return,
-            }
+        while start.elapsed() < BATCH_DURATION
+            && let Some(now) = read_clock_and_events(&mut attester)
+            && attester.apply_next_event(now)
+        {
             context.send_frames(|| attester.poll_transmit());
         }
         for (input, permit) in take_batch(inputs) {
-            charge_work(permit, || {
-                attester.handle_input(environment.read_clocks(), input)
-            });
+            if let Some(now) = read_clock_and_events(&mut attester) {
+                charge_work(permit, || attester.handle_input(now, input));
+            }
         }
-        attester.handle_timeout(environment.read_clocks());
+        let Some(now) = read_clock_and_events(&mut attester) else {
+            return;
+        };
+        attester.handle_timeout(now);
         context.send_frames(|| attester.poll_transmit());
         busy_seconds.inc_by(start.elapsed().as_secs_f64());
         context.wait_for_input(&mut select, attester.poll_timeout());

@@ -70,68 +70,23 @@ fn sites_tick_at_different_instants_on_which_all_replicas_agree() {
     assert_ne!(offsets[0], offsets[1]);
 }
 
-/// Commits 200 revocations in one block that replica 6 does not receive, and runs for 100 ms more.
-/// Returns the last request's ID and the header before the block.
-fn commit_large_block_without_one_replica(cluster: &mut ReplicaCluster) -> (u64, Digest) {
-    let old_header = cluster.get_attested_header(0);
-    cluster.filter = Box::new(|_, receiver, message| {
-        receiver != 6 || matches!(message, PeerMessage::ClockReply { .. })
-    });
-    cluster.submit_command(&ALL, create_revocation(1));
-    cluster.run_millis(5);
-    let ids = [0; 200].map(|robot| cluster.submit_command(&ALL, create_revocation(robot)));
-    cluster.wait_until(|cluster| cluster.list_responses(ids[199]).count() == 6);
-    cluster.run_millis(100);
-    assert_eq!(
-        ALL.map(|index| cluster.get_attested_header(index)),
-        [old_header; 7]
-    );
-    (ids[199], old_header)
-}
-
 #[test]
-fn replicas_change_to_the_headers_of_a_large_block_together() {
-    let mut cluster = ReplicaCluster::start();
-    let (_, old_header) = commit_large_block_without_one_replica(&mut cluster);
-    cluster.remove_filter();
-    cluster.start_nodes(&[6]);
-    cluster.wait_until(|cluster| cluster.get_attested_header(6) != old_header);
-    cluster.run_millis(5);
-    assert!(
-        ALL.into_iter()
-            .all(|index| cluster.get_attested_header(index) != old_header)
-    );
-}
-
-#[test]
-fn r2_receipt_delay_starts_after_the_wait_for_a_slow_replica() {
-    let mut cluster = ReplicaCluster::start();
-    let (id, old_header) = commit_large_block_without_one_replica(&mut cluster);
-    let wait = cluster.wait_until(|cluster| cluster.get_attested_header(0) != old_header);
-    assert!(wait <= Duration::from_millis(500), "{wait:?}");
-    let changed_at = cluster.get_time();
-    cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 6);
-    assert!(
-        cluster.list_receipt_times(id)[0] >= changed_at + cluster.bundle.timing.get_receipt_delay()
-    );
-}
-
-#[test]
-fn r1_old_header_is_never_extended_after_a_commit() {
-    let mut cluster = ReplicaCluster::start();
-    let (old_header, old_height) = (cluster.get_attested_header(0), cluster.get_status(0).height);
-    cluster.submit_command(&ALL, create_revocation(0));
-    cluster.wait_until(|cluster| cluster.get_status(0).height > old_height);
-    let new_header = cluster.get_attested_header(0);
-    assert_ne!(new_header, old_header);
-    let committed_at = cluster.get_time();
-    cluster.run_millis(500);
-    let headers: Vec<_> = cluster
-        .list_attestations(0, committed_at)
-        .iter()
-        .map(|attestation| attestation.get_statement().header_hash)
-        .collect();
-    assert_eq!(headers, [new_header; 10]);
+fn chains_continue_after_a_stall() {
+    for interval_ms in [25, 200] {
+        let mut cluster = ReplicaCluster::with_options(|options| {
+            options.schedule = AttestationSchedule::new(interval_ms, 60_000)
+        });
+        let start = cluster.get_time();
+        cluster.pause_all_nodes(Duration::from_millis(3500));
+        cluster.wait_until_attesting(&ALL);
+        for index in ALL {
+            assert!(
+                cluster.list_attestations(index, start)[0]
+                    .get_extension()
+                    .is_some()
+            );
+        }
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod compact_proposals;
 mod decisions;
 mod feed_access;
 mod feed_load;
+mod header_changes;
 mod overload;
 mod power_loss;
 mod reconfiguration;
