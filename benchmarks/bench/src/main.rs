@@ -1,4 +1,4 @@
-//! Benchmarks of the servers, described in `docs/performance/gateway.md`. All load is on loopback.
+//! Benchmarks of the servers, described in `docs/performance/`. All load is on loopback.
 
 #![allow(unreachable_pub, reason = "a binary exports nothing")]
 
@@ -11,6 +11,7 @@ mod generator;
 mod measurement;
 mod sample;
 mod session;
+mod storage;
 mod suites;
 mod throughput;
 
@@ -27,6 +28,8 @@ enum Command {
     Etcd(etcd::Arguments),
     /// Compare the sizes and CPU costs of the signature suites
     Suites,
+    /// Measure the disk use and restart time of a replica at one and ten times a history
+    Storage(storage::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -34,6 +37,7 @@ fn main() -> anyhow::Result<()> {
         Command::Throughput(arguments) => throughput::run_benchmark(&arguments),
         Command::Capacity(arguments) => capacity::run_benchmark(&arguments),
         Command::Etcd(arguments) => etcd::run_benchmark(&arguments),
+        Command::Storage(arguments) => storage::run_benchmark(&arguments),
         Command::Suites => suites::run_benchmark(),
     }
 }
