@@ -13,7 +13,7 @@ use qlease_core::ReplicaId;
 
 use super::Parameters;
 use super::signatures::{DoubleSignGuard, SignatureStore};
-use crate::malachite::{Context, Proposal, to_round_number};
+use crate::malachite::{Context, Proposal, Vote, to_round_number};
 use crate::timers::{Timer, TimerTable};
 use crate::vote_log::Record;
 use crate::{
@@ -25,6 +25,8 @@ pub(super) struct Host {
     pub(super) parameters: Parameters,
     pub(super) signatures: SignatureStore,
     pub(super) guard: DoubleSignGuard,
+    /// The prevote of round 0 from before a restart, whose proposal may be lost.
+    pub(super) early_prevote: Option<Vote>,
     pub(super) timers: TimerTable,
     pub(super) output: Output,
     /// Set when the core decides, until the block has been returned to the caller.
@@ -41,6 +43,7 @@ impl Host {
             parameters,
             signatures: SignatureStore::default(),
             guard: DoubleSignGuard::default(),
+            early_prevote: None,
             timers: TimerTable::default(),
             output: Output::default(),
             commit_certificate: None,
@@ -58,6 +61,11 @@ impl Host {
         // the statements up. A missing one means that something bypassed admission, which is fatal.
         match effect {
             Effect::SignVote(vote, _) => {
+                // The core counts and publishes the vote that it gets back.
+                let early = self.early_prevote.clone();
+                let vote = early
+                    .filter(|early| (early.round, early.vote_type) == (vote.round, vote.vote_type))
+                    .unwrap_or(vote);
                 self.sign_statement(vote.to_statement())?;
                 Ok(Resume::SignedVote(SignedMessage::new(vote, ())))
             }

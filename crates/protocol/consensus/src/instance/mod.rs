@@ -16,7 +16,9 @@ use malachite_types::{Round, ThresholdParams, VoteExtensionPolicy};
 use qlease_core::{MonotonicTime, ReplicaId, SigningKey};
 
 use self::effects::Host;
-use crate::malachite::{Address, Context, CoreHeight, convert_input, to_round_number};
+use crate::malachite::{
+    Address, Context, CoreHeight, convert_input, convert_vote, to_round_number,
+};
 use crate::timers::Timer;
 use crate::vote_log::{Record, VerifiedInput};
 use crate::{
@@ -55,6 +57,8 @@ pub(crate) struct Instance {
     last_announcement: Option<(u32, Round)>,
     /// The last round whose polka was forwarded within that round, or 0.
     last_forwarded_round: u32,
+    /// Whether this replica proposed in round 0 before a restart, which may have lost the block.
+    has_early_proposal: bool,
 }
 
 impl Instance {
@@ -90,6 +94,7 @@ impl Instance {
             deferred_proposals: BTreeMap::new(),
             last_announcement: None,
             last_forwarded_round: 0,
+            has_early_proposal: false,
         };
         // No target time: with one, the core's behaviour would depend on the system clock.
         instance.run_core(Input::StartHeight(
@@ -179,14 +184,22 @@ impl Instance {
     fn replay(&mut self, records: &[Record]) -> Result<(), ConsensusError> {
         let mut own_statements = records.iter().filter_map(|record| match record {
             Record::Signed(signed) => Some(signed),
-            Record::Input(_) => None,
+            Record::Input(_) | Record::SignedEarly(_) => None,
         });
         own_statements
             .clone()
             .for_each(|signed| self.host.guard.record(signed));
         for record in records {
-            if let Record::Input(input) = record {
-                self.apply_input(input)?;
+            match record {
+                Record::Input(input) => self.apply_input(input)?,
+                Record::Signed(_) => {}
+                Record::SignedEarly(signed) => {
+                    self.host.guard.record(signed);
+                    match convert_vote(signed) {
+                        Ok(prevote) => self.host.early_prevote = Some(prevote.message),
+                        Err(_) => self.has_early_proposal = true,
+                    }
+                }
             }
         }
         // A precommit that replay did not reproduce would mean a forgotten lock.
@@ -215,6 +228,7 @@ impl Instance {
         if self.core.driver.step_is_propose()
             && parameters.select_proposer(round) == parameters.replica_id
             && self.host.list_own_statements(round).next().is_none()
+            && !(round == 0 && self.has_early_proposal)
         {
             return Ok(Some(VerifiedInput::OwnBlock {
                 round,

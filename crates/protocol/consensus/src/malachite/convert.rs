@@ -96,7 +96,7 @@ fn convert_proposal(
     ])
 }
 
-fn convert_vote(signed: &SignedStatement) -> Result<SignedVote<Context>, MessageError> {
+pub(crate) fn convert_vote(signed: &SignedStatement) -> Result<SignedVote<Context>, MessageError> {
     let statement = &signed.statement;
     let vote_type = match statement.claim.step() {
         Step::Propose => return Err(MessageError::from_unexpected(statement)),

@@ -7,4 +7,4 @@ mod context;
 mod convert;
 
 pub(crate) use context::{Address, BlockValue, Context, CoreHeight, Proposal, Vote};
-pub(crate) use convert::{convert_input, to_round_number};
+pub(crate) use convert::{convert_input, convert_vote, to_round_number};

@@ -57,6 +57,8 @@ pub(crate) struct Node {
     pub(crate) blocks: Vec<CommittedBlock>,
     pub(crate) vote_log: Vec<VoteLogEntry>,
     synced_entry_count: usize,
+    /// Whether the first messages of a height leave before their inputs are synced.
+    pub(crate) syncs_summary: bool,
 }
 
 impl Node {
@@ -69,6 +71,7 @@ impl Node {
             blocks: Vec::new(),
             vote_log: Vec::new(),
             synced_entry_count: 0,
+            syncs_summary: false,
         }
     }
 
@@ -83,7 +86,10 @@ impl Node {
         let output = self.engine.advance(now, &mut self.mempool).unwrap();
         self.vote_log.extend_from_slice(&output.log_entries);
         if !output.messages.is_empty() {
-            self.synced_entry_count = self.vote_log.len();
+            let summary = VoteLogEntry::create_summary(&self.vote_log)
+                .filter(|_| self.syncs_summary && self.synced_entry_count == 0);
+            self.synced_entry_count = summary.as_ref().unwrap_or(&self.vote_log).len();
+            self.vote_log.splice(..0, summary.unwrap_or_default());
         }
         if let Some(committed) = &output.committed {
             self.append_block(committed.clone());

@@ -38,6 +38,62 @@ fn restarted_proposer_repeats_its_proposal() {
 }
 
 #[test]
+fn replica_that_lost_the_block_of_its_prevote_repeats_the_prevote_and_proposes_no_other() {
+    for index in [0, 6] {
+        let mut node = Node::new(index);
+        node.syncs_summary = true;
+        node.submit_request(MonotonicTime::ZERO, 1);
+        let create_messages =
+            |request| (index == 6).then(|| create_proposal(0, 0, &create_block(0, &[request])));
+        let expected = list_votes(&node.deliver_messages(create_messages(1)));
+        assert!(matches!(
+            expected.first(),
+            Some((0, Claim::Prevote(Some(_))))
+        ));
+        // The second restart replays the inputs that followed the first.
+        for _ in 0..2 {
+            node.restart(0);
+            node.submit_request(MonotonicTime::ZERO, 2);
+            let mut output = node.deliver_messages(create_messages(2));
+            let timeout = node.engine.poll_timeout().unwrap();
+            output.messages.extend(
+                node.advance(timeout + std::time::Duration::from_secs(5))
+                    .messages,
+            );
+            assert_eq!(list_votes(&output), expected);
+            assert!(
+                output
+                    .messages
+                    .iter()
+                    .all(|message| matches!(message, Message::Vote(_)))
+            );
+        }
+    }
+}
+
+#[test]
+fn precommit_and_later_round_have_no_summary() {
+    let block = create_block(0, &[1]);
+    let polka = Message::Polka(sign_claims(
+        0..5,
+        0,
+        Claim::Prevote(Some(block.compute_digest())),
+    ));
+    let skip = Message::RoundCertificate(sign_claims(0..3, 1, Claim::Prevote(None)));
+    for messages in [
+        [create_proposal(0, 0, &block), polka],
+        [skip, create_proposal(1, 1, &create_block(1, &[1]))],
+    ] {
+        let output = Node::new(6).deliver_messages(messages);
+        assert!(!list_votes(&output).is_empty());
+        assert_eq!(
+            qlease_consensus::VoteLogEntry::create_summary(&output.log_entries),
+            None
+        );
+    }
+}
+
+#[test]
 fn lock_survives_a_restart() {
     let mut node = create_prevoted_node(&[1]);
     let digest = Some(create_block(0, &[1]).compute_digest());

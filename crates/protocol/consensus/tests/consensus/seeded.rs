@@ -151,28 +151,34 @@ impl AdversarialNetwork {
 
 #[test]
 fn random_schedules_keep_agreement_and_recover() {
-    run_seeds(false);
+    run_seeds(false, false);
 }
 
 #[test]
 fn certificates_assembled_by_byzantine_replicas_break_nothing() {
-    run_seeds(true);
+    run_seeds(true, false);
 }
 
-fn run_seeds(assembles_certificates: bool) {
+#[test]
+fn restarts_that_lose_the_first_proposal_break_nothing() {
+    run_seeds(true, true);
+}
+
+fn run_seeds(assembles_certificates: bool, syncs_summary: bool) {
     let seeds = std::env::var("QLEASE_SEEDS").unwrap_or_else(|_| "0..24".to_owned());
     let (start, end) = seeds
         .split_once("..")
         .expect("QLEASE_SEEDS has the form START..END");
     for seed in start.parse::<u64>().unwrap()..end.parse().unwrap() {
         assert!(
-            std::panic::catch_unwind(|| run_seed(seed, assembles_certificates)).is_ok(),
+            std::panic::catch_unwind(|| run_seed(seed, assembles_certificates, syncs_summary))
+                .is_ok(),
             "seed {seed} failed"
         );
     }
 }
 
-fn run_seed(seed: u64, assembles_certificates: bool) {
+fn run_seed(seed: u64, assembles_certificates: bool, syncs_summary: bool) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let first = rng.random_range(0..7u8);
     let faulty_replicas = [first, (first + rng.random_range(1..7)) % 7];
@@ -188,6 +194,9 @@ fn run_seed(seed: u64, assembles_certificates: bool) {
     };
     let mut cluster = Cluster::new(network, &faulty_replicas);
     cluster.nodes.extend(faulty_replicas.map(Node::new));
+    for node in &mut cluster.nodes {
+        node.syncs_summary = syncs_summary;
+    }
 
     for request in 0..FAULT_STEP_COUNT {
         let receivers: Vec<_> = (0..PROCESS_COUNT)

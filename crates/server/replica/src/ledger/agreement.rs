@@ -86,7 +86,7 @@ impl Agreement {
         let keep_pending = |time| (time > self.advanced_at).then_some(time);
         let timeouts = [
             keep_pending(self.pacer.get_proposal_time()),
-            log.voter.consensus.poll_timeout(),
+            log.voter.poll_timeout(),
         ];
         keep_pending(self.pacer.get_vote_time()).or(timeouts.into_iter().flatten().min())
     }

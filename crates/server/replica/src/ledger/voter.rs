@@ -1,7 +1,7 @@
 //! Consensus together with its durable vote log.
 
 use qlease_consensus::{Consensus, Output, VoteLogEntry};
-use qlease_core::codec;
+use qlease_core::{MonotonicTime, codec};
 
 use super::records::decode_record;
 use super::state::State;
@@ -9,10 +9,15 @@ use crate::ReplicaOptions;
 use crate::message::Progress;
 use crate::storage::{Storage, StorageError, VoteRecords};
 
+/// At 125 MB/s this many bytes take 2 ms, which is more than the additional sync costs.
+const DEFERRED_BLOCK_SIZE_MIN: usize = 256 << 10;
+
 pub(super) struct Voter {
     pub(super) consensus: Consensus,
     /// Entries on which no sent message depends yet. A crash may lose them.
     unsynced_entries: Vec<VoteLogEntry>,
+    /// Whether only the summary of `unsynced_entries` is synced.
+    has_deferred_block: bool,
     record_count: u64,
 }
 
@@ -43,26 +48,45 @@ impl Voter {
                 entries.concat(),
             ),
             unsynced_entries: Vec::new(),
+            has_deferred_block: false,
             record_count: records.len() as u64,
         })
     }
 
-    /// Makes every entry durable on which the messages of `output` depend, with one sync.
+    /// Makes the entries durable on which the messages of `output` depend, with one sync.
+    ///
+    /// The first messages for a large block need only a summary. The next call syncs the block,
+    /// while they travel.
     pub(super) fn persist_entries(
         &mut self,
         output: &mut Output,
         storage: &mut dyn Storage,
     ) -> Result<(), StorageError> {
         self.unsynced_entries.append(&mut output.log_entries);
-        if !output.messages.is_empty() && !self.unsynced_entries.is_empty() {
-            storage.append_vote_record(
-                self.consensus.get_height().0,
-                &codec::encode(&self.unsynced_entries),
-            )?;
+        let entries = &self.unsynced_entries;
+        if entries.is_empty() || output.messages.is_empty() && !self.has_deferred_block {
+            return Ok(());
+        }
+        let may_defer = self.record_count == 0
+            && borsh::object_length(entries).is_ok_and(|size| size >= DEFERRED_BLOCK_SIZE_MIN);
+        let summary = may_defer
+            .then(|| VoteLogEntry::create_summary(entries))
+            .flatten();
+        let record = codec::encode(summary.as_ref().unwrap_or(entries));
+        storage.append_vote_record(self.consensus.get_height().0, &record)?;
+        self.record_count += 1;
+        self.has_deferred_block = summary.is_some();
+        if summary.is_none() {
             self.unsynced_entries.clear();
-            self.record_count += 1;
         }
         Ok(())
+    }
+
+    /// Returns when consensus and [`Self::persist_entries`] must next run.
+    pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.has_deferred_block
+            .then_some(MonotonicTime::ZERO)
+            .or(self.consensus.poll_timeout())
     }
 
     /// Moves to the height after the tip of `state`, which must be durable and new.
@@ -70,6 +94,7 @@ impl Voter {
         self.consensus
             .start_height(state.tip, state.validators.clone());
         self.unsynced_entries.clear();
+        self.has_deferred_block = false;
         self.record_count = 0;
     }
 

@@ -32,7 +32,12 @@ fn check_power_loss(first_operation_count: usize) -> bool {
     });
     let mut reported = Vec::new();
     for robot_index in 1..=BLOCK_COUNT {
-        let signed = cluster.sign_command(create_enrolment(robot_index));
+        // The first block is so large that its votes are synced before it.
+        let entry_count = if robot_index == 1 { 6000 } else { 1 };
+        let signed = cluster.sign_command(qlease_fixtures::create_site_enrolment(
+            "north",
+            vec![robot_index; entry_count],
+        ));
         reported.push((
             cluster.send_request(&ALL, Request::Submit(signed.clone())),
             signed,
