@@ -1,6 +1,6 @@
 //! The replicas and gateways of a run in virtual time, and the faults that stop them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -29,6 +29,8 @@ pub(super) struct Cluster {
     gateways: BTreeMap<SocketAddr, Endpoint>,
     now: RunTime,
     /// The time up to which the faults have been applied.
+    /// The timeouts of the running machines.
+    timeouts: BTreeSet<(RunTime, Endpoint)>,
     faults_applied_at: RunTime,
 }
 
@@ -78,6 +80,7 @@ impl Cluster {
             machines,
             gateways,
             now,
+            timeouts: BTreeSet::new(),
             faults_applied_at: RunTime::MIN,
         })
     }
@@ -85,12 +88,13 @@ impl Cluster {
     /// Handles every frame and timeout up to `end` in order, and then applies the faults.
     pub(super) fn run_until(&mut self, scenario: &Scenario, end: RunTime) -> Result<(), SimError> {
         for _ in 0..STEP_COUNT_MAX {
-            let running = self
-                .machines
-                .iter()
-                .filter(|(_, machine)| machine.state == State::Running);
-            let timeouts = running.map(|(&endpoint, machine)| (machine.timeout, Some(endpoint)));
-            let (time, endpoint) = timeouts.fold((self.network.poll_timeout(), None), Ord::min);
+            let timeout = self
+                .timeouts
+                .first()
+                .map(|&(time, endpoint)| (time, Some(endpoint)));
+            let (time, endpoint) = timeout
+                .into_iter()
+                .fold((self.network.poll_timeout(), None), Ord::min);
             self.now = time.clamp(self.now, end);
             if time > end {
                 return self.apply_faults(scenario);
@@ -127,6 +131,8 @@ impl Cluster {
             State::Running => {
                 let mut step = Step::new(self.now);
                 machine.server.handle_input(&mut step, input)?;
+                self.timeouts.remove(&(machine.timeout, endpoint));
+                self.timeouts.insert((step.timeout, endpoint));
                 machine.timeout = step.timeout;
                 self.datagrams.append(&mut step.datagrams);
                 for (receiver, frame) in step.frames {
@@ -165,6 +171,11 @@ impl Cluster {
                 continue;
             }
             has_changed = true;
+            if state == State::Running {
+                self.timeouts.insert((machine.timeout, endpoint));
+            } else {
+                self.timeouts.remove(&(machine.timeout, endpoint));
+            }
             if previous == State::Killed {
                 let start = (scenario.seed, format!("{endpoint:?}"), self.now.0);
                 let seed = Digest::compute("simulated server start", &start).0;

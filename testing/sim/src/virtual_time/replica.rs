@@ -52,6 +52,7 @@ pub(super) struct VirtualReplica {
     datagram_feeds: DatagramFeeds,
     hook: Option<Box<dyn ReplicaHook>>,
     links: BTreeMap<Endpoint, LinkId>,
+    peers: BTreeMap<LinkId, Endpoint>,
     connection_count: u64,
 }
 
@@ -79,6 +80,7 @@ impl VirtualReplica {
             datagram_feeds: DatagramFeeds::new([0; 32]),
             hook,
             links: BTreeMap::new(),
+            peers: BTreeMap::new(),
             connection_count: 0,
         })
     }
@@ -95,6 +97,7 @@ impl VirtualReplica {
             Endpoint::Operator => LinkId::Client(identify_client(self.operator_key_hash)),
         };
         self.links.insert(peer, link);
+        self.peers.insert(link, peer);
     }
 }
 
@@ -103,6 +106,7 @@ impl Server for VirtualReplica {
         let (clocks, mut inbound) = (step.clocks, None);
         if let Input::Start { seed } = input {
             self.links.clear();
+            self.peers.clear();
             self.options.seed = seed;
             self.datagram_feeds = DatagramFeeds::new(seed);
             let (storage, key_store) = (self.storage.clone(), self.key_store.clone());
@@ -122,6 +126,7 @@ impl Server for VirtualReplica {
             }
             Input::Connection(peer, Event::Disconnected) => {
                 if let Some(link) = self.links.remove(&peer) {
+                    self.peers.remove(&link);
                     self.datagram_feeds.remove_link(link);
                     core.handle_disconnected(clocks, link)?;
                 }
@@ -151,7 +156,7 @@ impl Server for VirtualReplica {
         }
         step.request_timeout(core.poll_timeout());
         for (link, frame) in outbound {
-            let Some((&peer, _)) = self.links.iter().find(|(_, other)| **other == link) else {
+            let Some(&peer) = self.peers.get(&link) else {
                 continue;
             };
             match self
