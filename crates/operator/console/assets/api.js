@@ -6,6 +6,15 @@
 const READ_TIMEOUT_MS = 15_000;
 /** A poll takes up to 2 s, and so does the one that replaces it. */
 const POLL_AGE_MAX_MS = 5000;
+const TOKEN_PATTERN = /^[0-9a-f]{64}$/i;
+
+/** The signer that the page shows. The console refuses a write if another would sign it. */
+let expectedSignerId = "";
+
+/** @param {string} id */
+export function setExpectedSigner(id) {
+  expectedSignerId = id;
+}
 
 /**
  * Moves the token from the URL to local storage, which keeps it out of bookmarks and gives it to other tabs.
@@ -13,13 +22,34 @@ const POLL_AGE_MAX_MS = 5000;
 export function storeToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    localStorage.setItem("token", token);
+    if (TOKEN_PATTERN.test(token)) localStorage.setItem("token", token);
     history.replaceState(null, "", "#/fleet");
   }
 }
 
+/**
+ * Stores the token in `text`, and fails unless the console accepts it.
+ * @param {string} text A token, or a URL that ends with one.
+ */
+export async function submitToken(text) {
+  const token = text.replace(/.*#token=/, "").replace(/\s/g, "");
+  if (!TOKEN_PATTERN.test(token))
+    throw new Error(
+      "This is not a whole token of 64 hexadecimal digits. Copy the whole address that `qlease console` printed.",
+    );
+  localStorage.setItem("token", token);
+  await callApi("/overview").catch((error) => {
+    throw error instanceof TokenError
+      ? new Error("The console does not accept this token. It prints a new one at each start.")
+      : error;
+  });
+}
+
 /** The console does not accept the stored token. */
 export class TokenError extends Error {}
+
+/** The requested object does not exist. */
+export class NotFoundError extends Error {}
 
 /**
  * Sends a GET request, or a POST request if `body` is given.
@@ -50,8 +80,9 @@ export async function downloadFile(path, fileName) {
  */
 async function sendRequest(path, options) {
   const headers = {
-    Authorization: `Bearer ${localStorage.getItem("token")}`,
+    Authorization: `Bearer ${encodeURIComponent(localStorage.getItem("token") ?? "")}`,
     "Content-Type": "application/json",
+    ...(expectedSignerId && { "X-Expected-Signer": expectedSignerId }),
   };
   const response = await fetch(`/api/v1${path}`, { headers, ...options }).catch(throwConnectionError);
   if (response.ok) return response;
@@ -60,6 +91,7 @@ async function sendRequest(path, options) {
     .json()
     .catch(() => ({}));
   if (result.code === "invalid_token") throw new TokenError("This browser lacks the console's token.");
+  if (result.code === "not_found") throw new NotFoundError(result.message);
   if (result.code) throw new Error(result.message);
   // A rejected or timed-out change has an error status, but its body is the result.
   if (result.state) return response;

@@ -23,11 +23,18 @@ export const takesZones = (action) => ["admit", "remove_zones"].includes(action)
 /**
  * Creates a preview, and returns its ID.
  * @param {Draft} draft
+ * @param {string} [replacedId] The preview that the new one replaces.
  */
-export async function previewDraft(draft) {
+export async function previewDraft(draft, replacedId) {
   const { action } = draft;
   const zones = takesZones(action) ? splitList(draft.zones, /,/) : undefined;
   if (zones?.length === 0) throw new Error("Enter at least one zone to add or remove.");
+  const digests = action === "reinstate" ? splitList(draft.revoked_by, /[\s,]/) : [];
+  const invalidDigest = digests.find((digest) => !/^[0-9a-f]{64}$/i.test(digest));
+  if (invalidDigest)
+    throw new Error(
+      `"${invalidDigest}" is not a whole digest of 64 hexadecimal digits. Copy it from the decision's page.`,
+    );
   /** @type {Schemas["Operation"]} */
   const operation = await callApi("/operations", {
     selector: {
@@ -37,13 +44,28 @@ export async function previewDraft(draft) {
       labels: draft.labels,
       status: draft.status || undefined,
       search: draft.search,
-      revoked_by: action === "reinstate" ? splitList(draft.revoked_by, /[\s,]/) : [],
+      revoked_by: digests,
     },
     change: { action, zones },
+    replaces: replacedId,
     lift_all_revocations: action === "reinstate" && draft.lift_all_revocations === "true",
     block_unknown_ids: action === "revoke" && draft.block_unknown_ids === "true",
   });
   return operation.id;
+}
+
+/** @param {Draft} draft */
+export const openPreview = async (draft) => openWithDraft(draft, `change/${await previewDraft(draft)}`);
+
+/**
+ * Follows the replacements of the operation `id`, and returns the last one.
+ * @param {string} id
+ * @returns {Promise<Schemas["Operation"]>}
+ */
+export async function loadNewestOperation(id) {
+  /** @type {Schemas["Operation"]} */
+  const operation = await callApi(`/operations/${id}`);
+  return operation.replaced_by ? loadNewestOperation(operation.replaced_by) : operation;
 }
 
 /**
@@ -51,11 +73,11 @@ export async function previewDraft(draft) {
  * @param {string[]} ids
  */
 export function formatIds(ids) {
-  const [titleRows, words] = [true, false].map((hasSpace) => ids.filter((id) => /\s/.test(id) === hasSpace));
+  const plainIds = ids.filter((id) => /^[\w.:-]+$/.test(id));
   // Without IDs, the other conditions would select every robot that they match.
-  if (words.length === 0) throw new Error("The last ID cannot be removed. Edit the selection instead.");
-  // A row above a header stays whole, so none of its words selects a robot.
-  return [...(titleRows.length > 0 ? [...titleRows, "ID"] : []), ...words].join("\n");
+  if (plainIds.length === 0) throw new Error("The last ID cannot be removed. Edit the selection instead.");
+  // The items of a JSON array stay whole, so no word of a note selects a robot.
+  return plainIds.length === ids.length ? ids.join("\n") : JSON.stringify(ids, null, 1);
 }
 
 /** @type {(text: string, separator: RegExp) => string[]} */

@@ -1,11 +1,14 @@
 //! Start-up errors, and API errors with their status and stable code.
 
 use axum::Json;
+use axum::extract::path::ErrorKind;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use qlease_client::{ClientError, InputError};
 use qlease_config::ConfigError;
+
+const QUERY_ERROR_PREFIX: &str = "Failed to deserialize query string: ";
 
 /// Why the console could not start.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +38,14 @@ pub(crate) enum ApiError {
         "expected one X-Forwarded-Email header from the proxy, with a name without white space"
     )]
     MissingPerson,
+    #[error(
+        "nothing was signed, because the signed-in person or the key has changed; check the name in the header and try again"
+    )]
+    SignerChanged,
+    #[error("this preview was replaced by an edited one, and can no longer be signed or edited")]
+    ReplacedPreview,
+    #[error("this preview was signed before the edit, so the edit has no effect")]
+    SignedPreview,
     #[error("{0} does not exist")]
     NotFound(String),
     #[error("{0}")]
@@ -45,9 +56,9 @@ pub(crate) enum ApiError {
     UnknownSites,
     #[error("{}", .0.body_text())]
     Body(#[from] JsonRejection),
-    #[error("{}", .0.body_text())]
+    #[error("the address is invalid: {}", describe_path_error(.0))]
     Path(#[from] PathRejection),
-    #[error("{}", .0.body_text())]
+    #[error("the address has an invalid parameter: {}", .0.body_text().trim_start_matches(QUERY_ERROR_PREFIX))]
     Query(#[from] QueryRejection),
     #[error(transparent)]
     Input(#[from] InputError),
@@ -61,6 +72,8 @@ impl IntoResponse for ApiError {
             Self::ForeignHost | Self::ForeignOrigin => (StatusCode::FORBIDDEN, "forbidden_origin"),
             Self::InvalidToken => (StatusCode::UNAUTHORIZED, "invalid_token"),
             Self::MissingPerson => (StatusCode::UNAUTHORIZED, "missing_person"),
+            Self::SignerChanged => (StatusCode::PRECONDITION_FAILED, "signer_changed"),
+            Self::ReplacedPreview | Self::SignedPreview => (StatusCode::GONE, "outdated_preview"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::TooManyOperations(_) => (StatusCode::TOO_MANY_REQUESTS, "too_many_operations"),
             Self::Body(rejection) => (rejection.status(), "invalid_request"),
@@ -82,4 +95,14 @@ impl IntoResponse for ApiError {
         )
             .into_response()
     }
+}
+
+fn describe_path_error(rejection: &PathRejection) -> String {
+    if let PathRejection::FailedToDeserializePathParams(error) = rejection
+        && let ErrorKind::DeserializeError { message, .. } | ErrorKind::Message(message) =
+            error.kind()
+    {
+        return message.clone();
+    }
+    rejection.body_text()
 }

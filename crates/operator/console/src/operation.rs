@@ -28,6 +28,8 @@ const PREVIEW_ROBOT_COUNT_MAX: usize = 100;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum OperationState {
     Previewed,
+    /// Edited before it was signed. It can never be signed.
+    Replaced,
     /// Signed, but no correct replica has confirmed it yet.
     Sending,
     Submitted,
@@ -61,6 +63,7 @@ pub(crate) struct Operation {
     pub(crate) preview: Arc<Preview>,
     pub(crate) digests: Vec<DecisionDigest>,
     report: Option<Arc<ChangeReport>>,
+    replaced_by: Option<String>,
     #[serde(skip)]
     unsigned_plan: Option<Arc<ChangePlan>>,
     #[serde(skip)]
@@ -80,6 +83,7 @@ pub(crate) struct Preview {
     unverified_ids: Vec<RobotId>,
     #[serde(serialize_with = "serialize_first_robots")]
     pub(crate) robots: Vec<RobotView>,
+    unchanged_ids: Vec<RobotId>,
     not_applied: Vec<UnappliedId>,
     still_revoked: Vec<StillRevokedRobot>,
     corrected_ids: Vec<CorrectedId>,
@@ -116,6 +120,7 @@ impl Operation {
             unenrolled_count: blocked.count() + unknown.count(),
             is_verified: plan.is_verified,
             robots: plan.robots.clone(),
+            unchanged_ids: plan.unchanged_ids.clone(),
             not_applied: plan.not_applied.clone(),
             still_revoked: plan.still_revoked.clone(),
             corrected_ids: plan.corrected_ids.clone(),
@@ -148,6 +153,7 @@ impl Operation {
             preview: Arc::new(preview),
             digests: Vec::new(),
             report: None,
+            replaced_by: None,
             unsigned_plan: None,
             update_time: Instant::now(),
         }

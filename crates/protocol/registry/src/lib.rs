@@ -40,7 +40,7 @@ mod site;
 mod typography;
 mod validation;
 
-pub use audit::{AuditError, LogEntry, LogVerifier};
+pub use audit::{AuditError, LogEntry, LogVerifier, compute_parent_digest};
 pub use authorization::{Rejection, VerifiedDecision};
 pub use block::{BlockEffects, BlockExecutor};
 pub use command::{Command, ConfigurationChange, RobotAction, RobotChange, SiteDefinition};
@@ -58,9 +58,10 @@ pub use limits::{
 pub use loader::RegistryLoader;
 pub use operator::{Operator, Role};
 pub use outcome::{DecisionRecord, EntryError, Outcome};
-pub use person::{InvalidPersonError, Person, split_reason};
+pub use person::{InvalidPersonError, Person, encode_reason, split_reason};
 pub use protocol::{
-    ClientRequest, ClientResponse, Evidence, PeerStatus, ReplicaStatus, Request, Response,
+    ClientRequest, ClientResponse, DiskUsage, Evidence, PeerStatus, ReplicaStatus, Request,
+    Response,
 };
 pub use query::{
     LogHead, Query, QueryAnswer, QueryResult, RobotEvent, RobotFilter, RobotPage, SiteSummary,

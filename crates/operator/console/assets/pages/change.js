@@ -1,9 +1,16 @@
 // The form that selects robots and an action, and creates a preview.
 
 /** @import { PageFactory } from "../app.js" */
-import { getOverview } from "../api.js";
+import { getOverview, NotFoundError } from "../api.js";
 import { createElement, createNote } from "../dom.js";
-import { getDraft, openWithDraft, previewDraft, saveDraft, takesZones } from "../draft.js";
+import {
+  getDraft,
+  loadNewestOperation,
+  openWithDraft,
+  previewDraft,
+  saveDraft,
+  takesZones,
+} from "../draft.js";
 import {
   createField,
   createForm,
@@ -12,6 +19,7 @@ import {
   createSelectorFields,
   VERBATIM_INPUT,
 } from "../form.js";
+import { createPermissionNote } from "../permissions.js";
 import { createRecentChangeLoader } from "./audit.js";
 
 /** @type {Record<string, string>} */
@@ -28,7 +36,15 @@ export const createChangePage = (route) => ({
   loadFooter: createRecentChangeLoader(),
   async loadControls() {
     const parameters = getDraft() ?? route.parameters;
-    const { sites, can_add_trust: canAddTrust } = await getOverview();
+    const overview = await getOverview();
+    const { sites, can_add_trust: canAddTrust } = overview;
+    const permissionNote = createPermissionNote(overview, {
+      addition: "reinstate or admit robots",
+      removal: "revoke robots",
+    });
+    // A link that asks for a reinstatement must not turn into a revocation.
+    const isActionRefused = !canAddTrust && ["admit", "reinstate"].includes(parameters.action);
+    if (permissionNote && (isActionRefused || !overview.can_remove_trust)) return permissionNote;
     const actions = canAddTrust ? Object.keys(ACTION_NAMES) : ["revoke", "remove_zones"];
     const actionSelect = createSelect(
       "action",
@@ -92,13 +108,29 @@ export const createChangePage = (route) => ({
     const form = createForm(fields, createElement("button", {}, "Preview"), async (values) => {
       const draft = { ...parameters, ...values };
       saveDraft(draft);
-      openWithDraft(draft, `change/${await previewDraft(draft)}`);
+      draft.preview_id = await previewDraft(draft, await findUnsignedPreview(draft.preview_id));
+      saveDraft(draft);
+      openWithDraft(draft, `change/${draft.preview_id}`);
     });
     return createElement(
       "section",
       {},
       form,
       createNote("A robot must match every field that is filled in. The preview changes nothing."),
+      permissionNote,
     );
   },
 });
+
+/**
+ * Returns the ID of the newest version of the preview `id`, if that can still be signed.
+ * @param {string | undefined} id
+ */
+async function findUnsignedPreview(id) {
+  try {
+    const operation = id ? await loadNewestOperation(id) : null;
+    return operation?.state === "previewed" ? operation.id : undefined;
+  } catch (error) {
+    if (!(error instanceof NotFoundError)) throw error;
+  }
+}

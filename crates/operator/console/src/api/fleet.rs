@@ -1,11 +1,12 @@
 //! Cluster health, and sites and zones with their robots by motion mode.
 
-use axum::Json;
+use axum::{Extension, Json};
 use qlease_client::{ClusterHealth, GatewayStatus, ModeCounts};
 use qlease_core::RobotId;
 use qlease_registry::{RobotStatus, Role, SiteSummary};
 use serde::{Deserialize, Serialize};
 
+use super::signer::Signer;
 use super::{ApiResult, Path, Query, SharedState};
 use crate::error::ApiError;
 use crate::monitor::{Snapshot, read_time_ms};
@@ -14,7 +15,9 @@ use crate::monitor::{Snapshot, read_time_ms};
 pub(super) struct Overview {
     time_ms: u64,
     age_ms: u64,
+    signer: Signer,
     can_add_trust: bool,
+    can_remove_trust: bool,
     decision_count: u64,
     health: ClusterHealth,
     read_error: Option<String>,
@@ -36,6 +39,7 @@ struct PendingOperation {
 struct SiteOverview {
     #[serde(flatten)]
     summary: SiteSummary,
+    is_in_role: bool,
     modes: ModeCounts,
     gateways: Vec<GatewayStatus>,
 }
@@ -58,12 +62,17 @@ pub(super) struct Zone {
     modes: ModeCounts,
 }
 
-pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
+pub(super) async fn get_overview(
+    state: SharedState,
+    Extension(signer): Extension<Signer>,
+) -> Json<Overview> {
     let snapshot = state.get_snapshot();
+    let role = state.client.get_known_role();
     let sites = snapshot.registry.sites.iter().filter_map(|site| {
         let reports = snapshot.reports.get(&site.name);
         Some(SiteOverview {
             summary: site.clone(),
+            is_in_role: role.is_none_or(|role| role.can_change_site(site.id)),
             modes: *snapshot.samples.back()?.sites.get(&site.name)?,
             gateways: reports
                 .map(|status| status.gateways.clone())
@@ -84,10 +93,9 @@ pub(super) async fn get_overview(state: SharedState) -> Json<Overview> {
     Json(Overview {
         time_ms: snapshot.time_ms,
         age_ms: read_time_ms().saturating_sub(snapshot.time_ms),
-        can_add_trust: state
-            .client
-            .get_known_role()
-            .is_none_or(Role::can_add_trust),
+        signer,
+        can_add_trust: role.is_none_or(Role::can_add_trust),
+        can_remove_trust: role != Some(&Role::Viewer),
         decision_count: snapshot.registry.sequence.unwrap_or(0),
         health: snapshot.health.clone(),
         read_error: newest_error

@@ -1,6 +1,7 @@
 //! Runs a replica on real threads, sockets and files.
 
 mod admission;
+mod disk_usage;
 mod environment;
 mod epoch_fetch;
 mod feed_socket;
@@ -77,8 +78,10 @@ pub async fn run_until(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ReplicaError> {
     let (options, key_store) = load_startup_files(config)?;
-    let storage =
-        DiskStorage::open_with_files(&config.data_directory, |path| environment.open_file(path))?;
+    let file_source = environment.clone();
+    let storage = DiskStorage::open_with_files(&config.data_directory, move |path| {
+        file_source.open_file(path)
+    })?;
     // The lock of the data directory excludes a second process from here on.
     key_store.finish_erasure()?;
     let identity = Identity::new(&options.identity_key)?;
@@ -126,6 +129,7 @@ pub async fn run_until(
         () = network.serve_connections(listener, bundle) => {}
         () = context.router.answer_probes() => {}
         () = context.stop.cancelled() => {}
+        () = disk_usage::measure_disk_usage(&config.data_directory, &context.metrics) => {}
         () = shutdown => {}
     }
     drop(stop_guard);
