@@ -172,6 +172,14 @@ impl RenewalClient {
         }
     }
 
+    /// Handles a delivery from `gateway_index`, which shows that any roaming gap has ended.
+    pub(crate) fn end_backoff(&mut self, gateway_index: usize) {
+        for transfer in &mut self.transfers {
+            transfer.end_backoff(&self.channel, gateway_index);
+            self.timeout = self.timeout.min(transfer.poll_timeout());
+        }
+    }
+
     /// Returns the bitmap of the replicas whose chain values a batch asks for.
     pub(crate) fn request_chain_values(&self, now: MonotonicTime) -> u16 {
         if self.schedule.needs_chain_values(now) {

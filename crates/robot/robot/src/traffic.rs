@@ -15,8 +15,8 @@ use qlease_core::rate_limit::TokenBucket;
 
 use self::estimator::GatewayEstimate;
 use self::policy::{
-    BATCH_SPACING, EXCHANGE_BURST_DURATION, EXCHANGE_SPACING, FAILOVER_DURATION, MISS_SHARE_MARGIN,
-    REFRESH_AGE, RENEWAL_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SILENCE_DURATION,
+    BATCH_SPACING, EXCHANGE_BURST_DURATION, FAILOVER_DURATION, MISS_SHARE_MARGIN, REFRESH_AGE,
+    RENEWAL_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SILENCE_DURATION,
 };
 use crate::transfer::GatewayMapping;
 
@@ -100,7 +100,7 @@ impl TrafficControl {
     }
 
     pub(crate) fn record_exchange(&mut self, now: MonotonicTime, gateway: usize) {
-        let spacing = EXCHANGE_SPACING.compute_duration(self.get_round_trip(gateway), 0);
+        let spacing = self.compute_batch_spacing(gateway);
         self.exchanges.charge_cost(now, spacing);
     }
 

@@ -177,6 +177,12 @@ impl Transfer {
         Some(outcome)
     }
 
+    /// Ends the backoff of the requests to `gateway_index`, because the robot can hear it again.
+    pub(crate) fn end_backoff(&mut self, channel: &Channel, gateway_index: usize) {
+        let timeout = channel.traffic.compute_renewal_timeout(gateway_index, 0);
+        self.exchanges[gateway_index].limit_timeout(timeout);
+    }
+
     /// Continues after the object from `gateway_index` failed verification.
     pub(crate) fn reject_object(
         &mut self,

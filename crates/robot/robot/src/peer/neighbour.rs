@@ -1,11 +1,11 @@
 //! A robot's state for one peer that it senses, or with which it has recently exchanged proofs.
 
 use alloc::boxed::Box;
-use alloc::vec::Vec;
 use core::time::Duration;
 
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, RobotId, WallTime, ZoneSet};
+use smallvec::SmallVec;
 
 use super::application::ReplayWindow;
 use super::cache::{EntryIndex, GrantState, PeerCache};
@@ -48,7 +48,7 @@ pub(super) struct Neighbour {
     pub(super) proof_sent_at: MonotonicTime,
     pub(super) newest_proof: Option<ReceivedProof>,
     /// By gateway index.
-    pub(super) mailboxes: Vec<Mailbox>,
+    pub(super) mailboxes: SmallVec<[Mailbox; 2]>,
     pub(super) messages: ReplayWindow,
     /// When the state is discarded, unless there is a contact.
     pub(super) retained_until: MonotonicTime,
@@ -121,7 +121,7 @@ impl Neighbour {
             deferral_count: 0,
             proof_sent_at: MonotonicTime::ZERO,
             newest_proof: None,
-            mailboxes: Vec::from_iter((0..gateway_count).map(|_| Mailbox::default())),
+            mailboxes: SmallVec::from_iter((0..gateway_count).map(|_| Mailbox::default())),
             messages: ReplayWindow::default(),
             retained_until: MonotonicTime::ZERO,
             unverified_source: None,

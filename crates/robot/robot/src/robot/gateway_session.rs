@@ -82,6 +82,7 @@ impl Robot {
         if let Some(round_trip) = delivery.echo.and_then(|echo| echo.compute_age(now)) {
             traffic.record_round_trip(gateway, round_trip);
         }
+        self.renewal.end_backoff(gateway);
         for item in delivery.items {
             let DeliveryItem::ChainValues {
                 site_version,

@@ -30,7 +30,9 @@ pub(super) struct GatewayEstimate {
 impl GatewayEstimate {
     pub(super) fn record_round_trip(&mut self, sample: Duration) {
         let sample = sample.min(REQUEST_TIMEOUT.maximum);
-        let previous = self.round_trip.unwrap_or(sample);
+        // The estimate drops at once when a queue has drained.
+        let previous_max = sample.max(ROUND_TRIP_INITIAL / 2) * ROUND_TRIP_RATIO_MAX;
+        let previous = self.round_trip.unwrap_or(sample).min(previous_max);
         self.round_trip =
             Some((previous * (ROUND_TRIP_SMOOTHING - 1) + sample) / ROUND_TRIP_SMOOTHING);
     }

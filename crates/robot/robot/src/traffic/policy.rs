@@ -29,7 +29,7 @@ impl AdaptiveTimer {
 pub(super) const ROUND_TRIP_INITIAL: Duration = Duration::from_millis(20);
 /// The inverse of a new sample's weight in the round trip.
 pub(super) const ROUND_TRIP_SMOOTHING: u32 = 4;
-/// A gateway's round trip counts for at most this multiple of any other's.
+/// A gateway's round trip counts for at most this multiple of any other's, and of its latest sample.
 pub(super) const ROUND_TRIP_RATIO_MAX: u32 = 4;
 /// The weight of a new outcome in the share of misses.
 pub(super) const MISS_SHARE_GAIN: f32 = 1.0 / 32.0;
@@ -42,7 +42,8 @@ pub(super) const SILENCE_DURATION: Duration = Duration::from_millis(300);
 
 // Key proofs.
 
-/// A queue lengthens the round trip, so that more proofs share each frame.
+/// A queue lengthens the round trip, so that more proofs share each frame. Key exchanges cannot share
+/// frames, and start at this spacing too.
 pub(super) const BATCH_SPACING: AdaptiveTimer = AdaptiveTimer {
     round_trip_count: 2,
     minimum: Duration::from_millis(20),
@@ -51,17 +52,10 @@ pub(super) const BATCH_SPACING: AdaptiveTimer = AdaptiveTimer {
 };
 /// An answer takes two round trips, and can wait for the spacing three times.
 pub(crate) const REQUEST_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 8,
-    minimum: Duration::from_millis(60),
+    round_trip_count: 6,
+    minimum: Duration::from_millis(50),
     maximum: Duration::from_secs(1),
-    backoff_threshold: 15,
-};
-/// Key exchanges cannot share frames, so a queue limits their rate.
-pub(super) const EXCHANGE_SPACING: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 8,
-    minimum: Duration::from_millis(20),
-    maximum: Duration::from_secs(3),
-    backoff_threshold: 0,
+    backoff_threshold: 20,
 };
 /// After a pause, exchanges whose spacings add up to this start together.
 pub(super) const EXCHANGE_BURST_DURATION: Duration = Duration::from_millis(200);
@@ -69,7 +63,7 @@ pub(super) const EXCHANGE_BURST_DURATION: Duration = Duration::from_millis(200);
 /// starts a batch itself.
 pub(crate) const REFRESH_AGE: AdaptiveTimer = AdaptiveTimer {
     round_trip_count: 24,
-    minimum: Duration::from_millis(500),
+    minimum: Duration::from_millis(300),
     maximum: Duration::from_millis(1100),
     backoff_threshold: 0,
 };
@@ -85,7 +79,7 @@ pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 /// The minimum is above the 99th percentile of a healthy Wi-Fi round trip. The maximum is the length
 /// of a full access point queue. A timeout costs only a probe.
 pub(crate) const RENEWAL_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 5,
+    round_trip_count: 4,
     minimum: Duration::from_millis(30),
     maximum: Duration::from_millis(250),
     backoff_threshold: 3,

@@ -191,6 +191,13 @@ impl Exchange {
         }
     }
 
+    /// Shortens the wait for a reply to a repeated request to `timeout`.
+    pub(super) fn limit_timeout(&mut self, timeout: Duration) {
+        if let Some(request) = self.requests.last().filter(|_| self.timeout_count > 0) {
+            self.deadline = self.deadline.min(request.sent_at + timeout);
+        }
+    }
+
     /// Discards all progress and schedules a new request after a jittered, growing delay.
     pub(super) fn schedule_poll(
         &mut self,

@@ -94,9 +94,9 @@ fn cold_contact_completes_on_a_congested_link() {
 
 #[test]
 fn booting_robot_starts_no_handshake_before_its_lease_and_then_a_limited_burst() {
-    let mut site = Site::new(10);
+    let mut site = Site::new(20);
     site.robots[0] = create_robot(0, create_key(0), site.now);
-    for peer in 1..10 {
+    for peer in 1..20 {
         site.begin_contact(0, peer);
     }
     site.advance_ms(1000);
@@ -105,10 +105,10 @@ fn booting_robot_starts_no_handshake_before_its_lease_and_then_a_limited_burst()
     site.advance_ms(2);
     assert_eq!(
         site.sent.iter().filter(|sent| sent.is_exchange()).count(),
-        6
+        11
     );
     site.advance_ms(300);
-    (1..10).for_each(|peer| site.assert_trust(0, peer));
+    (1..20).for_each(|peer| site.assert_trust(0, peer));
 }
 
 #[test]
