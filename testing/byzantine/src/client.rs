@@ -12,6 +12,8 @@ use crate::RecentItems;
 use crate::signer::{Signer, corrupt_signature, falsify_time};
 use crate::{Behaviour, Behaviours};
 
+const FALSE_OUTCOME: Outcome = Outcome::Rejected(EntryError::NotEnrolled);
+
 /// Most submissions that wait for their commit; more than a burst has in flight.
 const SUBMISSION_COUNT_MAX: usize = 1024;
 
@@ -62,6 +64,18 @@ impl ClientTraffic {
             })
     }
 
+    fn should_withhold_receipt(
+        &self,
+        record: &DecisionRecord,
+        behaviours: &Behaviours<'_>,
+    ) -> bool {
+        let removes_trust = self
+            .find_submission(&record.digest)
+            .is_some_and(|signed| signed.decision.command.removes_trust());
+        behaviours.should_withhold_signature()
+            || removes_trust && behaviours.begin_action(Behaviour::CensorRevocations)
+    }
+
     /// Returns what a Byzantine replica sends in place of `message`.
     pub fn rewrite_response(
         &mut self,
@@ -83,23 +97,30 @@ impl ClientTraffic {
         }
         match &mut message.response {
             Response::Receipt(receipt) => {
-                let removes_trust = self
-                    .find_submission(&receipt.record.digest)
-                    .is_some_and(|signed| signed.decision.command.removes_trust());
-                if behaviours.should_withhold_signature()
-                    || removes_trust && behaviours.begin_action(Behaviour::CensorRevocations)
-                {
+                if self.should_withhold_receipt(&receipt.record, behaviours) {
                     return None;
                 }
                 if behaviours.begin_action(Behaviour::FalseHistory) {
-                    receipt
-                        .record
-                        .outcomes
-                        .fill(Outcome::Rejected(EntryError::NotEnrolled));
+                    receipt.record.outcomes.fill(FALSE_OUTCOME);
                     *receipt = signer.sign_receipt(receipt.record.clone());
                 }
                 if behaviours.begin_action(Behaviour::InvalidSignatures) {
-                    corrupt_signature(&mut receipt.signature, behaviours.sample_value());
+                    corrupt_signature(&mut receipt.signature.signature, behaviours.sample_value());
+                }
+            }
+            Response::ReceiptBatch(batch) => {
+                let mut records = batch.records.clone();
+                records.retain(|(_, record)| !self.should_withhold_receipt(record, behaviours));
+                if behaviours.begin_action(Behaviour::FalseHistory) {
+                    for (_, record) in &mut records {
+                        record.outcomes.fill(FALSE_OUTCOME);
+                    }
+                }
+                if records != batch.records {
+                    *batch = signer.sign_receipt_batch(records);
+                }
+                if behaviours.begin_action(Behaviour::InvalidSignatures) {
+                    corrupt_signature(&mut batch.signature, behaviours.sample_value());
                 }
             }
             Response::Answer(answer) => falsify_answer(answer, behaviours),

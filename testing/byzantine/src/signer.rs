@@ -8,7 +8,7 @@ use qlease_core::{
     Attestation, AttestationStatement, Digest, ReplicaId, Signature, SignedTime, SigningKey,
     TimeStatement, TrustBundle, WallTime,
 };
-use qlease_registry::{DecisionRecord, Receipt};
+use qlease_registry::{DecisionRecord, Receipt, ReceiptBatch};
 
 use crate::Behaviours;
 
@@ -66,6 +66,15 @@ impl Signer {
     pub(crate) fn sign_receipt(&self, record: DecisionRecord) -> Receipt {
         Receipt::sign(
             record,
+            self.bundle.cluster,
+            self.replica,
+            &self.identity_key,
+        )
+    }
+
+    pub(crate) fn sign_receipt_batch(&self, records: Vec<(u64, DecisionRecord)>) -> ReceiptBatch {
+        ReceiptBatch::sign(
+            records,
             self.bundle.cluster,
             self.replica,
             &self.identity_key,

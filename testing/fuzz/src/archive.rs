@@ -7,8 +7,8 @@ use qlease_core::{Height, codec};
 use qlease_dst::Setup;
 use qlease_fixtures::TestCluster;
 use qlease_registry::{
-    Acknowledgement, Command, DecisionRecord, Genesis, MemoryRecords, Receipt, ReceiptSignature,
-    Registry, find_log_entry,
+    Acknowledgement, Command, DecisionRecord, Genesis, MemoryRecords, Receipt, Registry,
+    find_log_entry,
 };
 
 use crate::registry::{create_robot_changes, sign_command};
@@ -85,10 +85,8 @@ fn acknowledge_record(cluster: &TestCluster, record: DecisionRecord) -> Acknowle
         .zip(&cluster.identity_keys);
     let receipts = signers
         .take(cluster.bundle.get_quorum_size())
-        .map(|(replica_id, key)| ReceiptSignature {
-            replica_id,
-            signature: Receipt::sign(record.clone(), cluster.bundle.cluster, replica_id, key)
-                .signature,
+        .map(|(replica_id, key)| {
+            Receipt::sign(record.clone(), cluster.bundle.cluster, replica_id, key).signature
         })
         .collect();
     Acknowledgement { record, receipts }

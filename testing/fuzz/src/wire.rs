@@ -48,7 +48,7 @@ pub(crate) fn check_frame(input: &[u8]) -> bool {
         | check_round_trip::<FeedRequest>(input)
         | check_round_trip::<FeedMessage>(input)
         | check_round_trip::<ClientRequest>(input)
-        | check_round_trip::<ClientResponse>(input)
+        | check_client_response(input)
         | check_round_trip::<SiteStatusRequest>(input)
         | check_round_trip::<SiteStatusResponse>(input)
         | check_round_trip::<ExposureQuery>(input)
@@ -106,6 +106,16 @@ pub(crate) fn check_round_trip<T: BorshDeserialize + BorshSerialize>(input: &[u8
         type_name::<T>()
     );
     true
+}
+
+fn check_client_response(input: &[u8]) -> bool {
+    let responses = codec::decode(input, input.len()).into_iter();
+    for response in responses.flat_map(ClientResponse::split_batch) {
+        assert!(check_round_trip::<ClientResponse>(&codec::encode(
+            &response
+        )));
+    }
+    check_round_trip::<ClientResponse>(input)
 }
 
 fn check_exposure_response(input: &[u8]) -> bool {

@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicU64;
 
 use qlease_core::{MonotonicTime, TrustBundle};
 use qlease_net::{Identity, NetError};
+use qlease_registry::ClientRequest;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -50,7 +51,7 @@ impl Transport {
             identity,
             trust_bundle: watch::Sender::new(Arc::new(options.trust_bundle.clone())),
             epoch_hint: Arc::default(),
-            next_request_id: AtomicU64::new(0),
+            next_request_id: AtomicU64::new(ClientRequest::BATCHED_ID_MIN),
             start_time: Instant::now(),
         });
         tasks.spawn(epoch::follow_epochs(

@@ -66,7 +66,9 @@ pub use protocol::{
 pub use query::{
     LogHead, Query, QueryAnswer, QueryResult, RobotEvent, RobotFilter, RobotPage, SiteSummary,
 };
-pub use receipt::{Acknowledgement, Receipt, ReceiptCollector, ReceiptError, ReceiptSignature};
+pub use receipt::{
+    Acknowledgement, Receipt, ReceiptBatch, ReceiptCollector, ReceiptError, ReceiptSignature,
+};
 pub use records::{
     MemoryRecords, RecordChange, RecordSource, StorageError, Table, encode_log_key,
     find_decision_record, find_log_entry,

@@ -9,7 +9,8 @@ use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, Signature, Site
 use serde::Serialize;
 
 use crate::{
-    DecisionDigest, DecisionRecord, Query, QueryAnswer, Receipt, Rejection, SignedDecision,
+    DecisionDigest, DecisionRecord, Query, QueryAnswer, Receipt, ReceiptBatch, Rejection,
+    SignedDecision,
 };
 
 /// A message from a client. Requests are idempotent, and a client may repeat one with the same ID.
@@ -19,6 +20,12 @@ pub struct ClientRequest {
     pub id: u64,
     /// The request.
     pub request: Request,
+}
+
+impl ClientRequest {
+    /// A request with this ID or a higher one accepts its receipt in a [`Response::ReceiptBatch`].
+    /// Unlike a new request type, this is valid for replicas of every version.
+    pub const BATCHED_ID_MIN: u64 = 1 << 63;
 }
 
 /// What a client asks for. A replica may answer any request with `Rejected` or `Unavailable`.
@@ -69,6 +76,20 @@ pub struct ClientResponse {
     pub response: Response,
 }
 
+impl ClientResponse {
+    /// Returns a `Receipt` response for each request of a `ReceiptBatch`, or else this response.
+    pub fn split_batch(self) -> Vec<Self> {
+        let Response::ReceiptBatch(batch) = self.response else {
+            return vec![self];
+        };
+        let receipts = batch.into_receipts();
+        Vec::from_iter(receipts.map(|(id, receipt)| Self {
+            id,
+            response: Response::Receipt(receipt),
+        }))
+    }
+}
+
 /// What one replica says. A faulty replica can say anything.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Response {
@@ -100,6 +121,8 @@ pub enum Response {
     SiteGatewayKeys(BTreeSet<Digest>),
     /// The file system of the replica's data directory, once the replica has measured it.
     DiskUsage(Option<DiskUsage>),
+    /// The receipts of several requests. See [`ClientRequest::BATCHED_ID_MIN`].
+    ReceiptBatch(ReceiptBatch),
 }
 
 /// One replica's unverified measurement of its file system.

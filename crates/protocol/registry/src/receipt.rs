@@ -1,33 +1,65 @@
 //! Receipts (R2) and the quorum of them that acknowledges a decision (R3).
+//!
+//! A replica signs the Merkle root of the hashes of one or more records. The root of one record is its
+//! hash, so a single receipt needs no proof.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use qlease_core::codec::read_bounded_vec;
 use qlease_core::{
-    ClusterId, Digest, Epoch, ReplicaId, Signature, SigningKey, Statement, TrustBundle, VerifyError,
+    ClusterId, Digest, Epoch, MerkleProof, MerkleTree, PublicKey, ReplicaId, Signature, SigningKey,
+    Statement, TrustBundle, VerifyError,
 };
 
 use crate::{DecisionDigest, DecisionRecord};
+
+/// Precedes an encoded [`BatchProof`], in the position of a replica ID.
+const BATCH_MARKER: u8 = u8::MAX;
 
 /// One replica's unverified statement that a decision is durable and its receipt delay has passed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     /// The result of the decision.
     pub record: DecisionRecord,
+    /// The signature of `record`.
+    pub signature: ReceiptSignature,
+}
+
+/// A receipt without its record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReceiptSignature {
+    /// The signer.
+    pub replica_id: ReplicaId,
+    /// The signature by the replica's identity key.
+    pub signature: Signature,
+    batch: Option<BatchProof>,
+    verification: VerificationCache,
+}
+
+/// The receipts of several requests of one connection, under one signature.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptBatch {
+    /// The leaves of the Merkle tree, each with the ID of its request.
+    #[borsh(deserialize_with = "read_bounded_vec::<_, _, { ReceiptBatch::RECORD_COUNT_MAX }>")]
+    pub records: Vec<(u64, DecisionRecord)>,
     /// The signer.
     pub replica_id: ReplicaId,
     /// The signature by the replica's identity key.
     pub signature: Signature,
 }
 
-/// A receipt without its record.
+/// The path from a record to the root of its [`ReceiptBatch`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReceiptSignature {
-    /// The signer.
-    pub replica_id: ReplicaId,
-    /// The signature by the replica's identity key.
-    pub signature: Signature,
+struct BatchProof {
+    index: u32,
+    proof: MerkleProof,
 }
+
+/// The arguments of one successful verification, shared by the receipts of a batch.
+#[derive(Clone, Debug, Default, Eq)]
+struct VerificationCache(Arc<OnceLock<(PublicKey, ReceiptStatement, Signature)>>);
 
 /// A record with matching receipts from a quorum of replicas (R3).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,17 +96,59 @@ impl Receipt {
         replica_id: ReplicaId,
         identity_key: &SigningKey,
     ) -> Self {
-        let record_hash = hash_record(&record);
         let signature = identity_key.sign(&ReceiptStatement {
             cluster_id,
             replica_id,
-            record_hash,
+            root: hash_record(&record),
+        });
+        let signature = ReceiptSignature {
+            replica_id,
+            signature,
+            batch: None,
+            verification: VerificationCache::default(),
+        };
+        Self { record, signature }
+    }
+}
+
+impl ReceiptBatch {
+    /// The most records, which bounds the proofs that one frame makes a client compute.
+    pub const RECORD_COUNT_MAX: usize = 1024;
+
+    /// Signs `records`. The caller has satisfied R2 for each.
+    pub fn sign(
+        records: Vec<(u64, DecisionRecord)>,
+        cluster_id: ClusterId,
+        replica_id: ReplicaId,
+        identity_key: &SigningKey,
+    ) -> Self {
+        let signature = identity_key.sign(&ReceiptStatement {
+            cluster_id,
+            replica_id,
+            root: build_tree(&records).get_root(),
         });
         Self {
-            record,
+            records,
             replica_id,
             signature,
         }
+    }
+
+    /// Returns each request's ID and receipt. Verifying all of them verifies the signature once.
+    pub fn into_receipts(self) -> impl Iterator<Item = (u64, Receipt)> {
+        let (tree, verification) = (build_tree(&self.records), VerificationCache::default());
+        (0..)
+            .zip(self.records)
+            .map(move |(index, (request_id, record))| {
+                let proof = tree.create_proof(index);
+                let signature = ReceiptSignature {
+                    replica_id: self.replica_id,
+                    signature: self.signature.clone(),
+                    batch: Some(BatchProof { index, proof }),
+                    verification: verification.clone(),
+                };
+                (request_id, Receipt { record, signature })
+            })
     }
 }
 
@@ -116,11 +190,7 @@ impl ReceiptCollector {
         receipt: Receipt,
         bundle: &TrustBundle,
     ) -> Result<Option<Acknowledgement>, ReceiptError> {
-        let Receipt {
-            record,
-            replica_id,
-            signature,
-        } = receipt;
+        let Receipt { record, signature } = receipt;
         if record.digest != self.digest {
             return Err(ReceiptError::WrongDecision {
                 expected: self.digest,
@@ -129,12 +199,9 @@ impl ReceiptCollector {
         }
         check_epoch(&record, bundle)?;
         let record_hash = hash_record(&record);
-        let receipt = ReceiptSignature {
-            replica_id,
-            signature,
-        };
-        receipt.verify(record_hash, bundle)?;
-        self.receipts.insert(replica_id, (record_hash, receipt));
+        signature.verify(record_hash, bundle)?;
+        self.receipts
+            .insert(signature.replica_id, (record_hash, signature));
 
         let matching = self
             .receipts
@@ -149,16 +216,64 @@ impl ReceiptCollector {
 impl ReceiptSignature {
     fn verify(&self, record_hash: Digest, bundle: &TrustBundle) -> Result<(), VerifyError> {
         let replica_id = self.replica_id;
+        let root = match &self.batch {
+            Some(BatchProof { index, proof }) => proof.compute_root(*index, record_hash),
+            None => Some(record_hash),
+        };
         let statement = ReceiptStatement {
             cluster_id: bundle.cluster,
             replica_id,
-            record_hash,
+            root: root.ok_or(VerifyError::InvalidSignature(replica_id))?,
         };
         let identity_key = &bundle.get_replica_keys(replica_id)?.identity_key;
-        identity_key
-            .verify(&statement, &self.signature)
-            .map_err(|_| VerifyError::InvalidSignature(replica_id))
+        let arguments = (identity_key.clone(), statement, self.signature.clone());
+        if self.verification.0.get() != Some(&arguments) {
+            identity_key
+                .verify(&statement, &self.signature)
+                .map_err(|_| VerifyError::InvalidSignature(replica_id))?;
+            self.verification.0.get_or_init(|| arguments);
+        }
+        Ok(())
     }
+}
+
+/// Without a batch, the encoding is the replica ID and the signature, as in every earlier archive.
+impl BorshSerialize for ReceiptSignature {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(batch) = &self.batch {
+            (BATCH_MARKER, batch).serialize(writer)?;
+        }
+        (self.replica_id, &self.signature).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ReceiptSignature {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (batch, replica_id) = match u8::deserialize_reader(reader)? {
+            BATCH_MARKER => (
+                Some(BatchProof::deserialize_reader(reader)?),
+                ReplicaId::deserialize_reader(reader)?,
+            ),
+            id => (None, ReplicaId(id)),
+        };
+        Ok(Self {
+            replica_id,
+            signature: Signature::deserialize_reader(reader)?,
+            batch,
+            verification: VerificationCache::default(),
+        })
+    }
+}
+
+/// The cache is no part of a receipt's value.
+impl PartialEq for VerificationCache {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+fn build_tree(records: &[(u64, DecisionRecord)]) -> MerkleTree {
+    MerkleTree::from_leaves(records.iter().map(|(_, record)| hash_record(record)))
 }
 
 /// A replaced replica must not count toward a decision of a later epoch (R11).
@@ -176,11 +291,11 @@ fn hash_record(record: &DecisionRecord) -> Digest {
     Digest::compute("qlease/decision-record", record)
 }
 
-#[derive(BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 struct ReceiptStatement {
     cluster_id: ClusterId,
     replica_id: ReplicaId,
-    record_hash: Digest,
+    root: Digest,
 }
 
 impl Statement for ReceiptStatement {

@@ -79,7 +79,7 @@ impl OperatorProcess {
             bundle,
             replicas: BTreeMap::new(),
             confirmed_authors: BTreeSet::new(),
-            last_request_id: UNTRACKED_REQUEST_ID,
+            last_request_id: ClientRequest::BATCHED_ID_MIN,
             pending: BTreeMap::new(),
             flood: Vec::new(),
             decision_count: 0,
@@ -405,7 +405,10 @@ impl Process for OperatorProcess {
                 self.replicas.remove(&peer.node);
             }
             Input::Frame(peer, frame) => {
-                if let Some(response) = decode_frame(&frame) {
+                for response in decode_frame(&frame)
+                    .into_iter()
+                    .flat_map(ClientResponse::split_batch)
+                {
                     self.handle_response(now, peer.node, response);
                 }
             }

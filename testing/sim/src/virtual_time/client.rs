@@ -108,11 +108,12 @@ impl VirtualClient {
     }
 
     pub(super) fn handle_frame(&mut self, sender: Endpoint, frame: &[u8]) {
-        if let Ok(ClientResponse { id, response }) = codec::decode(frame, frame.len())
-            && let Some(answer) = self.collect_response(sender, id, response)
-        {
-            self.pending.remove(&id);
-            self.answers.insert(id, answer);
+        let responses = codec::decode(frame, frame.len()).into_iter();
+        for ClientResponse { id, response } in responses.flat_map(ClientResponse::split_batch) {
+            if let Some(answer) = self.collect_response(sender, id, response) {
+                self.pending.remove(&id);
+                self.answers.insert(id, answer);
+            }
         }
     }
 
@@ -141,7 +142,7 @@ impl VirtualClient {
 
     fn queue_request(&mut self, request: Request, collector: Collector) -> u64 {
         self.sequence += 1;
-        let id = self.sequence;
+        let id = ClientRequest::BATCHED_ID_MIN + self.sequence;
         let frame = codec::encode(&ClientRequest { id, request }).into();
         self.pending.insert(
             id,

@@ -256,7 +256,7 @@ fn get_response_epoch(response: &Response) -> Option<Epoch> {
 fn describe_response(response: &Response) -> String {
     let text = match response {
         Response::Committed(_) => "committed without a receipt".into(),
-        Response::Receipt(_) => "sent a receipt".into(),
+        Response::Receipt(_) | Response::ReceiptBatch(_) => "sent a receipt".into(),
         Response::Rejected(rejection) => format!("rejected ({rejection})"),
         Response::UnknownDecision => "has not applied the decision".into(),
         Response::Answer(answer) => format!(

@@ -87,7 +87,11 @@ impl ReplicaConnection {
                         .send_replace(ConnectionState::Disconnected(error.to_string()));
                 }
                 LinkEvent::Frame(frame) => match codec::decode(&frame, RESPONSE_SIZE_MAX) {
-                    Ok(response) => self.dispatch_response(response),
+                    Ok(response) => {
+                        for response in ClientResponse::split_batch(response) {
+                            self.dispatch_response(response);
+                        }
+                    }
                     Err(error) => {
                         tracing::debug!(address = self.address, %error, "invalid response")
                     }

@@ -22,7 +22,7 @@ use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
     ClockReading, Epoch, Height, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle,
 };
-use qlease_registry::{GatewayKeys, Receipt, ReplicaStatus, Response};
+use qlease_registry::{GatewayKeys, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
 
 use self::clock_monitor::ClockMonitor;
@@ -37,9 +37,6 @@ use crate::link::{LinkId, Outbox, Transmit, encode_frame};
 use crate::message::PeerMessage;
 use crate::metrics::Metrics;
 use crate::options::ReplicaOptions;
-
-/// Receipts signed in one call, about 2 ms of work, so that a burst does not delay a tick.
-const RECEIPT_BATCH_SIZE: usize = 16;
 
 /// What signing an attestation in one epoch needs.
 #[derive(Debug)]
@@ -382,22 +379,6 @@ impl Attester {
         }
         // R1: attesting every version leaves replicas at different heights one version in common.
         self.attest_sites(now, id..=id);
-    }
-
-    fn sign_receipts(&mut self, now: MonotonicTime) {
-        for (requester, record) in
-            std::iter::from_fn(|| self.receipts.pop_due_request(now)).take(RECEIPT_BATCH_SIZE)
-        {
-            let receipt = Receipt::sign(
-                Arc::unwrap_or_clone(record),
-                self.bundle.cluster,
-                self.replica,
-                &self.identity_key,
-            );
-            self.outbox
-                .push_transmit(requester.create_response(Response::Receipt(receipt)));
-            self.metrics.receipts.inc();
-        }
     }
 
     pub(crate) fn complete_status(&self, now: ClockReading, status: &mut ReplicaStatus) {

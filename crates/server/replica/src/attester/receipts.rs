@@ -8,9 +8,16 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use qlease_core::{Digest, Height, MonotonicTime};
-use qlease_registry::DecisionRecord;
+use qlease_registry::{ClientRequest, DecisionRecord, Receipt, ReceiptBatch, Response};
 
+use super::Attester;
 use crate::event::Requester;
+
+/// Signatures in one call, a few milliseconds of work, so that a burst does not delay a tick.
+const SIGNATURE_COUNT_MAX: usize = 8;
+
+/// A batch is closed at this weight, which bounds its frame and the time to hash it.
+const BATCH_WEIGHT_MAX: usize = ReceiptBatch::RECORD_COUNT_MAX;
 
 /// Limit on waiting requests, where a request counts once more for every 16 outcomes in its
 /// record. It bounds the queue at about 64 MB; the client repeats a refused request.
@@ -33,6 +40,23 @@ struct OperatorQueue {
     /// Requests by the height of their decision.
     requests: BTreeMap<(Height, Requester), Arc<DecisionRecord>>,
     weight: usize,
+}
+
+impl Attester {
+    pub(super) fn sign_receipts(&mut self, now: MonotonicTime) {
+        let (cluster, replica, key) = (self.bundle.cluster, self.replica, &self.identity_key);
+        for (requester, mut records) in
+            std::iter::from_fn(|| self.receipts.pop_due_batch(now)).take(SIGNATURE_COUNT_MAX)
+        {
+            self.metrics.receipts.inc_by(records.len() as u64);
+            let response = match records.len() {
+                1 => Response::Receipt(Receipt::sign(records.remove(0).1, cluster, replica, key)),
+                _ => Response::ReceiptBatch(ReceiptBatch::sign(records, cluster, replica, key)),
+            };
+            self.outbox
+                .push_transmit(requester.create_response(response));
+        }
+    }
 }
 
 impl ReceiptQueue {
@@ -70,11 +94,11 @@ impl ReceiptQueue {
         true
     }
 
-    /// Removes one request whose delay has passed.
-    pub(super) fn pop_due_request(
+    /// Removes due requests of one connection. Returns the first, and the ID and record of each.
+    pub(super) fn pop_due_batch(
         &mut self,
         now: MonotonicTime,
-    ) -> Option<(Requester, Arc<DecisionRecord>)> {
+    ) -> Option<(Requester, Vec<(u64, DecisionRecord)>)> {
         while let Some((height, _)) = self
             .delays
             .pop_front_if(|(_, release_at)| *release_at <= now)
@@ -84,13 +108,27 @@ impl ReceiptQueue {
         let operator = self.find_due_operator()?;
         self.last_served_operator = operator;
         let queue = self.operators.get_mut(&operator)?;
-        let ((_, requester), record) = queue.requests.pop_first()?;
-        queue.weight -= compute_weight(&record);
+        let (_, first) = *queue.requests.keys().next()?;
+        let (mut records, mut weight) = (Vec::new(), 0);
+        while weight < BATCH_WEIGHT_MAX
+            && let Some(entry) = queue.requests.first_entry()
+        {
+            let (height, requester) = *entry.key();
+            let can_join = height <= self.released_height
+                && requester.client == first.client
+                && requester.request_id.min(first.request_id) >= ClientRequest::BATCHED_ID_MIN;
+            if !records.is_empty() && !can_join {
+                break;
+            }
+            weight += compute_weight(entry.get());
+            records.push((requester.request_id, Arc::unwrap_or_clone(entry.remove())));
+        }
+        queue.weight -= weight;
+        self.weight -= weight;
         if queue.requests.is_empty() {
             self.operators.remove(&operator);
         }
-        self.weight -= compute_weight(&record);
-        Some((requester, record))
+        Some((first, records))
     }
 
     pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
@@ -130,7 +168,7 @@ mod tests {
         height: u64,
     ) -> bool {
         let client = ClientId {
-            connection: ConnectionId(request_id),
+            connection: ConnectionId(0),
             key_hash: operator,
         };
         let record = DecisionRecord {
@@ -145,6 +183,27 @@ mod tests {
     }
 
     #[test]
+    fn r2_batch_has_only_due_requests_that_accept_one() {
+        const FIRST_ID: u64 = ClientRequest::BATCHED_ID_MIN;
+        let mut queue = ReceiptQueue::default();
+        queue.start_delay(Height(1), MonotonicTime::ZERO);
+        for (id, height) in [
+            (0, 1),
+            (1, 1),
+            (FIRST_ID, 1),
+            (FIRST_ID + 1, 1),
+            (FIRST_ID + 2, 2),
+        ] {
+            push_request(&mut queue, Digest::ZERO, id, height);
+        }
+        let batches = std::iter::from_fn(|| queue.pop_due_batch(MonotonicTime::ZERO));
+        assert_eq!(
+            Vec::from_iter(batches.map(|(_, records)| records.len())),
+            [1, 1, 2]
+        );
+    }
+
+    #[test]
     fn flood_by_one_operator_neither_excludes_nor_delays_another() {
         let (viewer, administrator) = (Digest([1; 32]), Digest([2; 32]));
         let mut queue = ReceiptQueue::default();
@@ -152,7 +211,7 @@ mod tests {
         assert!((0..=QUEUE_WEIGHT_MAX as u64).any(|id| !push_request(&mut queue, viewer, id, 1)));
         assert!(push_request(&mut queue, administrator, 0, 2));
         let mut first_requests =
-            std::iter::from_fn(|| queue.pop_due_request(MonotonicTime::ZERO)).take(2);
+            std::iter::from_fn(|| queue.pop_due_batch(MonotonicTime::ZERO)).take(2);
         assert!(first_requests.any(|(requester, _)| requester.client.key_hash == administrator));
     }
 }
