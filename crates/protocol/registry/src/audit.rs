@@ -5,11 +5,11 @@
 //! chain covers only a hash of each decision's signatures, so that a backup can omit them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::Digest;
+use qlease_core::{Digest, Epoch};
 
 use crate::{
     BlockExecutor, Command, DecisionRecord, EntryError, Genesis, GenesisError, LogHead, Outcome,
-    Registry, Rejection, SignedDecision,
+    Registry, Rejection, Role, SignedDecision,
 };
 
 /// One applied decision.
@@ -64,11 +64,16 @@ impl LogEntry {
 
     /// Checks the entry's hashes, and that it directly follows `head`.
     pub fn verify_successor(&self, head: &LogHead) -> Result<(), AuditError> {
+        self.check_predecessor(head)?;
+        self.verify_hashes()
+    }
+
+    fn check_predecessor(&self, head: &LogHead) -> Result<(), AuditError> {
         let expected_sequence = head.sequence.saturating_add(1);
         if self.previous_log_hash != head.log_hash || self.record.sequence != expected_sequence {
             return Err(AuditError::BrokenChain(expected_sequence));
         }
-        self.verify_hashes()
+        Ok(())
     }
 
     /// Returns the hash of the approvals' signatures, if `record.log_hash` covers it in their place.
@@ -139,8 +144,49 @@ impl LogVerifier {
 
     /// Verifies and replays the next entry. After an error the verifier must be discarded.
     pub fn add_entry(&mut self, entry: &LogEntry) -> Result<(), AuditError> {
-        let record = &entry.record;
         entry.verify_successor(&self.registry.log_head)?;
+        self.replay_entry(entry, true)
+    }
+
+    /// Does [`Self::add_entry`] without signatures. The caller has verified the entry's own hashes.
+    pub fn add_unsigned_entry(&mut self, entry: &LogEntry) -> Result<(), AuditError> {
+        entry.check_predecessor(&self.registry.log_head)?;
+        self.replay_entry(entry, false)
+    }
+
+    /// Returns the end of the entries so far.
+    pub fn get_head(&self) -> LogHead {
+        self.registry.log_head
+    }
+
+    /// Returns whether a block of `epoch` would apply `signed` next, unless it was applied before.
+    pub fn is_authorized(&self, signed: &SignedDecision, epoch: Epoch) -> bool {
+        self.find_role(signed, epoch, true).is_ok()
+    }
+
+    fn find_role(
+        &self,
+        signed: &SignedDecision,
+        epoch: Epoch,
+        has_signatures: bool,
+    ) -> Result<&Role, Rejection> {
+        // The replay knows only the replicas of the genesis state. Their successors' approvals are
+        // authenticated by the log's end, like the epochs.
+        let has_unknown_signers =
+            signed.decision.is_by_replicas() && epoch > self.registry.get_trust_bundle().epoch;
+        if has_signatures && !has_unknown_signers {
+            return self
+                .registry
+                .authenticate_decision(signed, signed.compute_digest());
+        }
+        signed
+            .validate()
+            .map_err(|error| Rejection::Invalid(error.to_string()))?;
+        self.registry.authorize_decision(signed)
+    }
+
+    fn replay_entry(&mut self, entry: &LogEntry, has_signatures: bool) -> Result<(), AuditError> {
+        let record = &entry.record;
         // A log that predates the cluster-wide limits may exceed them, and must still restore.
         let is_growth_limited = record.outcomes.iter().any(|outcome| {
             matches!(
@@ -150,17 +196,9 @@ impl LogVerifier {
                 )
             )
         });
-        // The replay knows only the replicas of the genesis state. Their successors' approvals are
-        // authenticated by the receipts of the log's end, like the epochs below.
-        let role = if entry.signed.decision.is_by_replicas()
-            && record.epoch > self.registry.get_trust_bundle().epoch
-        {
-            self.registry.authorize_decision(&entry.signed)
-        } else {
-            self.registry
-                .authenticate_decision(&entry.signed, record.digest)
-        }
-        .cloned();
+        let role = self
+            .find_role(&entry.signed, record.epoch, has_signatures)
+            .cloned();
         let mut block = BlockExecutor::new(&mut self.registry, record.height, is_growth_limited);
         let replayed = role.map(|role| block.execute_decision(&entry.signed, record.digest, &role));
         block.finish();

@@ -271,7 +271,7 @@ pub enum ConfigurationChange {
 
 impl ConfigurationChange {
     /// Returns whether applying the change starts a new epoch.
-    pub(crate) fn changes_epoch(&self) -> bool {
+    pub fn changes_epoch(&self) -> bool {
         matches!(
             self,
             Self::ReplaceReplica { .. } | Self::RotateAttestationKeys

@@ -2,6 +2,7 @@
 
 mod administration;
 mod agent;
+mod backup;
 mod deployment;
 mod dev;
 mod diagnosis;

@@ -275,7 +275,7 @@ impl SnapshotChunk {
 /// The content of a block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Payload {
-    /// Operator decisions, in the order in which they apply.
+    /// Operator decisions, in the order in which they apply. Backups rely on this field being first.
     pub decisions: Vec<SignedDecision>,
     /// Attestation keys for the next epoch (R11), at most one per replica.
     pub key_registrations: Vec<KeyRegistration>,

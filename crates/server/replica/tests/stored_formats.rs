@@ -10,7 +10,7 @@ use qlease_client::SiteDirectory;
 use qlease_client::archive::verify_archive;
 use qlease_core::Height;
 use qlease_registry::Table::{Audit, Decisions, State};
-use qlease_registry::{MemoryRecords, Registry, RulesVersion, Site};
+use qlease_registry::{LogVerifier, MemoryRecords, Registry, RulesVersion, Site};
 use qlease_replica::message::Payload;
 use qlease_replica::storage::{DiskStorage, MemoryStorage, Storage, Table, Write};
 use qlease_replica::{StoredLog, read_blocks};
@@ -160,12 +160,13 @@ fn reading_a_stopped_replica_gives_its_whole_log_and_changes_no_file() {
             let expected_files = read_files();
             let log = StoredLog::open(directory.path()).unwrap().unwrap();
             assert_released_state(log.get_registry(), version);
-            let entries = log.iter_verified_entries().unwrap().map(Result::unwrap);
-            assert!(
-                entries
-                    .map(|entry| entry.record.sequence)
-                    .eq(1..=log.get_registry().log_head().sequence)
-            );
+            let mut verifier = LogVerifier::new(log.get_registry().get_genesis()).unwrap();
+            for sequence in 1..=log.get_registry().log_head().sequence {
+                verifier
+                    .add_entry(&log.read_entry(sequence).unwrap())
+                    .unwrap();
+            }
+            assert_eq!(verifier.get_head(), log.get_registry().log_head());
             drop(log);
             assert!(read_files() == expected_files);
             let _storage = DiskStorage::open(directory.path()).unwrap();
@@ -180,7 +181,7 @@ fn a_released_backup_verifies_and_replays_to_the_same_robots() {
         let bundle =
             qlease_config::read_trust_bundle(&get_fixture_path(version, "trust-bundle.toml"))
                 .unwrap();
-        let archive = File::open(get_fixture_path(version, "backup.archive")).unwrap();
+        let archive = &[get_fixture_path(version, "backup.archive")];
         assert_released_state(&verify_archive(archive, &bundle).unwrap().registry, version);
     }
 }

@@ -5,6 +5,7 @@ mod csv;
 mod import;
 mod input;
 mod mock_cluster;
+mod offline_backup;
 mod plan;
 mod quorum;
 mod report;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qlease_client::archive::{VerifiedArchive, verify_archive};
+use qlease_client::archive::{ExportOptions, VerifiedArchive, verify_archive};
 use qlease_client::inventory::{ActiveRobots, RestoreError};
 use qlease_core::{Digest, RobotId, SiteId, WallTime};
 use qlease_fixtures::{
@@ -30,17 +30,16 @@ async fn start_target(seed: u64) -> MockCluster {
 
 async fn create_backup(cluster: &MockCluster) -> VerifiedArchive {
     let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("archive");
+    let options = ExportOptions {
+        output_file: directory.path().join("archive"),
+        ..ExportOptions::default()
+    };
     cluster
         .client
-        .export_archive(&path, |_, _| ())
+        .export_archive(&options, |_, _| ())
         .await
         .unwrap();
-    verify_archive(
-        std::fs::File::open(path).unwrap(),
-        &cluster.options.trust_bundle,
-    )
-    .unwrap()
+    verify_archive(&[options.output_file], &cluster.options.trust_bundle).unwrap()
 }
 
 async fn restore_backup(

@@ -1,14 +1,13 @@
 //! The archive file that `qlease audit` and `qlease backup` both write and verify.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use qlease_client::archive::{VerifiedArchive, verify_archive};
+use qlease_client::archive::{ExportOptions, ExportedPart, VerifiedArchive, verify_archive};
 use qlease_client::format_time;
 use qlease_config::read_trust_bundle;
 use qlease_core::TrustBundle;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::session::{OperatorSession, SessionArguments};
 use crate::terminal::{OutputFormat, create_progress_bar, format_count};
@@ -18,76 +17,120 @@ pub struct ExportArguments {
     /// The file to write
     #[arg(long = "out", value_name = "FILE")]
     output_file: PathBuf,
+    /// Write only the decisions that follow those of this earlier file
+    #[arg(long = "after", value_name = "PREVIOUS")]
+    previous_file: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
 pub struct ArchiveArguments {
-    /// The file from `qlease audit export` or `qlease backup create`
-    file: PathBuf,
-    /// A trust bundle of the cluster that wrote the file [default: that of --config]
+    /// The file from `qlease audit export` or `qlease backup create`, then each one made with --after
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    /// A trust bundle of the cluster that wrote the files [default: that of --config]
     #[arg(long = "trust-bundle", value_name = "FILE")]
     trust_bundle_file: Option<PathBuf>,
 }
 
-impl ArchiveArguments {
-    pub fn read_archive(&self, session: &SessionArguments) -> anyhow::Result<VerifiedArchive> {
-        let bundle = match &self.trust_bundle_file {
-            Some(path) => read_trust_bundle(path)?,
-            None => session.load_config()?.read_trust_bundle()?,
-        };
-        read_archive(&self.file, &bundle)
+impl ExportArguments {
+    pub fn into_options(self, keeps_signatures: bool) -> ExportOptions {
+        ExportOptions {
+            output_file: self.output_file,
+            previous_file: self.previous_file,
+            keeps_signatures,
+        }
     }
 }
 
-/// Exports the log, then reads the file back and verifies it.
+impl ArchiveArguments {
+    pub fn read_archive(&self, session: &SessionArguments) -> anyhow::Result<VerifiedArchive> {
+        let bundle = load_trust_bundle(self.trust_bundle_file.as_deref(), session)?;
+        verify_archive(&self.files, &bundle).map_err(|error| {
+            anyhow::Error::new(error.cause).context(self.files[error.index].display().to_string())
+        })
+    }
+}
+
+pub fn load_trust_bundle(
+    path: Option<&Path>,
+    session: &SessionArguments,
+) -> anyhow::Result<TrustBundle> {
+    Ok(match path {
+        Some(path) => read_trust_bundle(path)?,
+        None => session.load_config()?.read_trust_bundle()?,
+    })
+}
+
 pub async fn export_archive(
-    arguments: &ExportArguments,
+    options: ExportOptions,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    let path = &arguments.output_file;
     let progress_bar = create_progress_bar(0, "decisions");
     let show_progress = |written_count, total_count| {
         progress_bar.set_length(total_count);
         progress_bar.set_position(written_count);
     };
-    session
+    let part = session
         .client
-        .export_archive(path, show_progress)
+        .export_archive(&options, show_progress)
         .await
-        .with_context(|| format!("cannot export to {}", path.display()))?;
+        .with_context(|| format!("cannot export to {}", options.output_file.display()))?;
     drop(progress_bar);
-    let genesis = session.client.get_genesis().await?;
-    print_archive(&read_archive(path, &genesis.trust_bundle)?, session.output)
+    let (summary, text) = describe_part(&part);
+    session.output.print_outcome(&summary, || text);
+    Ok(())
 }
 
 pub fn print_archive(archive: &VerifiedArchive, output: OutputFormat) -> anyhow::Result<()> {
+    let (summary, text) = describe_archive(archive);
+    output.print_outcome(&summary, || text);
+    Ok(())
+}
+
+/// Returns the JSON and the text output.
+pub fn describe_part(part: &ExportedPart) -> (Value, String) {
+    let (mut summary, mut text) = match &part.archive {
+        Some(archive) => describe_archive(archive),
+        None => (
+            json!({ "decision_count": part.head.sequence, "log_hash": part.head.log_hash }),
+            format!("Log hash: {}", part.head.log_hash),
+        ),
+    };
+    summary["written_decision_count"] = part.decision_count.into();
+    let earlier_count = part.head.sequence - part.decision_count;
+    if earlier_count > 0 {
+        let written_count = format_count(part.decision_count as usize, "decision");
+        text = format!(
+            "Wrote and verified {written_count}. Keep the earlier parts, which hold the first {earlier_count}.\n{text}"
+        );
+    }
+    (summary, text)
+}
+
+fn describe_archive(archive: &VerifiedArchive) -> (Value, String) {
     let registry = &archive.registry;
     let head = registry.log_head();
     let last_decision_at = format_time(archive.last_entry.signed.decision.created_at);
     let summary = json!({
         "cluster_id": registry.get_trust_bundle().cluster,
         "decision_count": head.sequence,
+        "unsigned_decision_count": archive.unsigned_decision_count,
         "log_hash": head.log_hash,
         "last_decision_at": last_decision_at,
         "site_count": registry.iter_sites().len(),
         "robot_count": registry.iter_robots().len(),
     });
-    output.print_outcome(&summary, || {
-        format!(
-            "Verified {} of cluster {}, with {} and {}.\nLast decision: {last_decision_at}\nLog hash:      {}",
-            format_count(head.sequence as usize, "decision"),
-            registry.get_trust_bundle().cluster,
-            format_count(registry.iter_sites().len(), "site"),
-            format_count(registry.iter_robots().len(), "robot"),
-            head.log_hash
-        )
-    });
-    Ok(())
-}
-
-fn read_archive(path: &Path, bundle: &TrustBundle) -> anyhow::Result<VerifiedArchive> {
-    let result = File::open(path)
-        .map_err(Into::into)
-        .and_then(|file| verify_archive(file, bundle));
-    result.with_context(|| path.display().to_string())
+    let signers = match archive.unsigned_decision_count {
+        0 => "a quorum of replicas, and each decision's operators",
+        _ => "a quorum of replicas; only `qlease audit export` keeps all those of operators",
+    };
+    let text = format!(
+        "Verified {} of cluster {}, with {} and {}.\nLast decision: {last_decision_at}\nLog hash:      {}\nSignatures:    {signers}",
+        format_count(head.sequence as usize, "decision"),
+        registry.get_trust_bundle().cluster,
+        format_count(registry.iter_sites().len(), "site"),
+        format_count(registry.iter_robots().len(), "robot"),
+        head.log_hash
+    );
+    (summary, text)
 }

@@ -53,7 +53,9 @@ pub struct ListArguments {
 pub async fn run_command(command: AuditCommand, session: &SessionArguments) -> anyhow::Result<()> {
     match command {
         AuditCommand::List(arguments) => list_decisions(&arguments, &session.connect()?).await,
-        AuditCommand::Export(arguments) => export_archive(&arguments, &session.connect()?).await,
+        AuditCommand::Export(arguments) => {
+            export_archive(arguments.into_options(true), &session.connect()?).await
+        }
         AuditCommand::Verify(arguments) => {
             print_archive(&arguments.read_archive(session)?, session.output)
         }

@@ -1,5 +1,7 @@
 //! `qlease backup`. A backup is an exported audit log.
 
+mod offline;
+
 use std::path::PathBuf;
 
 use qlease_client::format_time;
@@ -8,6 +10,7 @@ use qlease_config::file::check_absent;
 use qlease_config::{FileAccess, write_file};
 use serde_json::json;
 
+use self::offline::OfflineArguments;
 use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
 use super::report::check_report;
 use super::session::{OperatorSession, SessionArguments};
@@ -16,7 +19,12 @@ use crate::terminal::{Confirmation, format_count, print_note};
 #[derive(clap::Subcommand)]
 pub enum BackupCommand {
     /// Write and verify a backup of every acknowledged decision; it holds no private key
-    Create(ExportArguments),
+    Create {
+        #[command(flatten)]
+        export: ExportArguments,
+        #[command(flatten)]
+        offline: OfflineArguments,
+    },
     /// Verify a backup against a trust bundle, without a connection
     Verify(ArchiveArguments),
     /// Recreate the sites and robots of a backup in a new cluster
@@ -41,7 +49,12 @@ pub struct RestoreArguments {
 
 pub async fn run_command(command: BackupCommand, session: &SessionArguments) -> anyhow::Result<()> {
     match command {
-        BackupCommand::Create(arguments) => export_archive(&arguments, &session.connect()?).await,
+        BackupCommand::Create { export, offline } if offline.data_directories.is_empty() => {
+            export_archive(export.into_options(false), &session.connect()?).await
+        }
+        BackupCommand::Create { export, offline } => {
+            offline.create_backup(&export.into_options(false), session)
+        }
         BackupCommand::Verify(arguments) => {
             print_archive(&arguments.read_archive(session)?, session.output)
         }

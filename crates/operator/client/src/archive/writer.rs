@@ -1,0 +1,116 @@
+//! Writes one part to a temporary file, which replaces the output file only after verification.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Seek, Write};
+use std::path::PathBuf;
+
+use flate2::write::DeflateEncoder;
+use flate2::{Compression, CrcWriter};
+use qlease_core::EpochChange;
+use qlease_registry::{LogEntry, LogHead};
+use tempfile::NamedTempFile;
+
+use super::format::{BodyCheck, Checkpoint, CompactEntry, Header, MAGIC, Start, write_frame};
+use super::reader::PartReader;
+use super::{ArchiveError, ExportOptions};
+
+pub(super) struct PartWriter {
+    frames: BufWriter<DeflateEncoder<CrcWriter<NamedTempFile>>>,
+    output_file: PathBuf,
+    output_directory: PathBuf,
+}
+
+impl ExportOptions {
+    /// Returns where an incremental part starts.
+    pub(super) fn read_previous_end(&self) -> Result<Option<Start>, ArchiveError> {
+        let Some(path) = &self.previous_file else {
+            return Ok(None);
+        };
+        // The file could be an earlier part, whose decisions the new one lacks.
+        if self.output_file.try_exists()? {
+            return Err(ArchiveError::OutputExists);
+        }
+        let part = PartReader::open(path).map_err(|cause| ArchiveError::PreviousPart {
+            path: path.clone(),
+            cause: cause.into(),
+        })?;
+        Ok(Some(Start::After(part.header.end, part.newest_bundle)))
+    }
+}
+
+impl PartWriter {
+    pub(super) fn create(
+        options: &ExportOptions,
+        start: Start,
+        epoch_changes: &[EpochChange],
+        end: LogHead,
+        checkpoint: Checkpoint,
+    ) -> io::Result<Self> {
+        let output_file = std::path::absolute(&options.output_file)?;
+        let output_directory = output_file.parent().unwrap_or(&output_file).to_owned();
+        let mut file = NamedTempFile::new_in(&output_directory)?;
+        file.write_all(&encode_prefix(&BodyCheck::default()))?;
+        let mut frames = BufWriter::new(DeflateEncoder::new(
+            CrcWriter::new(file),
+            Compression::default(),
+        ));
+        let epoch_change_count = epoch_changes.len() as u32;
+        write_frame(
+            &mut frames,
+            &Header {
+                start,
+                end,
+                checkpoint,
+                epoch_change_count,
+            },
+        )?;
+        for change in epoch_changes {
+            write_frame(&mut frames, change)?;
+        }
+        Ok(Self {
+            frames,
+            output_file,
+            output_directory,
+        })
+    }
+
+    pub(super) fn write_entry(
+        &mut self,
+        entry: LogEntry,
+        keeps_signatures: bool,
+    ) -> io::Result<()> {
+        write_frame(
+            &mut self.frames,
+            &CompactEntry::new(entry, keeps_signatures),
+        )
+    }
+
+    /// Completes the part, and makes it the output file if `verify_part` accepts it.
+    pub(super) fn finish_part<T>(
+        self,
+        verify_part: impl FnOnce(PartReader<'_>) -> Result<T, ArchiveError>,
+    ) -> Result<T, ArchiveError> {
+        let body = self
+            .frames
+            .into_inner()
+            .map_err(io::Error::from)?
+            .finish()?;
+        let mut check = BodyCheck {
+            size: 0,
+            crc32: body.crc().sum(),
+        };
+        let mut file = body.into_inner();
+        check.size = file.stream_position()? - encode_prefix(&check).len() as u64;
+        file.rewind()?;
+        file.write_all(&encode_prefix(&check))?;
+        file.as_file().sync_all()?;
+        let result = verify_part(PartReader::open(&file.path().to_owned())?)?;
+        file.persist(self.output_file).map_err(io::Error::from)?;
+        File::open(self.output_directory)?.sync_all()?;
+        Ok(result)
+    }
+}
+
+fn encode_prefix(check: &BodyCheck) -> Vec<u8> {
+    [MAGIC, &check.size.to_le_bytes(), &check.crc32.to_le_bytes()].concat()
+}
