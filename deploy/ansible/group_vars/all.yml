@@ -15,3 +15,10 @@ qlease_revision: "{{ ([qlease_package.stat.checksum, lookup('file', qlease_confi
 qlease_recorded: "{{ ansible_local | default({}) }}"
 qlease_is_outdated: "{{ qlease_recorded['qlease_' + qlease_service].revision | default('') != qlease_revision }}"
 qlease_needs_package: "{{ qlease_installed_checksum | default(qlease_recorded.qlease_package.checksum | default('')) != qlease_package.stat.checksum }}"
+
+# recover.yml keeps the old trust bundle and the backups of the cluster qlease_lost_cluster here.
+qlease_recovery_directory: "{{ qlease_directory }}/lost-{{ qlease_lost_cluster }}"
+qlease_lost_bundle_file: "{{ qlease_recovery_directory }}/trust-bundle.toml"
+qlease_lost_cluster_line: cluster = "{{ qlease_lost_cluster }}"
+qlease_selection_file: "{{ qlease_recovery_directory }}/backup.json"
+qlease_selection: "{{ lookup('file', qlease_selection_file) | from_json }}"

@@ -13,8 +13,9 @@
       ansible.builtin.command:
         chdir: "{{ qlease_directory }}/hosts"
         argv: >-
-          {{ ['qlease', 'init', 'cluster', '--out-dir=..', '--approval-threshold=' ~ qlease_approval_threshold, '--replica']
-             + qlease_replica_hosts | product(['/replica.pub']) | map('join') | list + qlease_administrator_options }}
+          {{ ['qlease', 'init', 'cluster', '--out-dir=..', '--replica']
+             + qlease_replica_hosts | product(['/replica.pub']) | map('join') | list
+             + qlease_backup_options | default(qlease_administrator_options + ['--approval-threshold=' ~ qlease_approval_threshold]) }}
       register: qlease_assembly
       changed_when: "'Wrote' in qlease_assembly.stdout"
       delegate_to: localhost

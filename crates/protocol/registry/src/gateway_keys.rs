@@ -81,6 +81,11 @@ impl GatewayKeyChange {
 }
 
 impl GatewayKeys {
+    /// Iterates over the registered keys.
+    pub fn iter_keys(&self) -> impl Iterator<Item = &GatewayKey> {
+        self.records.values().map(|record| &record.key)
+    }
+
     /// Checks that the key with `fingerprint` may read the feed of `site_id`.
     pub fn check_access(&self, fingerprint: &Digest, site_id: SiteId) -> Result<(), FeedRefusal> {
         match self.records.get(fingerprint) {

@@ -15,6 +15,7 @@ use qlease_core::{ClusterId, Epoch, Timing, TrustBundle, codec};
 use qlease_registry::{GatewayKey, Genesis, Operator, Registry, Role, RulesVersion};
 use qlease_replica::keys::{FileKeyStore, KeyStore};
 
+use super::client::archive::verify_files;
 use crate::terminal::{print_message, print_note};
 
 /// Sixteen replicas, several hundred administrators and 10,000 gateway keys fit.
@@ -44,8 +45,23 @@ pub struct ClusterArguments {
     #[arg(long = "replica", value_name = "FILE", required = true, num_args = 1..)]
     replica_files: Vec<PathBuf>,
     /// An administrator's name and operator.pub file
-    #[arg(long = "admin", value_name = "NAME=FILE", required = true)]
+    #[arg(
+        long = "admin",
+        value_name = "NAME=FILE",
+        required_unless_present = "backup_files"
+    )]
     administrators: Vec<String>,
+    /// Take the operators, approval threshold, timing, sites and gateway keys from the parts of a backup
+    #[arg(long = "backup", value_name = "FILE", num_args = 1.., requires = "backup_bundle_file")]
+    #[arg(conflicts_with_all = ["administrators", "gateway_files", "approval_threshold", "lease_duration_ms", "renewal_interval_ms"])]
+    backup_files: Vec<PathBuf>,
+    /// A trust bundle of the cluster that wrote the backup
+    #[arg(
+        long = "backup-trust-bundle",
+        value_name = "FILE",
+        requires = "backup_files"
+    )]
+    backup_bundle_file: Option<PathBuf>,
     /// The gateway.pub files to register at once; `qlease gateway-key add` does so later
     #[arg(long = "gateway", value_name = "FILE", num_args = 1..)]
     gateway_files: Vec<PathBuf>,
@@ -72,6 +88,10 @@ pub fn run_command(command: InitCommand) -> anyhow::Result<()> {
 
 fn create_cluster_files(arguments: &ClusterArguments) -> anyhow::Result<()> {
     let mut genesis = assemble_genesis(arguments)?;
+    if let Some(path) = &arguments.backup_bundle_file {
+        let archive = verify_files(&arguments.backup_files, &read_trust_bundle(path)?)?;
+        copy_configuration(&archive.registry, &mut genesis);
+    }
     Registry::create(&genesis)?;
     let bundle_file = arguments.output_directory.join("trust-bundle.toml");
     let genesis_file = arguments.output_directory.join("genesis.bin");
@@ -136,6 +156,18 @@ fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
         gateway_keys: read_gateway_keys(&arguments.gateway_files)?,
         sites: Vec::new(),
     })
+}
+
+fn copy_configuration(backup: &Registry, genesis: &mut Genesis) {
+    let configuration = backup.get_configuration();
+    genesis.trust_bundle.timing = configuration.trust_bundle.timing;
+    genesis.operators = configuration.operators.values().cloned().collect();
+    genesis.approval_threshold = configuration.approval_threshold;
+    genesis.gateway_keys = backup.gateway_keys().iter_keys().cloned().collect();
+    genesis.sites = backup
+        .iter_sites()
+        .map(|site| site.get_definition().clone())
+        .collect();
 }
 
 fn read_administrator(argument: &str) -> anyhow::Result<Operator> {

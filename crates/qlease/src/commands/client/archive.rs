@@ -45,10 +45,14 @@ impl ExportArguments {
 impl ArchiveArguments {
     pub fn read_archive(&self, session: &SessionArguments) -> anyhow::Result<VerifiedArchive> {
         let bundle = load_trust_bundle(self.trust_bundle_file.as_deref(), session)?;
-        verify_archive(&self.files, &bundle).map_err(|error| {
-            anyhow::Error::new(error.cause).context(self.files[error.index].display().to_string())
-        })
+        verify_files(&self.files, &bundle)
     }
+}
+
+pub fn verify_files(paths: &[PathBuf], bundle: &TrustBundle) -> anyhow::Result<VerifiedArchive> {
+    verify_archive(paths, bundle).map_err(|error| {
+        anyhow::Error::new(error.cause).context(paths[error.index].display().to_string())
+    })
 }
 
 pub fn load_trust_bundle(

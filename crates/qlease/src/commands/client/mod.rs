@@ -1,6 +1,6 @@
 //! The commands that act on a running cluster with an operator's key.
 
-mod archive;
+pub mod archive;
 mod audit;
 mod backup;
 mod cluster;
