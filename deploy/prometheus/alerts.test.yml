@@ -136,3 +136,20 @@ tests:
         eval_time: 22m
         exp_samples:
           - { labels: '{alertname="QleaseRobotModesUnknown"}', value: 1 }
+
+  - name: one disk is 80% used, one fills within 30 days, and one has space
+    interval: 1m
+    input_series:
+      - { series: 'qlease_replica_disk_capacity_bytes{instance="0"}', values: 1000x5 }
+      - { series: 'qlease_replica_disk_available_bytes{instance="0"}', values: 200x5 }
+      - { series: 'qlease_replica_disk_growth_bytes_per_day{instance="0"}', values: 0x5 }
+      - { series: 'qlease_replica_disk_capacity_bytes{instance="1"}', values: 1000x5 }
+      - { series: 'qlease_replica_disk_available_bytes{instance="1"}', values: 899x5 }
+      - { series: 'qlease_replica_disk_growth_bytes_per_day{instance="1"}', values: 30x5 }
+      - { series: 'qlease_replica_disk_capacity_bytes{instance="2"}', values: 1000x5 }
+      - { series: 'qlease_replica_disk_available_bytes{instance="2"}', values: 210x5 }
+      - { series: 'qlease_replica_disk_growth_bytes_per_day{instance="2"}', values: 7x5 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="QleaseReplicaDiskLow", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{instance="0"}', value: 1 }, { labels: '{instance="1"}', value: 1 }]

@@ -35,6 +35,15 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The peers of a replica do not confirm its clock.
+      - alert: QleaseReplicaDiskLow
+        expr: >-
+          qlease_replica_disk_available_bytes / qlease_replica_disk_growth_bytes_per_day and (
+            qlease_replica_disk_available_bytes / qlease_replica_disk_capacity_bytes <= 0.2
+            or qlease_replica_disk_available_bytes < 30 * qlease_replica_disk_growth_bytes_per_day)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: 'A replica''s disk is 80% used, or will be full within 30 days. Days left: {{ printf "%.0f" $value }}.'
       # A faulty replica can report anything. Three reports include one from a correct replica.
       - alert: QleaseRevocationOverdue
         expr: count(qlease_replica_overdue_sites > 0) >= 3

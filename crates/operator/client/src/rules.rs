@@ -10,7 +10,7 @@ use crate::transport::CallEvent;
 use crate::{Client, ClientError};
 
 /// The time after which a replica's supported version counts as unknown.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Returns the active rules version, which never decreases. Check it before sending a command or
@@ -26,7 +26,10 @@ impl Client {
         join_all(replica_ids.map(|replica_id| self.probe_supported_rules(replica_id))).await
     }
 
-    async fn probe_supported_rules(&self, replica_id: ReplicaId) -> Option<RulesVersion> {
+    pub(crate) async fn probe_supported_rules(
+        &self,
+        replica_id: ReplicaId,
+    ) -> Option<RulesVersion> {
         let request = Request::Query(Query::create_supported_rules_query());
         let mut call =
             self.transport

@@ -36,6 +36,7 @@ export const createBanners = (overview) => [
   ...createCloneAlerts(overview.cloned_robots),
   ...createGatewayAlerts(overview.sites),
   ...createPendingAlerts(overview),
+  ...createDiskAlerts(overview.disks),
   ...overview.feed_warnings.map((warning) => createAlert("warning", `Gateway keys: ${warning}`)),
 ];
 
@@ -87,6 +88,12 @@ function createPendingAlerts({ pending_operations: operations, pending_errors: e
     ...(links.length > 0 ? [createAlert("error", message, ...joinLinks(links))] : []),
     ...errors.map((error) => createAlert("error", `A kept revocation cannot be sent: ${error}`)),
   ];
+}
+
+/** @param {Schemas["Overview"]["disks"]} disks */
+function createDiskAlerts(disks) {
+  const links = disks.filter((disk) => disk.is_low).map((disk) => createLink("replicas", `replica ${disk.replica_id} (${disk.description})`));
+  return links.length > 0 ? [createAlert("warning", "Disk space is low", ...joinLinks(links))] : [];
 }
 
 /** @param {string[]} robotIds */

@@ -326,7 +326,7 @@ components:
       properties: { person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots]
+      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots, disks]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
         decision_count: { type: integer, description: The audit log has at least this many decisions }
@@ -342,6 +342,21 @@ components:
         sites_time_ms: { type: [integer, "null"], description: Unix time at which a quorum confirmed the sites. If null then they are unknown. }
         cloned_robots: { $ref: "#/components/schemas/Names", description: The robots whose key a gateway has seen in use by several agents at once }
         feed_warnings: { type: array, items: { type: string }, description: Open feeds and missing or refused gateway keys }
+        disks:
+          type: array
+          description: The file system of each replica that reports it
+          items:
+            type: object
+            required: [replica_id, capacity_bytes, available_bytes, growth_bytes_per_day, used_percent, remaining_days, is_low, description]
+            properties:
+              replica_id: { type: integer }
+              capacity_bytes: { type: integer }
+              available_bytes: { type: integer }
+              growth_bytes_per_day: { type: integer }
+              used_percent: { type: integer }
+              remaining_days: { type: [integer, "null"], description: Null if it does not grow }
+              is_low: { type: boolean, description: At least 80% is used or under 30 days remain }
+              description: { type: string }
         pending_operations:
           type: array
           description: The changes that timed out and that the console keeps sending

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use qlease_client::{Client, ClusterHealth, ModeCounts, ReportedMode, SiteStatus};
+use qlease_client::{Client, ClusterHealth, DiskForecast, ModeCounts, ReportedMode, SiteStatus};
 use qlease_config::HostAddress;
 use qlease_core::RobotId;
 use qlease_registry::{RobotStatus, SiteSummary};
@@ -145,6 +145,15 @@ pub(crate) async fn poll_feed_warnings(client: Client, sender: watch::Sender<Vec
         if let Ok(access) = client.get_feed_access().await {
             sender.send_replace(access.list_warnings());
         }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Runs beside the monitor, so that a replica that does not answer delays no snapshot.
+pub(crate) async fn poll_disks(client: Client, sender: watch::Sender<Vec<DiskForecast>>) {
+    loop {
+        let replica_ids = client.get_trust_bundle().iter_replica_ids().collect();
+        sender.send_replace(client.list_disk_forecasts(replica_ids).await);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

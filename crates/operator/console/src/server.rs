@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use crate::access::{add_security_headers, require_local_origin, require_token};
 use crate::api::{ApiState, create_api_router};
 use crate::assets::get_asset;
-use crate::monitor::{Monitor, POLL_INTERVAL, poll_feed_warnings};
+use crate::monitor::{Monitor, POLL_INTERVAL, poll_disks, poll_feed_warnings};
 use crate::operation::{OperationTable, resend_kept_changes};
 use crate::proxy::require_person;
 use crate::registry_cache::{RegistryCache, follow_registry};
@@ -91,6 +91,8 @@ impl Console {
         ));
         let (warning_sender, feed_warnings) = watch::channel(Vec::new());
         tasks.spawn(poll_feed_warnings(client.clone(), warning_sender));
+        let (disk_sender, disks) = watch::channel(Vec::new());
+        tasks.spawn(poll_disks(client.clone(), disk_sender));
         let state = Arc::new(ApiState {
             client,
             snapshots,
@@ -98,6 +100,7 @@ impl Console {
             operations,
             pending_errors,
             feed_warnings,
+            disks,
         });
         let router = create_router(state, token.clone(), public_origin);
         tasks.spawn(monitor.poll_cluster(snapshot_sender));

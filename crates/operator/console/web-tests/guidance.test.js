@@ -107,4 +107,14 @@ test("each page says who can do what the console's role cannot, and does not off
   }
 });
 
+test("the Replicas page shows each disk, and a banner names one that is low", async () => {
+  await page.goto(`${cluster.origin}/#/replicas`);
+  await page.getByRole("cell", { name: /\d+% used/ }).nth(6).waitFor();
+  const { result } = await callApi("/overview");
+  Object.assign(result.disks[3], { is_low: true, description: "81% used, full in 12 days" });
+  await page.route("**/overview", (route) => route.fulfill({ json: result }));
+  await waitForText(/Disk space is low.*replica 3 \(81% used, full in 12 days\)/);
+  await saveScreenshot("disks");
+});
+
 test("no page raised an exception", () => assert.deepEqual(pageErrors, []));

@@ -16,7 +16,7 @@ import {
 export const createReplicaListPage = () => ({
   title: "Replicas",
   async loadContent() {
-    const { health } = await getOverview();
+    const { health, disks } = await getOverview();
     const replicaTable = createTable(
       health.replicas,
       {
@@ -27,6 +27,7 @@ export const createReplicaListPage = () => ({
         Lag: (replica) => replica.lag,
         "Clock offset": (replica) => formatMilliseconds(replica.clock_offset_ms),
         "Round trip": (replica) => formatMilliseconds(replica.round_trip_ms),
+        Disk: (replica) => disks.find((disk) => disk.replica_id === replica.id)?.description ?? null,
         "Accused by": (replica) => replica.accused_by.join(", ") || null,
       },
       "",

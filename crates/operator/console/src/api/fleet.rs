@@ -1,7 +1,7 @@
 //! Cluster health, and sites and zones with their robots by motion mode.
 
 use axum::{Extension, Json};
-use qlease_client::{ClusterHealth, GatewayStatus, ModeCounts};
+use qlease_client::{ClusterHealth, DiskForecast, GatewayStatus, ModeCounts};
 use qlease_core::RobotId;
 use qlease_registry::{RobotStatus, Role, SiteSummary};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,14 @@ pub(super) struct Overview {
     pending_errors: Vec<String>,
     feed_warnings: Vec<String>,
     cloned_robots: Vec<RobotId>,
+    disks: Vec<DiskOverview>,
+}
+
+#[derive(Serialize)]
+struct DiskOverview {
+    #[serde(flatten)]
+    forecast: DiskForecast,
+    description: String,
 }
 
 #[derive(Serialize)]
@@ -110,6 +118,10 @@ pub(super) async fn get_overview(
         pending_operations: pending_operations.collect(),
         pending_errors: state.pending_errors.borrow().clone(),
         cloned_robots: cloned_robots.map(|(id, _)| id.clone()).collect(),
+        disks: Vec::from_iter(state.disks.borrow().iter().map(|forecast| DiskOverview {
+            forecast: forecast.clone(),
+            description: forecast.to_string(),
+        })),
         feed_warnings: state.feed_warnings.borrow().clone(),
     })
 }

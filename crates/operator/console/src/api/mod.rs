@@ -13,7 +13,7 @@ use axum::Router;
 use axum::extract::{FromRequest, FromRequestParts, OriginalUri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use qlease_client::Client;
+use qlease_client::{Client, DiskForecast};
 use tokio::sync::watch;
 
 use crate::error::ApiError;
@@ -34,6 +34,7 @@ pub(crate) struct ApiState {
     pub(crate) operations: Arc<OperationTable>,
     /// Why changes that are kept on disk cannot be read.
     pub(crate) pending_errors: watch::Receiver<Vec<String>>,
+    pub(crate) disks: watch::Receiver<Vec<DiskForecast>>,
     pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
 }
 

@@ -1,20 +1,21 @@
 //! `qlease status`: the replicas' own reports.
 
-use qlease_client::ClusterHealth;
+use qlease_client::{ClusterHealth, DiskForecast};
 
 use super::session::OperatorSession;
 use crate::commands::doctor::health::{
-    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_feed_warnings,
-    list_replica_problems,
+    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_disk_forecasts,
+    list_feed_warnings, list_replica_problems,
 };
 use crate::exit_code::CommandError;
-use crate::terminal::{format_optional, format_table, print_notes};
+use crate::terminal::{format_optional, format_table, print_note, print_notes};
 
 #[derive(serde::Serialize)]
 struct ClusterStatus<'a> {
     #[serde(flatten)]
     health: &'a ClusterHealth,
     feed_warnings: Vec<String>,
+    disks: Vec<DiskForecast>,
 }
 
 pub async fn show_status(session: &OperatorSession) -> anyhow::Result<()> {
@@ -24,17 +25,25 @@ pub async fn show_status(session: &OperatorSession) -> anyhow::Result<()> {
     }
     let feed_warnings = list_feed_warnings(&session.client, &health).await;
     print_notes("warning", &feed_warnings);
+    let disks = list_disk_forecasts(&session.client, &health).await;
+    for disk in disks.iter().filter(|disk| disk.is_low) {
+        print_note(format_args!(
+            "warning: enlarge the disk of replica {}: {disk}",
+            disk.replica_id
+        ));
+    }
     let status = ClusterStatus {
         health: &health,
         feed_warnings,
+        disks,
     };
     session
         .output
-        .print_outcome(&status, || format_health(&health));
+        .print_outcome(&status, || format_health(&health, &status.disks));
     Ok(check_availability(&health).map_err(CommandError::NoQuorum)?)
 }
 
-fn format_health(health: &ClusterHealth) -> String {
+fn format_health(health: &ClusterHealth, disks: &[DiskForecast]) -> String {
     let header = [
         "REPLICA",
         "ADDRESS",
@@ -42,6 +51,7 @@ fn format_health(health: &ClusterHealth) -> String {
         "LAG",
         "ROUND TRIP",
         "CLOCK OFFSET",
+        "DISK",
         "NOTES",
     ];
     let rows = health.replicas.iter().map(|replica| {
@@ -56,6 +66,7 @@ fn format_health(health: &ClusterHealth) -> String {
                     .clock_offset_ms
                     .map(|value| format!("{value:+.1} ms")),
             ),
+            format_optional(disks.iter().find(|disk| disk.replica_id == replica.id)),
             list_replica_problems(health, replica).join("; "),
         ]
     });

@@ -7,8 +7,8 @@ use qlease_client::{Client, ClientOptions, ClusterHealth};
 use qlease_config::OperatorConfig;
 
 use super::health::{
-    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_feed_warnings,
-    list_replica_problems,
+    KEY_REFUSED_MESSAGE, check_availability, check_disk, format_margin, list_disk_forecasts,
+    list_feed_warnings, list_replica_problems,
 };
 use super::host::describe_round_trip;
 use super::sites::check_sites;
@@ -31,6 +31,9 @@ pub(super) async fn check_cluster(
         return Ok(());
     }
     check_replicas(&health, diagnosis);
+    for disk in list_disk_forecasts(&client, &health).await {
+        check_disk(&disk, diagnosis);
+    }
     check_clocks(
         &health,
         client.get_trust_bundle().timing.drift_allowance_ms,

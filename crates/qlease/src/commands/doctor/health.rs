@@ -1,7 +1,8 @@
 //! The conclusions that `status` and `doctor` both draw from the replicas' reports.
 
-use qlease_client::{Client, ClusterHealth, ReplicaReport, ReplicaState};
+use qlease_client::{Client, ClusterHealth, DiskForecast, ReplicaReport, ReplicaState};
 
+use super::{Diagnosis, Severity, create_outcome};
 use crate::terminal::format_count;
 
 pub const KEY_REFUSED_MESSAGE: &str =
@@ -26,6 +27,26 @@ pub async fn list_feed_warnings(client: &Client, health: &ClusterHealth) -> Vec<
         Ok(access) => access.list_warnings(),
         Err(error) => vec![format!("cannot read the gateway keys: {error}")],
     }
+}
+
+/// Asks only the replicas that have just answered, so that no timeout is added.
+pub async fn list_disk_forecasts(client: &Client, health: &ClusterHealth) -> Vec<DiskForecast> {
+    let replicas = health
+        .replicas
+        .iter()
+        .filter(|replica| matches!(replica.state, ReplicaState::Ready | ReplicaState::Stopped));
+    client
+        .list_disk_forecasts(replicas.map(|replica| replica.id).collect())
+        .await
+}
+
+pub(super) fn check_disk(disk: &DiskForecast, diagnosis: &mut Diagnosis) {
+    diagnosis.add_check(
+        format!("disk of replica {}", disk.replica_id),
+        create_outcome(!disk.is_low, disk.to_string()),
+        Severity::Warning,
+        "Enlarge the disk, or free space. A replica stops when its disk is full.",
+    );
 }
 
 /// Fails unless a quorum is known to attest every site.

@@ -4,9 +4,11 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use qlease_client::DiskForecast;
 use qlease_config::ReplicaConfig;
 use qlease_core::TrustBundle;
 
+use super::health::check_disk;
 use super::host::{
     PortProbe, check_clock_synchronization, check_readiness, describe_round_trip,
     get_local_destination, probe_replicas,
@@ -25,6 +27,9 @@ pub(super) async fn check_replica(
 ) -> anyhow::Result<()> {
     check_clock_synchronization(timeout, diagnosis).await;
     check_data_directory(&config.data_directory, diagnosis);
+    if let Ok(usage) = qlease_replica::read_disk_usage(&config.data_directory) {
+        check_disk(&DiskForecast::new(config.id, usage), diagnosis);
+    }
     let ports = PortProbe::bind_ports(
         [config.listen_address]
             .into_iter()

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use qlease_registry::DiskUsage;
+
 use crate::metrics::Metrics;
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
@@ -16,21 +18,29 @@ const SAMPLE_COUNT_MAX: usize = 7 * 24;
 #[derive(Default)]
 struct GrowthEstimator(VecDeque<(Duration, u64)>);
 
+/// Measures the file system of `path` once, so the growth is 0.
+pub fn read_disk_usage(path: &Path) -> std::io::Result<DiskUsage> {
+    let statistics = rustix::fs::statvfs(path)?;
+    // As in `df`, the capacity excludes the blocks that are reserved for root.
+    let used_block_count = statistics.f_blocks.saturating_sub(statistics.f_bfree);
+    Ok(DiskUsage {
+        capacity_bytes: (used_block_count + statistics.f_bavail) * statistics.f_frsize,
+        available_bytes: statistics.f_bavail * statistics.f_frsize,
+        growth_bytes_per_day: 0,
+    })
+}
+
 /// Keeps the disk gauges of `metrics` current. Never returns.
 pub(super) async fn measure_disk_usage(data_directory: &Path, metrics: &Metrics) {
     let (start, mut estimator) = (Instant::now(), GrowthEstimator::default());
     loop {
         let path = data_directory.to_owned();
-        match super::join_worker(tokio::task::spawn_blocking(|| rustix::fs::statvfs(path))).await {
-            Ok(statistics) => {
-                // As in `df`, the capacity excludes the blocks that are reserved for root.
-                let used_bytes =
-                    statistics.f_blocks.saturating_sub(statistics.f_bfree) * statistics.f_frsize;
-                let available_bytes = statistics.f_bavail * statistics.f_frsize;
-                metrics.disk_available_bytes.set(available_bytes);
-                metrics
-                    .disk_capacity_bytes
-                    .set(used_bytes + available_bytes);
+        match super::join_worker(tokio::task::spawn_blocking(move || read_disk_usage(&path))).await
+        {
+            Ok(usage) => {
+                let used_bytes = usage.capacity_bytes - usage.available_bytes;
+                metrics.disk_available_bytes.set(usage.available_bytes);
+                metrics.disk_capacity_bytes.set(usage.capacity_bytes);
                 metrics
                     .disk_growth_bytes_per_day
                     .set(estimator.add_measurement(start.elapsed(), used_bytes));

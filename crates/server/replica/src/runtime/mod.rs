@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
+pub use self::disk_usage::read_disk_usage;
 pub use self::environment::{Environment, SystemEnvironment};
 use self::feed_socket::FeedSocket;
 use self::network::{Dispatcher, Network};
