@@ -99,6 +99,6 @@
           Usable data directories: {{ qlease_selection.hosts | join(', ') or 'none' }}.
           {% if qlease_selection.is_complete %}That includes every acknowledged decision, assuming that at most
           {{ qlease_selection.tolerated_fault_count }} of them were faulty, truncated or rolled back.
-          {%- else %}Later decisions may be missing, so all robots are revoked. Check the operators, review
+          {% else %}Later decisions may be missing, so all robots are revoked. Check the operators, review
           {{ qlease_recovery_directory }}/unconfirmed-*.txt, and pass it to `qlease robot reinstate --ids-from`.{% endif %}
           {% if not groups.robots | default([]) %}The inventory has no group `robots`, so copy the new trust-bundle.toml to each robot.{% endif %}

@@ -154,8 +154,8 @@ async fn restore_enrolments(
     session.output.print_outcome(&summary, || {
         format!(
             "Restored robots: {} active, {unconfirmed_count} revoked until confirmed, {} revoked or retired \
-             as before, {} already known.\nOperators and gateway keys are not restored; add them with \
-             `qlease operator add` and `qlease gateway-key add`.",
+             as before, {} already known.\nUnless `qlease init cluster --backup` created this cluster, add the \
+             operators and gateway keys with `qlease operator add` and `qlease gateway-key add`.",
             plan.active_count, plan.removed_count, plan.existing_count
         )
     });
