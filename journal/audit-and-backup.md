@@ -33,7 +33,7 @@ bytes of the same block, and it stops the one serving replica from corrupting a 
 
 The price is that a backup grows with history, not with state. 1,000,000 enrolments in batches take 90 MB and
 verified in 4.8 s. Single decisions take about 2.7 kB each, so an estimated 70 GB a year at 50 decisions a minute.
-There is no incremental export yet, and a fleet of that age will need one.
+[Small backups and recovery](small-backups.md) later changed that.
 
 ## Restore
 

@@ -257,6 +257,16 @@ fn repair_full_disk(incident: &Incident) {
     let disk = Mount::create_small_disk(&incident.get_path("replica-3/data"));
     restart_replicas(incident);
     disk.fill_disk();
+    incident.wait_for_status("the disk of replica 3 is low", |status| {
+        status["disks"][3]["replica_id"] == 3 && status["disks"][3]["is_low"] == true
+    });
+    assert_contains(
+        &cluster.run_command("status").stderr,
+        "enlarge the disk of replica 3",
+    );
+    for command in ["doctor", "doctor replica-3/config.toml"] {
+        assert_contains(&cluster.run_command(command).stdout, "Enlarge the disk");
+    }
     let rows: Vec<_> = (0..20_000)
         .map(|index| format!("r{index},north,dock,{index:064}\n"))
         .collect();
