@@ -92,7 +92,9 @@ function createPendingAlerts({ pending_operations: operations, pending_errors: e
 
 /** @param {Schemas["Overview"]["disks"]} disks */
 function createDiskAlerts(disks) {
-  const links = disks.filter((disk) => disk.is_low).map((disk) => createLink("replicas", `replica ${disk.replica_id} (${disk.description})`));
+  const links = disks
+    .filter((disk) => disk.is_low)
+    .map((disk) => createLink("replicas", `replica ${disk.replica_id} (${disk.description})`));
   return links.length > 0 ? [createAlert("warning", "Disk space is low", ...joinLinks(links))] : [];
 }
 

@@ -109,7 +109,10 @@ test("each page says who can do what the console's role cannot, and does not off
 
 test("the Replicas page shows each disk, and a banner names one that is low", async () => {
   await page.goto(`${cluster.origin}/#/replicas`);
-  await page.getByRole("cell", { name: /\d+% used/ }).nth(6).waitFor();
+  await page
+    .getByRole("cell", { name: /\d+% used/ })
+    .nth(6)
+    .waitFor();
   const { result } = await callApi("/overview");
   Object.assign(result.disks[3], { is_low: true, description: "81% used, full in 12 days" });
   await page.route("**/overview", (route) => route.fulfill({ json: result }));
