@@ -1,4 +1,4 @@
-"""Checks imports and catch-up on a rate-limited link. Start it through `run`."""
+"""Checks imports, catch-up and feeds on a rate-limited link. Start it through `run`."""
 
 import argparse
 import os
@@ -10,10 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from topology import (
+    MAIN_HOST,
+    SLOW_HOST,
+    SLOW_PREFIX,
     SLOW_REPLICA,
     Cluster,
     count_received_bytes,
     limit_link,
+    run_script,
     wait_until,
     write_inventory,
 )
@@ -24,6 +28,8 @@ UTILIZATION_MIN = 0.7
 EPOCH_CATCH_UP_MAX_S = 5
 LABELLED_ROBOT_COUNT = 14_000
 LABEL_SIZE = 240
+IDLE_DURATION_S = 7
+ADD_ROUTER_RULE = "ip netns exec router nft add rule ip test forward"
 
 
 def check_limit(name: str, value: float, minimum: float = 0, maximum: float = float("inf")) -> bool:
@@ -164,9 +170,79 @@ def check_epochs(cluster: Cluster, options: argparse.Namespace) -> list[bool]:
     return results
 
 
+def check_feeds(cluster: Cluster, options: argparse.Namespace) -> list[bool]:
+    """Runs a gateway that reaches the replicas at their second address, through a small MTU."""
+    cluster.enrol_site()
+    cluster.kill_node(SLOW_REPLICA)
+    config = Path("gateway.toml").read_text().replace(f"{MAIN_HOST}:74", "10.21.0.3:74")
+    Path("slow-gateway.toml").write_text(
+        config.replace(MAIN_HOST, SLOW_HOST) + 'monitoring_address = "127.0.0.1:7501"\n'
+    )
+    run_script(f"""
+        ip address add 10.21.0.3/24 dev eth0
+        ip -n router route add 10.21.0.3 dev to-main mtu lock 1420
+        ip -n router route add {SLOW_HOST} dev to-slow mtu lock 1420
+        ip netns exec router nft 'add table ip test
+            add chain ip test output {{ type filter hook output priority 0; }}
+            add chain ip test forward {{ type filter hook forward priority 0; }}
+            add rule ip test output icmp type destination-unreachable drop'""")
+    cluster.start_node("slow-gateway")
+    wait_for_feeds("udp")
+    # The gateway opens its other connections first.
+    time.sleep(4)
+    run_script(f"{ADD_ROUTER_RULE} tcp sport 7400-7405 tcp flags ! rst counter")
+    initial_bytes = count_received_bytes()
+    time.sleep(IDLE_DURATION_S)
+    idle_bytes_per_s = (count_received_bytes() - initial_bytes) / IDLE_DURATION_S
+    [segment_count] = re.findall(
+        r"packets (\d+)", run_script("ip netns exec router nft list ruleset")
+    )
+
+    start_time, initial_bytes = time.monotonic(), count_received_bytes()
+    cluster.run_command("cluster rotate-keys --yes")
+    wait_until("next epoch", lambda: "qlease_gateway_epoch 1" in read_gateway_metrics())
+    time.sleep(1)
+    rotation_bytes = (
+        count_received_bytes() - initial_bytes - idle_bytes_per_s * (time.monotonic() - start_time)
+    )
+
+    run_script(f"{ADD_ROUTER_RULE} udp sport 7400-7405 drop")
+    wait_for_feeds("tcp")
+    diagnosis = run_script(
+        f"{SLOW_PREFIX} {cluster.binary} doctor slow-gateway.toml --timeout 10 2>&1 || true"
+    )
+    return [
+        check_limit(
+            "idle TCP segments per replica and second",
+            int(segment_count) / 6 / IDLE_DURATION_S,
+            maximum=1,
+        ),
+        # One copy of the change has 31 kB, and the six attestations 16 kB.
+        check_limit("bytes for a key rotation", rotation_bytes, 30_000, 70_000),
+        check_limit("doctor's warnings about UDP", diagnosis.count("no UDP probe"), 6, 6),
+    ]
+
+
+def read_gateway_metrics() -> str:
+    """Returns the metrics of the gateway behind the link, which are empty while it starts."""
+    return run_script(f"{SLOW_PREFIX} curl -s --noproxy '*' 127.0.0.1:7501/metrics || true")
+
+
+def wait_for_feeds(state: str) -> None:
+    """Waits until the feeds of all six running replicas are in `state`."""
+    wait_until(
+        f"six feeds on {state}", lambda: read_gateway_metrics().count(f'state="{state}"') == 6, 30
+    )
+
+
 def main() -> int:
     """Runs one check in the current directory, and returns the exit code."""
-    checks = {"import": check_import, "catch-up": check_catch_up, "epochs": check_epochs}
+    checks = {
+        "import": check_import,
+        "catch-up": check_catch_up,
+        "epochs": check_epochs,
+        "feeds": check_feeds,
+    }
     parser = argparse.ArgumentParser(prog="testing/links/run", description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("check", choices=checks)

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 SLOW_REPLICA = "replica-6"
+SLOW_PREFIX = "nsenter --net=/run/netns/slow"
 MAIN_HOST, SLOW_HOST = "10.21.0.2", "10.21.1.2"
 GATEWAY_ADDRESS = f"{MAIN_HOST}:7500"
 REPLICA_ADDRESSES = [f"{MAIN_HOST}:{7400 + index}" for index in range(6)] + [f"{SLOW_HOST}:7400"]
@@ -93,7 +94,7 @@ class Cluster:
             write_toml(
                 f"{name}.toml",
                 id=index,
-                listen_address=REPLICA_ADDRESSES[index],
+                listen_address="0.0.0.0:" + REPLICA_ADDRESSES[index].split(":")[1],
                 data_directory=f"{name}/data",
                 identity_key_file=f"{name}/identity.key",
                 attestation_key_file=f"{name}/attestation.key",
@@ -132,12 +133,13 @@ class Cluster:
         return result.stdout
 
     def start_node(self, name: str) -> None:
-        """Starts `agent`, `gateway` or `replica-INDEX` with an empty log."""
+        """Starts `agent`, `gateway`, `slow-gateway` or `replica-INDEX` with an empty log."""
         arguments = {
             "agent": "agent run --config agent/agent.toml",
             "gateway": "gateway --config gateway.toml",
+            "slow-gateway": "gateway --config slow-gateway.toml",
         }.get(name, f"replica --config {name}.toml")
-        prefix = ["nsenter", "--net=/run/netns/slow"] if name == SLOW_REPLICA else []
+        prefix = SLOW_PREFIX.split() if name in (SLOW_REPLICA, "slow-gateway") else []
         with open(f"{name}.log", "w") as log:
             self.processes[name] = subprocess.Popen(
                 [*prefix, self.binary, *arguments.split()], stdout=log, stderr=log

@@ -138,7 +138,11 @@ impl Feed {
                 Some(self.create_attestation_report(now, attested))
             }
             FeedMessage::EpochChange(change) => {
-                self.epoch = change.next_bundle.epoch;
+                self.epoch = self.epoch.max(change.next_bundle.epoch);
+                None
+            }
+            FeedMessage::CurrentEpoch(epoch) => {
+                self.epoch = *epoch;
                 None
             }
             FeedMessage::Time { .. } | FeedMessage::UnknownSite | FeedMessage::Refused(_) => None,

@@ -70,6 +70,7 @@ fn print_totals(reports: &[RunReport]) {
     print_sum("decision_count", |report| report.decision_count);
     print_sum("revocation_count", |report| report.revocation_count);
     print_sum("epoch_change_count", |report| report.epoch_change_count);
+    print_sum("suspension_count", |report| report.suspension_count);
     print_sum("lease_count", |report| report.lease_count);
     print_maximum("trust_after_ack_max_ms", |report| {
         report.trust_after_ack_max_ms

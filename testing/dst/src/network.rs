@@ -82,6 +82,8 @@ pub(crate) struct Network {
     pub(crate) partition: BTreeSet<Node>,
     /// Holds both directions of each cut link.
     pub(crate) cut_links: BTreeSet<(Node, Node)>,
+    /// When the last replayed or corrupt datagram has arrived, at the latest.
+    pub(crate) tampering_end_time: WallTime,
     /// One entry for each direction, by sender and receiver.
     connections: BTreeMap<(Node, Node), Connection>,
     deliveries: BTreeMap<(WallTime, u64), Delivery>,
@@ -97,6 +99,7 @@ impl Network {
             delay_min_ms: 1,
             partition: BTreeSet::new(),
             cut_links: BTreeSet::new(),
+            tampering_end_time: WallTime::ZERO,
             connections: BTreeMap::new(),
             deliveries: BTreeMap::new(),
             sequence: 0,
@@ -170,6 +173,9 @@ impl Network {
                 self.sample_delay(),
                 mutate_bytes(&datagram, &mut self.rng).into(),
             ));
+        }
+        if !copies.is_empty() {
+            self.tampering_end_time = now + Duration::from_millis(REPLAY_DELAY_MAX_MS);
         }
         if !self.rng.random_bool(self.conditions.loss_probability) {
             copies.push((self.sample_delay(), datagram));

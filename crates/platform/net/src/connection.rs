@@ -1,15 +1,16 @@
 //! An established TLS connection, and how a client opens one.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use qlease_core::PublicKey;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use crate::{FrameReader, FrameWriter, Identity, NetError, frame, tls};
@@ -28,9 +29,16 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Idle time before, and interval between, TCP keepalive probes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The idle time after [`Connection::delay_keepalive`].
+const DELAYED_KEEPALIVE_TIME: Duration = Duration::from_secs(30);
+
+/// The segment size after a handshake has timed out. It fits the minimum MTU of IPv6. A tunnel that
+/// drops larger packets without ICMP stalls the handshake for longer than `UNACKNOWLEDGED_TIMEOUT`,
+/// so the kernel's own MTU probing never starts.
+const FALLBACK_SEGMENT_SIZE: u32 = 1220;
+
 /// A connection whose peer acknowledges nothing for this long is closed. Otherwise TCP's
 /// retransmission backoff would keep a link silent long after a partition has healed.
-#[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The application protocol of a connection, negotiated through ALPN.
@@ -113,19 +121,36 @@ pub async fn connect(endpoint: &Endpoint) -> Result<Connection, NetError> {
     let mut candidates = qlease_resolver::resolve_host(address)
         .await
         .map_err(|error| convert_error(io::Error::other(error)))?;
-    let mut handshake_error = None;
+    let (mut handshake_error, mut has_timed_out) = (None, false);
     // Handshakes are sequential, so that a server never sees two connections of one link.
     loop {
-        let (candidate, socket) = match connect_socket(&candidates).await {
+        let (candidate, socket) = match connect_socket(&candidates, has_timed_out).await {
             Ok(connected) => connected,
             Err(cause) => return Err(handshake_error.unwrap_or_else(|| convert_error(cause))),
         };
-        candidates.retain(|&other| other != candidate);
+        let start_time = Instant::now();
         match perform_handshake(&connector, address, socket).await {
-            Ok(connection) => return Ok(connection),
+            Ok(connection) => {
+                lock_small_mtu_servers().extend(has_timed_out.then_some(candidate));
+                return Ok(connection);
+            }
             Err(error) => handshake_error = Some(error),
         }
+        candidates.retain(|&other| other != candidate);
+        // If only the server's packets are dropped, its timeout arrives here as a reset.
+        if start_time.elapsed() >= UNACKNOWLEDGED_TIMEOUT
+            && !std::mem::replace(&mut has_timed_out, true)
+        {
+            candidates.push(candidate);
+        }
     }
+}
+
+/// The servers that needed [`FALLBACK_SEGMENT_SIZE`]. Later connections start with it, so that a
+/// caller with a short timeout reaches them too.
+fn lock_small_mtu_servers() -> MutexGuard<'static, BTreeSet<SocketAddr>> {
+    static SERVERS: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
+    SERVERS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 async fn perform_handshake(
@@ -177,12 +202,18 @@ impl Connection {
             .and_then(<[_]>::first)
             .map(|spki| tls::decode_spki(spki).ok_or(NetError::InvalidKey))
             .transpose()?;
-        Ok(Self {
+        let connection = Self {
             stream,
             protocol,
             peer_key,
             peer_address,
-        })
+        };
+        if let (Protocol::Feed, _) | (Protocol::Client, TlsStream::Server(_)) =
+            (protocol, &connection.stream)
+        {
+            connection.delay_keepalive()?;
+        }
+        Ok(connection)
     }
 
     /// The negotiated application protocol.
@@ -200,10 +231,30 @@ impl Connection {
         self.peer_address
     }
 
+    /// The address at which the peer reached this host.
+    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.stream.get_ref().0.local_addr()
+    }
+
+    /// Saves the keepalive packets of a connection on which requests detect a dead peer, or on which
+    /// a dead peer delays nothing. Feeds, and clients that a listener accepts, start like this.
+    pub fn delay_keepalive(&self) -> io::Result<()> {
+        SockRef::from(self.stream.get_ref().0)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(DELAYED_KEEPALIVE_TIME))
+    }
+
     /// Splits the connection. The reader refuses frames longer than `max_frame_bytes`. The socket
     /// closes when both halves have been dropped.
     pub fn split(self, max_frame_bytes: usize) -> (FrameReader, FrameWriter) {
         frame::split_stream(self.stream, max_frame_bytes)
+    }
+}
+
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
     }
 }
 
@@ -221,15 +272,22 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 
 /// Returns the first of `candidates` that accepts a connection. Attempts overlap, so an address that
 /// drops packets delays the next by only [`CONNECT_ATTEMPT_DELAY`].
-async fn connect_socket(candidates: &[SocketAddr]) -> io::Result<(SocketAddr, TcpStream)> {
+async fn connect_socket(
+    candidates: &[SocketAddr],
+    has_timed_out: bool,
+) -> io::Result<(SocketAddr, TcpStream)> {
     let mut last_error = io::Error::from(io::ErrorKind::AddrNotAvailable);
     let (mut remaining, mut attempts) = (candidates.iter(), JoinSet::new());
     loop {
         if let Some(&candidate) = remaining.next() {
             attempts.spawn(async move {
+                let socket = create_socket(candidate)?;
+                if has_timed_out || lock_small_mtu_servers().contains(&candidate) {
+                    SockRef::from(&socket).set_tcp_mss(FALLBACK_SEGMENT_SIZE)?;
+                }
                 Ok((
                     candidate,
-                    timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await??,
+                    timeout(CONNECT_TIMEOUT, socket.connect(candidate)).await??,
                 ))
             });
         }

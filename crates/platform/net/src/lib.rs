@@ -16,6 +16,7 @@ mod frame;
 mod link;
 mod listener;
 mod pacer;
+pub mod packet_info;
 mod queue;
 mod tls;
 

@@ -4,12 +4,12 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::{HANDSHAKE_TIMEOUT, configure_socket};
+use crate::connection::{HANDSHAKE_TIMEOUT, configure_socket, create_socket};
 use crate::{Connection, Identity, NetError, accept_sockets, tls};
 
 /// Limit on concurrent handshakes, and the TCP backlog. It admits 600 gateways at once. Beyond it
@@ -63,11 +63,7 @@ impl Listener {
 }
 
 fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()
-    } else {
-        TcpSocket::new_v6()
-    }?;
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(HANDSHAKE_COUNT_MAX as u32)

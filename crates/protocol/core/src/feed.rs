@@ -34,15 +34,22 @@ pub const SNAPSHOT_REMOVAL_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
 /// The most changes in a [`SiteUpdate`]: one for each grant index.
 const CHANGE_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
 
+/// How many epoch changes a subscription gets beyond its epoch: half of a replica's send queue.
+pub const EPOCH_WINDOW: u32 = 72;
+
+/// The epoch of a subscription that gets no epoch changes. From then on, the replica sends
+/// [`FeedMessage::CurrentEpoch`] on that connection.
+pub const NO_EPOCH_CHANGES: Epoch = Epoch(u32::MAX);
+
 /// A message from a gateway to a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FeedRequest {
-    /// Starts the feed, and may be repeated. The replica answers with every epoch change after
-    /// `epoch`, then its current attestation and that attestation's latest extension.
+    /// Starts the feed, and may be repeated. The replica answers with up to [`EPOCH_WINDOW`] changes
+    /// after `epoch`, then its current attestation and that attestation's latest extension.
     Subscribe {
         /// The gateway's site.
         site: SiteId,
-        /// The newest epoch that the gateway knows.
+        /// The newest epoch that the gateway knows, or [`NO_EPOCH_CHANGES`].
         epoch: Epoch,
     },
     /// Requests one [`FeedMessage::Snapshot`] of the subscribed site.
@@ -87,6 +94,8 @@ pub enum FeedMessage {
     Refused(FeedRefusal),
     /// An extension of a replaced header's attestation, during its overlap (R1).
     OverlapExtension(ChainTag, ChainExtension),
+    /// The epoch of the replica's later attestations.
+    CurrentEpoch(Epoch),
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.

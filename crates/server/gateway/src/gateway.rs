@@ -139,7 +139,7 @@ impl Gateway {
 
     /// Returns whether `replica` has exceeded its budget, so that its connection must stay closed.
     pub fn is_feed_suspended(&self, replica: ReplicaId) -> bool {
-        self.subscriber.is_suspended(replica)
+        self.subscriber.get_state(replica).is_suspended()
     }
 
     /// Returns the robots whose key several processes have recently used at once.

@@ -2,8 +2,7 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use qlease_core::feed::FeedRequest;
-use qlease_core::{MonotonicTime, SiteId, TrustBundle};
+use qlease_core::{MonotonicTime, ReplicaId, SiteId, TrustBundle};
 use qlease_gateway::{Gateway, Outbox};
 
 use super::{Input, Peer, Process, StepContext, encode_frame};
@@ -14,8 +13,6 @@ pub(crate) struct GatewayProcess {
     bundle: TrustBundle,
     core: Gateway,
     replicas: Vec<Peer>,
-    /// Their connections stay open, and the core sees a new one when the suspension ends.
-    suspended_replicas: Vec<Peer>,
 }
 
 impl GatewayProcess {
@@ -25,8 +22,17 @@ impl GatewayProcess {
             core: Gateway::new(site, bundle.clone(), [0; 32]),
             bundle,
             replicas: Vec::new(),
-            suspended_replicas: Vec::new(),
         }
+    }
+
+    pub(crate) fn is_feed_suspended(&self, replica: ReplicaId) -> bool {
+        self.core.is_feed_suspended(replica)
+    }
+
+    /// Removes and returns the open connections whose feeds are suspended.
+    pub(crate) fn take_suspended_connections(&mut self) -> Vec<Peer> {
+        let is_suspended = |peer: &mut Peer| self.core.is_feed_suspended(peer.replica_id);
+        self.replicas.extract_if(.., is_suspended).collect()
     }
 }
 
@@ -34,7 +40,6 @@ impl Process for GatewayProcess {
     fn restart(&mut self, _: &mut StepContext, seed: [u8; 32]) -> Result<()> {
         self.core = Gateway::new(self.site, self.bundle.clone(), seed);
         self.replicas.clear();
-        self.suspended_replicas.clear();
         Ok(())
     }
 
@@ -68,17 +73,6 @@ impl Process for GatewayProcess {
                     .handle_datagram(now, sender.to_address(), &datagram, &mut outbox);
             }
             Input::Start { .. } | Input::Timeout => self.core.handle_timeout(now, &mut outbox),
-        }
-        let previously_suspended = std::mem::take(&mut self.suspended_replicas);
-        for peer in &self.replicas {
-            if self.core.is_feed_suspended(peer.replica_id) {
-                self.suspended_replicas.push(*peer);
-            } else if previously_suspended.contains(peer) {
-                // A replica has no datagram route for a new connection.
-                let request = encode_frame(&FeedRequest::SetDatagramRoute(None));
-                context.messages.push((peer.node, request));
-                self.core.handle_connected(peer.replica_id);
-            }
         }
         let find_node = |id| {
             Some(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use qlease_core::ReplicaId;
 use rand::RngExt;
 
@@ -112,7 +112,10 @@ impl Simulation {
             {
                 let are_running = self.event_loop.machines[&node].is_running
                     && self.event_loop.machines[&server.node].is_running;
+                let is_suspended = matches!(node, Node::Gateway(gateway)
+                    if self.gateways[usize::from(gateway)].is_feed_suspended(server.replica_id));
                 let is_connected = is_authentic
+                    && !is_suspended
                     && are_running
                     && self.event_loop.network.is_reachable(node, server.node);
                 connections.push((is_connected, [server, Peer { node, replica_id }]));
@@ -125,6 +128,25 @@ impl Simulation {
                 .network
                 .set_connected(self.event_loop.now, ends, is_connected);
         }
+    }
+
+    /// Closes the feeds that `gateway` has suspended. Fails if one is a correct replica's, unless the
+    /// network has forged datagrams in its name.
+    pub(super) fn close_suspended_feeds(&mut self, gateway: u8) -> Result<()> {
+        for Peer { node, replica_id } in
+            self.gateways[usize::from(gateway)].take_suspended_connections()
+        {
+            // Until the gateway learns of a replacement, that shares the account of its predecessor.
+            let is_byzantine = self.setup.byzantine_replicas.contains(&replica_id.0);
+            ensure!(
+                is_byzantine || self.event_loop.now < self.event_loop.network.tampering_end_time,
+                "gateway {gateway} suspended the correct {node:?} at {:?}",
+                self.event_loop.get_elapsed_time()
+            );
+            self.suspension_count += 1;
+            self.update_connections();
+        }
+        Ok(())
     }
 
     fn kill_node(&mut self, node: Node) {

@@ -55,6 +55,7 @@ pub struct Simulation {
     has_lost_votes: bool,
     next_maintenance_time: WallTime,
     step_count: u64,
+    suspension_count: u64,
     trace_hasher: DefaultHasher,
     rng: ChaCha8Rng,
 }
@@ -149,6 +150,9 @@ impl Simulation {
         if matches!(node, Node::Replica(_)) {
             self.event_loop.get_machine(node).resume_time = end_time;
         }
+        if let Node::Gateway(index) = node {
+            self.close_suspended_feeds(index)?;
+        }
         for (receiver, datagram) in context.feed_datagrams {
             self.event_loop
                 .network
@@ -190,6 +194,14 @@ impl Simulation {
             }
             Node::Replica(_)
                 if self.lagging_replicas.contains(&receiver) && reveals_commit(&frame) =>
+            {
+                return;
+            }
+            // A frame for a closed connection must not arrive on its successor.
+            Node::Gateway(_)
+                if self.event_loop.machines[&sender].inputs.iter().any(
+                    |input| matches!(input, Input::Disconnected(peer) if peer.node == receiver),
+                ) =>
             {
                 return;
             }

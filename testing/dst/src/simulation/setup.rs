@@ -145,6 +145,7 @@ impl Simulation {
             has_lost_votes: false,
             next_maintenance_time: START_TIME,
             step_count: 0,
+            suspension_count: 0,
             trace_hasher: DefaultHasher::new(),
             setup,
             rng,

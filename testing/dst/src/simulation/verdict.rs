@@ -30,6 +30,8 @@ pub struct RunReport {
     pub revocation_count: u64,
     /// The completed changes of epoch.
     pub epoch_change_count: u64,
+    /// The feed connections that gateways closed for exceeding a budget.
+    pub suspension_count: u64,
     /// The leases that robots accepted.
     pub lease_count: u64,
     /// The longest validity of a trusting verdict after its target's revocation was acknowledged.
@@ -79,6 +81,12 @@ impl Simulation {
         Ok(())
     }
 
+    /// Returns whether `robot` holds a lease.
+    pub fn is_moving_normally(&self, robot: u8) -> bool {
+        let clocks = self.event_loop.create_context(Node::Robot(robot)).clocks;
+        self.robots[usize::from(robot)].is_moving_normally(clocks.monotonic)
+    }
+
     /// Repairs every fault except the Byzantine replicas, requires recovery, and checks P1 to P4.
     pub fn finish(mut self) -> Result<RunReport> {
         let liveness = self.run_liveness_phase();
@@ -116,6 +124,7 @@ impl Simulation {
             decision_count: self.operator.decision_count,
             revocation_count: summary.revocation_count,
             epoch_change_count: self.operator.bundle.epoch.0.into(),
+            suspension_count: self.suspension_count,
             lease_count: history.lease_count,
             trust_after_ack_max_ms: summary.verdict_validity_after_ack_max_ms,
             assembled_expiry_after_ack_max_ms: summary.assembled_expiry_after_ack_max_ms,

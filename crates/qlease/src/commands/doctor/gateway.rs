@@ -7,8 +7,8 @@ use futures::future::join_all;
 use qlease_config::GatewayConfig;
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{RobotId, SiteId, TrustBundle};
-use qlease_gateway::probe_feed;
 use qlease_gateway::runtime::{bind_sockets, check_buffer_sizes};
+use qlease_gateway::{ProbeError, probe_feed};
 use qlease_robot::udp::{FetchError, fetch_lease};
 use qlease_robot::{ConservativeReason, RobotConfig};
 
@@ -93,9 +93,15 @@ async fn check_feeds(
     timeout: Duration,
     diagnosis: &mut Diagnosis,
 ) -> anyhow::Result<()> {
-    let probes = bundle
-        .iter_replica_ids()
-        .map(|replica_id| run_with_timeout(timeout, probe_feed(config, replica_id)));
+    let probes = bundle.iter_replica_ids().map(|replica_id| {
+        run_with_timeout(timeout, async move {
+            match probe_feed(config, replica_id).await {
+                // The feed works on TCP, so it counts towards the quorum.
+                Err(error @ ProbeError::UdpBlocked) => Ok(Err(error.to_string())),
+                result => result.map(Ok),
+            }
+        })
+    });
     let (feeds, health) = tokio::join!(
         join_all(probes),
         probe_replicas(bundle.clone(), config.replica_addresses.clone(), timeout)
@@ -123,7 +129,7 @@ async fn check_feeds(
     for (replica, feed) in replicas.iter().zip(feeds) {
         diagnosis.add_check(
             format!("replica {}", replica.id),
-            feed.and_then(|()| describe_round_trip(replica)),
+            feed.flatten().and_then(|()| describe_round_trip(replica)),
             Severity::Warning,
             "Compare with `qlease status`, and check the site, the keys and the route.",
         );

@@ -10,8 +10,8 @@ use std::time::Duration;
 use indexmap::IndexSet;
 use qlease_core::radio::ObjectId;
 use qlease_core::{
-    Digest, Epoch, MerkleTree, MonotonicTime, ReplicaId, SignedTime, SiteId, SiteVersion,
-    TimeCertificate, TimeNonce, Timing, TrustBundle,
+    Digest, MerkleTree, MonotonicTime, SignedTime, SiteId, SiteVersion, TimeCertificate, TimeNonce,
+    Timing, TrustBundle,
 };
 
 use self::epochs::EpochHistory;
@@ -42,12 +42,6 @@ pub(crate) enum Publication {
     /// The verified change that closes the current epoch.
     EpochChange {
         next_bundle: TrustBundle,
-        encoded: Vec<u8>,
-    },
-    /// One replica's copy of a change that precedes the gateway's trust bundle.
-    EarlierEpochChange {
-        closed_epoch: Epoch,
-        replica: ReplicaId,
         encoded: Vec<u8>,
     },
 }
@@ -122,13 +116,6 @@ impl Catalog {
                 self.current_offer = None;
                 self.superseded_offers.clear();
                 self.time_batches.clear();
-            }
-            Publication::EarlierEpochChange {
-                closed_epoch,
-                replica,
-                encoded,
-            } => {
-                self.epochs.insert_copy(closed_epoch, replica, encoded);
             }
         }
         self.evict_old_objects(now);

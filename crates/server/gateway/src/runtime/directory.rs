@@ -14,18 +14,21 @@ use qlease_core::directory::{
 use qlease_core::{Digest, ReplicaId, Signature, TrustBundle, codec};
 use qlease_net::Identity;
 use qlease_registry::{Request, Response};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until};
 
 use super::Shared;
 use super::replica_connection::{ReplicaConnection, create_client_endpoint};
 
-/// The interval between requests to one replica. An unchanged directory costs about 250 bytes.
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The replicas are asked in turn, this far apart. An unchanged directory costs about 250 bytes.
+const POLL_SPACING: Duration = Duration::from_secs(1);
+/// The interval between requests to a replica while another has answered with a newer directory.
+const POLL_INTERVAL_MIN: Duration = Duration::from_secs(2);
 /// The interval between requests for the site's gateway keys, and so how long a withdrawn one can
 /// read robots' reports.
 const KEY_POLL_INTERVAL: Duration = Duration::from_secs(20);
-/// The interval between connection attempts. A replica of an earlier release closes each connection.
+/// The interval between connection attempts.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(15);
 /// The additional delay for each byte of a response. It limits a Byzantine replica to 4 kB/s.
 const DELAY_PER_BYTE: Duration = Duration::from_micros(250);
@@ -38,6 +41,9 @@ struct DirectoryCollector {
     /// The latest answer of each replica. It is verified at each use, because replicas are replaced.
     answers: Mutex<BTreeMap<ReplicaId, (GatewayDirectory, Signature)>>,
     key_answers: Mutex<BTreeMap<ReplicaId, BTreeSet<Digest>>>,
+    /// The highest directory version in any answer, verified or not.
+    newest_version: watch::Sender<u64>,
+    start_time: Instant,
 }
 
 /// Keeps the shared directory up to date until the future is dropped.
@@ -54,6 +60,8 @@ pub(super) async fn follow_directory(
         identity,
         answers: Mutex::default(),
         key_answers: Mutex::default(),
+        newest_version: watch::Sender::default(),
+        start_time: Instant::now(),
     });
     let mut tasks = JoinSet::new();
     for (replica, address) in (0..).map(ReplicaId).zip(replica_addresses) {
@@ -80,7 +88,12 @@ impl DirectoryCollector {
         let mut connection = ReplicaConnection::open(&endpoint, SIGNED_DIRECTORY_SIZE_MAX)
             .await
             .ok()?;
-        let mut known_version = 0;
+        let (mut known_version, mut newest_version) = (0, self.newest_version.subscribe());
+        let mut turns = interval_at(
+            self.start_time + POLL_SPACING * replica.0.into(),
+            POLL_SPACING * bundle.replicas.len() as u32,
+        );
+        turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut next_key_poll_time = None;
         while get_bundle().find_replica(&keys.identity_key) == Some(replica) {
             let request = if next_key_poll_time.is_some_and(|time| time <= Instant::now()) {
@@ -94,6 +107,8 @@ impl DirectoryCollector {
             match response {
                 Response::SignedDirectory(Some((directory, signature))) => {
                     known_version = directory.version;
+                    self.newest_version
+                        .send_modify(|version| *version = known_version.max(*version));
                     self.add_answer(&get_bundle(), replica, directory, signature);
                     // Gateways connect to each other only once their addresses are published.
                     next_key_poll_time.get_or_insert_with(Instant::now);
@@ -103,7 +118,13 @@ impl DirectoryCollector {
                 }
                 _ => {}
             }
-            sleep(POLL_INTERVAL + DELAY_PER_BYTE * response_size).await;
+            sleep(POLL_INTERVAL_MIN + DELAY_PER_BYTE * response_size).await;
+            let key_poll_time = next_key_poll_time.unwrap_or(Instant::now() + KEY_POLL_INTERVAL);
+            tokio::select! {
+                _ = turns.tick() => {}
+                () = sleep_until(key_poll_time) => {}
+                _ = newest_version.wait_for(|version| *version > known_version) => {}
+            }
         }
         Some(())
     }

@@ -10,12 +10,13 @@ use std::time::Duration;
 use qlease_config::HostAddress;
 use qlease_core::radio::OBJECT_SIZE_MAX;
 use qlease_core::{Epoch, EpochChange, ReplicaId, TrustBundle, codec};
-use qlease_net::{Endpoint, FrameReader, FrameWriter, Identity, Protocol, ServerKey, connect};
-use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
+use qlease_net::{Endpoint, Identity};
+use qlease_registry::{Request, Response};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
+use super::replica_connection::{ReplicaConnection, create_client_endpoint};
 
 /// How often the task looks for a request that the catalog could not answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,8 +36,7 @@ const RESPONSE_SIZE_MAX: usize = 1 << 20;
 
 struct Source {
     replica: ReplicaId,
-    reader: FrameReader,
-    writer: FrameWriter,
+    connection: ReplicaConnection,
     /// The last response, which is not empty.
     changes: Vec<EpochChange>,
     response_time: Duration,
@@ -60,12 +60,7 @@ pub(super) async fn fetch_requested_changes(
         let endpoints = addresses
             .iter()
             .zip(&bundle.replicas)
-            .map(|(address, keys)| Endpoint {
-                address: address.to_string(),
-                protocol: Protocol::Client,
-                server_key: ServerKey::Pinned(keys.identity_key.clone()),
-                identity: Some(identity.clone()),
-            });
+            .map(|(address, keys)| create_client_endpoint(address, keys, &identity));
         let endpoints = Vec::from_iter(bundle.iter_replica_ids().zip(endpoints));
         let sources =
             find_agreeing_sources(endpoints, bundle.get_fault_count_max(), first_epoch).await;
@@ -174,11 +169,10 @@ fn publish_changes(
 
 impl Source {
     async fn open(replica: ReplicaId, endpoint: Endpoint, after: Epoch) -> Option<Self> {
-        let (reader, writer) = connect(&endpoint).await.ok()?.split(RESPONSE_SIZE_MAX);
+        let connection = ReplicaConnection::open(&endpoint, RESPONSE_SIZE_MAX).await;
         let mut source = Self {
             replica,
-            reader,
-            writer,
+            connection: connection.ok()?,
             changes: Vec::new(),
             response_time: Duration::ZERO,
         };
@@ -188,18 +182,10 @@ impl Source {
 
     async fn fetch_batch(&mut self, after: Epoch, batch_timeout: Duration) -> Option<()> {
         let (start_time, request) = (Instant::now(), Request::GetEpochChanges { after });
-        let exchange = async {
-            self.writer
-                .write_frame(&codec::encode(&ClientRequest { id: 0, request }))
-                .await?;
-            self.reader.read_frame().await
-        };
-        let frame = timeout(batch_timeout, exchange).await.ok()?.ok()?;
-        let Ok(ClientResponse {
-            response: Response::EpochChanges(changes),
-            ..
-        }) = codec::decode(&frame, RESPONSE_SIZE_MAX)
-        else {
+        let response = self
+            .connection
+            .send_request_with_timeout(request, batch_timeout);
+        let Ok(Response::EpochChanges(changes)) = response.await else {
             return None;
         };
         (self.changes, self.response_time) = (changes, start_time.elapsed());

@@ -14,6 +14,10 @@ use qlease_core::{MonotonicTime, ReplicaId};
 use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::ProbeError;
+use crate::subscriber::FeedState;
 
 /// The capacity in bytes of the queue of requests to one replica: several hundred requests.
 const REQUEST_QUEUE_SIZE: usize = 64 << 10;
@@ -31,14 +35,15 @@ const PROCESSING_CAPACITY: Duration = Duration::from_secs(5);
 /// The most time charged for one message, so that a pause of the gateway throttles no replica.
 const PROCESSING_DURATION_MAX: Duration = Duration::from_millis(50);
 
-/// Identifies a link, so that the queued events of a closed one do not count for its replacement.
-#[derive(Clone, Copy)]
-pub(super) struct FeedLinkId {
-    pub(super) replica: ReplicaId,
-    pub(super) generation: u64,
-}
+/// A request detects a dead connection within seconds. One is sent at this interval while a feed on
+/// TCP is silent, and otherwise often enough to keep the kernel's keepalive from starting.
+const SILENT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(20);
 
-pub(super) enum FeedEvent {
+/// UDP counts as blocked at this many probes without a datagram, 7.5 s after connecting.
+const UNANSWERED_PROBE_COUNT_MAX: u32 = 5;
+
+pub(super) enum FeedInput {
     /// With a socket that is connected to the replica's UDP port.
     Connected(Option<Arc<UdpSocket>>),
     /// With the frame's size.
@@ -50,14 +55,19 @@ pub(super) enum FeedEvent {
 /// Dropping it closes the connection.
 pub(super) struct FeedLink {
     link: Link,
+    socket: Option<Arc<UdpSocket>>,
+    unanswered_probe_count: u32,
+    last_request_time: MonotonicTime,
+    last_event_time: MonotonicTime,
     processing_budget: watch::Sender<TokenBucket>,
+    _task: AbortOnDropHandle<Option<()>>,
 }
 
 impl FeedLink {
     pub(super) fn spawn(
-        id: FeedLinkId,
+        replica: ReplicaId,
         endpoint: Endpoint,
-        events: mpsc::Sender<(FeedLinkId, FeedEvent)>,
+        events: mpsc::Sender<(ReplicaId, FeedInput)>,
     ) -> Self {
         let config = LinkConfig {
             endpoint,
@@ -66,21 +76,60 @@ impl FeedLink {
         };
         let (link_sender, link_events) = mpsc::channel(1);
         let processing_budget = watch::Sender::default();
-        tokio::spawn(forward_events(
-            id,
+        let task = tokio::spawn(forward_events(
+            replica,
             link_events,
             processing_budget.subscribe(),
             events,
         ));
         Self {
             link: Link::spawn(config, (), link_sender),
+            socket: None,
+            unanswered_probe_count: 0,
+            last_request_time: MonotonicTime::ZERO,
+            last_event_time: MonotonicTime::ZERO,
             processing_budget,
+            _task: AbortOnDropHandle::new(task),
         }
     }
 
-    pub(super) fn send_request(&self, request: &FeedRequest) {
+    pub(super) fn send_request(&mut self, now: MonotonicTime, request: &FeedRequest) {
+        self.last_request_time = now;
         // A failure closes the connection, and the next one starts with a subscription.
         let _ = self.link.try_send(codec::encode(request).into());
+    }
+
+    pub(super) fn send_probe(&mut self, replica: ReplicaId, probe: &[u8]) {
+        if let Some(socket) = &self.socket {
+            // The subscriber repeats a lost probe.
+            let _ = socket.try_send(probe);
+        }
+        self.unanswered_probe_count += 1;
+        if self.unanswered_probe_count == UNANSWERED_PROBE_COUNT_MAX {
+            tracing::warn!(%replica, "{}", ProbeError::UdpBlocked);
+        }
+    }
+
+    pub(super) fn record_event(&mut self, now: MonotonicTime, event: &FeedInput) {
+        self.last_event_time = now;
+        match event {
+            FeedInput::Connected(socket) => {
+                (self.socket, self.unanswered_probe_count) = (socket.clone(), 0)
+            }
+            FeedInput::Datagram(_) => self.unanswered_probe_count = 0,
+            FeedInput::Frame(..) | FeedInput::Disconnected(_) => {}
+        }
+    }
+
+    pub(super) fn get_keepalive_time(&self, state: FeedState) -> MonotonicTime {
+        let idle_time = self.last_request_time + IDLE_REQUEST_INTERVAL;
+        let silent_time =
+            self.last_request_time.max(self.last_event_time) + SILENT_REQUEST_INTERVAL;
+        if state == FeedState::Tcp {
+            idle_time.min(silent_time)
+        } else {
+            idle_time
+        }
     }
 
     /// Charges the processing of one event, which began at `start_time` and has just ended.
@@ -94,10 +143,10 @@ impl FeedLink {
 
 /// Forwards the frames and datagrams of one link, within its `budget`, until either channel closes.
 async fn forward_events(
-    id: FeedLinkId,
+    replica: ReplicaId,
     mut link_events: mpsc::Receiver<((), LinkEvent)>,
     budget: watch::Receiver<TokenBucket>,
-    events: mpsc::Sender<(FeedLinkId, FeedEvent)>,
+    events: mpsc::Sender<(ReplicaId, FeedInput)>,
 ) -> Option<()> {
     let mut socket = None;
     loop {
@@ -110,28 +159,28 @@ async fn forward_events(
             // An attestation on the connection comes before the datagrams that extend it.
             biased;
             event = link_events.recv() => convert_event(event?.1).await?,
-            Some(datagram) = receive_datagram(socket.as_deref()) => FeedEvent::Datagram(datagram),
+            Some(datagram) = receive_datagram(socket.as_deref()) => FeedInput::Datagram(datagram),
         };
-        if let FeedEvent::Connected(connected) = &event {
+        if let FeedInput::Connected(connected) = &event {
             socket.clone_from(connected);
         }
-        events.send((id, event)).await.ok()?;
+        events.send((replica, event)).await.ok()?;
     }
 }
 
-async fn convert_event(event: LinkEvent) -> Option<FeedEvent> {
+async fn convert_event(event: LinkEvent) -> Option<FeedInput> {
     Some(match event {
         LinkEvent::Connected { peer_address, .. } => {
             let socket = connect_socket(peer_address).await.inspect_err(|error| {
 tracing::warn!(%peer_address, %error, "cannot open a UDP socket; the feed uses only TCP");
 });
-            FeedEvent::Connected(socket.ok().map(Arc::new))
+            FeedInput::Connected(socket.ok().map(Arc::new))
         }
-        LinkEvent::Disconnected(error) => FeedEvent::Disconnected(error),
+        LinkEvent::Disconnected(error) => FeedInput::Disconnected(error),
         LinkEvent::Frame(frame) => {
             let size = frame.len();
             let decode =
-                move || FeedEvent::Frame(size, codec::decode(&frame, FEED_MESSAGE_SIZE_MAX));
+                move || FeedInput::Frame(size, codec::decode(&frame, FEED_MESSAGE_SIZE_MAX));
             if size <= INLINE_DECODE_SIZE_MAX {
                 decode()
             } else {
@@ -141,7 +190,7 @@ tracing::warn!(%peer_address, %error, "cannot open a UDP socket; the feed uses o
     })
 }
 
-async fn connect_socket(peer_address: SocketAddr) -> io::Result<UdpSocket> {
+pub(super) async fn connect_socket(peer_address: SocketAddr) -> io::Result<UdpSocket> {
     let local_ip: IpAddr = match peer_address {
         SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
@@ -152,7 +201,7 @@ async fn connect_socket(peer_address: SocketAddr) -> io::Result<UdpSocket> {
 }
 
 /// Skips errors, which report an ICMP answer to a probe.
-async fn receive_datagram(socket: Option<&UdpSocket>) -> Option<Vec<u8>> {
+pub(super) async fn receive_datagram(socket: Option<&UdpSocket>) -> Option<Vec<u8>> {
     let mut buffer = [0; FEED_DATAGRAM_SIZE_MAX];
     loop {
         if let Ok(size) = socket?.recv(&mut buffer).await {

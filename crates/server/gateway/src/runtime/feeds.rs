@@ -7,11 +7,10 @@ use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
 use qlease_core::{MonotonicTime, ReplicaId, TimeNonce};
 use qlease_net::{Endpoint, Identity, Protocol, ServerKey};
-use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 
 use super::Shared;
-use super::feed_link::{FeedEvent, FeedLink, FeedLinkId};
+use super::feed_link::{FeedInput, FeedLink};
 use super::worker::WorkerHandle;
 use crate::FeedError;
 use crate::catalog::Publication;
@@ -28,16 +27,15 @@ struct ReplicaFeed {
     endpoint: Endpoint,
     /// `None` while the feed is suspended.
     link: Option<FeedLink>,
-    /// The number of links that suspensions have closed.
-    generation: u64,
-    socket: Option<Arc<UdpSocket>>,
+    /// The label of the state that the metrics show.
+    reported_state: Option<&'static str>,
     next_warning_time: MonotonicTime,
 }
 
 struct FeedDriver {
     subscriber: Subscriber,
     replicas: Vec<ReplicaFeed>,
-    event_sender: mpsc::Sender<(FeedLinkId, FeedEvent)>,
+    event_sender: mpsc::Sender<(ReplicaId, FeedInput)>,
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
 }
@@ -54,8 +52,7 @@ pub(super) async fn run_feeds(
     let replicas = endpoints.into_iter().map(|endpoint| ReplicaFeed {
         endpoint,
         link: None,
-        generation: 0,
-        socket: None,
+        reported_state: None,
         next_warning_time: MonotonicTime::ZERO,
     });
     let mut driver = FeedDriver {
@@ -70,12 +67,11 @@ pub(super) async fn run_feeds(
         driver.subscriber.handle_timeout(now);
         driver.flush_outputs(now);
         let timeout = driver
-            .subscriber
             .poll_timeout()
             .map(|deadline| deadline.saturating_duration_since(now));
         tokio::select! {
-            Some((link_id, event)) = events.recv() => {
-                driver.handle_event(read_monotonic_time(), link_id, event);
+            Some((replica, event)) = events.recv() => {
+                driver.handle_event(read_monotonic_time(), replica, event);
                 // `handle_timeout` can end a new suspension at once, and its link must still close.
                 driver.update_links();
             }
@@ -86,32 +82,25 @@ pub(super) async fn run_feeds(
 }
 
 impl FeedDriver {
-    fn handle_event(&mut self, now: MonotonicTime, link_id: FeedLinkId, event: FeedEvent) {
-        let FeedLinkId {
-            replica,
-            generation,
-        } = link_id;
-        let feed = &mut self.replicas[usize::from(replica.0)];
-        let Some(link) = feed.link.as_ref().filter(|_| generation == feed.generation) else {
+    fn handle_event(&mut self, now: MonotonicTime, replica: ReplicaId, event: FeedInput) {
+        let Some(link) = &mut self.replicas[usize::from(replica.0)].link else {
             return;
         };
+        link.record_event(now, &event);
         let result = match event {
-            FeedEvent::Frame(size, message) => {
+            FeedInput::Frame(size, message) => {
                 self.subscriber.handle_frame(now, replica, size, message)
             }
-            FeedEvent::Datagram(datagram) => {
+            FeedInput::Datagram(datagram) => {
                 self.subscriber.handle_datagram(now, replica, &datagram)
             }
-            FeedEvent::Connected(socket) => {
+            FeedInput::Connected(_) => {
                 tracing::info!(%replica, "connected to replica");
-                feed.socket = socket;
-                self.shared.metrics.record_connection_state(replica, true);
                 self.subscriber.handle_connected(replica);
                 Ok(())
             }
-            FeedEvent::Disconnected(error) => {
+            FeedInput::Disconnected(error) => {
                 tracing::warn!(%replica, %error, "no connection to replica");
-                self.shared.metrics.record_connection_state(replica, false);
                 self.subscriber.handle_disconnected(replica);
                 Ok(())
             }
@@ -134,33 +123,57 @@ impl FeedDriver {
     /// Closes the link of each suspended feed, and opens the others.
     fn update_links(&mut self) {
         for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.replicas) {
-            if !self.subscriber.is_suspended(replica) {
-                feed.link.get_or_insert_with(|| {
-                    let id = FeedLinkId {
-                        replica,
-                        generation: feed.generation,
-                    };
-                    FeedLink::spawn(id, feed.endpoint.clone(), self.event_sender.clone())
-                });
-            } else if feed.link.take().is_some() {
-                feed.generation += 1;
-                feed.socket = None;
-                self.shared.metrics.record_connection_state(replica, false);
+            let state = self.subscriber.get_state(replica);
+            if state.is_suspended() {
+                feed.link = None;
+            } else if feed.link.is_none() {
+                feed.link = Some(FeedLink::spawn(
+                    replica,
+                    feed.endpoint.clone(),
+                    self.event_sender.clone(),
+                ));
+            }
+            let previous = feed.reported_state.replace(state.get_label());
+            if previous != feed.reported_state {
+                self.shared
+                    .metrics
+                    .record_feed_state(replica, previous, state);
             }
         }
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        let keepalive_times =
+            (0..)
+                .map(ReplicaId)
+                .zip(&self.replicas)
+                .filter_map(|(replica, feed)| {
+                    Some(
+                        feed.link
+                            .as_ref()?
+                            .get_keepalive_time(self.subscriber.get_state(replica)),
+                    )
+                });
+        keepalive_times.chain(self.subscriber.poll_timeout()).min()
     }
 
     fn flush_outputs(&mut self, now: MonotonicTime) {
         self.update_links();
         while let Some((replica, probe)) = self.subscriber.poll_datagram() {
-            if let Some(socket) = &self.replicas[usize::from(replica.0)].socket {
-                // The subscriber repeats a lost probe.
-                let _ = socket.try_send(&probe);
+            if let Some(link) = &mut self.replicas[usize::from(replica.0)].link {
+                link.send_probe(replica, &probe);
             }
         }
         while let Some((replica, request)) = self.subscriber.poll_request() {
-            if let Some(link) = &self.replicas[usize::from(replica.0)].link {
-                link.send_request(&request);
+            if let Some(link) = &mut self.replicas[usize::from(replica.0)].link {
+                link.send_request(now, &request);
+            }
+        }
+        for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.replicas) {
+            if let Some(link) = &mut feed.link
+                && now >= link.get_keepalive_time(self.subscriber.get_state(replica))
+            {
+                link.send_request(now, &self.subscriber.get_route_request(replica));
             }
         }
         let mut publications = std::iter::from_fn(|| self.subscriber.poll_publication()).peekable();

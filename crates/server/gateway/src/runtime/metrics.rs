@@ -8,6 +8,7 @@ use qlease_monitoring::prometheus_client::registry::{Metric, Registry};
 
 use crate::Outcome;
 use crate::catalog::Catalog;
+use crate::subscriber::FeedState;
 
 const OUTCOME_LABELS: [(Outcome, &str); 9] = [
     (Outcome::Lease, "lease"),
@@ -32,6 +33,7 @@ pub(super) struct Metrics {
     sent_bytes: Counter,
     send_errors: Counter,
     replica_connected: ReplicaFamily<Gauge>,
+    feed_state: Family<[(&'static str, String); 2], Gauge>,
     feed_errors: ReplicaFamily<Counter>,
     time_batches: Counter,
     epoch: Gauge,
@@ -60,6 +62,11 @@ impl Metrics {
                 registry,
                 "replica_connected",
                 "Whether the replica's feed is connected",
+            ),
+            feed_state: register_metric(
+                registry,
+                "feed_state",
+                "1 for the current state of the replica's feed",
             ),
             feed_errors: register_metric(registry, "feed_errors", "Rejected feed messages"),
             time_batches: register_metric(
@@ -106,10 +113,22 @@ impl Metrics {
         }
     }
 
-    pub(super) fn record_connection_state(&self, replica: ReplicaId, is_connected: bool) {
+    pub(super) fn record_feed_state(
+        &self,
+        replica: ReplicaId,
+        previous_label: Option<&str>,
+        state: FeedState,
+    ) {
+        let create_labels =
+            |state: &str| [("replica", replica.0.to_string()), ("state", state.into())];
+        self.feed_state
+            .remove(&create_labels(previous_label.unwrap_or_default()));
+        self.feed_state
+            .get_or_create(&create_labels(state.get_label()))
+            .set(1);
         self.replica_connected
             .get_or_create(&[("replica", replica.0)])
-            .set(is_connected.into());
+            .set(state.is_connected().into());
     }
 
     pub(super) fn record_feed_error(&self, replica: ReplicaId) {

@@ -6,7 +6,6 @@ mod feed_link;
 mod feeds;
 mod metrics;
 mod operator_keys;
-mod packet_info;
 mod probe;
 mod replica_connection;
 mod robot_metrics;

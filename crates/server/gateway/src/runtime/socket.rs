@@ -11,9 +11,11 @@ use nix::sys::socket::{
 };
 use qlease_config::UdpConfig;
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, IP_TRAFFIC_CLASS};
+use qlease_net::packet_info::{
+    PacketInfo, allocate_control_buffer, find_local_ip, find_source, request_local_ips,
+};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use super::packet_info::{PacketInfo, allocate_control_buffer, find_local_ip, request_local_ips};
 use crate::{AddressPair, Outbox};
 
 /// The requested size of each kernel buffer in bytes: one request from each robot of the largest
@@ -125,7 +127,7 @@ impl BatchSocket {
             None,
         ) {
             Ok(messages) => self.received.extend(messages.map(|message| {
-                let remote = message.address.as_ref().and_then(convert_address);
+                let remote = find_source(&message);
                 let local_ip = find_local_ip(&message);
                 (
                     remote.map(|remote| AddressPair { remote, local_ip }),
@@ -221,17 +223,6 @@ impl AsFd for BatchSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
-}
-
-fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
-    let ipv4 = address
-        .as_sockaddr_in()
-        .map(|address| SocketAddr::from(*address));
-    ipv4.or_else(|| {
-        address
-            .as_sockaddr_in6()
-            .map(|address| SocketAddr::from(*address))
-    })
 }
 
 #[cfg(test)]

@@ -9,6 +9,9 @@ use std::time::Duration;
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::{MonotonicTime, ReplicaId};
 
+use super::charge::Charge;
+use super::select_largest;
+
 /// A replica may send this many times the reference. Two of seven can then add 29% to the traffic.
 const REFERENCE_FACTOR: u32 = 2;
 
@@ -27,14 +30,14 @@ const DEBT_BYTES_MAX: i64 = 16 << 10;
 /// The credit that a replica keeps while it lags.
 const BACKLOG_BYTES_MAX: i64 = 1 << 20;
 
-/// Redundant bytes are forgiven at one signature a second.
-const REDUNDANT_BYTE_COST: Duration = Duration::from_micros(400);
+/// Redundant bytes are forgiven at four signatures a second. The other limit covers slower rates.
+const REDUNDANT_BYTE_COST: Duration = Duration::from_micros(100);
 
 /// Tolerates two redundant signatures at once. A correct replica sends one for each new chain.
-const REDUNDANCY_MAX: Duration = Duration::from_millis(2500);
+const REDUNDANCY_MAX: Duration = Duration::from_millis(625);
 
-/// The most redundancy that is remembered. Replicas that are configured without chains stay there.
-const REDUNDANCY_CAPACITY: Duration = Duration::from_secs(10);
+/// The most redundancy that is remembered.
+const REDUNDANCY_CAPACITY: Duration = Duration::from_millis(2500);
 
 /// A replica's suspension doubles from this duration.
 const SUSPENSION_MIN: Duration = Duration::from_secs(30);
@@ -57,7 +60,6 @@ struct Account {
     is_overdrawn: bool,
     /// When all redundant bytes are forgiven.
     redundancy_end_time: MonotonicTime,
-    suspension_end_time: Option<MonotonicTime>,
     suspension_duration: Duration,
     suspension_reset_time: MonotonicTime,
 }
@@ -70,48 +72,34 @@ impl Budgets {
         }
     }
 
-    /// Charges a message of `size` bytes. A redundant one is invalid, or signs no new version.
-    pub(super) fn charge_message(
+    /// Charges a message of `size` bytes, and returns whether `replica` is within its limits.
+    pub(super) fn try_charge_message(
         &mut self,
         now: MonotonicTime,
         replica: ReplicaId,
         size: usize,
-        is_redundant: bool,
-    ) {
+        charge: Charge,
+    ) -> bool {
+        if charge == Charge::Exempt {
+            return true;
+        }
         if now >= self.window_end_time {
             self.window_end_time = now + WINDOW_DURATION;
             self.close_window();
         }
-        let (account, size) = (
-            &mut self.accounts[usize::from(replica.0)],
-            size + MESSAGE_OVERHEAD_BYTES,
-        );
+        let account = &mut self.accounts[usize::from(replica.0)];
+        let size = size + MESSAGE_OVERHEAD_BYTES;
         account.window_bytes += size as i64;
-        if is_redundant {
-            let end_time = account.redundancy_end_time.max(now) + REDUNDANT_BYTE_COST * size as u32;
-            account.redundancy_end_time = end_time.min(now + REDUNDANCY_CAPACITY);
+        if charge == Charge::Normal || account.is_overdrawn {
+            return !account.is_overdrawn;
         }
-    }
-
-    /// Returns whether `replica` exceeds a limit while fewer than f replicas are suspended.
-    /// `is_strict` tolerates no burst of redundant bytes.
-    pub(super) fn should_suspend(
-        &self,
-        now: MonotonicTime,
-        replica: ReplicaId,
-        is_strict: bool,
-    ) -> bool {
-        let account = &self.accounts[usize::from(replica.0)];
         let get_redundancy =
             |account: &Account| account.redundancy_end_time.saturating_duration_since(now);
-        let tolerance = if is_strict {
-            Duration::ZERO
-        } else {
-            REDUNDANCY_MAX
-        };
-        let redundancy_max = tolerance + REFERENCE_FACTOR * self.find_reference(get_redundancy);
-        (account.is_overdrawn || get_redundancy(account) > redundancy_max)
-            && self.iter_suspension_end_times().count() < self.fault_count_max
+        let redundancy =
+            (get_redundancy(account) + REDUNDANT_BYTE_COST * size as u32).min(REDUNDANCY_CAPACITY);
+        account.redundancy_end_time = now + redundancy;
+        let tolerance = REDUNDANCY_MAX * u32::from(charge != Charge::Unchained);
+        redundancy <= tolerance + REFERENCE_FACTOR * self.find_reference(get_redundancy)
     }
 
     /// Clears the debts of `replica`, and returns the duration of its suspension.
@@ -123,7 +111,6 @@ impl Budgets {
         let suspension_duration =
             (2 * account.suspension_duration).clamp(SUSPENSION_MIN, SUSPENSION_MAX);
         *account = Account {
-            suspension_end_time: Some(now + suspension_duration),
             suspension_reset_time: now + SUSPENSION_RESET_DELAY,
             suspension_duration,
             ..Account::default()
@@ -131,24 +118,9 @@ impl Budgets {
         suspension_duration
     }
 
-    /// Ends the suspensions that last until `time` at most.
-    pub(super) fn end_suspensions(&mut self, time: MonotonicTime) {
-        for account in &mut self.accounts {
-            account
-                .suspension_end_time
-                .take_if(|end_time| *end_time <= time);
-        }
-    }
-
-    pub(super) fn is_suspended(&self, replica: ReplicaId) -> bool {
-        let account = self.accounts.get(usize::from(replica.0));
-        account.is_some_and(|account| account.suspension_end_time.is_some())
-    }
-
-    pub(super) fn iter_suspension_end_times(&self) -> impl Iterator<Item = MonotonicTime> {
-        self.accounts
-            .iter()
-            .filter_map(|account| account.suspension_end_time)
+    /// A replacement inherits no debt.
+    pub(super) fn reset_account(&mut self, replica: ReplicaId) {
+        self.accounts[usize::from(replica.0)] = Account::default();
     }
 
     fn close_window(&mut self) {
@@ -170,8 +142,9 @@ impl Budgets {
     }
 
     fn find_reference<T: Copy + Ord>(&self, get_usage: impl Fn(&Account) -> T) -> T {
-        let mut usages = self.accounts.each_ref().map(get_usage);
-        usages.sort_unstable();
-        usages[REPLICA_COUNT_MAX - 1 - self.fault_count_max]
+        select_largest(
+            self.accounts.each_ref().map(get_usage),
+            self.fault_count_max + 1,
+        )
     }
 }

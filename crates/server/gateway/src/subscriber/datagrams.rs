@@ -1,16 +1,14 @@
-//! Chooses between TCP and UDP for one connection's chain values and attestations.
-//!
-//! A feed starts on TCP, and requests datagrams only after an answer to its probe. So a replica
-//! without datagrams, or a firewall that blocks them, leaves it on TCP.
+//! Measures one connection's UDP path, and derives the route that its [`FeedState`] requires.
 
 use std::time::Duration;
 
 use qlease_core::MonotonicTime;
-use qlease_core::feed::FeedRequest;
 use qlease_core::feed::datagram::{
-    AddressTicket, DatagramBody, DatagramRoute, FeedDatagram, FeedToken, FrameAssembler,
-    PROBE_PADDING_SIZE,
+    DatagramBody, DatagramRoute, FeedDatagram, FeedToken, FrameAssembler, PROBE_PADDING_SIZE,
 };
+use qlease_core::rate_limit::TokenBucket;
+
+use super::state::FeedState;
 
 /// The time between probes doubles from this value.
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(500);
@@ -18,8 +16,9 @@ const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(500);
 /// NAT and firewall entries for UDP commonly last 30 s.
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(8);
 
-/// A feed returns to TCP after this long without a message. It exceeds every attestation interval.
-const IDLE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The longest interval grows by a random number of these steps, up to 4 s, because a replica's
+/// stall puts the probes of all gateways in phase.
+const PROBE_JITTER_STEP: Duration = Duration::from_millis(16);
 
 /// How long after a lost datagram attestations come with parity. At 0.1%, a loss occurs every 25 s.
 const PARITY_DURATION: Duration = Duration::from_secs(300);
@@ -32,23 +31,46 @@ const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(80);
 /// several fragments of one attestation, which parity cannot restore (`journal/feed-repair.md`).
 const SHORT_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(100);
 const LONG_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(300);
+const REPAIR_TIMEOUT_MAX: Duration = Duration::from_secs(1);
+
+/// How long attestations stay on TCP after two consecutive repairs have failed, as on a path
+/// that drops only large datagrams.
+const FRAGMENT_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct DatagramPath {
     pub(super) token: FeedToken,
     pub(super) assembler: FrameAssembler,
-    /// Whether the next route requests a standby.
-    pub(super) is_standby: bool,
-    next_probe_time: MonotonicTime,
-    probe_interval: Duration,
+    pub(super) requested_route: Option<DatagramRoute>,
+    /// Whether the last chain value in a datagram belongs to no known attestation.
+    pub(super) is_chain_unknown: bool,
+    probes: Backoff,
+    early_probes: TokenBucket,
     unanswered_probe_time: Option<MonotonicTime>,
     /// Whether some probe was answered within [`PARITY_ROUND_TRIP_MIN`].
     has_short_round_trip: bool,
-    ticket: Option<AddressTicket>,
-    requested_route: Option<DatagramRoute>,
-    last_message_time: MonotonicTime,
     last_sequence: u16,
     parity_end_time: MonotonicTime,
+    repairs: Backoff,
+    fragment_retry_time: MonotonicTime,
+}
+
+/// Permits an action at intervals that double.
+#[derive(Debug, Default)]
+struct Backoff {
+    next_time: MonotonicTime,
+    interval: Duration,
+}
+
+impl Backoff {
+    fn try_start_interval(&mut self, now: MonotonicTime, min: Duration, max: Duration) -> bool {
+        let is_due = now >= self.next_time;
+        if is_due {
+            self.interval = (2 * self.interval).clamp(min, max);
+            self.next_time = now + self.interval;
+        }
+        is_due
+    }
 }
 
 impl DatagramPath {
@@ -59,15 +81,14 @@ impl DatagramPath {
         }
     }
 
-    /// Records a message on either transport, and returns a probe if one is due.
-    pub(super) fn record_message(&mut self, now: MonotonicTime) -> Option<FeedDatagram> {
-        self.last_message_time = now;
-        if now < self.next_probe_time {
+    pub(super) fn poll_probe(&mut self, now: MonotonicTime) -> Option<FeedDatagram> {
+        let interval_max = PROBE_INTERVAL_MAX + PROBE_JITTER_STEP * self.token[0].into();
+        if !self
+            .probes
+            .try_start_interval(now, PROBE_INTERVAL_MIN, interval_max)
+        {
             return None;
         }
-        self.probe_interval =
-            (2 * self.probe_interval).clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX);
-        self.next_probe_time = now + self.probe_interval;
         self.unanswered_probe_time = Some(now);
         Some(FeedDatagram {
             body: DatagramBody::Probe([0; PROBE_PADDING_SIZE]),
@@ -75,11 +96,12 @@ impl DatagramPath {
         })
     }
 
-    pub(super) fn set_ticket(&mut self, now: MonotonicTime, ticket: AddressTicket) {
-        if let Some(probe_time) = self.unanswered_probe_time.take() {
-            self.has_short_round_trip |= now < probe_time + PARITY_ROUND_TRIP_MIN;
-            self.ticket = Some(ticket);
-        }
+    /// Returns whether a probe was unanswered.
+    pub(super) fn record_ticket(&mut self, now: MonotonicTime) -> bool {
+        let probe_time = self.unanswered_probe_time.take();
+        self.has_short_round_trip |=
+            probe_time.is_some_and(|time| now < time + PARITY_ROUND_TRIP_MIN);
+        probe_time.is_some()
     }
 
     pub(super) fn record_sequence(&mut self, now: MonotonicTime, sequence: u16) {
@@ -88,45 +110,55 @@ impl DatagramPath {
         }
     }
 
-    pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        self.ticket.map(|_| self.last_message_time + IDLE_TIMEOUT)
-    }
-
-    pub(super) fn get_repair_timeout_min(&self) -> Duration {
-        if self.has_short_round_trip {
-            SHORT_PATH_REPAIR_TIMEOUT
-        } else {
-            LONG_PATH_REPAIR_TIMEOUT
-        }
-    }
-
     pub(super) fn has_recent_loss(&self, now: MonotonicTime) -> bool {
         now < self.parity_end_time
     }
 
-    /// Returns whether the last requested route is a standby.
-    pub(super) fn has_standby_route(&self) -> bool {
-        self.requested_route.is_some_and(|route| route.is_standby)
+    /// Returns whether the last repair has timed out, so that another may start.
+    pub(super) fn try_start_repair(&mut self, now: MonotonicTime) -> bool {
+        let timeout_min = if self.has_short_round_trip {
+            SHORT_PATH_REPAIR_TIMEOUT
+        } else {
+            LONG_PATH_REPAIR_TIMEOUT
+        };
+        let is_due = self
+            .repairs
+            .try_start_interval(now, timeout_min, REPAIR_TIMEOUT_MAX);
+        if self.repairs.interval > 2 * timeout_min {
+            self.fragment_retry_time = now + FRAGMENT_RETRY_DELAY;
+        }
+        is_due
     }
 
-    /// Returns a request if the replica must change the route.
-    pub(super) fn poll_request(
+    pub(super) fn finish_repair(&mut self) {
+        self.repairs.interval = Duration::ZERO;
+    }
+
+    /// Sets `requested_route`, and returns whether it has changed.
+    pub(super) fn update_route(
         &mut self,
         now: MonotonicTime,
+        state: FeedState,
         is_uplink_lossy: bool,
-    ) -> Option<FeedRequest> {
-        if self.poll_timeout().is_some_and(|timeout| timeout <= now) {
-            self.ticket = None;
-        }
-        let route = self.ticket.map(|ticket| DatagramRoute {
+    ) -> bool {
+        let needs_parity =
+            !self.has_short_round_trip || is_uplink_lossy || self.has_recent_loss(now);
+        let route = state.get_ticket().map(|ticket| DatagramRoute {
             token: self.token,
             ticket,
-            includes_attestations: !self.has_short_round_trip
-                || is_uplink_lossy
-                || self.has_recent_loss(now),
-            is_standby: self.is_standby,
+            includes_attestations: needs_parity && now >= self.fragment_retry_time,
+            is_standby: state.is_standby(),
         });
-        (std::mem::replace(&mut self.requested_route, route) != route)
-            .then_some(FeedRequest::SetDatagramRoute(route))
+        let has_changed = std::mem::replace(&mut self.requested_route, route) != route;
+        // If the replica has only stalled, its first message on TCP causes the probe that restores the route.
+        if has_changed
+            && route.is_none()
+            && self
+                .early_probes
+                .try_charge_cost(now, PROBE_INTERVAL_MAX, PROBE_INTERVAL_MAX)
+        {
+            self.probes.next_time = now;
+        }
+        has_changed
     }
 }

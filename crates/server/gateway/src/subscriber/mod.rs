@@ -5,9 +5,12 @@
 
 mod attestations;
 mod budget;
+mod charge;
 mod datagrams;
+mod epochs;
 mod site_sync;
 mod standby;
+mod state;
 mod time_batcher;
 mod transport;
 
@@ -15,31 +18,27 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest};
-use qlease_core::radio::{OBJECT_SIZE_MAX, ObjectSizeError};
+use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest, NO_EPOCH_CHANGES};
 use qlease_core::{
-    Digest, Epoch, EpochChange, MonotonicTime, ReplicaId, SiteId, SiteVersion, TimeNonce,
-    TrustBundle, VerifyError, codec,
+    Digest, MonotonicTime, ReplicaId, SiteId, SiteVersion, TimeNonce, TrustBundle, VerifyError,
+    codec,
 };
 
 use self::attestations::AttestationLog;
 use self::budget::Budgets;
+use self::charge::ExpectedMessages;
 use self::datagrams::DatagramPath;
+use self::epochs::FeedEpoch;
 use self::site_sync::SiteSync;
 use self::standby::FeedDelays;
+use self::state::FeedEvent;
+pub(crate) use self::state::FeedState;
 use self::time_batcher::TimeBatcher;
 use crate::catalog::Publication;
-
-/// The timeout of a subscription that repairs a feed doubles to this value.
-const REPAIR_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
 /// The most time requests to a replica that has sent nothing since. Without this limit, a replica
 /// that resumes from a long pause would first sign a backlog of useless batches.
 const UNANSWERED_COUNT_MAX: u8 = 4;
-
-/// The epoch changes before the configured trust bundle that every feed delivers. The runtime
-/// fetches older ones when a robot asks for them.
-const EARLIER_EPOCH_COUNT_MAX: u32 = 2;
 
 /// Why a replica's message was rejected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,8 +64,6 @@ pub enum FeedError {
         replica: ReplicaId,
         version: SiteVersion,
     },
-    #[error("epoch change is too large: {0}")]
-    EpochChangeTooLarge(#[from] ObjectSizeError),
     #[error("replica does not know the site")]
     UnknownSite,
     #[error(transparent)]
@@ -89,40 +86,30 @@ impl FeedError {
 
 #[derive(Debug, Default)]
 struct Feed {
-    is_connected: bool,
+    state: FeedState,
+    connection: Connection,
     attestations: AttestationLog,
-    /// Whether an epoch change discarded `attestations`, and the replica has sent none since.
-    is_attestation_discarded: bool,
-    /// The replica has sent the changes up to this epoch, of those before the configured bundle.
-    history_epoch: Epoch,
-    unanswered_count: u8,
+    delays: FeedDelays,
+}
+
+/// What ends with a feed's connection.
+#[derive(Debug, Default)]
+struct Connection {
+    path: DatagramPath,
+    epoch: FeedEpoch,
+    expected: ExpectedMessages,
     /// When the replica is asked to sign the open time batch, if that still lacks a quorum.
     time_request_at: Option<MonotonicTime>,
-    next_resubscribe_time: MonotonicTime,
-    /// The timeout of the last repair, or zero after a valid chain value in a datagram.
-    repair_timeout: Duration,
-    path: DatagramPath,
-    delays: FeedDelays,
-    /// The last time at which the feed was on standby.
-    standby_time: Option<MonotonicTime>,
-    /// Whether the last chain value in a datagram belongs to no known attestation.
-    is_chain_unknown: bool,
-    /// Whether an update or a subscription has come since the last attestation.
-    is_attestation_expected: bool,
-    /// Fragments since the last restored frame.
-    fragment_count: usize,
-    requested_snapshot_count: u32,
-    /// Subscriptions whose answer may repeat epoch changes.
-    subscription_count: u32,
-    /// The next epoch of the last change that the replica sent.
-    received_epoch: Epoch,
+    /// The time requests since the replica's last message.
+    unanswered_count: u8,
 }
 
 #[derive(Debug)]
 pub(crate) struct Subscriber {
     site: SiteId,
     bundle: TrustBundle,
-    configured_epoch: Epoch,
+    /// When more replicas are asked for the epoch changes that a quorum has announced.
+    epoch_deadline: Option<MonotonicTime>,
     feeds: [Feed; REPLICA_COUNT_MAX],
     site_sync: SiteSync,
     time_batcher: TimeBatcher,
@@ -139,20 +126,16 @@ pub(crate) struct Subscriber {
 
 impl Subscriber {
     pub(crate) fn new(site: SiteId, bundle: TrustBundle, seed: [u8; 32]) -> Self {
-        let history_epoch = Epoch(bundle.epoch.0.saturating_sub(EARLIER_EPOCH_COUNT_MAX));
         Self {
             site,
-            configured_epoch: bundle.epoch,
+            epoch_deadline: None,
             budgets: Budgets::new(bundle.get_fault_count_max()),
             next_standby_time: MonotonicTime::ZERO,
             lag_start_time: None,
             token_seed: Digest(seed),
             probes: VecDeque::new(),
             bundle,
-            feeds: std::array::from_fn(|_| Feed {
-                history_epoch,
-                ..Feed::default()
-            }),
+            feeds: Default::default(),
             site_sync: SiteSync::new(site),
             time_batcher: TimeBatcher::default(),
             requests: VecDeque::new(),
@@ -161,37 +144,61 @@ impl Subscriber {
     }
 
     pub(crate) fn handle_connected(&mut self, replica: ReplicaId) {
-        if let Some(feed) = self.feeds.get_mut(usize::from(replica.0))
-            && !self.budgets.is_suspended(replica)
-        {
-            (feed.is_connected, feed.unanswered_count) = (true, 0);
-            self.token_seed = Digest::compute("qlease/feed-token", &self.token_seed);
-            feed.path = DatagramPath::new(self.token_seed.get_prefix());
-            self.send_subscription(replica);
-            if let Some(nonce_root) = self.time_batcher.get_open_root() {
-                self.requests
-                    .push_back((replica, FeedRequest::GetTime { nonce_root }));
-            }
+        self.replace_connection(replica, FeedEvent::Connected);
+        if !self.get_state(replica).is_connected() {
+            return;
+        }
+        self.token_seed = Digest::compute("qlease/feed-token", &self.token_seed);
+        let connection = &mut self.feeds[usize::from(replica.0)].connection;
+        connection.path = DatagramPath::new(self.token_seed.get_prefix());
+        connection.expected.epoch = self.bundle.epoch;
+        self.send_subscription(replica);
+        self.ensure_epoch_source();
+        if let Some(nonce_root) = self.time_batcher.get_open_root() {
+            self.requests
+                .push_back((replica, FeedRequest::GetTime { nonce_root }));
         }
     }
 
     pub(crate) fn handle_disconnected(&mut self, replica: ReplicaId) {
+        self.replace_connection(replica, FeedEvent::Disconnected);
+    }
+
+    pub(crate) fn get_state(&self, replica: ReplicaId) -> FeedState {
+        let feed = self.feeds.get(usize::from(replica.0));
+        feed.map_or(FeedState::Disconnected, |feed| feed.state)
+    }
+
+    pub(crate) fn has_attestation(&self, replica: ReplicaId) -> bool {
+        let attestations = &self.feeds[usize::from(replica.0)].attestations;
+        attestations.get_latest_hash().is_some()
+    }
+
+    /// Applies an `event` that starts or ends a connection.
+    fn replace_connection(&mut self, replica: ReplicaId, event: FeedEvent) {
         if let Some(feed) = self.feeds.get_mut(usize::from(replica.0)) {
-            feed.is_connected = false;
-            feed.path = DatagramPath::default();
+            feed.state.apply_event(event);
+            feed.connection = Connection::default();
         }
     }
 
-    pub(crate) fn handle_message(
+    fn handle_message(
         &mut self,
         now: MonotonicTime,
         replica: ReplicaId,
         message: FeedMessage,
     ) -> Result<(), FeedError> {
-        self.bundle.get_replica_keys(replica)?;
         let feed = &mut self.feeds[usize::from(replica.0)];
-        feed.unanswered_count = 0;
+        feed.connection.unanswered_count = 0;
+        if let FeedMessage::Extension(_) = message {
+            feed.state.apply_event(FeedEvent::ValueReceived(now));
+        }
+        let is_other_epoch = feed.connection.epoch.differs_from(self.bundle.epoch);
         let attested_hash = match message {
+            FeedMessage::Attestation { .. } if is_other_epoch => {
+                feed.connection.epoch.unverified_attestation = Some(message);
+                return Ok(());
+            }
             FeedMessage::Attestation {
                 header_hash,
                 attestation,
@@ -203,13 +210,20 @@ impl Subscriber {
                     header_hash,
                     attestation,
                 )?;
-                feed.is_attestation_discarded = false;
                 header_hash
             }
-            FeedMessage::Extension(_) if feed.is_attestation_discarded => return Ok(()),
+            FeedMessage::Extension(_) if is_other_epoch => return Ok(()),
             FeedMessage::Extension(extension) => {
                 let result = feed.attestations.apply_extension(now, None, extension);
-                result.inspect_err(|_| self.repair_feed(now, replica))?
+                match result {
+                    Ok(_) => feed.connection.path.finish_repair(),
+                    Err(_) => self.repair_feed(now, replica),
+                }
+                match result {
+                    // The value was in flight during an epoch change, or its attestation is lost.
+                    Err(FeedError::UnexpectedExtension) => return Ok(()),
+                    result => result?,
+                }
             }
             FeedMessage::OverlapExtension(chain, extension) => match feed
                 .attestations
@@ -235,7 +249,13 @@ impl Subscriber {
                 self.publications.extend(batch.map(Publication::Time));
                 return Ok(());
             }
-            FeedMessage::EpochChange(change) => return self.handle_epoch_change(replica, &change),
+            FeedMessage::EpochChange(change) => {
+                return self.handle_epoch_change(now, replica, &change);
+            }
+            FeedMessage::CurrentEpoch(epoch) => {
+                feed.connection.epoch.set_announced(epoch);
+                return Ok(());
+            }
             FeedMessage::UnknownSite => return Err(FeedError::UnknownSite),
             FeedMessage::Refused(refusal) => return Err(refusal.into()),
         };
@@ -264,10 +284,13 @@ impl Subscriber {
             .site_sync
             .choose_snapshot_source(now, |replica, header_hash| {
                 let feed = &self.feeds[usize::from(replica.0)];
-                feed.is_connected && feed.attestations.find_candidate(header_hash).is_some()
+                feed.state.is_connected() && feed.attestations.find_candidate(header_hash).is_some()
             });
         if let Some(replica) = snapshot_source {
-            self.feeds[usize::from(replica.0)].requested_snapshot_count += 1;
+            self.feeds[usize::from(replica.0)]
+                .connection
+                .expected
+                .snapshot_count += 1;
             self.requests.push_back((replica, FeedRequest::GetSnapshot));
         }
 
@@ -275,12 +298,15 @@ impl Subscriber {
             self.schedule_time_requests(now);
         }
         for (replica, feed) in self.bundle.iter_replica_ids().zip(&mut self.feeds) {
-            if feed.time_request_at.take_if(|time| *time <= now).is_some()
+            let connection = &mut feed.connection;
+            if connection
+                .time_request_at
+                .take_if(|time| *time <= now)
+                .is_some()
                 && let Some(nonce_root) = self.time_batcher.get_open_root()
-                && feed.is_connected
-                && feed.unanswered_count < UNANSWERED_COUNT_MAX
+                && connection.unanswered_count < UNANSWERED_COUNT_MAX
             {
-                feed.unanswered_count += 1;
+                connection.unanswered_count += 1;
                 self.requests
                     .push_back((replica, FeedRequest::GetTime { nonce_root }));
             }
@@ -291,10 +317,15 @@ impl Subscriber {
         [
             self.site_sync.poll_timeout(),
             self.time_batcher.poll_timeout(),
-            self.poll_transport_timeout(),
+            self.poll_quorum_timeout(),
+            self.epoch_deadline,
         ]
         .into_iter()
-        .chain(self.feeds.iter().map(|feed| feed.time_request_at))
+        .chain(
+            self.feeds
+                .iter()
+                .flat_map(|feed| [feed.state.poll_timeout(), feed.connection.time_request_at]),
+        )
         .flatten()
         .min()
     }
@@ -348,81 +379,23 @@ impl Subscriber {
         }
     }
 
-    fn handle_epoch_change(
-        &mut self,
-        replica: ReplicaId,
-        change: &EpochChange,
-    ) -> Result<(), FeedError> {
-        let next_epoch = change.next_bundle.epoch;
-        if next_epoch > self.bundle.epoch {
-            self.bundle = change.verify(&self.bundle)?.clone();
-            self.publications.push_back(Publication::EpochChange {
-                next_bundle: self.bundle.clone(),
-                encoded: codec::encode(change),
-            });
-            // R11: nothing that was signed in the closed epoch is served again.
-            self.time_batcher.requeue_open_batch();
-            self.site_sync.retain_certified_hashes(|_| false);
-            for feed in &mut self.feeds {
-                feed.attestations = AttestationLog::default();
-                feed.is_attestation_discarded = true;
-            }
-            // Attestations of the new epoch that arrived before this change were rejected.
-            self.bundle
-                .iter_replica_ids()
-                .for_each(|replica| self.send_subscription(replica));
-            return Ok(());
-        }
-        let feed = &mut self.feeds[usize::from(replica.0)];
-        if next_epoch <= self.configured_epoch && next_epoch > feed.history_epoch {
-            let encoded = codec::encode(change);
-            if encoded.len() > OBJECT_SIZE_MAX {
-                return Err(ObjectSizeError(encoded.len()).into());
-            }
-            feed.history_epoch = next_epoch;
-            let closed_epoch = Epoch(next_epoch.0 - 1);
-            self.publications
-                .push_back(Publication::EarlierEpochChange {
-                    closed_epoch,
-                    replica,
-                    encoded,
-                });
-        }
-        Ok(())
-    }
-
-    /// Asks for the current attestation again, which would otherwise come only with the next chain.
-    fn repair_feed(&mut self, now: MonotonicTime, replica: ReplicaId) {
-        let feed = &mut self.feeds[usize::from(replica.0)];
-        if now >= feed.next_resubscribe_time {
-            feed.repair_timeout = (2 * feed.repair_timeout)
-                .clamp(feed.path.get_repair_timeout_min(), REPAIR_TIMEOUT_MAX);
-            feed.next_resubscribe_time = now + feed.repair_timeout;
-            self.send_subscription(replica);
-            // A replica can cause a repair, so it earns no exemption from its budget.
-            self.feeds[usize::from(replica.0)].subscription_count -= 1;
-        }
-    }
-
     fn send_subscription(&mut self, replica: ReplicaId) {
-        let feed = &mut self.feeds[usize::from(replica.0)];
-        feed.is_attestation_expected = true;
-        feed.subscription_count += 1;
-        let epoch = if feed.history_epoch < self.configured_epoch {
-            feed.history_epoch
-        } else {
+        let connection = &mut self.feeds[usize::from(replica.0)].connection;
+        connection.expected.add_repetition();
+        let epoch = if connection.epoch.is_source {
             self.bundle.epoch
+        } else {
+            NO_EPOCH_CHANGES
         };
-        if feed.is_connected {
-            self.requests.push_back((
-                replica,
-                FeedRequest::Subscribe {
-                    site: self.site,
-                    epoch,
-                },
-            ));
-        }
+        let site = self.site;
+        self.requests
+            .push_back((replica, FeedRequest::Subscribe { site, epoch }));
     }
+}
+
+/// Returns the value of `rank`, where the largest has rank 1.
+fn select_largest<T: Copy + Ord>(mut values: [T; REPLICA_COUNT_MAX], rank: usize) -> T {
+    *values.select_nth_unstable(REPLICA_COUNT_MAX - rank).1
 }
 
 fn is_certified(feeds: &[Feed], bundle: &TrustBundle, header_hash: Digest) -> bool {

@@ -7,10 +7,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::{Digest, MonotonicTime, WallTime};
 
-use super::{Feed, Subscriber};
+use super::state::FeedEvent;
+use super::{Feed, Subscriber, select_largest};
 
 /// A chain value that is this much later than the fastest has met a queue. One version causes that
 /// on an uplink below about 5 Mbit/s.
@@ -47,6 +47,8 @@ pub(super) struct FeedDelays {
     queued_until: MonotonicTime,
     /// When the feed last ended a standby by lagging.
     lagged_at: Option<MonotonicTime>,
+    /// The last time at which the feed was on standby.
+    pub(super) standby_time: Option<MonotonicTime>,
 }
 
 impl FeedDelays {
@@ -64,10 +66,10 @@ impl FeedDelays {
 
 impl Feed {
     /// Returns zero if the feed is disconnected or has not attested `header_hash`.
-    fn get_expiry(&self, header_hash: Digest) -> WallTime {
+    pub(super) fn get_expiry(&self, header_hash: Digest) -> WallTime {
         let candidate = self.attestations.find_candidate(header_hash);
         candidate
-            .filter(|_| self.is_connected)
+            .filter(|_| self.state.is_connected())
             .map_or(WallTime::ZERO, |candidate| candidate.expiry)
     }
 
@@ -79,43 +81,56 @@ impl Feed {
 impl Subscriber {
     /// Starts or ends the standby. The routes carry the result to the replicas.
     pub(super) fn update_standby(&mut self, now: MonotonicTime) {
+        for feed in self.feeds.iter_mut().filter(|feed| feed.state.is_standby()) {
+            feed.delays.standby_time = Some(now);
+        }
         if !self.is_uplink_thin(now) || now < self.next_standby_time {
-            return self.end_standby();
+            return self.end_standby(now);
         }
         let Some((reference, leading_hash)) = self.find_leading_header() else {
-            return self.end_standby();
+            return self.end_standby(now);
         };
-        let certified_hash = self.site_sync.get_header_hash();
-        if !self.feeds.iter().any(|feed| feed.path.is_standby) {
-            return self.start_standby(certified_hash, reference);
-        }
-        let is_active = |feed: &Feed| feed.is_connected && !feed.path.is_standby;
-        let fresh_feeds = self
-            .feeds
-            .iter()
-            .filter(|feed| is_active(feed) && !feed.is_lagging(certified_hash, reference));
-        if fresh_feeds.count() >= self.bundle.get_quorum_size() {
+        let has_standby = self.feeds.iter().any(|feed| feed.state.is_standby());
+        let is_lagging = |feed: &Feed| feed.is_lagging(self.site_sync.get_header_hash(), reference);
+        let mut active = Vec::from_iter(&mut self.feeds);
+        active.retain(|feed| !feed.state.is_standby());
+        active.sort_by_key(|feed| {
+            (
+                is_lagging(feed),
+                feed.delays.lagged_at,
+                feed.delays.offset_min_us,
+            )
+        });
+        let quorum_size = self.bundle.get_quorum_size();
+        if !is_lagging(active[quorum_size - 1]) {
             self.lag_start_time = None;
-        } else if now >= *self.lag_start_time.get_or_insert(now) + LAG_TIMEOUT {
-            for feed in &mut self.feeds {
-                if !feed.path.is_standby && feed.is_lagging(leading_hash, reference) {
+            for feed in &mut active[quorum_size..] {
+                feed.state.apply_event(FeedEvent::StandbyStarted);
+            }
+        } else if has_standby && now >= *self.lag_start_time.get_or_insert(now) + LAG_TIMEOUT {
+            for feed in active {
+                if feed.is_lagging(leading_hash, reference) {
                     feed.delays.lagged_at = Some(now);
                 }
             }
             self.next_standby_time = now + STANDBY_RETRY_DELAY;
-            self.end_standby();
+            self.end_standby(now);
         }
     }
 
     /// Sets when each replica is asked to sign a new time batch: at once, except on a thin uplink.
     pub(super) fn schedule_time_requests(&mut self, now: MonotonicTime) {
         let spacing = TIME_REQUEST_SPACING * u32::from(self.is_uplink_thin(now));
-        let mut feeds = Vec::from_iter(self.feeds.iter_mut().filter(|feed| feed.is_connected));
-        feeds.sort_by_key(|feed| (feed.path.is_standby, Reverse(feed.delays.offset_min_us)));
+        let mut feeds = Vec::from_iter(
+            self.feeds
+                .iter_mut()
+                .filter(|feed| feed.state.is_connected()),
+        );
+        feeds.sort_by_key(|feed| (feed.state.is_standby(), Reverse(feed.delays.offset_min_us)));
         for (index, feed) in (0..).zip(feeds) {
-            feed.time_request_at = Some(
+            feed.connection.time_request_at = Some(
                 now + spacing * index
-                    + STANDBY_TIME_REQUEST_DELAY * u32::from(feed.path.is_standby),
+                    + STANDBY_TIME_REQUEST_DELAY * u32::from(feed.state.is_standby()),
             );
         }
     }
@@ -128,31 +143,10 @@ impl Subscriber {
         queued_feeds.count() >= self.bundle.get_quorum_size()
     }
 
-    /// Keeps the best quorum active, unless one of its feeds lags behind `reference`.
-    fn start_standby(&mut self, certified_hash: Digest, reference: WallTime) {
-        let mut feeds = Vec::from_iter(self.feeds.iter_mut().filter(|feed| feed.is_connected));
-        feeds.sort_by_key(|feed| {
-            (
-                feed.is_lagging(certified_hash, reference),
-                feed.delays.lagged_at,
-                feed.delays.offset_min_us,
-            )
-        });
-        if let Some((active, spare)) = feeds.split_at_mut_checked(self.bundle.get_quorum_size())
-            && !active
-                .iter()
-                .any(|feed| feed.is_lagging(certified_hash, reference))
-        {
-            for feed in spare {
-                feed.path.is_standby = true;
-            }
-        }
-    }
-
-    fn end_standby(&mut self) {
+    fn end_standby(&mut self, now: MonotonicTime) {
         self.lag_start_time = None;
         for feed in &mut self.feeds {
-            feed.path.is_standby = false;
+            feed.state.apply_event(FeedEvent::StandbyEnded(now));
         }
     }
 
@@ -165,12 +159,9 @@ impl Subscriber {
         latest_hashes
             .chain([self.site_sync.get_header_hash()])
             .map(|hash| {
-                let mut expiries = self.feeds.each_ref().map(|feed| feed.get_expiry(hash));
-                expiries.sort_unstable();
-                (
-                    expiries[REPLICA_COUNT_MAX - 1 - self.bundle.get_fault_count_max()],
-                    hash,
-                )
+                let expiries = self.feeds.each_ref().map(|feed| feed.get_expiry(hash));
+                let rank = self.bundle.get_fault_count_max() + 1;
+                (select_largest(expiries, rank), hash)
             })
             .filter(|(expiry, _)| *expiry > WallTime::ZERO)
             .max()

@@ -7,22 +7,17 @@ use qlease_core::feed::datagram::{ChainTag, DATA_FRAGMENT_COUNT, DatagramBody, F
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{ChainExtension, MonotonicTime, ReplicaId};
 
-use super::{FeedError, Subscriber};
+use super::charge::Charge;
+use super::state::FeedEvent;
+use super::{FeedError, Subscriber, select_largest};
 
 /// A feed that is silent for this long, or this far behind the others, is no substitute for a
 /// suspended one. It exceeds the spread of commits and delays between continents.
 const SUBSTITUTE_LAG_MAX: Duration = Duration::from_millis(400);
 
-/// How a message counts against its replica's budget.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Charge {
-    /// The gateway has requested it from this replica alone.
-    Exempt,
-    Normal,
-    Redundant,
-    /// A redundant signature that abandons a chain for none, so another is due at each tick.
-    Unchained,
-}
+/// A smaller invalid message is not redundant. A correct replica's refusals are invalid, and so are
+/// its chain values after a lost attestation.
+const REDUNDANT_SIZE_MIN: usize = 256;
 
 impl Subscriber {
     /// Handles the result of decoding a frame of `size` bytes.
@@ -34,7 +29,7 @@ impl Subscriber {
         message: Result<FeedMessage, DecodeError>,
     ) -> Result<(), FeedError> {
         self.bundle.get_replica_keys(replica)?;
-        if self.budgets.is_suspended(replica) {
+        if !self.get_state(replica).is_connected() {
             return Ok(());
         }
         let charge = message.as_ref().map_or(Charge::Redundant, |message| {
@@ -54,14 +49,17 @@ impl Subscriber {
     ) -> Result<(), FeedError> {
         self.bundle.get_replica_keys(replica)?;
         let feed = &mut self.feeds[usize::from(replica.0)];
+        let (path, expected) = (&mut feed.connection.path, &mut feed.connection.expected);
         // Anybody can send a datagram without the token, so the replica is not charged for it.
-        if !feed.is_connected || !bytes.ends_with(&feed.path.token) {
+        if !feed.state.is_connected() || !bytes.ends_with(&path.token) {
             return Ok(());
         }
         let mut charge = Charge::Normal;
         let result = match FeedDatagram::decode(bytes).map(|datagram| datagram.body) {
-            Ok(DatagramBody::Ticket(ticket)) => {
-                feed.path.set_ticket(now, ticket);
+            Ok(DatagramBody::Ticket(ticket)) if path.record_ticket(now) => {
+                feed.state
+                    .apply_event(FeedEvent::ProbeAnswered(now, ticket));
+                charge = Charge::Exempt;
                 Ok(())
             }
             Ok(DatagramBody::Extension {
@@ -70,7 +68,8 @@ impl Subscriber {
                 extension,
                 overlap_extensions,
             }) => {
-                feed.path.record_sequence(now, sequence);
+                path.record_sequence(now, sequence);
+                feed.state.apply_event(FeedEvent::ValueReceived(now));
                 let result = self.extend_chain(now, replica, chain, extension);
                 result.and(
                     overlap_extensions
@@ -85,11 +84,12 @@ impl Subscriber {
                 )
             }
             Ok(DatagramBody::Fragment { sequence, fragment }) => {
-                feed.path.record_sequence(now, sequence);
+                path.record_sequence(now, sequence);
+                feed.state.apply_event(FeedEvent::ValueReceived(now));
                 // Three fragments are charged with their frame. The fourth is the gateway's choice.
-                feed.fragment_count += 1;
-                if let Some(frame) = feed.path.assembler.insert_fragment(sequence, fragment) {
-                    feed.fragment_count = 0;
+                expected.fragment_count += 1;
+                if let Some(frame) = path.assembler.insert_fragment(sequence, fragment) {
+                    expected.fragment_count = 0;
                     return self.handle_frame(
                         now,
                         replica,
@@ -97,20 +97,15 @@ impl Subscriber {
                         codec::decode(&frame, frame.len()),
                     );
                 }
-                if feed.fragment_count <= DATA_FRAGMENT_COUNT {
+                if expected.fragment_count <= DATA_FRAGMENT_COUNT {
                     charge = Charge::Exempt;
                 }
                 Ok(())
             }
-            Ok(DatagramBody::Probe(_)) => Ok(()),
+            Ok(_) => Ok(()),
             Err(error) => Err(error.into()),
         };
         self.finish_input(now, replica, bytes.len(), charge, result)
-    }
-
-    /// Returns whether the caller must keep the connection to `replica` closed.
-    pub(crate) fn is_suspended(&self, replica: ReplicaId) -> bool {
-        self.budgets.is_suspended(replica)
     }
 
     pub(crate) fn poll_datagram(&mut self) -> Option<(ReplicaId, Vec<u8>)> {
@@ -118,104 +113,69 @@ impl Subscriber {
     }
 
     pub(super) fn handle_transport_timeout(&mut self, now: MonotonicTime) {
-        if self
-            .poll_suspension_timeout()
-            .is_some_and(|timeout| timeout <= now)
-        {
-            let has_quorum = now < self.find_quorum_end_time(None);
-            self.budgets
-                .end_suspensions(if has_quorum { now } else { MonotonicTime::MAX });
+        let has_lost_quorum = self
+            .poll_quorum_timeout()
+            .is_some_and(|timeout| timeout <= now);
+        for feed in &mut self.feeds {
+            feed.state.apply_event(FeedEvent::TimePassed(now));
+            if has_lost_quorum {
+                feed.state.apply_event(FeedEvent::QuorumLost);
+            }
         }
         self.update_routes(now);
     }
 
+    /// Returns when the suspended feeds are needed, if there are any.
+    pub(super) fn poll_quorum_timeout(&self) -> Option<MonotonicTime> {
+        let has_suspension = self.feeds.iter().any(|feed| feed.state.is_suspended());
+        has_suspension.then(|| self.find_quorum_end_time(None))
+    }
+
+    /// Returns the last route request to `replica`, which is harmless to repeat.
+    pub(crate) fn get_route_request(&self, replica: ReplicaId) -> FeedRequest {
+        let path = &self.feeds[usize::from(replica.0)].connection.path;
+        FeedRequest::SetDatagramRoute(path.requested_route)
+    }
+
+    /// Asks for the current attestation again, which would otherwise come only with the next chain.
+    pub(super) fn repair_feed(&mut self, now: MonotonicTime, replica: ReplicaId) {
+        let path = &mut self.feeds[usize::from(replica.0)].connection.path;
+        if path.try_start_repair(now) {
+            self.update_routes(now);
+            self.send_subscription(replica);
+        }
+    }
+
     fn update_routes(&mut self, now: MonotonicTime) {
         self.update_standby(now);
+        self.update_epoch_sources(now);
         // At a low rate of loss, some feeds have not yet seen one.
         let lossy_feeds = self
             .feeds
             .iter()
-            .filter(|feed| feed.path.has_recent_loss(now));
+            .filter(|feed| feed.connection.path.has_recent_loss(now));
         let is_uplink_lossy = lossy_feeds.count() > self.bundle.get_fault_count_max();
         for replica in self.bundle.iter_replica_ids() {
-            let feed = &mut self.feeds[usize::from(replica.0)];
-            let was_standby = feed.path.has_standby_route();
-            let request = feed.path.poll_request(now, is_uplink_lossy);
-            self.requests
-                .extend(request.map(|request| (replica, request)));
-            if !was_standby {
-                continue;
+            let state = self.get_state(replica);
+            let path = &mut self.feeds[usize::from(replica.0)].connection.path;
+            if path.update_route(now, state, is_uplink_lossy) {
+                self.requests
+                    .push_back((replica, self.get_route_request(replica)));
             }
-            feed.standby_time = Some(now);
-            // A standby feed is not idle, and its probes keep the NAT entry.
-            self.record_activity(now, replica);
-            // Without a route, the replica cannot send a deferred attestation.
-            if request == Some(FeedRequest::SetDatagramRoute(None)) {
-                self.repair_feed(now, replica);
+            // A standby feed can be silent, and its probes keep the NAT entry.
+            if state.is_standby() {
+                self.send_due_probe(now, replica);
             }
         }
     }
 
-    fn record_activity(&mut self, now: MonotonicTime, replica: ReplicaId) {
-        let probe = self.feeds[usize::from(replica.0)].path.record_message(now);
+    fn send_due_probe(&mut self, now: MonotonicTime, replica: ReplicaId) {
+        let probe = self.feeds[usize::from(replica.0)]
+            .connection
+            .path
+            .poll_probe(now);
         self.probes
             .extend(probe.map(|probe| (replica, codec::encode(&probe))));
-    }
-
-    pub(super) fn poll_transport_timeout(&self) -> Option<MonotonicTime> {
-        let timeouts = self
-            .feeds
-            .iter()
-            .filter_map(|feed| feed.path.poll_timeout());
-        timeouts.chain(self.poll_suspension_timeout()).min()
-    }
-
-    fn poll_suspension_timeout(&self) -> Option<MonotonicTime> {
-        let end_time = self.budgets.iter_suspension_end_times().min()?;
-        Some(end_time.min(self.find_quorum_end_time(None)))
-    }
-
-    fn classify_message(&mut self, replica: ReplicaId, message: &FeedMessage) -> Charge {
-        let feed = &mut self.feeds[usize::from(replica.0)];
-        match message {
-            FeedMessage::Snapshot(_) if feed.requested_snapshot_count > 0 => {
-                feed.requested_snapshot_count -= 1;
-                return Charge::Exempt;
-            }
-            FeedMessage::EpochChange(change)
-                if change.next_bundle.epoch <= self.bundle.epoch.next() =>
-            {
-                let is_repeated = change.next_bundle.epoch <= feed.received_epoch;
-                if let Some(count) = feed.subscription_count.checked_sub(is_repeated.into()) {
-                    feed.subscription_count = count;
-                    feed.received_epoch = change.next_bundle.epoch;
-                    return Charge::Exempt;
-                }
-            }
-            FeedMessage::Update(_) => feed.is_attestation_expected = true,
-            FeedMessage::Attestation {
-                header_hash,
-                attestation,
-            } => {
-                // A datagram can overtake its update, which another replica has then usually sent.
-                let is_first = feed.attestations.find_candidate(*header_hash).is_none()
-                    && self.site_sync.contains_header(*header_hash);
-                if !std::mem::take(&mut feed.is_attestation_expected) && !is_first {
-                    let current = feed
-                        .attestations
-                        .find_candidate(self.site_sync.get_header_hash());
-                    let has_chain =
-                        current.is_some_and(|candidate| candidate.attestation.chain.is_some());
-                    return if has_chain && attestation.chain.is_none() {
-                        Charge::Unchained
-                    } else {
-                        Charge::Redundant
-                    };
-                }
-            }
-            _ => {}
-        }
-        Charge::Normal
     }
 
     fn extend_chain(
@@ -226,14 +186,17 @@ impl Subscriber {
         extension: ChainExtension,
     ) -> Result<(), FeedError> {
         let feed = &mut self.feeds[usize::from(replica.0)];
+        if feed.connection.epoch.differs_from(self.bundle.epoch) {
+            return Ok(());
+        }
         let result = feed
             .attestations
             .apply_extension(now, Some(chain), extension);
         let is_unknown = result == Err(FeedError::UnexpectedExtension);
-        let was_unknown = std::mem::replace(&mut feed.is_chain_unknown, is_unknown);
+        let was_unknown = std::mem::replace(&mut feed.connection.path.is_chain_unknown, is_unknown);
         if !is_unknown {
             let header_hash = result?;
-            feed.repair_timeout = Duration::ZERO;
+            feed.connection.path.finish_repair();
             if let Some(candidate) = feed.attestations.find_candidate(header_hash) {
                 feed.delays.record_value(now, candidate.expiry);
             }
@@ -251,65 +214,66 @@ impl Subscriber {
         now: MonotonicTime,
         replica: ReplicaId,
         size: usize,
-        charge: Charge,
-        result: Result<(), FeedError>,
+        mut charge: Charge,
+        mut result: Result<(), FeedError>,
     ) -> Result<(), FeedError> {
         let is_invalid = result
             .as_ref()
             .is_err_and(|error| error.get_faulty_replica().is_none());
-        if charge != Charge::Exempt {
-            self.budgets
-                .charge_message(now, replica, size, is_invalid || charge != Charge::Normal);
+        if is_invalid && charge == Charge::Normal && size >= REDUNDANT_SIZE_MIN {
+            charge = Charge::Redundant;
         }
-        if self
-            .budgets
-            .should_suspend(now, replica, charge == Charge::Unchained)
+        if !self.has_reference(now) {
+            charge = Charge::Exempt;
+        }
+        tracing::trace!(%replica, size, ?charge, ?result, "feed message");
+        if !self.budgets.try_charge_message(now, replica, size, charge)
             && now < self.find_quorum_end_time(Some(replica))
         {
-            self.handle_disconnected(replica);
-            self.update_routes(now);
-            return Err(FeedError::BudgetExceeded(
-                self.budgets.start_suspension(now, replica),
-            ));
+            let duration = self.budgets.start_suspension(now, replica);
+            let deadline = now + duration;
+            self.replace_connection(replica, FeedEvent::BudgetExceeded { deadline });
+            result = Err(FeedError::BudgetExceeded(duration));
+        } else {
+            self.send_due_probe(now, replica);
         }
-        self.record_activity(now, replica);
         self.update_routes(now);
         result
+    }
+
+    /// Returns whether f + 1 replicas attest. Otherwise a budget has nothing to compare with.
+    fn has_reference(&self, now: MonotonicTime) -> bool {
+        let arrival_times = self.feeds.each_ref().map(|feed| {
+            let log = &feed.attestations;
+            Some(log.find_candidate(log.get_latest_hash()?)?.arrival_time)
+        });
+        select_largest(arrival_times, self.bundle.get_fault_count_max() + 1)
+            .is_some_and(|time| now < time + SUBSTITUTE_LAG_MAX)
     }
 
     /// Returns until when the connected feeds other than `excluded` count as a fresh quorum. Feeds
     /// are suspended only while the others are one, so a budget never leaves a site without leases.
     fn find_quorum_end_time(&self, excluded: Option<ReplicaId>) -> MonotonicTime {
-        let connected = self.feeds.iter().filter(|feed| feed.is_connected);
-        let mut candidates: Vec<_> = connected
-            .filter_map(|feed| {
-                feed.attestations
-                    .find_candidate(self.site_sync.get_header_hash())
-            })
-            .filter(|candidate| Some(candidate.attestation.replica) != excluded)
-            .collect();
-        candidates.sort_unstable_by_key(|candidate| candidate.expiry);
-        if let Some(&reference) = candidates
-            .iter()
-            .nth_back(self.bundle.get_fault_count_max())
-        {
-            candidates
-                .retain(|candidate| candidate.expiry + SUBSTITUTE_LAG_MAX >= reference.expiry);
-        }
-        // A standby feed counts as fresh until it has had the time to resume.
-        let mut fresh_times = self
+        let mut feeds = self
             .feeds
             .each_ref()
-            .map(|feed| feed.standby_time.filter(|_| feed.is_connected));
+            .map(|feed| feed.state.is_connected().then_some(feed));
         if let Some(excluded) = excluded {
-            fresh_times[usize::from(excluded.0)] = None;
+            feeds[usize::from(excluded.0)] = None;
         }
-        for candidate in candidates {
-            let time = &mut fresh_times[usize::from(candidate.attestation.replica.0)];
-            *time = (*time).max(Some(candidate.arrival_time));
-        }
-        fresh_times.sort_unstable();
-        let oldest = fresh_times[fresh_times.len() - self.bundle.get_quorum_size()];
-        oldest.map_or(MonotonicTime::ZERO, |time| time + SUBSTITUTE_LAG_MAX)
+        let header_hash = self.site_sync.get_header_hash();
+        let expiries = feeds.map(|feed| Some(feed?.get_expiry(header_hash)));
+        let reference = select_largest(expiries, self.bundle.get_fault_count_max() + 1);
+        let fresh_times = feeds.map(|feed| {
+            let candidate = feed?.attestations.find_candidate(header_hash);
+            let fresh = candidate
+                .filter(|candidate| Some(candidate.expiry + SUBSTITUTE_LAG_MAX) >= reference);
+            // A standby feed counts as fresh until it has had the time to resume.
+            fresh
+                .map(|candidate| candidate.arrival_time)
+                .max(feed?.delays.standby_time)
+        });
+        select_largest(fresh_times, self.bundle.get_quorum_size())
+            .map_or(MonotonicTime::ZERO, |time| time + SUBSTITUTE_LAG_MAX)
     }
 }

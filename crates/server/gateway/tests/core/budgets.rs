@@ -132,3 +132,38 @@ fn backlog_of_a_stalled_feed_causes_no_suspension() {
     run_steps(&mut harness, 40, |harness| harness.send_extensions(ALL));
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }
+
+#[test]
+fn attestations_that_overtake_the_backlog_of_updates_cause_no_suspension() {
+    let (mut harness, mut attestations) = (Harness::with_grants(), Vec::new());
+    for index in 0..10 {
+        let update = harness.commit_version(index..index + 1, []);
+        harness.publish_update(1..7, &update);
+        attestations.push(harness.sign_attestation(0));
+        run_steps(&mut harness, 5, |harness| harness.send_extensions(1..7));
+    }
+    for attestation in attestations {
+        harness.send_feed_message(0, attestation).unwrap();
+    }
+}
+
+#[test]
+fn import_during_a_pause_causes_no_suspension_but_its_replay_does() {
+    let mut harness = Harness::with_grants();
+    let update = harness.commit_version(0..0, (40..40_000).map(create_grant));
+    harness.publish_update(1..7, &update);
+    run_steps(&mut harness, 150, |harness| harness.send_extensions(1..7));
+    for expected in [&[][..], &[0]] {
+        harness
+            .send_feed_message(0, FeedMessage::Update(update.clone()))
+            .unwrap();
+        harness.send_attestations(ALL);
+        run_steps(&mut harness, 40, |harness| {
+            harness
+                .send_feed_message(0, harness.create_extension(0))
+                .ok();
+            harness.send_extensions(1..7);
+        });
+        assert_eq!(list_suspended(&harness), expected);
+    }
+}

@@ -88,6 +88,29 @@ impl Feed {
         steps.map(|step| step * STEP_MS).collect()
     }
 
+    /// Answers the probes to replica 0, and applies its route.
+    fn apply_requests(&mut self) {
+        let Harness {
+            gateway,
+            now,
+            address,
+            ..
+        } = &mut self.harness;
+        while let Some((replica, probe)) = gateway.poll_feed_datagram() {
+            if replica == REPLICA {
+                let ticket = self.sender.answer_probe(*address, &probe).unwrap();
+                gateway
+                    .handle_feed_datagram(*now, replica, &ticket)
+                    .unwrap();
+            }
+        }
+        for (replica, request) in self.harness.take_feed_requests() {
+            if replica == REPLICA.0 {
+                self.sender.handle_frame(LINK, &codec::encode(&request));
+            }
+        }
+    }
+
     fn measure_lease_age_ms(&mut self) -> u64 {
         let mut robot = TestRobot::new(3);
         self.harness.renew_lease(&mut robot).unwrap();
@@ -198,6 +221,48 @@ fn feed_returns_to_tcp_when_datagrams_stop() {
     feed.sender.handle_frame(LINK, &codec::encode(&request));
     assert_eq!(feed.run_step(&[0]), 0);
     assert_eq!(feed.measure_lease_age_ms(), 0);
+}
+
+#[test]
+fn feed_returns_to_tcp_when_datagrams_stop_but_updates_continue() {
+    let mut feed = Feed::open(100);
+    for _ in 0..6 {
+        let update = feed.harness.commit_version(0..1, []);
+        feed.harness.publish_update(1..5, &update);
+        feed.send_message(FeedMessage::Update(update), &[]);
+        feed.publish_version(&[0, 1, 2, 3]);
+        feed.run_step(&[0]);
+    }
+    feed.apply_requests();
+    assert_eq!(feed.publish_version(&[]), 0);
+    assert_eq!(feed.measure_lease_age_ms(), 0);
+}
+
+#[test]
+fn attestations_return_to_tcp_when_only_fragments_are_lost() {
+    let mut feed = Feed::open(100);
+    feed.publish_version(&[0, 1, 2, 3]);
+    for _ in 0..20 {
+        feed.run_step(&[]);
+    }
+    feed.apply_requests();
+    assert_eq!([feed.publish_version(&[]), feed.run_step(&[])], [0, 1]);
+}
+
+#[test]
+fn feed_is_on_udp_again_one_probe_after_a_stall() {
+    let mut feed = Feed::open(0);
+    feed.publish_version(&[]);
+    for _ in 0..160 {
+        feed.run_step(&[]);
+        feed.harness.send_extensions(5..7);
+        feed.apply_requests();
+    }
+    feed.harness.advance_time(1000);
+    feed.apply_requests();
+    assert_eq!(feed.run_step(&[]), 0);
+    feed.apply_requests();
+    assert_eq!(feed.run_step(&[]), 1);
 }
 
 #[test]

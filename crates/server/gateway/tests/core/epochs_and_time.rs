@@ -1,13 +1,12 @@
 //! Quorum time (R7) and epoch changes (R11).
 
-use qlease_core::feed::{FeedMessage, FeedRequest};
+use qlease_core::feed::{FeedMessage, FeedRequest, NO_EPOCH_CHANGES};
 use qlease_core::radio::{
     GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason, Request, Selection,
 };
 use qlease_core::{
     Digest, Epoch, ReplicaId, TimeCertificate, TimeNonce, TimeStatement, WallTime, codec,
 };
-use qlease_fixtures::TestCluster;
 
 use crate::harness::{ALL, Harness, TestRobot};
 
@@ -150,7 +149,7 @@ fn r11_closed_epoch_is_no_longer_served() {
             .send_feed_message(replica, FeedMessage::EpochChange(change.clone()))
             .unwrap();
     }
-    assert_eq!(harness.take_feed_requests().len(), ALL.len());
+    assert_eq!(harness.take_feed_requests(), []);
     // Extensions that were already in flight are no fault of their senders.
     harness.advance_time(100);
     harness.send_extensions(ALL);
@@ -170,32 +169,67 @@ fn r11_closed_epoch_is_no_longer_served() {
     harness.renew_lease(&mut robot).unwrap();
 }
 
+fn take_subscribed_epochs(harness: &mut Harness) -> Vec<(u8, Epoch)> {
+    let requests = harness.take_feed_requests().into_iter();
+    requests
+        .map(|request| match request {
+            (replica, FeedRequest::Subscribe { epoch, .. }) => (replica, epoch),
+            _ => panic!("expected a subscription, got {request:?}"),
+        })
+        .collect()
+}
+
+/// Every replica announces and attests a new epoch. Returns the change, which the gateway lacks.
+fn announce_next_epoch(harness: &mut Harness) -> FeedMessage {
+    let change = harness.cluster.advance_epoch();
+    for replica in ALL {
+        harness
+            .send_feed_message(replica, FeedMessage::CurrentEpoch(change.next_bundle.epoch))
+            .unwrap();
+    }
+    harness.send_attestations(ALL);
+    harness.advance_time(250);
+    harness.send_extensions(ALL);
+    FeedMessage::EpochChange(change)
+}
+
 #[test]
-fn r11_changes_before_the_configured_bundle_reach_robots_despite_a_false_copy() {
-    let mut cluster = TestCluster::new(1);
-    let change = cluster.advance_epoch();
-    let mut harness = Harness::new(cluster);
-    assert!(matches!(
-        harness.take_feed_requests()[0],
-        (
-            0,
-            FeedRequest::Subscribe {
-                epoch: Epoch(0),
-                ..
-            }
-        )
-    ));
-    harness
-        .send_feed_message(
-            0,
-            FeedMessage::EpochChange(TestCluster::new(2).advance_epoch()),
-        )
-        .unwrap();
-    harness
-        .send_feed_message(1, FeedMessage::EpochChange(change.clone()))
-        .unwrap();
-    assert!((0..2).any(
-        |request_id| fetch_first_epoch_change(&mut harness, request_id)
-            == Ok(codec::encode(&change))
-    ));
+fn r11_rotation_needs_one_copy_of_the_change_and_of_each_attestation() {
+    let mut harness = Harness::with_grants();
+    ALL.for_each(|replica| harness.gateway.handle_disconnected(ReplicaId(replica)));
+    ALL.rev()
+        .for_each(|replica| harness.gateway.handle_connected(ReplicaId(replica)));
+    let mut subscriptions = take_subscribed_epochs(&mut harness);
+    subscriptions.retain(|(_, epoch)| *epoch != NO_EPOCH_CHANGES);
+    assert_eq!(subscriptions, [(6, Epoch(0))]);
+
+    let change = announce_next_epoch(&mut harness);
+    harness.send_feed_message(6, change).unwrap();
+    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
+    assert_eq!(harness.take_feed_requests(), []);
+}
+
+#[test]
+fn r11_source_that_withholds_a_change_is_replaced() {
+    let mut harness = Harness::with_grants();
+    for replica in 5..7 {
+        harness
+            .send_feed_message(replica, FeedMessage::CurrentEpoch(Epoch(9)))
+            .unwrap();
+    }
+    harness.advance_time(2000);
+    assert_eq!(harness.take_feed_requests(), []);
+
+    let change = announce_next_epoch(&mut harness);
+    harness.advance_time(50);
+    assert_eq!(
+        take_subscribed_epochs(&mut harness),
+        [(1, Epoch(0)), (2, Epoch(0))]
+    );
+    harness.send_feed_message(2, change).unwrap();
+    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
+    assert_eq!(
+        take_subscribed_epochs(&mut harness),
+        [(0, NO_EPOCH_CHANGES), (1, NO_EPOCH_CHANGES)]
+    );
 }

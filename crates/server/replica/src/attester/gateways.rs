@@ -1,6 +1,5 @@
 //! Requests of gateways: subscriptions and signed time (R7).
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use qlease_core::{ClockReading, Digest, Epoch, MonotonicTime, SiteId, TimeStatem
 use qlease_registry::GatewayKeys;
 
 use super::Attester;
+use super::epoch_feed::EpochSubscription;
 use super::site::SiteAttester;
 use crate::LinkId;
 
@@ -16,14 +16,9 @@ use crate::LinkId;
 /// that they can claim at about half of the attester's thread.
 const TIME_SIGNATURE_INTERVAL: Duration = Duration::from_micros(250);
 
-/// How many epoch changes a subscription gets beyond its epoch: half of the send queue. A gateway
-/// subscribes again after each change, but one of release 1 first expects 64 earlier ones.
-const EPOCH_WINDOW: u32 = 72;
-
 #[derive(Debug)]
 pub(super) struct Subscription {
-    /// The closed epochs whose changes have been sent.
-    sent_epochs: Range<Epoch>,
+    pub(super) epochs: EpochSubscription,
     site: SiteId,
     /// Whether the gateway's key may read the site, or `None` while the replica has no state.
     access: Option<Result<(), FeedRefusal>>,
@@ -47,25 +42,13 @@ impl Attester {
             self.remove_subscription(link);
         }
         let subscription = self.subscriptions.entry(link).or_insert(Subscription {
-            sent_epochs: epoch..epoch,
+            epochs: EpochSubscription::default(),
             site: id,
             access: None,
             nonce_root: None,
         });
-        // Epoch changes hold only the replicas' public keys, and need no access.
-        let sent = &mut subscription.sent_epochs;
-        *sent = epoch..if sent.contains(&epoch) {
-            sent.end
-        } else {
-            epoch
-        };
-        for (closed_epoch, frame) in self
-            .epoch_changes
-            .range(sent.end..Epoch(epoch.0.saturating_add(EPOCH_WINDOW)))
-        {
-            sent.end = closed_epoch.next();
-            self.outbox.send_frame([link], frame);
-        }
+        subscription.epochs.set_known_epoch(epoch);
+        self.send_epochs(link..=link);
         self.update_feed(now, link);
     }
 

@@ -9,6 +9,7 @@
 //! push the ledger's events after it takes that reading, so that no reading outlasts a suspension.
 
 mod clock_monitor;
+mod epoch_feed;
 mod gateways;
 mod overlap;
 mod receipts;
@@ -140,6 +141,7 @@ impl Attester {
                     attestation_key,
                 });
                 self.bundle = bundle;
+                self.send_epochs(..);
                 self.is_active = true;
                 // R2, R11: the delay of every decision starts again after a restart or a new epoch.
                 self.overlaps.cancel_overlaps();
@@ -186,9 +188,8 @@ impl Attester {
                 closed_epoch,
                 frame,
             } => {
-                self.outbox
-                    .send_frame(self.subscriptions.keys().copied(), &frame);
                 self.epoch_changes.insert(closed_epoch, frame);
+                self.send_epochs(..);
             }
             LedgerEvent::ReceiptRequested(requester, record) => {
                 if !self.receipts.push_request(requester, record) {

@@ -1,11 +1,18 @@
-//! The UDP socket of the gateways' feeds.
+//! The UDP socket of the gateways' feeds. It sends from the address that the gateway contacted,
+//! because the gateway discards datagrams from any other.
 
-use std::io;
-use std::net::SocketAddr;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use nix::sys::socket::{MsgFlags, SockaddrStorage, recvmsg, sendmsg};
 use qlease_clock::read_monotonic_time;
 use qlease_core::feed::datagram::FEED_DATAGRAM_SIZE_MAX;
+use qlease_net::packet_info::{
+    PacketInfo, allocate_control_buffer, find_local_ip, find_source, request_local_ips,
+};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
 use crate::{DatagramFeeds, LinkId};
@@ -23,6 +30,7 @@ impl FeedSocket {
     pub(super) async fn bind(address: SocketAddr, seed: [u8; 32]) -> io::Result<Self> {
         let socket = UdpSocket::bind(address).await?;
         rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
+        request_local_ips(&socket, address)?;
         Ok(Self {
             socket,
             feeds: DatagramFeeds::new(seed).into(),
@@ -32,26 +40,71 @@ impl FeedSocket {
     /// Runs until it is dropped. Errors are ignored, because a gateway repeats its probe.
     pub(super) async fn answer_probes(&self) {
         let mut buffer = [0; FEED_DATAGRAM_SIZE_MAX];
+        let mut control = allocate_control_buffer(true);
         loop {
-            if let Ok((size, source)) = self.socket.recv_from(&mut buffer).await {
+            let receive_datagram = || {
+                let (descriptor, mut slices) =
+                    (self.socket.as_raw_fd(), [IoSliceMut::new(&mut buffer)]);
+                let message = recvmsg(
+                    descriptor,
+                    &mut slices,
+                    Some(&mut control),
+                    MsgFlags::empty(),
+                )?;
+                Ok((
+                    message.bytes,
+                    find_source(&message),
+                    find_local_ip(&message),
+                ))
+            };
+            if let Ok((size, Some(source), local_ip)) = self
+                .socket
+                .async_io(Interest::READABLE, receive_datagram)
+                .await
+            {
                 let answer = self.lock_feeds().answer_probe(source, &buffer[..size]);
                 if let Some(answer) = answer {
-                    self.socket.try_send_to(&answer, source).ok();
+                    self.try_send_datagram(&answer, local_ip, source);
                 }
             }
         }
     }
 
     /// Returns whether `frame` has left as datagrams. Otherwise it belongs on the connection.
-    pub(super) fn try_send_frame(&self, link: LinkId, frame: &[u8]) -> bool {
+    pub(super) fn try_send_frame(
+        &self,
+        link: LinkId,
+        local_ip: Option<IpAddr>,
+        frame: &[u8],
+    ) -> bool {
         let converted = self
             .lock_feeds()
             .convert_frame(read_monotonic_time(), link, frame);
         converted.is_some_and(|(destination, datagrams)| {
             datagrams
                 .iter()
-                .all(|datagram| self.socket.try_send_to(datagram, destination).is_ok())
+                .all(|datagram| self.try_send_datagram(datagram, local_ip, destination))
         })
+    }
+
+    fn try_send_datagram(
+        &self,
+        datagram: &[u8],
+        local_ip: Option<IpAddr>,
+        destination: SocketAddr,
+    ) -> bool {
+        let source = local_ip.map(PacketInfo::new);
+        sendmsg(
+            self.socket.as_raw_fd(),
+            &[IoSlice::new(datagram)],
+            source
+                .as_ref()
+                .map(PacketInfo::as_control_message)
+                .as_slice(),
+            MsgFlags::empty(),
+            Some(&SockaddrStorage::from(destination)),
+        )
+        .is_ok()
     }
 
     pub(super) fn lock_feeds(&self) -> MutexGuard<'_, DatagramFeeds> {

@@ -256,11 +256,12 @@ impl Network {
             Origin::Host(address.ip())
         };
         let result = pool.spawn_task(origin, |budget| async move {
+            let local_ip = connection.get_local_address().ok().map(|local| local.ip());
             let (reader, writer) = connection.split(frame_size_max);
             let router = dispatcher.context.router.clone();
             router.add_route(
                 link,
-                Route::Accepted(writer.spawn_queue(queue_bytes), budget),
+                Route::Accepted(writer.spawn_queue(queue_bytes), budget, local_ip),
             );
             dispatcher.read_frames(reader, address, link, quota).await;
             router.remove_route(link);

@@ -1,6 +1,7 @@
 //! Delivers frames to the send queues of open connections.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
@@ -14,7 +15,8 @@ use crate::LinkId;
 pub(super) enum Route {
     /// A replica sends to a peer on the connection that it opened, and receives on the peer's.
     Outgoing(Link),
-    Accepted(FrameSender, SendBudget),
+    /// With the local address of the connection.
+    Accepted(FrameSender, SendBudget, Option<IpAddr>),
 }
 
 /// The open connections of a replica. Clones share them, and work from any thread.
@@ -42,16 +44,16 @@ impl Router {
             .get(&link)
         {
             Some(Route::Outgoing(sender)) => sender.try_send(frame),
-            Some(Route::Accepted(sender, _)) if sender.is_closed() => Err(SendError::Closed),
-            Some(Route::Accepted(..))
+            Some(Route::Accepted(sender, ..)) if sender.is_closed() => Err(SendError::Closed),
+            Some(Route::Accepted(.., local_ip))
                 if self
                     .feed_socket
                     .as_ref()
-                    .is_some_and(|socket| socket.try_send_frame(link, &frame)) =>
+                    .is_some_and(|socket| socket.try_send_frame(link, *local_ip, &frame)) =>
             {
                 Ok(())
             }
-            Some(Route::Accepted(sender, budget)) => match budget.charge_frame(frame) {
+            Some(Route::Accepted(sender, budget, _)) => match budget.charge_frame(frame) {
                 Some(frame) => sender.try_send(frame),
                 None => {
                     sender.close();
@@ -98,7 +100,7 @@ impl Router {
         if let Some(socket) = &self.feed_socket {
             socket.lock_feeds().remove_link(link);
         }
-        if let Some(Route::Accepted(sender, _)) = route {
+        if let Some(Route::Accepted(sender, ..)) = route {
             sender.close();
         }
     }

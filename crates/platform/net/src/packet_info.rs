@@ -4,20 +4,25 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
 
 use nix::cmsg_space;
 use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
-use nix::sys::socket::{ControlMessage, ControlMessageOwned, RecvMsg, setsockopt, sockopt};
-use socket2::Socket;
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, RecvMsg, SockaddrStorage, setsockopt, sockopt,
+};
 
 /// The source address of an outgoing message. The routing table still chooses the interface.
-pub(super) enum PacketInfo {
+pub enum PacketInfo {
+    /// For an IPv4 socket.
     V4(in_pktinfo),
+    /// For an IPv6 socket.
     V6(in6_pktinfo),
 }
 
 impl PacketInfo {
-    pub(super) fn new(local_ip: IpAddr) -> Self {
+    /// Selects `local_ip` as the source.
+    pub fn new(local_ip: IpAddr) -> Self {
         match local_ip {
             IpAddr::V4(address) => Self::V4(in_pktinfo {
                 ipi_ifindex: 0,
@@ -35,7 +40,8 @@ impl PacketInfo {
         }
     }
 
-    pub(super) fn as_control_message(&self) -> ControlMessage<'_> {
+    /// Returns the argument for `sendmsg`.
+    pub fn as_control_message(&self) -> ControlMessage<'_> {
         match self {
             Self::V4(info) => ControlMessage::Ipv4PacketInfo(info),
             Self::V6(info) => ControlMessage::Ipv6PacketInfo(info),
@@ -44,7 +50,7 @@ impl PacketInfo {
 }
 
 /// Makes `socket` report each datagram's local address, if `bind_address` leaves that open.
-pub(super) fn request_local_ips(socket: &Socket, bind_address: SocketAddr) -> io::Result<()> {
+pub fn request_local_ips(socket: &impl AsFd, bind_address: SocketAddr) -> io::Result<()> {
     let is_wildcard = bind_address.ip().is_unspecified();
     Ok(match bind_address {
         SocketAddr::V4(_) => setsockopt(socket, sockopt::Ipv4PacketInfo, &is_wildcard),
@@ -53,7 +59,7 @@ pub(super) fn request_local_ips(socket: &Socket, bind_address: SocketAddr) -> io
 }
 
 /// Allocates space for exactly one control message. The kernel refuses to send with a longer buffer.
-pub(super) fn allocate_control_buffer(is_ipv6: bool) -> Vec<u8> {
+pub fn allocate_control_buffer(is_ipv6: bool) -> Vec<u8> {
     if is_ipv6 {
         cmsg_space!(in6_pktinfo)
     } else {
@@ -62,7 +68,7 @@ pub(super) fn allocate_control_buffer(is_ipv6: bool) -> Vec<u8> {
 }
 
 /// Finds the local address to which `message` was sent.
-pub(super) fn find_local_ip<S>(message: &RecvMsg<'_, '_, S>) -> Option<IpAddr> {
+pub fn find_local_ip<S>(message: &RecvMsg<'_, '_, S>) -> Option<IpAddr> {
     message.cmsgs().ok()?.find_map(|control| match control {
         ControlMessageOwned::Ipv4PacketInfo(info) => {
             Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into())
@@ -70,4 +76,13 @@ pub(super) fn find_local_ip<S>(message: &RecvMsg<'_, '_, S>) -> Option<IpAddr> {
         ControlMessageOwned::Ipv6PacketInfo(info) => Some(info.ipi6_addr.s6_addr.into()),
         _ => None,
     })
+}
+
+/// Finds the address from which `message` was sent.
+pub fn find_source(message: &RecvMsg<'_, '_, SockaddrStorage>) -> Option<SocketAddr> {
+    let address = message.address?;
+    let ipv4 = address
+        .as_sockaddr_in()
+        .map(|address| SocketAddr::from(*address));
+    ipv4.or_else(|| address.as_sockaddr_in6().map(|address| (*address).into()))
 }

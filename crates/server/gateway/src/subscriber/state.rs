@@ -1,0 +1,113 @@
+//! The states of one replica's feed, and the only function that changes them.
+
+use std::time::Duration;
+
+use qlease_core::MonotonicTime;
+use qlease_core::feed::datagram::AddressTicket;
+
+/// A feed returns to TCP after this long without a chain value. It exceeds every attestation interval.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum FeedState {
+    /// The driver opens a connection.
+    #[default]
+    Disconnected,
+    /// The replica has exceeded its budget, and the driver keeps its connection closed.
+    Suspended { deadline: MonotonicTime },
+    /// The connection carries every message.
+    Tcp,
+    /// Datagrams carry the chain values, unless none arrives by `deadline`.
+    Udp {
+        ticket: AddressTicket,
+        deadline: MonotonicTime,
+    },
+    /// The replica defers its attestations, so it may be silent.
+    Standby { ticket: AddressTicket },
+}
+
+/// The variants with a time hold the time of the event.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum FeedEvent {
+    Connected,
+    Disconnected,
+    BudgetExceeded {
+        deadline: MonotonicTime,
+    },
+    /// The feeds that are not suspended are no fresh quorum.
+    QuorumLost,
+    ProbeAnswered(MonotonicTime, AddressTicket),
+    /// A chain value or a fragment has arrived.
+    ValueReceived(MonotonicTime),
+    StandbyStarted,
+    StandbyEnded(MonotonicTime),
+    TimePassed(MonotonicTime),
+}
+
+impl FeedState {
+    /// The transition function. An event that does not apply to the state changes nothing.
+    pub(super) fn apply_event(&mut self, event: FeedEvent) {
+        use FeedEvent as Event;
+        *self = match (*self, event) {
+            (Self::Suspended { deadline }, Event::TimePassed(now)) if now >= deadline => {
+                Self::Disconnected
+            }
+            (Self::Suspended { .. }, Event::QuorumLost) => Self::Disconnected,
+            (Self::Suspended { .. }, _) => return,
+            (_, Event::Connected) => Self::Tcp,
+            (_, Event::Disconnected) => Self::Disconnected,
+            (_, Event::BudgetExceeded { deadline }) => Self::Suspended { deadline },
+            (Self::Tcp, Event::ProbeAnswered(now, ticket))
+            | (Self::Udp { ticket, .. }, Event::ValueReceived(now))
+            | (Self::Standby { ticket }, Event::StandbyEnded(now)) => Self::Udp {
+                ticket,
+                deadline: now + IDLE_TIMEOUT,
+            },
+            // A NAT can change the gateway's address.
+            (Self::Udp { deadline, .. }, Event::ProbeAnswered(_, ticket)) => {
+                Self::Udp { ticket, deadline }
+            }
+            (Self::Udp { ticket, .. }, Event::StandbyStarted)
+            | (Self::Standby { .. }, Event::ProbeAnswered(_, ticket)) => Self::Standby { ticket },
+            (Self::Udp { deadline, .. }, Event::TimePassed(now)) if now >= deadline => Self::Tcp,
+            _ => return,
+        };
+    }
+
+    pub(super) fn poll_timeout(self) -> Option<MonotonicTime> {
+        match self {
+            Self::Suspended { deadline } | Self::Udp { deadline, .. } => Some(deadline),
+            _ => None,
+        }
+    }
+
+    pub(super) fn get_ticket(self) -> Option<AddressTicket> {
+        match self {
+            Self::Udp { ticket, .. } | Self::Standby { ticket } => Some(ticket),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_connected(self) -> bool {
+        !matches!(self, Self::Disconnected | Self::Suspended { .. })
+    }
+
+    pub(crate) fn is_suspended(self) -> bool {
+        matches!(self, Self::Suspended { .. })
+    }
+
+    pub(super) fn is_standby(self) -> bool {
+        matches!(self, Self::Standby { .. })
+    }
+
+    /// Returns the name of the state in metrics.
+    pub(crate) fn get_label(self) -> &'static str {
+        match self {
+            Self::Disconnected => "disconnected",
+            Self::Suspended { .. } => "suspended",
+            Self::Tcp => "tcp",
+            Self::Udp { .. } => "udp",
+            Self::Standby { .. } => "standby",
+        }
+    }
+}
