@@ -140,7 +140,7 @@ impl Gateway {
 
     /// Returns whether `replica` has exceeded its budget, so that its connection must stay closed.
     pub fn is_feed_suspended(&self, replica: ReplicaId) -> bool {
-        self.subscriber.is_suspended(replica)
+        self.subscriber.get_state(replica).is_suspended()
     }
 
     /// Returns the latest status report of every robot, in any order.

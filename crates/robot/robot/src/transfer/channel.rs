@@ -127,8 +127,11 @@ pub(crate) struct GatewayMapping(Vec<Option<usize>>);
 
 impl GatewayMapping {
     /// Moves the item of each retained gateway to its new index, and creates those of new gateways.
-    pub(crate) fn remap_items<T>(&self, items: &mut Vec<T>, create_item: impl Fn(usize) -> T) {
-        let mut previous_items: Vec<_> = items.drain(..).map(Some).collect();
+    pub(crate) fn remap_items<T, List>(&self, items: &mut List, create_item: impl Fn(usize) -> T)
+    where
+        List: Default + Extend<T> + IntoIterator<Item = T>,
+    {
+        let mut previous_items: Vec<_> = core::mem::take(items).into_iter().map(Some).collect();
         items.extend(self.0.iter().enumerate().map(|(index, previous_index)| {
             previous_index
                 .and_then(|previous_index| previous_items[previous_index].take())
