@@ -21,7 +21,8 @@ replaced as a whole. Only chain values and fragments now keep a feed on UDP.
 
 A stalled replica looks like blocked UDP, and its feeds then stayed on TCP until the next probe, up to 8 s later. Keeping the
 route through silence would never detect a block. Restoring it unprobed would cost a blocked feed another 300 ms. So the
-replica's first message causes a probe, and the route is back after two round trips.
+replica's first message causes a probe, and the route is back after two round trips. The timeout is at least four intervals: with
+2,000 gateways the interval is 155 ms, and one lost datagram would have exceeded 300 ms.
 
 ## Budgets
 

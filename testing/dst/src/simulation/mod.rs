@@ -161,7 +161,12 @@ impl Simulation {
         for (receiver, message) in context.messages {
             // Lengths, not contents: ML-DSA signatures differ between runs.
             (self.event_loop.now.0, node, receiver, message.len()).hash(&mut self.trace_hasher);
+            let mut inputs = self.event_loop.machines[&node].inputs.iter();
+            let is_closure =
+                |input: &Input| matches!(input, Input::Disconnected(peer) if peer.node == receiver);
             match (node, receiver) {
+                // A frame for a closed feed connection must not arrive on its successor.
+                (Node::Gateway(_), _) | (_, Node::Gateway(_)) if inputs.any(is_closure) => {}
                 (Node::Replica(index), _) => self.route_replica_frame(index, receiver, message),
                 (_, Node::Replica(_)) => {
                     self.event_loop
@@ -194,14 +199,6 @@ impl Simulation {
             }
             Node::Replica(_)
                 if self.lagging_replicas.contains(&receiver) && reveals_commit(&frame) =>
-            {
-                return;
-            }
-            // A frame for a closed connection must not arrive on its successor.
-            Node::Gateway(_)
-                if self.event_loop.machines[&sender].inputs.iter().any(
-                    |input| matches!(input, Input::Disconnected(peer) if peer.node == receiver),
-                ) =>
             {
                 return;
             }

@@ -36,6 +36,11 @@ pub(crate) use self::state::FeedState;
 use self::time_batcher::TimeBatcher;
 use crate::catalog::Publication;
 
+/// A feed returns to TCP after this long without a chain value, or after this many attestation
+/// intervals if they are longer.
+const IDLE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
+const IDLE_INTERVAL_COUNT: u16 = 4;
+
 /// The most time requests to a replica that has sent nothing since. Without this limit, a replica
 /// that resumes from a long pause would first sign a backlog of useless batches.
 const UNANSWERED_COUNT_MAX: u8 = 4;
@@ -114,6 +119,7 @@ pub(crate) struct Subscriber {
     site_sync: SiteSync,
     time_batcher: TimeBatcher,
     budgets: Budgets,
+    idle_timeout: Duration,
     next_standby_time: MonotonicTime,
     /// Since when the active quorum of a standby lags.
     lag_start_time: Option<MonotonicTime>,
@@ -129,6 +135,7 @@ impl Subscriber {
         Self {
             site,
             epoch_deadline: None,
+            idle_timeout: IDLE_TIMEOUT_MIN,
             budgets: Budgets::new(bundle.get_fault_count_max()),
             next_standby_time: MonotonicTime::ZERO,
             lag_start_time: None,
@@ -191,7 +198,8 @@ impl Subscriber {
         let feed = &mut self.feeds[usize::from(replica.0)];
         feed.connection.unanswered_count = 0;
         if let FeedMessage::Extension(_) = message {
-            feed.state.apply_event(FeedEvent::ValueReceived(now));
+            feed.state
+                .apply_event(FeedEvent::ValueReceived(now + self.idle_timeout));
         }
         let is_other_epoch = feed.connection.epoch.differs_from(self.bundle.epoch);
         let attested_hash = match message {
@@ -372,6 +380,12 @@ impl Subscriber {
             .collect();
         let quorum_size = self.bundle.get_quorum_size();
         if candidates.len() >= quorum_size {
+            let timeouts = std::array::from_fn(|index| {
+                let chain = candidates.get(index)?.attestation.chain?;
+                Some(chain.compute_extension_duration(IDLE_INTERVAL_COUNT))
+            });
+            let timeout = select_largest(timeouts, self.bundle.get_fault_count_max() + 1);
+            self.idle_timeout = timeout.unwrap_or_default().max(IDLE_TIMEOUT_MIN);
             self.publications.push_back(Publication::Attestations {
                 candidates,
                 quorum_size,

@@ -146,7 +146,8 @@ impl Subscriber {
     fn end_standby(&mut self, now: MonotonicTime) {
         self.lag_start_time = None;
         for feed in &mut self.feeds {
-            feed.state.apply_event(FeedEvent::StandbyEnded(now));
+            feed.state
+                .apply_event(FeedEvent::StandbyEnded(now + self.idle_timeout));
         }
     }
 

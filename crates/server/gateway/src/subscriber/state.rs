@@ -1,12 +1,7 @@
 //! The states of one replica's feed, and the only function that changes them.
 
-use std::time::Duration;
-
 use qlease_core::MonotonicTime;
 use qlease_core::feed::datagram::AddressTicket;
-
-/// A feed returns to TCP after this long without a chain value. It exceeds every attestation interval.
-const IDLE_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum FeedState {
@@ -26,7 +21,7 @@ pub(crate) enum FeedState {
     Standby { ticket: AddressTicket },
 }
 
-/// The variants with a time hold the time of the event.
+/// [`Self::TimePassed`] holds the current time. Any other time is the deadline of the next state.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum FeedEvent {
     Connected,
@@ -57,12 +52,11 @@ impl FeedState {
             (_, Event::Connected) => Self::Tcp,
             (_, Event::Disconnected) => Self::Disconnected,
             (_, Event::BudgetExceeded { deadline }) => Self::Suspended { deadline },
-            (Self::Tcp, Event::ProbeAnswered(now, ticket))
-            | (Self::Udp { ticket, .. }, Event::ValueReceived(now))
-            | (Self::Standby { ticket }, Event::StandbyEnded(now)) => Self::Udp {
-                ticket,
-                deadline: now + IDLE_TIMEOUT,
-            },
+            (Self::Tcp, Event::ProbeAnswered(deadline, ticket))
+            | (Self::Udp { ticket, .. }, Event::ValueReceived(deadline))
+            | (Self::Standby { ticket }, Event::StandbyEnded(deadline)) => {
+                Self::Udp { ticket, deadline }
+            }
             // A NAT can change the gateway's address.
             (Self::Udp { deadline, .. }, Event::ProbeAnswered(_, ticket)) => {
                 Self::Udp { ticket, deadline }

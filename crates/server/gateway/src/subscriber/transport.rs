@@ -58,7 +58,7 @@ impl Subscriber {
         let result = match FeedDatagram::decode(bytes).map(|datagram| datagram.body) {
             Ok(DatagramBody::Ticket(ticket)) if path.record_ticket(now) => {
                 feed.state
-                    .apply_event(FeedEvent::ProbeAnswered(now, ticket));
+                    .apply_event(FeedEvent::ProbeAnswered(now + self.idle_timeout, ticket));
                 charge = Charge::Exempt;
                 Ok(())
             }
@@ -69,7 +69,8 @@ impl Subscriber {
                 overlap_extensions,
             }) => {
                 path.record_sequence(now, sequence);
-                feed.state.apply_event(FeedEvent::ValueReceived(now));
+                feed.state
+                    .apply_event(FeedEvent::ValueReceived(now + self.idle_timeout));
                 let result = self.extend_chain(now, replica, chain, extension);
                 result.and(
                     overlap_extensions
@@ -85,7 +86,8 @@ impl Subscriber {
             }
             Ok(DatagramBody::Fragment { sequence, fragment }) => {
                 path.record_sequence(now, sequence);
-                feed.state.apply_event(FeedEvent::ValueReceived(now));
+                feed.state
+                    .apply_event(FeedEvent::ValueReceived(now + self.idle_timeout));
                 // Three fragments are charged with their frame. The fourth is the gateway's choice.
                 expected.fragment_count += 1;
                 if let Some(frame) = path.assembler.insert_fragment(sequence, fragment) {

@@ -266,6 +266,18 @@ fn feed_is_on_udp_again_one_probe_after_a_stall() {
 }
 
 #[test]
+fn lost_values_keep_the_route_at_a_long_interval() {
+    let mut feed = Feed::open(100);
+    feed.harness.step_ms = 155;
+    feed.publish_version(&[]);
+    for lost_indexes in [&[][..], &[0], &[0], &[]] {
+        feed.harness.advance_time(155 - STEP_MS);
+        feed.run_step(lost_indexes);
+    }
+    assert_eq!(feed.harness.take_feed_requests(), []);
+}
+
+#[test]
 fn replica_sends_no_datagrams_to_an_unproven_address() {
     let mut feed = Feed::open(100);
     let FeedRequest::SetDatagramRoute(Some(route)) = &mut feed.route_request else {

@@ -25,6 +25,7 @@ pub(crate) struct Harness {
     pub(crate) now: MonotonicTime,
     pub(crate) address: SocketAddr,
     pub(crate) cookie: Cookie,
+    pub(crate) step_ms: u64,
     pub(crate) snapshot: SiteSnapshot,
     /// Each replica's current chain and its start.
     chains: [Option<(MonotonicTime, HashChain)>; 7],
@@ -78,6 +79,7 @@ impl Harness {
             now: MonotonicTime::from_millis(1_000_000),
             address: ([127, 0, 0, 1], 1000).into(),
             cookie: Cookie::default(),
+            step_ms: STEP_MS,
             snapshot: SiteSnapshot {
                 headers: vec![SiteHeader::create_initial(site)],
                 grants: Vec::new(),
@@ -159,8 +161,11 @@ impl Harness {
             header_hash,
             self.compute_expiry(),
         );
-        let chain =
-            statement.attach_chain(Digest::compute("test", &statement).0, STEP_MS as u16, 200);
+        let chain = statement.attach_chain(
+            Digest::compute("test", &statement).0,
+            self.step_ms as u16,
+            200,
+        );
         self.chains[usize::from(replica)] = Some((self.now, chain));
         FeedMessage::Attestation {
             header_hash,
@@ -177,7 +182,7 @@ impl Harness {
 
     pub(crate) fn create_extension(&self, replica: u8) -> FeedMessage {
         let (start, chain) = self.chains[usize::from(replica)].as_ref().unwrap();
-        let index = self.now.saturating_duration_since(*start).as_millis() as u64 / STEP_MS;
+        let index = self.now.saturating_duration_since(*start).as_millis() as u64 / self.step_ms;
         FeedMessage::Extension(chain.get_extension(index as u16).unwrap())
     }
 
