@@ -107,7 +107,8 @@ fn restored_cluster_serves_only_confirmed_robots() {
         .run_for_json("robot revoke stolen --reason stolen --yes");
     revoked.wait_for_lease(false);
 
-    incident.section.cover_passage("With three or more", 1);
+    // `.ci/check-playbook` runs the playbook.
+    incident.section.cover_passage("With three or more", 3);
     incident
         .cluster
         .nodes

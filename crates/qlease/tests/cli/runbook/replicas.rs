@@ -256,7 +256,8 @@ fn repair_full_disk(incident: &Incident) {
     cluster.nodes.kill_nodes(&FAULTY);
     let disk = Mount::create_small_disk(&incident.get_path("replica-3/data"));
     restart_replicas(incident);
-    disk.fill_disk();
+    let padding_file = incident.get_path("replica-3/data/other-data");
+    fs::write(&padding_file, vec![0; 52 << 20]).unwrap();
     incident.wait_for_status("the disk of replica 3 is low", |status| {
         status["disks"][3]["replica_id"] == 3 && status["disks"][3]["is_low"] == true
     });
@@ -267,6 +268,8 @@ fn repair_full_disk(incident: &Incident) {
     for command in ["doctor", "doctor replica-3/config.toml"] {
         assert_contains(&cluster.run_command(command).stdout, "Enlarge the disk");
     }
+    fs::remove_file(padding_file).unwrap();
+    disk.fill_disk();
     let rows: Vec<_> = (0..20_000)
         .map(|index| format!("r{index},north,dock,{index:064}\n"))
         .collect();
