@@ -1,6 +1,6 @@
 //! Byzantine behaviours towards operator clients, and the decisions that they supply for forgery.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use qlease_core::{Digest, Height};
 use qlease_registry::{
@@ -15,12 +15,15 @@ use crate::{Behaviour, Behaviours};
 const FALSE_OUTCOME: Outcome = Outcome::Rejected(EntryError::NotEnrolled);
 
 /// Most submissions that wait for their commit; more than a burst has in flight.
-const SUBMISSION_COUNT_MAX: usize = 1024;
+const SUBMISSION_COUNT_MAX: usize = 1 << 15;
 
 /// The state of all client connections of one replica.
 #[derive(Default)]
 pub struct ClientTraffic {
-    submissions: VecDeque<(Digest, SignedDecision)>,
+    submissions: VecDeque<([Digest; 2], SignedDecision)>,
+    /// The position of each submission among all so far, by its digest and by its hash.
+    positions: HashMap<Digest, usize>,
+    forgotten_count: usize,
     last_record: Option<DecisionRecord>,
     /// Committed decisions and their outcomes.
     committed: RecentItems<(SignedDecision, Vec<Outcome>)>,
@@ -36,10 +39,20 @@ impl ClientTraffic {
     ) -> Option<Response> {
         let digest = decision.compute_digest();
         let entry_count = decision.decision.command.get_robot_changes().len();
-        if self.submissions.len() == SUBMISSION_COUNT_MAX {
-            self.submissions.pop_front();
+        let names = [digest, decision.compute_hash()];
+        if !self.positions.contains_key(&names[1]) {
+            let position = self.forgotten_count + self.submissions.len();
+            self.positions.extend(names.map(|name| (name, position)));
+            self.submissions.push_back((names, decision));
         }
-        self.submissions.push_back((digest, decision));
+        if self.submissions.len() > SUBMISSION_COUNT_MAX
+            && let Some((names, _)) = self.submissions.pop_front()
+        {
+            self.forgotten_count += 1;
+            for name in names {
+                self.positions.remove(&name);
+            }
+        }
         behaviours
             .begin_action(Behaviour::AcknowledgeEarly)
             .then(|| {
@@ -161,12 +174,9 @@ impl ClientTraffic {
         decisions
     }
 
-    /// Returns the submitted decision whose digest is `target`.
-    pub fn find_submission(&self, target: &Digest) -> Option<&SignedDecision> {
-        self.submissions
-            .iter()
-            .rev()
-            .find_map(|(digest, decision)| (digest == target).then_some(decision))
+    /// Returns the submitted decision whose digest or hash is `name`.
+    pub fn find_submission(&self, name: &Digest) -> Option<&SignedDecision> {
+        Some(&self.submissions[self.positions.get(name)? - self.forgotten_count].1)
     }
 }
 

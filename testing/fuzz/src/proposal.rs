@@ -10,7 +10,7 @@ use qlease_consensus::{Block, Claim, Message, SignedStatement, Statement};
 use qlease_core::{Digest, Height, ReplicaId, Signature, codec};
 use qlease_dst::Setup;
 use qlease_registry::{Command, DecisionDigest, SignedDecision};
-use qlease_replica::compact_proposal::{CompactProposal, ExpansionError};
+use qlease_replica::compact_block::{CompactBlock, CompactProposal, ExpansionError};
 use qlease_replica::message::Payload;
 
 use crate::registry::{create_robot_changes, sign_command};
@@ -29,7 +29,7 @@ pub(crate) fn check_proposal(input: &[u8]) -> bool {
         return false;
     };
     // A correct replica relays the blocks of faulty ones, and must not be blamed for the encoding.
-    if let Some(relayed) = compact_block(&compact.partial_block, MEMPOOL.len()) {
+    if let Some(relayed) = compact_block(&compact.block.partial_block, MEMPOOL.len()) {
         assert_ne!(check_expansion(&relayed), Err(ExpansionError::Malformed));
     }
     check_expansion(&compact) != Err(ExpansionError::Malformed)
@@ -67,15 +67,21 @@ fn compact_block(block: &Block, omitted_count: usize) -> Option<CompactProposal>
         // Consensus checks the signature after the expansion.
         signature: Signature::from_bytes(&[]),
     };
-    CompactProposal::new(&proposal, block, |digest| {
-        MEMPOOL.keys().take(omitted_count).any(|key| key == digest)
-    })
+    let block = CompactBlock::new(block, |signed| {
+        let digest = signed.compute_digest();
+        MEMPOOL
+            .keys()
+            .take(omitted_count)
+            .copied()
+            .find(|key| *key == digest)
+    })?;
+    Some(CompactProposal { proposal, block })
 }
 
 fn check_expansion(compact: &CompactProposal) -> Result<(), ExpansionError> {
     let result = compact.expand(|digest| MEMPOOL.get(digest));
     if let Err(ExpansionError::Incomplete { known }) = &result {
-        assert!(known.len() < compact.omitted.len());
+        assert!(known.len() < compact.block.omitted.len());
         assert!(known.iter().all(|digest| MEMPOOL.contains_key(digest)));
     }
     let Message::Proposal { proposal, block } = result? else {

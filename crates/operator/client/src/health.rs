@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
-use crate::transport::{CallEvent, sanitize_text};
+use crate::transport::{CallEvent, Lane, sanitize_text};
 
 /// The least time for which a server is awaited, unless the client's timeout is shorter.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -131,7 +131,7 @@ impl Client {
         id: ReplicaId,
         mut cancellation: watch::Receiver<()>,
     ) -> ReplicaReport {
-        let address = &self.transport.connections[usize::from(id.0)].address;
+        let address = &self.transport.get_connection(id, Lane::General).address;
         let mut report = ReplicaReport {
             id,
             address: address.clone(),

@@ -6,8 +6,7 @@ use std::time::Duration;
 use qlease_core::{MonotonicTime, ReplicaId};
 use qlease_registry::Response;
 
-/// Interval at which a request without a final response is repeated. It restores a decision that a
-/// replica dropped from a full queue.
+/// Interval at which a request without a final response is repeated.
 pub(crate) const RESEND_INTERVAL: Duration = Duration::from_secs(3);
 /// First delay before a replica is asked again after an inconclusive response. It exceeds the
 /// round trip of a wide-area link, so that a healthy cluster is asked once.

@@ -21,13 +21,6 @@ use crate::retry::{RESEND_INTERVAL, RetrySchedule};
 /// Delay from sending a decision to probing its delivery. A healthy cluster has committed by then.
 const PROBE_DELAY: Duration = Duration::from_millis(250);
 
-/// Added to the resend interval for each byte of the decision, so that it is not sent again while in
-/// transit. It allows for eight concurrent decisions at 4 Mbit/s.
-const RESEND_DELAY_PER_BYTE: Duration = Duration::from_micros(16);
-
-/// The size in bytes that [`RESEND_INTERVAL`] covers by itself.
-const SMALL_DECISION_SIZE: u32 = 16 << 10;
-
 /// How far a decision has come. Each step is reported once, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -77,7 +70,9 @@ pub struct Submission {
     bundle: Arc<TrustBundle>,
     timeout: Duration,
     deadline: MonotonicTime,
-    resend_interval: Duration,
+    has_delivery_probes: bool,
+    /// The number of [`Request::GetReceipt`] to each replica whose rejection may still arrive.
+    inquiry_counts: BTreeMap<ReplicaId, usize>,
     is_key_confirmed: bool,
     is_sent: bool,
     is_finished: bool,
@@ -100,11 +95,15 @@ struct Stage {
 
 /// A replica accepts a decision without a response, and serves a connection in order. So if it
 /// answers a later probe without having refused the decision, it has the decision.
+///
+/// After silence the client asks for the receipt. It repeats the decision only on a new connection or
+/// after a negative response, so that retries do not add to the overload that causes them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Delivery {
     Sending,
-    Sent,
+    AwaitingProbe,
     Probed,
+    Sent,
 }
 
 impl Submission {
@@ -121,10 +120,7 @@ impl Submission {
         is_key_confirmed: bool,
     ) -> Self {
         let digest = signed.compute_digest();
-        let size = borsh::object_length(&signed.decision).unwrap_or_default() as u32;
         Self {
-            resend_interval: RESEND_INTERVAL
-                + RESEND_DELAY_PER_BYTE * size.saturating_sub(SMALL_DECISION_SIZE),
             request: Arc::new(Request::Submit(signed)),
             is_key_confirmed,
             is_sent: false,
@@ -146,12 +142,23 @@ impl Submission {
             bundle,
             timeout,
             deadline: now + timeout,
-            resend_interval: RESEND_INTERVAL,
+            has_delivery_probes: true,
+            inquiry_counts: BTreeMap::new(),
             is_key_confirmed: true,
             is_sent: true,
             is_finished: false,
             progress: None,
             events: VecDeque::new(),
+        }
+    }
+
+    /// Without probes, which cost a request to each replica, [`Progress::Submitted`] is reported only
+    /// together with [`Progress::Committed`].
+    #[must_use]
+    pub fn with_delivery_probes(self, has_delivery_probes: bool) -> Self {
+        Self {
+            has_delivery_probes,
+            ..self
         }
     }
 
@@ -169,12 +176,18 @@ impl Submission {
         let deliveries = &mut self.stage.deliveries;
         let request = if !self.is_key_confirmed {
             Arc::new(Request::Query(Query::LogHead))
-        } else if deliveries.get(&replica_id) == Some(&Delivery::Sent) {
+        } else if deliveries.get(&replica_id) == Some(&Delivery::AwaitingProbe) {
             deliveries.insert(replica_id, Delivery::Probed);
             // No replica rejects this request, so any rejection concerns the decision.
             Arc::new(Request::GetEpochChanges {
                 after: self.bundle.epoch,
             })
+        } else if matches!(
+            deliveries.get(&replica_id),
+            Some(Delivery::Probed | Delivery::Sent)
+        ) {
+            *self.inquiry_counts.entry(replica_id).or_default() += 1;
+            Arc::new(Request::GetReceipt(self.digest))
         } else {
             deliveries.insert(replica_id, Delivery::Sending);
             Arc::clone(&self.request)
@@ -206,14 +219,16 @@ impl Submission {
     /// Records whether the last transmit to `replica_id` was written to an authenticated connection.
     pub fn handle_send_result(&mut self, now: MonotonicTime, replica_id: ReplicaId, is_sent: bool) {
         let stage = &mut self.stage;
-        let mut delay = self.resend_interval;
+        let mut delay = RESEND_INTERVAL;
         if is_sent
             && stage.deliveries.get(&replica_id) == Some(&Delivery::Sending)
             && matches!(*self.request, Request::Submit(_))
-            && self.progress.is_none()
         {
-            stage.deliveries.insert(replica_id, Delivery::Sent);
-            delay = PROBE_DELAY;
+            let mut delivery = Delivery::Sent;
+            if self.has_delivery_probes && self.progress.is_none() {
+                (delivery, delay) = (Delivery::AwaitingProbe, PROBE_DELAY);
+            }
+            stage.deliveries.insert(replica_id, delivery);
         }
         self.is_sent |= is_sent && self.is_key_confirmed;
         stage.schedule.complete_send(now, replica_id, delay);
@@ -289,10 +304,13 @@ impl Submission {
             self.stage.confirming_replicas.insert(replica_id);
             self.stage.committed_replicas.insert(replica_id);
             self.update_progress();
-            if delivery == Some(Delivery::Sent) {
+            if delivery.is_some_and(|delivery| delivery != Delivery::Sending) {
+                self.stage.deliveries.insert(replica_id, Delivery::Sent);
+            }
+            if delivery == Some(Delivery::AwaitingProbe) {
                 self.stage
                     .schedule
-                    .set_send_time(replica_id, now + self.resend_interval);
+                    .set_send_time(replica_id, now + RESEND_INTERVAL);
             }
         }
         match response {
@@ -308,17 +326,19 @@ impl Submission {
                     }
                 }
             }
-            Response::Rejected(rejection) if self.is_final(&rejection) => {
-                self.add_rejection(replica_id, rejection)
-            }
+            // R3: a removed operator is refused every receipt, even that of an applied decision.
+            Response::Rejected(rejection) => match self.inquiry_counts.get_mut(&replica_id) {
+                Some(count @ 1..) => *count -= 1,
+                _ => self.add_final_rejection(replica_id, rejection),
+            },
             _ => {}
         }
     }
 
-    fn is_final(&self, rejection: &Rejection) -> bool {
+    fn add_final_rejection(&mut self, replica_id: ReplicaId, rejection: Rejection) {
         match &*self.request {
-            Request::Submit(signed) => rejection.is_final(signed),
-            _ => true,
+            Request::Submit(signed) if !rejection.is_final(signed) => {}
+            _ => self.add_rejection(replica_id, rejection),
         }
     }
 

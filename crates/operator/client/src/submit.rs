@@ -12,7 +12,7 @@ use qlease_registry::{
     DecisionDigest, JoinTokenKey, RobotChange, RulesVersion, SignedDecision,
 };
 
-use crate::transport::ChannelEvent;
+use crate::transport::{ChannelEvent, Lane, WindowPermit};
 use crate::{
     Client, ClientError, DecisionFailure, Progress, Submission, SubmissionEvent, SubmissionResult,
 };
@@ -111,7 +111,7 @@ impl Client {
         &self,
         signed: &SignedDecision,
     ) -> Result<Acknowledgement, ClientError> {
-        self.submit_with_progress(signed, &AtomicU64::new(0), |_| ())
+        self.submit_with_progress(signed, &AtomicU64::new(0), None)
             .await
     }
 
@@ -133,9 +133,11 @@ impl Client {
                 return Err(ClientError::NotSubmitted);
             }
             let result = self
-                .submit_with_progress(signed, acknowledged_at_us, |progress| {
-                    on_progress(index, progress)
-                })
+                .submit_with_progress(
+                    signed,
+                    acknowledged_at_us,
+                    Some(&|progress| on_progress(index, progress)),
+                )
                 .await;
             if matches!(
                 result,
@@ -156,17 +158,25 @@ impl Client {
         &self,
         digest: DecisionDigest,
     ) -> Result<Acknowledgement, ClientError> {
-        let create_submission =
-            |now, bundle| Submission::from_digest(now, digest, bundle, self.timeout);
-        self.run_submission(digest, create_submission, &AtomicU64::new(0), |_| ())
-            .await
+        let create_submission = |bundle| {
+            Submission::from_digest(self.transport.read_time(), digest, bundle, self.timeout)
+        };
+        self.run_submission(
+            digest,
+            Lane::General,
+            None,
+            create_submission,
+            &AtomicU64::new(0),
+            None,
+        )
+        .await
     }
 
     async fn submit_with_progress(
         &self,
         signed: &SignedDecision,
         acknowledged_at_us: &AtomicU64,
-        on_progress: impl Fn(Progress),
+        on_progress: Option<&(dyn Fn(Progress) + Sync)>,
     ) -> Result<Acknowledgement, ClientError> {
         signed.validate()?;
         let digest = signed.compute_digest();
@@ -186,13 +196,43 @@ impl Client {
             }
         };
         set_failure(None);
+        let lane = if signed.decision.command.is_urgent() {
+            Lane::Urgent
+        } else {
+            Lane::General
+        };
+        let size = signed.compute_backlog_size();
+        let Some((permit, start_time)) = self
+            .transport
+            .acquire_window(lane, size, self.timeout)
+            .await
+        else {
+            let replica_ids = self.get_trust_bundle().iter_replica_ids();
+            let channel = self.transport.open_channel(lane, replica_ids, false);
+            let details = channel.describe_timeout(self.timeout);
+            return Err(ClientError::NotSent { digest, details });
+        };
         let is_key_confirmed = self.is_key_confirmed.load(Ordering::Relaxed)
             || signed.decision.author != self.compute_key_fingerprint();
-        let create_submission = |now, bundle| {
-            Submission::new(now, signed.clone(), bundle, self.timeout, is_key_confirmed)
+        let create_submission = |bundle| {
+            Submission::new(
+                start_time,
+                signed.clone(),
+                bundle,
+                self.timeout,
+                is_key_confirmed,
+            )
+            .with_delivery_probes(on_progress.is_some())
         };
         let result = self
-            .run_submission(digest, create_submission, acknowledged_at_us, on_progress)
+            .run_submission(
+                digest,
+                lane,
+                Some(permit),
+                create_submission,
+                acknowledged_at_us,
+                on_progress,
+            )
             .await;
         if let Err(error @ ClientError::Rejected(_)) = &result {
             set_failure(Some(DecisionFailure::Refused(error.to_string())));
@@ -203,15 +243,17 @@ impl Client {
     async fn run_submission(
         &self,
         digest: DecisionDigest,
-        create_submission: impl FnOnce(MonotonicTime, Arc<TrustBundle>) -> Submission,
+        lane: Lane,
+        mut permit: Option<WindowPermit<'_>>,
+        create_submission: impl FnOnce(Arc<TrustBundle>) -> Submission,
         acknowledged_at_us: &AtomicU64,
-        on_progress: impl Fn(Progress),
+        on_progress: Option<&(dyn Fn(Progress) + Sync)>,
     ) -> Result<Acknowledgement, ClientError> {
-        let mut channel = self
-            .transport
-            .open_channel(self.get_trust_bundle().iter_replica_ids(), false);
+        let mut channel =
+            self.transport
+                .open_channel(lane, self.get_trust_bundle().iter_replica_ids(), false);
         let mut now = self.transport.read_time();
-        let mut submission = create_submission(now, Arc::clone(&channel.trust_bundle));
+        let mut submission = create_submission(Arc::clone(&channel.trust_bundle));
         let result = 'submission: loop {
             while let Some(event) = submission.poll_event() {
                 match event {
@@ -219,7 +261,14 @@ impl Client {
                         self.is_key_confirmed.store(true, Ordering::Relaxed);
                         channel.start_request();
                     }
-                    SubmissionEvent::Progress(progress) => on_progress(progress),
+                    SubmissionEvent::Progress(progress) => {
+                        if let Some(permit) = permit.take_if(|_| progress == Progress::Committed) {
+                            permit.record_commit(now);
+                        }
+                        if let Some(on_progress) = on_progress {
+                            on_progress(progress);
+                        }
+                    }
                     SubmissionEvent::Finished(result) => break 'submission result,
                 }
             }

@@ -4,11 +4,13 @@ mod call;
 mod channel;
 mod connection;
 mod epoch;
+mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
-use qlease_core::{MonotonicTime, TrustBundle};
+use qlease_core::{MonotonicTime, ReplicaId, TrustBundle};
 use qlease_net::{Identity, NetError};
 use qlease_registry::ClientRequest;
 use tokio::sync::{Notify, watch};
@@ -19,12 +21,25 @@ pub(crate) use self::call::CallEvent;
 pub(crate) use self::channel::{ChannelEvent, sanitize_text};
 use self::connection::ReplicaConnection;
 pub(crate) use self::epoch::fetch_epoch_changes;
+use self::window::SendWindow;
+pub(crate) use self::window::WindowPermit;
 use crate::ClientOptions;
+
+/// One connection to each replica, with one window.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Lane {
+    /// Reads and all decisions that are not urgent.
+    General,
+    /// Removals. They wait behind no import, and a replica that pauses them delays no read.
+    Urgent,
+}
 
 /// The connections and the newest trust bundle.
 #[derive(Debug)]
 pub(crate) struct Transport {
-    pub(crate) connections: Vec<Arc<ReplicaConnection>>,
+    /// By replica and then by [`Lane`].
+    connections: Vec<[Arc<ReplicaConnection>; 2]>,
+    windows: [SendWindow; 2],
     pub(crate) identity: Identity,
     pub(crate) trust_bundle: watch::Sender<Arc<TrustBundle>>,
     /// Notified when a key or a response suggests that there is a newer epoch.
@@ -45,9 +60,12 @@ impl Transport {
         let transport = Arc::new(Self {
             connections: addresses
                 .map(|address| {
-                    ReplicaConnection::spawn(address.to_string(), identity.clone(), tasks)
+                    std::array::from_fn(|_| {
+                        ReplicaConnection::spawn(address.to_string(), identity.clone(), tasks)
+                    })
                 })
                 .collect(),
+            windows: Default::default(),
             identity,
             trust_bundle: watch::Sender::new(Arc::new(options.trust_bundle.clone())),
             epoch_hint: Arc::default(),
@@ -63,5 +81,17 @@ impl Transport {
 
     pub(crate) fn read_time(&self) -> MonotonicTime {
         MonotonicTime::ZERO + self.start_time.elapsed()
+    }
+
+    pub(crate) fn get_connection(
+        &self,
+        replica_id: ReplicaId,
+        lane: Lane,
+    ) -> &Arc<ReplicaConnection> {
+        &self.connections[usize::from(replica_id.0)][lane as usize]
+    }
+
+    fn to_instant(&self, time: MonotonicTime) -> Instant {
+        self.start_time + Duration::from_micros(time.as_micros())
     }
 }

@@ -246,7 +246,14 @@ impl Connection {
     /// Splits the connection. The reader refuses frames longer than `max_frame_bytes`. The socket
     /// closes when both halves have been dropped.
     pub fn split(self, max_frame_bytes: usize) -> (FrameReader, FrameWriter) {
-        frame::split_stream(self.stream, max_frame_bytes)
+        let paced_size_min = match self.protocol {
+            // Replicas grant each other credit for bulk data, and a proposal must not wait.
+            Protocol::Replica => usize::MAX,
+            // A burst of small decisions or receipts is bulk data too.
+            Protocol::Client => 0,
+            _ => frame::BULK_FRAME_SIZE_MIN,
+        };
+        frame::split_stream(self.stream, max_frame_bytes, paced_size_min)
     }
 }
 

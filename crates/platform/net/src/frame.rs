@@ -23,6 +23,7 @@ pub(crate) const BULK_FRAME_SIZE_MIN: usize = 128 << 10;
 pub(crate) fn split_stream(
     stream: TlsStream<TcpStream>,
     max_frame_bytes: usize,
+    paced_size_min: usize,
 ) -> (FrameReader, FrameWriter) {
     let pacer = Pacer::new(stream.get_ref().0.as_raw_fd());
     let (read_half, write_half) = tokio::io::split(stream);
@@ -36,6 +37,7 @@ pub(crate) fn split_stream(
     let writer = FrameWriter {
         stream: BufWriter::with_capacity(BUFFER_BYTES, write_half),
         pacer,
+        paced_size_min,
         aborted,
     };
     (reader, writer)
@@ -114,6 +116,8 @@ impl FrameReader {
 pub struct FrameWriter {
     stream: BufWriter<WriteHalf<TlsStream<TcpStream>>>,
     pacer: Pacer,
+    /// The size in bytes of the smallest frame that waits for `pacer`.
+    paced_size_min: usize,
     pub(crate) aborted: CancellationToken,
 }
 
@@ -130,7 +134,7 @@ impl FrameWriter {
             limit: u32::MAX as usize,
         })?;
         self.stream.write_u32_le(length).await?;
-        if frame.len() < BULK_FRAME_SIZE_MIN {
+        if frame.len() < self.paced_size_min {
             return Ok(self.stream.write_all(frame).await?);
         }
         for part in frame.chunks(BUFFER_BYTES) {

@@ -41,10 +41,19 @@ pub struct Output {
     /// Messages for every other replica. All entries appended so far must be durable before one of
     /// these leaves, or a restart can make this replica sign twice.
     pub messages: Vec<Message>,
+    /// Messages for one replica each, under the same condition.
+    pub directed_messages: Vec<(ReplicaId, Message)>,
     /// The block of the current height. Store it durably, then start the next height.
     pub committed: Option<CommittedBlock>,
     /// Proofs of double signing, at most one per replica and height.
     pub evidence: Vec<Equivocation>,
     /// Messages that were refused, with their senders.
     pub rejections: Vec<(ReplicaId, MessageError)>,
+}
+
+impl Output {
+    /// Returns whether any message is to be sent.
+    pub fn has_messages(&self) -> bool {
+        self.messages.len() + self.directed_messages.len() > 0
+    }
 }

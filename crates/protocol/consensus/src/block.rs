@@ -5,9 +5,8 @@ use qlease_core::{Digest, Height, ReplicaId, Signature};
 
 use crate::{Claim, MessageError, Statement, ValidatorSet};
 
-/// The largest payload in bytes: four decisions of the largest size, about 0.2 s to send to six
-/// replicas at 1 Gbit/s.
-pub const PAYLOAD_SIZE_MAX: usize = 4 << 20;
+/// The largest payload in bytes: about 4,000 post-quantum signatures beside 2 MiB of other data.
+pub const PAYLOAD_SIZE_MAX: usize = 12 << 20;
 
 const BLOCK_DOMAIN: &str = "qlease/block";
 

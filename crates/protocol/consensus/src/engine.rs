@@ -5,7 +5,8 @@ use qlease_core::{Height, MonotonicTime, ReplicaId, SigningKey};
 use crate::inbox::Inbox;
 use crate::instance::{Instance, Parameters};
 use crate::{
-    Application, ConsensusError, Message, Output, Timeouts, Tip, ValidatorSet, VoteLogEntry,
+    Application, ConsensusError, Message, Output, PROPOSER_ROTATION_HEIGHTS, Timeouts, Tip,
+    ValidatorSet, VoteLogEntry,
 };
 
 /// One replica's consensus state.
@@ -43,6 +44,7 @@ impl Consensus {
                 timeouts,
                 tip,
                 validators,
+                equivocation_heights: Default::default(),
             },
             inbox: Inbox::default(),
             instance: None,
@@ -81,6 +83,9 @@ impl Consensus {
         }
         self.parameters.tip = tip;
         self.parameters.validators = validators;
+        let equivocation_heights = &mut self.parameters.equivocation_heights;
+        equivocation_heights
+            .retain(|_, height| height.0 + PROPOSER_ROTATION_HEIGHTS > tip.height.0);
         self.instance = None;
     }
 
@@ -155,6 +160,12 @@ impl Consensus {
         for (sender, message) in self.inbox.take_through(height) {
             instance.handle_message(sender, message, application)?;
         }
-        instance.advance(now, application)
+        let output = instance.advance(now, application)?;
+        let equivocators = output
+            .evidence
+            .iter()
+            .map(|evidence| (evidence.get_signer(), height));
+        self.parameters.equivocation_heights.extend(equivocators);
+        Ok(output)
     }
 }

@@ -23,7 +23,8 @@ pub struct Timeouts {
     /// The wait for a proposal once there is work. It covers forwarding the work to the proposer,
     /// the proposer's previous commit and fsync, and the transfer of the block.
     pub propose: Duration,
-    /// The wait for further votes after a quorum of votes that disagree.
+    /// The wait for further votes after a quorum of votes that disagree. Two faulty replicas can start
+    /// it in every round, so it covers the spread of correct votes, with one TCP retransmission.
     pub vote: Duration,
     /// The first interval after which the votes of an undecided round are sent again.
     pub rebroadcast: Duration,
@@ -33,7 +34,7 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self {
             propose: Duration::from_millis(300),
-            vote: Duration::from_millis(100),
+            vote: Duration::from_millis(250),
             rebroadcast: Duration::from_millis(250),
         }
     }

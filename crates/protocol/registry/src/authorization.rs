@@ -8,7 +8,7 @@ use qlease_core::{ClusterId, Digest, SiteId};
 
 use crate::{
     Command, DecisionDigest, JoinToken, JoinTokenKey, Operator, Registry, RobotAction, Role,
-    SignedDecision,
+    SignedDecision, VerifiedSignatures,
 };
 
 /// Why a replica refuses a whole decision or a query. A refused decision leaves no record.
@@ -68,6 +68,7 @@ impl Rejection {
 pub struct VerifiedDecision {
     signed: Arc<SignedDecision>,
     digest: DecisionDigest,
+    signatures: VerifiedSignatures,
 }
 
 impl VerifiedDecision {
@@ -80,14 +81,30 @@ impl VerifiedDecision {
     pub fn get_digest(&self) -> DecisionDigest {
         self.digest
     }
+
+    /// Returns the result of [`SignedDecision::compute_hash`].
+    pub fn get_hash(&self) -> Digest {
+        self.signatures.0
+    }
+
+    /// Returns the part of the verification that holds in every later state.
+    pub fn get_signatures(&self) -> VerifiedSignatures {
+        self.signatures
+    }
 }
 
 impl Registry {
     /// Checks limits, roles and signatures. Does not check whether the decision is already applied.
-    pub fn verify_decision(&self, signed: SignedDecision) -> Result<VerifiedDecision, Rejection> {
+    /// Operators' signatures that `verified` covers are not verified again.
+    pub fn verify_decision(
+        &self,
+        signed: SignedDecision,
+        verified: Option<VerifiedSignatures>,
+    ) -> Result<VerifiedDecision, Rejection> {
         let digest = signed.compute_digest();
-        self.authenticate_decision(&signed, digest)?;
+        self.authenticate_decision(&signed, digest, verified)?;
         Ok(VerifiedDecision {
+            signatures: VerifiedSignatures(signed.compute_hash()),
             signed: Arc::new(signed),
             digest,
         })
@@ -185,6 +202,7 @@ impl Registry {
         &self,
         signed: &SignedDecision,
         digest: DecisionDigest,
+        verified: Option<VerifiedSignatures>,
     ) -> Result<&Role, Rejection> {
         signed
             .validate()
@@ -198,6 +216,9 @@ impl Registry {
             {
                 self.verify_replica_approval(replica_id, approval, digest)?;
             }
+            return Ok(role);
+        }
+        if verified.is_some_and(|verified| verified.0 == signed.compute_hash()) {
             return Ok(role);
         }
         for approval in &signed.approvals {

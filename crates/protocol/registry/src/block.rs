@@ -17,7 +17,7 @@ use crate::{
     Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, GatewayKeyChange,
     JoinTokenKey, KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead, Outcome,
     RecordChange, RecordSource, Registry, RobotChange, Role, RulesVersion, SignedDecision, Site,
-    SiteDefinition, StorageError, Table, encode_log_key, find_decision_record,
+    SiteDefinition, StorageError, Table, VerifiedSignatures, encode_log_key, find_decision_record,
 };
 
 /// What a block changed.
@@ -41,6 +41,7 @@ pub struct BlockExecutor<'a> {
     registry: &'a mut Registry,
     pending: PendingChanges,
     effects: BlockEffects,
+    applied_digests: BTreeSet<DecisionDigest>,
     /// Whether the cluster-wide limits of rules version 1 apply.
     is_growth_limited: bool,
 }
@@ -72,6 +73,7 @@ impl<'a> BlockExecutor<'a> {
             registry,
             pending: PendingChanges::default(),
             effects: BlockEffects::default(),
+            applied_digests: BTreeSet::new(),
             is_growth_limited,
         }
     }
@@ -85,16 +87,25 @@ impl<'a> BlockExecutor<'a> {
         signed: &SignedDecision,
         source: &dyn RecordSource,
     ) -> Result<(), StorageError> {
+        self.apply_verified_decision(signed, source, |_| None)
+    }
+
+    /// Does [`Self::apply_decision`] without verifying the signatures that `find_signatures` covers.
+    pub fn apply_verified_decision(
+        &mut self,
+        signed: &SignedDecision,
+        source: &dyn RecordSource,
+        find_signatures: impl FnOnce(&DecisionDigest) -> Option<VerifiedSignatures>,
+    ) -> Result<(), StorageError> {
         let digest = signed.compute_digest();
-        let is_in_block = self
-            .effects
-            .records
-            .iter()
-            .any(|record| record.digest == digest);
-        if !is_in_block
+        if !self.applied_digests.contains(&digest)
             && find_decision_record(source, &digest)?.is_none()
-            && let Ok(role) = self.registry.authenticate_decision(signed, digest).cloned()
+            && let Ok(role) = self
+                .registry
+                .authenticate_decision(signed, digest, find_signatures(&digest))
+                .cloned()
         {
+            self.applied_digests.insert(digest);
             let entry = self.execute_decision(signed, digest, &role);
             self.append_log_entry(entry);
         }

@@ -77,6 +77,18 @@ impl Command {
             .any(|change| change.action.only_removes_trust())
     }
 
+    /// Returns whether the command removes trust or an operator. Such decisions never queue behind others.
+    pub fn is_urgent(&self) -> bool {
+        self.removes_trust()
+            || matches!(
+                self,
+                Self::Configure {
+                    change: ConfigurationChange::RemoveOperator(_),
+                    ..
+                }
+            )
+    }
+
     /// Returns the robot changes, which are empty for any other command.
     pub fn get_robot_changes(&self) -> &[RobotChange] {
         match self {

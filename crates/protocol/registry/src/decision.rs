@@ -64,6 +64,22 @@ impl SignedDecision {
         Digest::compute("qlease/signatures", &Vec::from_iter(signatures))
     }
 
+    /// Computes a hash that covers the approvals too, and so identifies these exact bytes.
+    pub fn compute_hash(&self) -> Digest {
+        Digest::compute("qlease/signed-decision", self)
+    }
+
+    /// Verifies the signature if `public_key` made the only approval. This needs no registry, so any
+    /// thread can do it.
+    pub fn verify_sole_approval(&self, public_key: &PublicKey) -> Option<VerifiedSignatures> {
+        let [approval] = &self.approvals[..] else {
+            return None;
+        };
+        let is_valid = approval.signer == public_key.compute_fingerprint()
+            && approval.verify(self.compute_digest(), public_key).is_ok();
+        is_valid.then(|| VerifiedSignatures(self.compute_hash()))
+    }
+
     /// Adds the approval of `signing_key`, or replaces it.
     pub fn add_approval(&mut self, signing_key: &SigningKey) {
         let signer = signing_key.get_public_key().compute_fingerprint();
@@ -72,6 +88,11 @@ impl SignedDecision {
         self.approvals.push(Approval { signer, signature });
     }
 }
+
+/// Shows that each approval of the signed decision with this hash is by the key that it names.
+/// It says nothing about the roles of those keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VerifiedSignatures(pub(crate) Digest);
 
 /// One operator's signature of a decision.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

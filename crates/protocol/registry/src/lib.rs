@@ -10,6 +10,7 @@
 
 mod audit;
 mod authorization;
+mod backlog;
 mod block;
 mod command;
 mod configuration;
@@ -42,10 +43,11 @@ mod validation;
 
 pub use audit::{AuditError, LogEntry, LogVerifier, compute_parent_digest};
 pub use authorization::{Rejection, VerifiedDecision};
+pub use backlog::{BACKLOG_SIZE_MAX, BacklogEntry, BacklogWindow, ROBOT_CHANGE_SIZE};
 pub use block::{BlockEffects, BlockExecutor};
 pub use command::{Command, ConfigurationChange, RobotAction, RobotChange, SiteDefinition};
 pub use configuration::Configuration;
-pub use decision::{Approval, Decision, DecisionDigest, SignedDecision};
+pub use decision::{Approval, Decision, DecisionDigest, SignedDecision, VerifiedSignatures};
 pub use gateway_keys::{GatewayKey, GatewayKeyChange, GatewayKeyRecord, GatewayKeys};
 pub use genesis::{Genesis, GenesisError};
 pub use growth::{LimitScope, LimitUsage};

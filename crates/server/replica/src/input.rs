@@ -3,7 +3,7 @@
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedRequest};
 use qlease_core::{Digest, Epoch, Height, MonotonicTime, ReplicaId, SiteId, WallTime};
-use qlease_registry::{ClientRequest, REQUEST_SIZE_MAX, Request};
+use qlease_registry::{ClientRequest, REQUEST_SIZE_MAX, Request, VerifiedSignatures};
 
 use crate::link::{ClientId, LinkId};
 use crate::message::{PEER_MESSAGE_SIZE_MAX, PeerMessage};
@@ -13,7 +13,8 @@ pub(crate) enum LedgerInput {
     PeerConnected(ReplicaId),
     Peer(ReplicaId, PeerMessage),
     MalformedFrame(ReplicaId, DecodeError),
-    Client(ClientId, ClientRequest),
+    /// With what the network thread has verified of a submitted decision.
+    Client(ClientId, ClientRequest, Option<VerifiedSignatures>),
     /// Part of an operator's large request has arrived.
     UploadProgress,
     Subscribe(LinkId, SiteId),
@@ -34,12 +35,15 @@ impl LedgerInput {
                     | PeerMessage::GetEpochChanges(_)
                     | PeerMessage::GetProposal { .. }
                     | PeerMessage::CompactProposal(_)
+                    | PeerMessage::GetCompactBlock { .. }
+                    | PeerMessage::CompactBlock(..)
             ) | Self::Client(
                 _,
                 ClientRequest {
                     request: Request::Query(_),
                     ..
-                }
+                },
+                _
             ) | Self::GetSiteSnapshot(_)
         )
     }
@@ -112,7 +116,7 @@ impl Inputs {
                 FeedRequest::SetDatagramRoute(_) => Self::default(),
             },
             LinkId::Client(client) => {
-                LedgerInput::Client(client, codec::decode(frame, size_max)?).into()
+                LedgerInput::Client(client, codec::decode(frame, size_max)?, None).into()
             }
         })
     }
@@ -159,7 +163,7 @@ mod tests {
     use qlease_core::{Height, Signature};
 
     use super::*;
-    use crate::compact_proposal::CompactProposal;
+    use crate::compact_block::{CompactBlock, CompactProposal};
 
     #[test]
     fn compact_proposal_is_expensive_and_a_vote_is_not() {
@@ -175,13 +179,15 @@ mod tests {
         };
         let compact = PeerMessage::CompactProposal(CompactProposal {
             proposal: signed.clone(),
-            partial_block: Block {
-                height,
-                parent: Digest::ZERO,
-                author: peer,
-                payload: Vec::new(),
+            block: CompactBlock {
+                partial_block: Block {
+                    height,
+                    parent: Digest::ZERO,
+                    author: peer,
+                    payload: Vec::new(),
+                },
+                omitted: vec![(0, Digest::ZERO)],
             },
-            omitted: vec![(0, Digest::ZERO)],
         });
         let vote = PeerMessage::Consensus(qlease_consensus::Message::Vote(signed));
         assert_eq!(

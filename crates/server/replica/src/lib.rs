@@ -8,7 +8,7 @@
 //! `docs/protocol/replica.md` describes the protocol, and `docs/protocol/rules.md` states R1 to R11.
 
 mod attester;
-pub mod compact_proposal;
+pub mod compact_block;
 mod datagram_feeds;
 mod error;
 mod event;

@@ -1,26 +1,30 @@
 //! Messages between replicas, and the payload of a block.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use qlease_consensus::CommittedBlock;
+pub use qlease_consensus::PAYLOAD_SIZE_MAX;
+use qlease_consensus::{CommitCertificate, CommittedBlock};
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::codec::read_bounded_vec;
 use qlease_core::{Closing, Digest, Epoch, EpochChange, Height, MonotonicTime, WallTime, codec};
 use qlease_registry::{Approval, DecisionDigest, KeyRegistration, RulesVersion, SignedDecision};
 use rand::Rng;
 
-use crate::compact_proposal::CompactProposal;
+use crate::compact_block::{CompactBlock, CompactProposal};
 use crate::storage::Table;
 
 /// The largest encoded [`PeerMessage`] in bytes: a full sync response or snapshot chunk, followed by
 /// one block or record of the largest size.
-pub const PEER_MESSAGE_SIZE_MAX: usize = 6 << 20;
+pub const PEER_MESSAGE_SIZE_MAX: usize = PAYLOAD_SIZE_MAX + (4 << 20);
 
-/// The largest encoded [`Payload`] in bytes. A decision of the largest size fits beside about 400
-/// single revocations.
-pub const PAYLOAD_SIZE_MAX: usize = 2 << 20;
+/// The most bytes of decisions in a [`Payload`], without their approvals. They can be 37 times larger
+/// in memory. Before rules version 3, this limits the whole payload.
+pub const PAYLOAD_CONTENT_SIZE_MAX: usize = 2 << 20;
 
-/// The most decisions in a [`Payload`]. Applying that many takes about 50 ms.
-pub const PAYLOAD_DECISION_COUNT_MAX: usize = 512;
+/// The most decisions in a [`Payload`].
+pub const PAYLOAD_DECISION_COUNT_MAX: usize = 4096;
+
+/// The most decisions in a [`Payload`] before rules version 3.
+pub const V2_PAYLOAD_DECISION_COUNT_MAX: usize = 512;
 
 /// The most digests in one announcement, 4 kB. Later decisions follow as earlier ones commit.
 pub const ANNOUNCEMENT_COUNT_MAX: usize = 128;
@@ -76,13 +80,13 @@ pub enum PeerMessage {
     GetProposal {
         /// The digest of the proposed block.
         block_digest: Digest,
-        /// The decisions that the answer can omit.
-        known: Vec<DecisionDigest>,
+        /// The names of the decisions that the answer can omit.
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAYLOAD_DECISION_COUNT_MAX>")]
+        known: Vec<Digest>,
     },
     /// The sender's approval of the next rules version. Only for a peer that supports version 2.
     ActivationApproval(Approval),
-    /// Asks for the response to the sender's next request in segments, unless it is small. Like all
-    /// later variants, only for a peer that supports rules version 2.
+    /// Asks for the response to the sender's next request in segments, unless it is small.
     OpenTransfer {
         /// The transfer.
         id: TransferId,
@@ -107,6 +111,21 @@ pub enum PeerMessage {
     ),
     /// Requests a batch of [`Self::EpochChange`], from the one that closes this epoch.
     GetEpochChanges(Epoch),
+    /// Requests a committed block whose decisions the sender probably holds. Like all later variants,
+    /// it needs rules version 3.
+    GetCompactBlock {
+        /// The block's height.
+        height: Height,
+        /// The hashes of the decisions that the answer can omit. If there are none, it omits all.
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAYLOAD_DECISION_COUNT_MAX>")]
+        known: Vec<Digest>,
+    },
+    /// The answer to [`Self::GetCompactBlock`]. A small block is sent in [`Self::Blocks`] instead.
+    CompactBlock(CommitCertificate, CompactBlock),
+    /// Decisions that the sender holds: by hash if a client has just sent them, or else by digest.
+    Holdings(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, ANNOUNCEMENT_COUNT_MAX>")] Vec<Digest>,
+    ),
 }
 
 /// Identifies a transfer among those of its requester.
@@ -126,9 +145,21 @@ pub struct Segment {
     pub bytes: Vec<u8>,
 }
 
-/// Reads at most one payload of decisions, which can be 37 times larger in memory.
+/// Reads at most one payload of decisions.
 fn read_decisions<R: io::Read>(reader: &mut R) -> io::Result<Vec<SignedDecision>> {
-    Vec::deserialize_reader(&mut io::Read::take(reader, PAYLOAD_SIZE_MAX as u64))
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > PAYLOAD_DECISION_COUNT_MAX {
+        let message = format!("{count} decisions, expected at most {PAYLOAD_DECISION_COUNT_MAX}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let mut content = io::Read::take(reader, PAYLOAD_CONTENT_SIZE_MAX as u64);
+    let mut read_decision = || {
+        Ok(SignedDecision {
+            decision: BorshDeserialize::deserialize_reader(&mut content)?,
+            approvals: BorshDeserialize::deserialize_reader(content.get_mut())?,
+        })
+    };
+    (0..count).map(|_| read_decision()).collect()
 }
 
 /// A random value that is used once.
@@ -178,7 +209,7 @@ pub struct Heartbeat {
     pub echo: Option<(Nonce, ProgressMark)>,
     /// The snapshot that the sender needs, if any.
     pub snapshot_request: Option<SnapshotRequest>,
-    /// Decisions that have been pending at the sender for a while: the oldest of each author.
+    /// Pending decisions that the receiver seems to have missed: the oldest of each author.
     pub pending: Vec<DecisionDigest>,
 }
 
@@ -276,6 +307,7 @@ impl SnapshotChunk {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Payload {
     /// Operator decisions, in the order in which they apply. Backups rely on this field being first.
+    #[borsh(deserialize_with = "read_decisions")]
     pub decisions: Vec<SignedDecision>,
     /// Attestation keys for the next epoch (R11), at most one per replica.
     pub key_registrations: Vec<KeyRegistration>,
@@ -287,8 +319,8 @@ impl Payload {
     /// Decodes a payload, or returns `None` if it is malformed or exceeds a limit.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let payload: Self = codec::decode(bytes, PAYLOAD_SIZE_MAX).ok()?;
-        let is_within_limits = payload.decisions.len() <= PAYLOAD_DECISION_COUNT_MAX
-            && payload.key_registrations.len().max(payload.nonces.len()) <= REPLICA_COUNT_MAX;
+        let is_within_limits =
+            payload.key_registrations.len().max(payload.nonces.len()) <= REPLICA_COUNT_MAX;
         is_within_limits.then_some(payload)
     }
 }

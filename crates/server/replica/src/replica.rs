@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qlease_core::{ClockReading, MonotonicTime, ReplicaId, TrustBundle};
+use qlease_core::{ClockReading, Digest, MonotonicTime, ReplicaId, TrustBundle};
 use qlease_registry::ReplicaStatus;
 
 use crate::attester::Attester;
@@ -86,6 +86,13 @@ impl Replica {
     /// Returns the bundle by which the transport must authenticate peers.
     pub fn get_certified_bundle(&self) -> &TrustBundle {
         self.ledger.get_certified_bundle()
+    }
+
+    /// Returns whether the transport should stop reading at an urgent submission by `author`.
+    pub fn is_author_paused(&self, now: ClockReading, author: &Digest) -> bool {
+        self.ledger
+            .list_paused_authors(now.monotonic)
+            .contains(author)
     }
 
     /// Returns the status that a client would get.

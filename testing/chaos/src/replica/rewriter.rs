@@ -13,7 +13,7 @@ use qlease_core::feed::FeedRequest;
 use qlease_core::{ReplicaId, SiteId, WallTime, codec};
 use qlease_registry::{ClientRequest, ClientResponse, Request};
 use qlease_replica::LinkId;
-use qlease_replica::compact_proposal::CompactProposal;
+use qlease_replica::compact_block::CompactProposal;
 use qlease_replica::message::PeerMessage;
 
 use crate::control::ReplicaReport;

@@ -101,6 +101,12 @@ impl ReplicaProcess {
             .find(|key| key.get_public_key() == public_key)
     }
 
+    pub(crate) fn is_author_paused(&self, clocks: ClockReading, author: &Digest) -> bool {
+        self.core
+            .as_ref()
+            .is_some_and(|core| core.is_author_paused(clocks, author))
+    }
+
     pub(crate) fn create_status(&self, clocks: ClockReading) -> Option<ReplicaStatus> {
         Some(self.core.as_ref()?.create_status(clocks))
     }

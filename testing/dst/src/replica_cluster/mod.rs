@@ -198,6 +198,12 @@ impl ReplicaCluster {
         }
     }
 
+    /// Returns whether the runtime of the replica `index` would leave removals by `author` unread.
+    pub fn is_author_paused(&self, index: usize, author: &Digest) -> bool {
+        let clocks = self.event_loop.create_context(to_node(index)).clocks;
+        self.replicas[index].is_author_paused(clocks, author)
+    }
+
     fn connect_client(&mut self, index: usize, link: LinkId) -> Peer {
         let known_index = self.client_links.iter().position(|known| *known == link);
         let client_index = known_index.unwrap_or_else(|| {

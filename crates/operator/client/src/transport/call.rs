@@ -6,8 +6,8 @@ use std::time::Duration;
 use qlease_core::{MonotonicTime, ReplicaId, TrustBundle};
 use qlease_registry::{Request, Response};
 
-use super::Transport;
 use super::channel::{ChannelEvent, RequestChannel};
+use super::{Lane, Transport};
 use crate::TimeoutDetails;
 use crate::retry::{RESEND_INTERVAL, RetrySchedule};
 
@@ -55,7 +55,7 @@ impl Transport {
         let accepts_any_key = matches!(request, Request::GetEpochChanges { .. });
         Call {
             transport: self,
-            channel: self.open_channel(replica_ids.clone(), accepts_any_key),
+            channel: self.open_channel(Lane::General, replica_ids.clone(), accepts_any_key),
             request: Arc::new(request),
             schedule: RetrySchedule::new(now, replica_ids.clone()),
             replica_ids,

@@ -14,8 +14,8 @@ use qlease_registry::{ClientRequest, Request, Response};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep_until;
 
-use super::Transport;
 use super::connection::{ConnectionState, KeyedResponse, ReplicaConnection};
+use super::{Lane, Transport};
 use crate::TimeoutDetails;
 
 /// Most characters of a replica's text that an error message quotes.
@@ -35,6 +35,7 @@ pub(crate) enum ChannelEvent {
 /// Dropping the channel releases its request ID.
 pub(crate) struct RequestChannel<'a> {
     transport: &'a Transport,
+    lane: Lane,
     request_id: u64,
     accepts_any_key: bool,
     /// The last request with its encoding, which all replicas share.
@@ -53,6 +54,7 @@ impl Transport {
     /// identity keys of the trust bundle.
     pub(crate) fn open_channel(
         &self,
+        lane: Lane,
         replica_ids: impl IntoIterator<Item = ReplicaId>,
         accepts_any_key: bool,
     ) -> RequestChannel<'_> {
@@ -60,6 +62,7 @@ impl Transport {
         let trust_bundle = Arc::clone(&bundle_updates.borrow_and_update());
         let mut channel = RequestChannel {
             transport: self,
+            lane,
             request_id: 0,
             accepts_any_key,
             last_request: None,
@@ -106,7 +109,7 @@ impl RequestChannel<'_> {
     }
 
     pub(crate) async fn receive_event(&mut self, wake_time: MonotonicTime) -> ChannelEvent {
-        let wake_instant = self.transport.start_time + Duration::from_micros(wake_time.as_micros());
+        let wake_instant = self.transport.to_instant(wake_time);
         tokio::select! {
             biased;
             () = sleep_until(wake_instant) => ChannelEvent::Timeout,
@@ -130,7 +133,7 @@ impl RequestChannel<'_> {
     /// Describes the connection error or the last response of an addressed replica.
     pub(crate) fn describe_replica(&self, replica_id: ReplicaId) -> String {
         let index = usize::from(replica_id.0);
-        match &*self.transport.connections[index].state.borrow() {
+        match &*self.transport.get_connection(replica_id, self.lane).state.borrow() {
             ConnectionState::Disconnected(cause) => cause.clone(),
             ConnectionState::Connected(key) if *key != self.trust_bundle.replicas[index].identity_key => {
                 "identity key differs from the trust bundle; check replica_addresses and trust_bundle_file".into()
@@ -157,7 +160,7 @@ impl RequestChannel<'_> {
         self.events.clear();
         for &replica_id in self.last_responses.keys() {
             let index = usize::from(replica_id.0);
-            let connection = Arc::clone(&self.transport.connections[index]);
+            let connection = Arc::clone(self.transport.get_connection(replica_id, self.lane));
             let identity_key = &self.trust_bundle.replicas[index].identity_key;
             let (frame_sender, frames) = watch::channel(Bytes::new());
             self.frame_senders.insert(replica_id, frame_sender);

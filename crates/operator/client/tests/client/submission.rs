@@ -7,7 +7,7 @@ use std::time::Duration;
 use qlease_client::{Progress, Submission, SubmissionEvent, SubmissionResult};
 use qlease_core::{MonotonicTime, ReplicaId, WallTime};
 use qlease_fixtures::{TestCluster, create_robot_command};
-use qlease_registry::{Decision, Request, Response, RobotAction};
+use qlease_registry::{Decision, Rejection, Request, Response, RobotAction};
 
 use crate::mock_cluster::hash_key;
 
@@ -77,7 +77,7 @@ fn a_decision_is_submitted_once_three_replicas_have_received_it_without_refusing
 }
 
 #[test]
-fn a_decision_is_repeated_after_unavailability_a_new_connection_and_silence() {
+fn a_decision_is_repeated_only_to_a_replica_that_may_lack_it() {
     let mut submission = start_submission(true);
     send_requests(&mut submission, 0, true);
     send_requests(&mut submission, 250, true);
@@ -87,5 +87,37 @@ fn a_decision_is_repeated_after_unavailability_a_new_connection_and_silence() {
     assert_eq!(send_requests(&mut submission, 300, true), [1]);
     assert_eq!(submission.poll_timeout(), MonotonicTime::from_millis(400));
     assert_eq!(send_requests(&mut submission, 400, true), [0]);
-    assert_eq!(send_requests(&mut submission, 3250, true), [2, 3, 4, 5, 6]);
+    assert_eq!(send_requests(&mut submission, 3249, true), [0; 0]);
+    assert_eq!(submission.poll_timeout(), MonotonicTime::from_millis(3250));
+    // Silence causes only a request for the receipt.
+    assert_eq!(send_requests(&mut submission, 3250, true), [0; 0]);
+    let now = MonotonicTime::from_millis(3260);
+    submission.handle_response(now, ReplicaId(4), Response::UnknownDecision);
+    assert_eq!(send_requests(&mut submission, 3360, true), [4]);
+}
+
+#[test]
+fn r3_refused_requests_for_the_receipt_do_not_refuse_the_decision() {
+    let mut submission = start_submission(true).with_delivery_probes(false);
+    let rejection = Rejection::RemovedOperator(hash_key("ana"));
+    let reject_requests = |submission: &mut Submission, time_ms| {
+        for index in 0..7 {
+            let response = Response::Rejected(rejection.clone());
+            submission.handle_response(
+                MonotonicTime::from_millis(time_ms),
+                ReplicaId(index),
+                response,
+            );
+        }
+        submission.poll_event()
+    };
+    for time_ms in [0, 3000, 6000] {
+        send_requests(&mut submission, time_ms, true);
+    }
+    for time_ms in [6100, 6600] {
+        assert_eq!(reject_requests(&mut submission, time_ms), None);
+        assert_eq!(send_requests(&mut submission, time_ms + 400, true).len(), 7);
+    }
+    let expected = SubmissionEvent::Finished(SubmissionResult::Refused(rejection.clone()));
+    assert_eq!(reject_requests(&mut submission, 7100), Some(expected));
 }

@@ -111,31 +111,56 @@ impl Host {
             .filter(|signed| signed.statement.signer == self.parameters.replica_id)
     }
 
-    pub(super) fn publish_proposal(&mut self, proposal: &Proposal) -> Result<(), ConsensusError> {
-        let block = Arc::clone(&proposal.value.block);
-        let proposal = self.get_signed(&proposal.to_statement())?.clone();
-        self.output
-            .messages
-            .push(Message::Proposal { proposal, block });
-        Ok(())
+    /// Lists the peers that have made no claim in `round` that `is_match` accepts.
+    pub(super) fn list_peers_without(
+        &self,
+        round: u32,
+        is_match: impl Fn(Claim) -> bool,
+    ) -> Vec<ReplicaId> {
+        let is_excluded = |id| {
+            let mut statements = self.signatures.list_round(round);
+            id == self.parameters.replica_id
+                || statements
+                    .any(|signed| signed.statement.signer == id && is_match(signed.statement.claim))
+        };
+        let replica_ids = self.parameters.validators.iter_replica_ids();
+        replica_ids.filter(|id| !is_excluded(*id)).collect()
+    }
+
+    pub(super) fn send_message(&mut self, recipients: &[ReplicaId], message: &Message) {
+        let copies = recipients.iter().map(|peer| (*peer, message.clone()));
+        self.output.directed_messages.extend(copies);
     }
 
     pub(super) fn publish_polka(
         &mut self,
         polka: &PolkaCertificate<Context>,
     ) -> Result<(), ConsensusError> {
-        let votes = self.attach_signatures(polka.votes(&self.context))?;
-        self.output.messages.push(Message::Polka(votes));
+        let message = self.create_polka(polka)?;
+        self.output.messages.push(message);
         Ok(())
     }
 
-    pub(super) fn publish_round_certificate(
-        &mut self,
+    pub(super) fn create_proposal(&self, proposal: &Proposal) -> Result<Message, ConsensusError> {
+        let block = Arc::clone(&proposal.value.block);
+        let proposal = self.get_signed(&proposal.to_statement())?.clone();
+        Ok(Message::Proposal { proposal, block })
+    }
+
+    pub(super) fn create_polka(
+        &self,
+        polka: &PolkaCertificate<Context>,
+    ) -> Result<Message, ConsensusError> {
+        self.attach_signatures(polka.votes(&self.context))
+            .map(Message::Polka)
+    }
+
+    pub(super) fn create_round_certificate(
+        &self,
         certificate: &RoundCertificate<Context>,
-    ) -> Result<(), ConsensusError> {
-        let votes = self.attach_signatures(certificate.votes(&self.context))?;
-        self.output.messages.push(Message::RoundCertificate(votes));
-        Ok(())
+    ) -> Result<Message, ConsensusError> {
+        self.attach_signatures(certificate.votes(&self.context))
+            .map(Message::RoundCertificate)
     }
 
     pub(super) fn create_core_error(&self, reason: String) -> ConsensusError {
@@ -168,14 +193,14 @@ impl Host {
                 self.output.messages.push(Message::Vote(vote));
             }
             Effect::PublishConsensusMsg(SignedConsensusMsg::Proposal(proposal), _) => {
-                self.publish_proposal(&proposal)?
+                let message = self.create_proposal(&proposal)?;
+                self.output.messages.push(message);
             }
             Effect::PublishLivenessMsg(LivenessMsg::PolkaCertificate(polka), _) => {
                 self.publish_polka(&polka)?
             }
-            Effect::PublishLivenessMsg(LivenessMsg::SkipRoundCertificate(certificate), _) => {
-                self.publish_round_certificate(&certificate)?;
-            }
+            // The peers have received the same votes. The rebroadcast helps any that has not.
+            Effect::PublishLivenessMsg(LivenessMsg::SkipRoundCertificate(_), _) => {}
             // The host has its own vote log and evidence, reads the decision and the need for a
             // block from the core's state, and sends each block inside its proposal.
             Effect::CancelAllTimeouts(_)

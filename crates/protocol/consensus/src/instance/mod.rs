@@ -13,7 +13,7 @@ use std::sync::Arc;
 use malachite_consensus::r#gen::{CoResult, Gen};
 use malachite_consensus::{Input, Params, Resume, State, ValuePayload};
 use malachite_types::{Round, ThresholdParams, VoteExtensionPolicy};
-use qlease_core::{MonotonicTime, ReplicaId, SigningKey};
+use qlease_core::{Height, MonotonicTime, ReplicaId, SigningKey};
 
 use self::effects::Host;
 use crate::malachite::{
@@ -34,11 +34,21 @@ pub(crate) struct Parameters {
     pub(crate) timeouts: Timeouts,
     pub(crate) tip: Tip,
     pub(crate) validators: ValidatorSet,
+    /// The last height at which each replica was proven to have signed twice, if it is recent.
+    pub(crate) equivocation_heights: BTreeMap<ReplicaId, Height>,
 }
 
 impl Parameters {
     pub(crate) fn select_proposer(&self, round: u32) -> ReplicaId {
         self.validators.select_proposer(&self.tip, round)
+    }
+
+    /// Returns whether to prevote nil in `round` at once, because its proposer is known to be faulty.
+    fn is_round_skipped(&self, round: u32) -> bool {
+        (round as usize) < self.validators.get_fault_count_max()
+            && self
+                .equivocation_heights
+                .contains_key(&self.select_proposer(round))
     }
 
     /// Returns false for a replica that was replaced, or whose key is not in force yet.
@@ -50,11 +60,11 @@ impl Parameters {
 pub(crate) struct Instance {
     core: State<Context>,
     host: Host,
-    /// Verified proposals that omit overdue work, by round. The core gets each one only after this
+    /// Verified proposals that omit overdue work or whose round is skipped, by round. The core gets each one only after this
     /// replica has prevoted nil in its round, so the block can still commit if a quorum prefers it.
     deferred_proposals: BTreeMap<u32, Message>,
-    /// The round being entered and the round of the polka when a polka was last announced.
-    last_announcement: Option<(u32, Round)>,
+    /// The current round, the round being entered and that of the polka, at the last announcement.
+    last_announcement: Option<(u32, u32, Round)>,
     /// The last round whose polka was forwarded within that round, or 0.
     last_forwarded_round: u32,
     /// Whether this replica proposed in round 0 before a restart, which may have lost the block.
@@ -140,7 +150,12 @@ impl Instance {
         let mut is_payload_valid = true;
         if let Message::Proposal { proposal, block } = &message {
             let verdict = application.check_payload(&block.payload);
-            if verdict == PayloadVerdict::OmitsOverdueWork
+            let is_skipped = self
+                .host
+                .parameters
+                .is_round_skipped(proposal.statement.round);
+            if (verdict == PayloadVerdict::OmitsOverdueWork
+                || (verdict == PayloadVerdict::Valid && is_skipped))
                 && self.can_prevote_nil(&proposal.statement)
             {
                 self.host.signatures.insert(proposal);
@@ -233,6 +248,12 @@ impl Instance {
             return Ok(Some(VerifiedInput::OwnBlock {
                 round,
                 block: self.choose_block(application)?,
+            }));
+        }
+        if self.core.driver.step_is_propose() && parameters.is_round_skipped(round) {
+            return Ok(Some(VerifiedInput::Timeout {
+                round,
+                step: Step::Propose,
             }));
         }
         let statements = self.host.signatures.list_round(round);
@@ -339,7 +360,8 @@ impl Instance {
         Ok(())
     }
 
-    /// Sends the latest polka and its block when a round is about to fail, or has failed.
+    /// Sends the latest polka and its block to the next proposer when a round is about to fail, and to
+    /// every peer that may lack them when it has failed.
     ///
     /// Faulty replicas can show a polka to one replica only. That replica locks the block and then
     /// votes against every other, which wastes all rounds until it is the proposer itself.
@@ -348,7 +370,8 @@ impl Instance {
         let (Some(valid), Some(entry)) = (driver.valid_value(), driver.round_certificate()) else {
             return Ok(());
         };
-        let announcement = Some((to_round_number(entry.enter_round), valid.round));
+        let (round, entered_round) = (self.get_round(), to_round_number(entry.enter_round));
+        let announcement = Some((round, entered_round, valid.round));
         if entry.enter_round <= valid.round || self.last_announcement == announcement {
             return Ok(());
         }
@@ -357,15 +380,31 @@ impl Instance {
             && let Some(proposal) =
                 driver.valid_proposal_for_round_and_value(valid.round, valid.value.digest)
         {
-            self.host.publish_polka(polka)?;
-            self.host.publish_proposal(proposal)?;
+            let proposer = self.host.parameters.select_proposer(entered_round);
+            let precommit = Claim::Precommit(Some(valid.value.digest));
+            let mut recipients = self
+                .host
+                .list_peers_without(to_round_number(valid.round), |claim| claim == precommit);
+            recipients.retain(|peer| *peer == proposer || round >= entered_round);
+            for message in [
+                self.host.create_polka(polka)?,
+                self.host.create_proposal(proposal)?,
+            ] {
+                self.host.send_message(&recipients, &message);
+            }
         }
         Ok(())
     }
 
+    /// A certificate has five signatures, so only the peers that have not reached the round get it.
+    /// Otherwise it would saturate a slow link just when a round has failed.
     fn rebroadcast_round(&mut self) -> Result<(), ConsensusError> {
         if let Some(entry) = self.core.round_certificate() {
-            self.host.publish_round_certificate(&entry.certificate)?;
+            let recipients = self
+                .host
+                .list_peers_without(to_round_number(entry.enter_round), |_| true);
+            let message = self.host.create_round_certificate(&entry.certificate)?;
+            self.host.send_message(&recipients, &message);
         }
         let own_votes = self
             .host

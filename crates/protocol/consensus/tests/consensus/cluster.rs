@@ -129,10 +129,12 @@ impl<N: Network> Cluster<N> {
                     "correct replica accused: {evidence:?}"
                 );
             }
-            output
-                .messages
-                .iter()
-                .for_each(|message| self.broadcast_message(index, message));
+            for (recipient, message) in &output.directed_messages {
+                self.send_message(index, Some(*recipient), message);
+            }
+            for message in &output.messages {
+                self.send_message(index, None, message);
+            }
 
             let Some(committed) = output.committed else {
                 break;
@@ -160,7 +162,8 @@ impl<N: Network> Cluster<N> {
         !self.faulty_replicas.contains(&replica_id.0)
     }
 
-    fn broadcast_message(&mut self, sender: usize, message: &Message) {
+    /// Without a `recipient`, all other nodes get `message`.
+    fn send_message(&mut self, sender: usize, recipient: Option<ReplicaId>, message: &Message) {
         self.message_count += 1;
         for statement in message
             .get_statements()
@@ -182,6 +185,9 @@ impl<N: Network> Cluster<N> {
             }
         }
         for receiver in (0..self.nodes.len()).filter(|receiver| *receiver != sender) {
+            if recipient.is_some_and(|id| id != self.nodes[receiver].replica_id) {
+                continue;
+            }
             for message in self.network.rewrite_message(sender, receiver, message) {
                 self.send_packet(sender, receiver, Packet::Consensus(message));
             }

@@ -140,6 +140,19 @@ fn proposers_that_commit_everything_but_one_request_are_replaced() {
 }
 
 #[test]
+fn proposer_that_has_signed_twice_is_replaced_without_a_timeout() {
+    let mut cluster = create_cluster(|_, message| Some(message.clone()));
+    for node in &mut cluster.nodes[2..] {
+        let vote = sign_claim(0, 0, Claim::Prevote(None));
+        node.engine
+            .handle_message(vote.statement.signer, Message::Vote(vote));
+    }
+    measure_commit(&mut cluster, 1);
+    assert_eq!(measure_commit(&mut cluster, 2), (2 + 3) * ONE_WAY_DELAY);
+    assert_eq!(cluster.nodes[2].blocks[1].block.author.0, 1);
+}
+
+#[test]
 fn healthy_proposer_rotates_on_schedule() {
     let mut cluster = create_cluster(|_, message| Some(message.clone()));
     for request in 0..=PROPOSER_ROTATION_HEIGHTS as u8 {

@@ -85,7 +85,7 @@ impl Node {
         self.mempool.now = now;
         let output = self.engine.advance(now, &mut self.mempool).unwrap();
         self.vote_log.extend_from_slice(&output.log_entries);
-        if !output.messages.is_empty() {
+        if output.has_messages() {
             let summary = VoteLogEntry::create_summary(&self.vote_log)
                 .filter(|_| self.syncs_summary && self.synced_entry_count == 0);
             self.synced_entry_count = summary.as_ref().unwrap_or(&self.vote_log).len();

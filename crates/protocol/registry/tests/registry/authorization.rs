@@ -9,7 +9,7 @@ use crate::fixture::*;
 #[track_caller]
 pub(crate) fn assert_rejected(fixture: &mut Fixture, signed: &SignedDecision, expected: Rejection) {
     assert_eq!(
-        fixture.registry.verify_decision(signed.clone()),
+        fixture.registry.verify_decision(signed.clone(), None),
         Err(expected)
     );
     let log_head = fixture.registry.log_head();

@@ -202,7 +202,7 @@ fn rejected_decision_does_not_apply_after_its_author_gets_another_role() {
     assert!(
         fixture
             .registry
-            .verify_decision(retirement.clone())
+            .verify_decision(retirement.clone(), None)
             .is_err()
     );
     fixture

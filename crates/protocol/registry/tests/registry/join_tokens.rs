@@ -119,7 +119,10 @@ fn commands_need_an_operator_of_the_site() {
             (ADMINISTRATOR, true),
         ] {
             let signed = fixture.sign_command(operator, command.clone());
-            assert_eq!(fixture.registry.verify_decision(signed).is_ok(), expected);
+            assert_eq!(
+                fixture.registry.verify_decision(signed, None).is_ok(),
+                expected
+            );
         }
     }
 }

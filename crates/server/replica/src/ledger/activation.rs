@@ -12,7 +12,7 @@ use qlease_core::{MonotonicTime, ReplicaId};
 use qlease_registry::{Approval, Registry, RulesVersion, SignedDecision};
 
 use super::context::Context;
-use super::mempool::Mempool;
+use super::mempool::{Mempool, Source};
 use super::peers::Peers;
 use crate::message::PeerMessage;
 
@@ -68,7 +68,9 @@ impl Activation {
                 decision,
                 approvals,
             };
-            mempool.add_decision(now, registry, signed).ok();
+            mempool
+                .add_decision(now, registry, signed, Source::Replica)
+                .ok();
         }
         context.broadcast_message(&PeerMessage::ActivationApproval(approval));
     }

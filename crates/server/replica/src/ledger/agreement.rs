@@ -24,7 +24,7 @@ pub(super) struct Agreement {
 }
 
 impl Agreement {
-    /// Runs consensus once, and returns the messages to broadcast. A decided block is committed by
+    /// Runs consensus once, and returns the messages with their recipients. A decided block is committed by
     /// the next step, so that this replica's own votes leave before that `fsync`.
     pub(super) fn advance_consensus(
         &mut self,
@@ -33,7 +33,7 @@ impl Agreement {
         mempool: &Mempool,
         peers: &Peers,
         now: MonotonicTime,
-    ) -> Result<Vec<Message>, ReplicaError> {
+    ) -> Result<Vec<(Vec<ReplicaId>, Message)>, ReplicaError> {
         self.advanced_at = now;
         if now < self.pacer.get_vote_time() {
             return Ok(Vec::new());
@@ -74,7 +74,15 @@ impl Agreement {
                 .evidence
                 .record_violation(sender, Violation::InvalidMessage, error);
         }
-        Ok(output.messages)
+        let broadcasts = output
+            .messages
+            .into_iter()
+            .map(|message| (context.list_peer_ids().collect(), message));
+        let directed = output
+            .directed_messages
+            .into_iter()
+            .map(|(peer, message)| (vec![peer], message));
+        Ok(directed.chain(broadcasts).collect())
     }
 
     /// Delays the next proposal after a commit that changed `changed_site_count` sites.

@@ -8,19 +8,23 @@ use std::collections::{BTreeMap, VecDeque};
 
 use qlease_core::{Digest, Height};
 use qlease_registry::limits::DECISION_SIZE_MAX;
-use qlease_registry::{Command, ConfigurationChange, SignedDecision};
+use qlease_registry::{ROBOT_CHANGE_SIZE, RulesVersion, SignedDecision};
 
-use crate::message::{PAYLOAD_DECISION_COUNT_MAX, PAYLOAD_SIZE_MAX};
+use crate::message::{
+    PAYLOAD_CONTENT_SIZE_MAX, PAYLOAD_DECISION_COUNT_MAX, PAYLOAD_SIZE_MAX,
+    V2_PAYLOAD_DECISION_COUNT_MAX,
+};
 
-/// The weight of the decisions in one payload. The remainder fits every replica's key registration.
-pub(super) const BLOCK_WEIGHT_MAX: usize = PAYLOAD_SIZE_MAX - (128 << 10);
+/// The weight of the decisions in one payload, which is that of 20,480 robot changes. The remainder
+/// fits every replica's key registration.
+const BLOCK_WEIGHT_MAX: usize = PAYLOAD_CONTENT_SIZE_MAX - (128 << 10);
 
-/// A change can take 5 bytes, and costs about as much to apply as an enrolment of this size. A block
-/// thus holds at most 20,480 changes.
-const ROBOT_CHANGE_WEIGHT: usize = 96;
+/// The bytes of approvals that a decision has for free. One ML-DSA-44 approval fits.
+const FREE_APPROVAL_SIZE: usize =
+    (PAYLOAD_SIZE_MAX - PAYLOAD_CONTENT_SIZE_MAX) / PAYLOAD_DECISION_COUNT_MAX;
 
-/// The size in bytes of the smallest bulk decision: about 500 enrolments.
-const BULK_SIZE_MIN: usize = 32 << 10;
+/// The encoded size in bytes of the smallest large decision: about 500 enrolments.
+const LARGE_SIZE_MIN: usize = 32 << 10;
 
 /// At every multiple of this height, [`Priority::Other`] can claim room for the largest decision.
 const RESERVATION_INTERVAL: u64 = 4;
@@ -43,42 +47,44 @@ pub(super) struct QueueId {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Demand {
     pub(super) queue: QueueId,
-    /// The encoded size, rounded up so that a limit on the sum also limits the number of decisions.
+    /// The size in the mempool.
     pub(super) size: usize,
-    /// At least `size`, and at least the cost of applying the decision.
+    /// The share of a block. A limit on the sum also limits the payload's size and decision count.
     pub(super) weight: usize,
+    /// Whether sending the decision to a peer on a slow link would delay a block.
+    pub(super) is_large: bool,
 }
 
 impl Demand {
-    /// Returns whether the decision waits until a quorum holds it. One that removes trust never does.
+    /// Returns whether the decision is large and not urgent, so that its transfer yields to others.
     pub(super) fn is_bulk(&self) -> bool {
-        self.queue.priority == Priority::Other && self.size >= BULK_SIZE_MIN
+        self.queue.priority == Priority::Other && self.is_large
     }
 
-    pub(super) fn from_decision(signed: &SignedDecision) -> Self {
+    pub(super) fn from_decision(signed: &SignedDecision, rules_version: RulesVersion) -> Self {
         let command = &signed.decision.command;
-        let removes_operator = matches!(
-            command,
-            Command::Configure {
-                change: ConfigurationChange::RemoveOperator(_),
-                ..
-            }
-        );
-        let priority = if command.removes_trust() || removes_operator {
+        let priority = if command.is_urgent() {
             Priority::RemovesTrust
         } else {
             Priority::Other
         };
-        let size = borsh::object_length(signed)
-            .unwrap_or(PAYLOAD_SIZE_MAX)
-            .max(PAYLOAD_SIZE_MAX / PAYLOAD_DECISION_COUNT_MAX);
+        let content_size = borsh::object_length(&signed.decision).unwrap_or(PAYLOAD_SIZE_MAX);
+        let approval_size = borsh::object_length(&signed.approvals).unwrap_or(PAYLOAD_SIZE_MAX);
+        let (free_size, decision_count_max) = if rules_version < RulesVersion::V3 {
+            (0, V2_PAYLOAD_DECISION_COUNT_MAX)
+        } else {
+            (FREE_APPROVAL_SIZE, PAYLOAD_DECISION_COUNT_MAX)
+        };
         Self {
             queue: QueueId {
                 priority,
                 author: signed.decision.author,
             },
-            size,
-            weight: size.max(command.get_robot_changes().len() * ROBOT_CHANGE_WEIGHT),
+            size: signed.compute_backlog_size(),
+            weight: (content_size + approval_size.saturating_sub(free_size))
+                .max(command.get_robot_changes().len() * ROBOT_CHANGE_SIZE)
+                .max(PAYLOAD_CONTENT_SIZE_MAX / decision_count_max),
+            is_large: content_size + approval_size >= LARGE_SIZE_MIN,
         }
     }
 }
@@ -258,6 +264,7 @@ mod tests {
         Demand {
             queue: QueueId { priority, author },
             size: weight,
+            is_large: false,
             weight,
         }
     }

@@ -2,21 +2,36 @@
 //!
 //! A peer's height is only a claim. While the log does not advance, one more peer is asked after
 //! each short delay, up to f + 1, so a Byzantine or slow peer costs no request timeout.
+//!
+//! A replica that falls behind in a burst holds most decisions of the blocks that it lacks. It asks
+//! for their hashes first, and then only for the decisions that do not arrive from their client.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qlease_core::{Height, MonotonicTime, ReplicaId};
+use qlease_consensus::{CommitCertificate, CommittedBlock};
+use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
+use qlease_registry::RulesVersion;
 
 use super::block_store::{SYNC_RESPONSE_BYTES, read_blocks};
 use super::context::Context;
+use super::mempool::Mempool;
 use super::peers::Peers;
+use super::state::State;
 use super::transfer::{HEDGE_DELAY, IncomingTransfers, Subject};
+use super::upload_wait::UploadWait;
 use crate::ReplicaError;
+use crate::compact_block::{CompactBlock, ExpansionError, INLINE_SIZE_MAX};
 use crate::message::PeerMessage;
 
 /// How long a replica that is one block behind waits for its own consensus instance to commit.
 const COMMIT_WAIT: Duration = Duration::from_millis(15);
+
+/// The most blocks that are fetched one by one in compact form: those of about 4 s in a burst.
+const COMPACT_BLOCK_COUNT_MAX: u64 = 16;
+
+/// The longest wait for a client to deliver the decisions of a committed block.
+const UPLOAD_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// How long a peer that has not answered is left out.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -35,62 +50,148 @@ pub(super) struct BlockSync {
     preferred_peer: Option<ReplicaId>,
     /// The time of each peer's unanswered request.
     requests: BTreeMap<ReplicaId, MonotonicTime>,
+    stage: Stage,
+}
+
+/// What is needed for the next block.
+#[derive(Debug, Default)]
+enum Stage {
+    #[default]
+    Undecided,
+    Hashes,
+    Upload(CommitCertificate, CompactBlock, UploadWait),
+    /// All decisions except those with these hashes.
+    MissingDecisions(Vec<Digest>),
+    WholeBlocks,
 }
 
 impl BlockSync {
-    /// Requests the blocks after `height`, if a request is due.
-    pub(super) fn request_blocks(
+    /// Requests the blocks after the tip of `state` if that is due, or returns the next block once its
+    /// decisions have arrived.
+    pub(super) fn advance_sync(
         &mut self,
         context: &mut Context,
         peers: &Peers,
+        mempool: &Mempool,
+        state: &State,
         now: MonotonicTime,
-        height: Height,
-    ) {
-        let subject = Subject::Blocks(height.next());
+    ) -> Option<CommittedBlock> {
+        let height = state.tip.height;
+        let heights = peers
+            .iter_connected(now)
+            .map(|(_, heartbeat)| heartbeat.height.0);
+        let mut leads = Vec::from_iter(heights.map(|other| other.saturating_sub(height.0)));
+        leads.sort_unstable_by_key(|lead| std::cmp::Reverse(*lead));
+        let get_lead = |rank| leads.get(rank).copied().unwrap_or(0);
+        if std::mem::replace(&mut self.height, height) != height || get_lead(0) == 0 {
+            (self.behind_since, self.stage) = (None, Stage::Undecided);
+        }
+        if self.behind_since.is_none() && get_lead(0) > 0 {
+            self.behind_since = Some(now);
+            self.next_request_at = now + COMMIT_WAIT * u32::from(get_lead(0) == 1);
+            // A Byzantine peer's height must not decide the form.
+            let lead = get_lead(context.options.trust_bundle.get_fault_count_max());
+            let is_compact = state.registry.get_rules_version() >= RulesVersion::V3
+                && lead < COMPACT_BLOCK_COUNT_MAX.min(mempool.iter_decisions().len() as u64);
+            self.stage = if is_compact {
+                Stage::Hashes
+            } else {
+                Stage::WholeBlocks
+            };
+        }
+        if let Some(committed) = self.advance_upload(mempool, now) {
+            return Some(committed);
+        }
+        let subject = match &self.stage {
+            Stage::Undecided | Stage::Upload(..) => None,
+            Stage::Hashes => Some(Subject::CompactBlock(height.next(), Vec::new())),
+            Stage::MissingDecisions(known) => {
+                Some(Subject::CompactBlock(height.next(), known.clone()))
+            }
+            Stage::WholeBlocks => Some(Subject::Blocks(height.next())),
+        };
         context.close_transfers(|_, requested| {
-            matches!(requested, Subject::Blocks(_)) && *requested != subject
+            matches!(requested, Subject::Blocks(_) | Subject::CompactBlock(..))
+                && Some(requested) != subject.as_ref()
         });
-        if let Some(peer) = self.poll_request(now, height, peers, &context.incoming_transfers) {
+        if let Some(subject) = subject
+            && let Some(peer) = self.poll_request(now, &subject, peers, &context.incoming_transfers)
+        {
             context.request_subject(now, peer, subject);
         }
+        None
     }
 
-    /// Returns the peer to ask now for the blocks after `height`.
+    /// Returns the block that a response completes. The caller must verify it.
+    pub(super) fn handle_compact_block(
+        &mut self,
+        mempool: &Mempool,
+        state: &State,
+        peer: ReplicaId,
+        certificate: CommitCertificate,
+        compact: CompactBlock,
+    ) -> Option<CommittedBlock> {
+        if certificate.height != state.tip.next_height() {
+            self.requests.remove(&peer);
+            return None;
+        }
+        match compact.expand(certificate.block_digest, |name| mempool.find_signed(name)) {
+            Ok(block) => return Some(CommittedBlock { block, certificate }),
+            Err(_)
+                if matches!(self.stage, Stage::Hashes)
+                    && certificate.verify(&state.validators).is_ok() =>
+            {
+                self.requests.remove(&peer);
+                self.stage = Stage::Upload(certificate, compact, UploadWait::default());
+            }
+            Err(_) => {}
+        }
+        None
+    }
+
+    fn advance_upload(&mut self, mempool: &Mempool, now: MonotonicTime) -> Option<CommittedBlock> {
+        let Stage::Upload(certificate, compact, wait) = &mut self.stage else {
+            return None;
+        };
+        let is_incomplete = wait.find_missing_name(compact, mempool).is_some();
+        self.next_request_at = wait.deadline.min(self.behind_since? + UPLOAD_WAIT_MAX);
+        if is_incomplete && now < self.next_request_at {
+            return None;
+        }
+        self.stage =
+            match compact.expand(certificate.block_digest, |name| mempool.find_signed(name)) {
+                Ok(block) => {
+                    let certificate = certificate.clone();
+                    return Some(CommittedBlock { block, certificate });
+                }
+                Err(ExpansionError::Incomplete { known }) if !known.is_empty() => {
+                    Stage::MissingDecisions(known)
+                }
+                Err(_) => Stage::WholeBlocks,
+            };
+        None
+    }
+
+    /// Returns the peer to ask for `subject` now.
     fn poll_request(
         &mut self,
         now: MonotonicTime,
-        height: Height,
+        subject: &Subject,
         peers: &Peers,
         transfers: &IncomingTransfers,
     ) -> Option<ReplicaId> {
-        let peers_ahead = peers
-            .iter_connected(now)
-            .filter(|(_, heartbeat)| heartbeat.height > height);
-        let highest_height = peers_ahead
-            .clone()
-            .map(|(_, heartbeat)| heartbeat.height)
-            .max();
-        if std::mem::replace(&mut self.height, height) != height || highest_height.is_none() {
-            self.behind_since = None;
-        }
-        if self.behind_since.is_none() {
-            self.next_request_at = if highest_height? == height.next() {
-                now + COMMIT_WAIT
-            } else {
-                now
-            };
-            self.behind_since = Some(now);
-        }
         if now < self.next_request_at {
             return None;
         }
         self.next_request_at = now + HEDGE_DELAY;
-        let subject = Subject::Blocks(height.next());
-        transfers.count_sources(&subject)?;
-        let preferred_peer = self.preferred_peer.take();
+        transfers.count_sources(subject)?;
+        let (height, preferred_peer) = (self.height, self.preferred_peer.take());
         // Peers take turns, or one that answers promptly with a single block would set the pace.
-        let peer = peers_ahead
-            .filter(|(_, heartbeat)| heartbeat.first_block_height <= height.next())
+        let peer = peers
+            .iter_connected(now)
+            .filter(|(_, heartbeat)| {
+                heartbeat.height > height && heartbeat.first_block_height <= height.next()
+            })
             .map(|(peer, _)| peer)
             .filter(|peer| {
                 self.requests
@@ -101,7 +202,7 @@ impl BlockSync {
             .filter(|peer| {
                 transfers
                     .iter_subjects(*peer)
-                    .all(|requested| *requested != subject)
+                    .all(|requested| requested != subject)
             })
             .min_by_key(|peer| {
                 (
@@ -156,4 +257,28 @@ pub(super) fn create_response(
         .first()
         .is_some_and(|first| first.block.height == first_height);
     Ok(has_first_block.then_some(PeerMessage::Blocks(blocks)))
+}
+
+/// Creates the response with the block at `height`, without the `known` decisions or else without any.
+pub(super) fn create_compact_response(
+    context: &Context,
+    height: Height,
+    known: Vec<Digest>,
+) -> Result<Option<PeerMessage>, ReplicaError> {
+    let Some(PeerMessage::Blocks(mut blocks)) = create_response(context, height)? else {
+        return Ok(None);
+    };
+    blocks.truncate(1);
+    let (CommittedBlock { block, certificate }, known) = (&blocks[0], BTreeSet::from_iter(known));
+    let is_known = |hash: &Digest| known.is_empty() || known.contains(hash);
+    if block.payload.len() > INLINE_SIZE_MAX
+        && let Some(compact) =
+            CompactBlock::new(block, |signed| Some(signed.compute_hash()).filter(is_known))
+    {
+        return Ok(Some(PeerMessage::CompactBlock(
+            certificate.clone(),
+            compact,
+        )));
+    }
+    Ok(Some(PeerMessage::Blocks(blocks)))
 }

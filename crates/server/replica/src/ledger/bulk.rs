@@ -1,9 +1,7 @@
-//! Distributes bulk decisions before they are proposed (`journal/slow-links.md`).
-//!
-//! A bulk decision, such as one batch of an import, enters a block only when a quorum holds it. The
-//! block then names it by digest, so a revocation in the same or a later block waits for no transfer.
+//! Fetches the bulk decisions, such as the batches of an import, that no client sends to this replica
+//! (`journal/slow-links.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qlease_core::{MonotonicTime, ReplicaId};
@@ -13,10 +11,9 @@ use super::context::Context;
 use super::decision_transfer::is_decision_known;
 use super::heartbeat::HEARTBEAT_INTERVAL;
 use super::mempool::Mempool;
-use super::peers::{HEARTBEAT_TIMEOUT, Peers};
+use super::peers::HEARTBEAT_TIMEOUT;
 use super::transfer::{HEDGE_DELAY, Subject};
 use crate::ReplicaError;
-use crate::link::{LinkId, encode_frame};
 use crate::message::{ANNOUNCEMENT_COUNT_MAX, PeerMessage};
 
 /// A missing decision is fetched this long after its announcement, and after the last progress of
@@ -26,16 +23,16 @@ const FETCH_DELAY: Duration = Duration::from_millis(500);
 /// The shortest time between two requests to one peer for one decision.
 const REFETCH_DELAY: Duration = Duration::from_secs(2);
 
-/// After this long without any decision reaching a quorum, the oldest is proposed regardless. The
-/// replicas' mempools may be full of different decisions.
-const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
+/// Uploads defer a fetch for at most this long after the arrival of the last missing decision, so
+/// those of other decisions cannot suppress it. It allows for the largest decision at 5 Mbit/s.
+const DEFERRAL_DURATION_MAX: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(super) struct BulkDistribution {
     announcements: BTreeMap<ReplicaId, Announcement>,
     upload_progressed_at: MonotonicTime,
-    /// When a decision last became available for proposals.
-    released_at: MonotonicTime,
+    /// Since when decisions have been missing without any of them arriving.
+    missing_since: Option<MonotonicTime>,
     next_announcement_at: MonotonicTime,
     /// The mempool's count at the last announcement.
     arrival_count: u64,
@@ -44,8 +41,7 @@ pub(super) struct BulkDistribution {
 
 struct Announcement {
     received_at: MonotonicTime,
-    digests: BTreeSet<DecisionDigest>,
-    /// Those that this replica lacks, in the peer's order, each with its earliest request time.
+    /// The decisions that this replica lacks, in the peer's order, each with its earliest request time.
     missing: Vec<(DecisionDigest, MonotonicTime)>,
 }
 
@@ -77,7 +73,6 @@ impl BulkDistribution {
             peer,
             Announcement {
                 received_at: now,
-                digests: BTreeSet::from_iter(digests),
                 missing,
             },
         );
@@ -93,8 +88,7 @@ impl BulkDistribution {
     pub(super) fn advance_distribution(
         &mut self,
         context: &mut Context,
-        mempool: &mut Mempool,
-        peers: &Peers,
+        mempool: &Mempool,
         now: MonotonicTime,
         is_active: bool,
     ) -> Result<(), ReplicaError> {
@@ -113,18 +107,9 @@ impl BulkDistribution {
                 .map(|pending| pending.decision.get_digest()),
         );
         self.due_at = (held.len() + self.announcements.len() > 0).then(|| now + HEDGE_DELAY);
-        if is_active && !held.is_empty() {
-            self.release_decisions(context, mempool, peers, now);
-            if has_arrival || now >= self.next_announcement_at {
-                self.next_announcement_at = now + HEARTBEAT_INTERVAL;
-                let recipients = context
-                    .list_peer_ids()
-                    .filter(|peer| peers.supports_transfers(*peer));
-                context.outbox.send_frame(
-                    recipients.map(LinkId::Replica),
-                    &encode_frame(&PeerMessage::BulkDecisions(held)),
-                );
-            }
+        if is_active && !held.is_empty() && (has_arrival || now >= self.next_announcement_at) {
+            self.next_announcement_at = now + HEARTBEAT_INTERVAL;
+            context.broadcast_message(&PeerMessage::BulkDecisions(held));
         }
         self.request_missing_decisions(context, mempool, now)
     }
@@ -133,33 +118,13 @@ impl BulkDistribution {
         self.due_at
     }
 
-    /// Makes the decisions that a quorum holds available for proposals.
-    fn release_decisions(
-        &mut self,
-        context: &Context,
-        mempool: &mut Mempool,
-        peers: &Peers,
-        now: MonotonicTime,
-    ) {
-        // A peer of rules version 1 does not announce bulk decisions, and counts as holding all.
-        let assumed_count = 1 + peers
-            .iter_connected(now)
-            .filter(|(peer, _)| !peers.supports_transfers(*peer))
-            .count();
-        let quorum_size = context.options.trust_bundle.get_quorum_size();
-        let waiting = mempool
-            .iter_bulk_decisions()
-            .filter(|pending| pending.available_at.is_none());
-        for (digest, received_at) in Vec::from_iter(
-            waiting.map(|pending| (pending.decision.get_digest(), pending.received_at)),
-        ) {
-            if assumed_count + self.count_holders(&digest) >= quorum_size
-                || now >= received_at.max(self.released_at) + QUORUM_TIMEOUT
-            {
-                self.released_at = now;
-                mempool.set_available(now, &digest);
-            }
-        }
+    /// Returns whether a correct peer announces a bulk decision that this replica lacks.
+    pub(super) fn has_decision_in_transit(&self, fault_count: usize) -> bool {
+        let announcements = self.announcements.values();
+        announcements
+            .filter(|announcement| !announcement.missing.is_empty())
+            .count()
+            > fault_count
     }
 
     fn request_missing_decisions(
@@ -168,16 +133,22 @@ impl BulkDistribution {
         mempool: &Mempool,
         now: MonotonicTime,
     ) -> Result<(), ReplicaError> {
-        for announcement in self.announcements.values_mut() {
-            announcement
-                .missing
-                .retain(|(digest, _)| mempool.get_decision(digest).is_none());
+        let (mut has_arrival, mut is_missing) = (false, false);
+        for Announcement { missing, .. } in self.announcements.values_mut() {
+            let previous_count = missing.len();
+            missing.retain(|(digest, _)| mempool.get_decision(digest).is_none());
+            has_arrival |= missing.len() < previous_count;
+            is_missing |= !missing.is_empty();
         }
+        let missing_since = self.missing_since.filter(|_| !has_arrival).unwrap_or(now);
+        self.missing_since = is_missing.then_some(missing_since);
         context.close_transfers(|peer, subject| {
             let mut missing = self.announcements.get(&peer).into_iter().flat_map(|announcement| &announcement.missing);
             matches!(subject, Subject::BulkDecision(requested) if missing.all(|(digest, _)| digest != requested))
         });
-        if now < self.upload_progressed_at + FETCH_DELAY {
+        if now
+            < (self.upload_progressed_at + FETCH_DELAY).min(missing_since + DEFERRAL_DURATION_MAX)
+        {
             return Ok(());
         }
         for (peer, Announcement { missing, .. }) in &mut self.announcements {
@@ -199,13 +170,5 @@ impl BulkDistribution {
             }
         }
         Ok(())
-    }
-
-    /// Returns how many peers announce `digest`.
-    pub(super) fn count_holders(&self, digest: &DecisionDigest) -> usize {
-        self.announcements
-            .values()
-            .filter(|announcement| announcement.digests.contains(digest))
-            .count()
     }
 }

@@ -1,14 +1,14 @@
 //! Drives the transfers from and to peers, and installs the blocks and snapshots that they deliver.
 
-use qlease_consensus::CommittedBlock;
+use qlease_consensus::{CommitCertificate, CommittedBlock};
 use qlease_core::{MonotonicTime, ReplicaId};
 
 use super::Ledger;
-use super::mempool::Mempool;
 use super::phase::Log;
 use super::recovery::Stage;
 use super::snapshot::{self, SnapshotServer};
 use crate::ReplicaError;
+use crate::compact_block::CompactBlock;
 use crate::message::{Nonce, SnapshotChunk, SnapshotManifest, SnapshotScope};
 
 impl Ledger {
@@ -23,14 +23,17 @@ impl Ledger {
         let open_epoch = self.reconfiguration.get_epochs().find_open_epoch();
         self.epoch_sync
             .request_changes(now, peers, open_epoch, &mut context.outbox);
+        let mut completed_block = None;
         if let Some(Log { state, .. }) = self.phase.get_log() {
-            self.block_sync
-                .request_blocks(context, peers, now, state.tip.height);
+            completed_block =
+                self.block_sync
+                    .advance_sync(context, peers, &self.mempool, state, now);
             self.snapshot_server
                 .open_due_snapshots(now, state, &*context.storage)?;
             self.snapshot_server
                 .hash_next_chunks(now, &*context.storage, &mut context.outbox)?;
         }
+        self.commit_blocks(now, Vec::from_iter(completed_block), None)?;
         self.update_download(now);
         self.context
             .incoming_transfers
@@ -53,6 +56,25 @@ impl Ledger {
                 .handle_new_blocks(peer, if new_count == block_count { size } else { 0 });
         }
         Ok(())
+    }
+
+    pub(super) fn handle_compact_block(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        certificate: CommitCertificate,
+        compact: CompactBlock,
+    ) -> Result<(), ReplicaError> {
+        let committed = self.phase.get_log().and_then(|log| {
+            self.block_sync.handle_compact_block(
+                &self.mempool,
+                &log.state,
+                peer,
+                certificate,
+                compact,
+            )
+        });
+        self.handle_blocks(now, peer, Vec::from_iter(committed))
     }
 
     fn update_download(&mut self, now: MonotonicTime) {
@@ -90,7 +112,7 @@ impl Ledger {
             self.suspend_signing();
             self.snapshot_server = SnapshotServer::default();
             // The snapshot may already contain pending decisions. Clients and peers repeat the others.
-            self.mempool = Mempool::default();
+            (self.mempool, self.holding_reporter) = Default::default();
             snapshot::clear_state(&mut self.context, &mut self.phase, manifest.nonce)?;
         }
         Ok(())

@@ -7,14 +7,14 @@ use qlease_core::MonotonicTime;
 use qlease_core::directory::DirectoryStatement;
 use qlease_registry::{
     DecisionDigest, DecisionRecord, Query, Rejection, Request, Response, SignedDecision,
-    find_decision_record,
+    VerifiedSignatures, find_decision_record,
 };
 
 use super::activation::check_activation;
 use super::context::Context;
 use super::epochs::Epochs;
 use super::gateways::{Gateways, has_gateway_access, sign_zone_table};
-use super::mempool::Mempool;
+use super::mempool::{Mempool, Source};
 use super::peers::Peers;
 use super::phase::Phase;
 use super::records::RegistryRecords;
@@ -42,6 +42,8 @@ pub(super) struct RequestScope<'a> {
     pub(super) peers: &'a Peers,
     pub(super) epochs: &'a Epochs,
     pub(super) gateways: &'a Gateways,
+    /// What the network thread has verified of a submitted decision.
+    pub(super) verified_signatures: Option<VerifiedSignatures>,
 }
 
 #[derive(Default)]
@@ -217,7 +219,12 @@ impl RequestScope<'_> {
         if let Err(cause) = check_activation(self.context, self.peers, now, &signed) {
             return Ok(Some(Response::Unavailable(cause)));
         }
-        let is_added = match self.mempool.add_decision(now, &log.state.registry, signed) {
+        let is_added = match self.mempool.add_decision(
+            now,
+            &log.state.registry,
+            signed,
+            Source::Client(self.verified_signatures),
+        ) {
             Ok(has_room) => has_room && self.mempool.add_requester(&digest, requester),
             Err(rejection) => return Ok(Some(Response::Rejected(rejection))),
         };

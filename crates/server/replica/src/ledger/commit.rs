@@ -51,9 +51,9 @@ pub(super) fn store_batch(
             (batch.decisions.len(), batch.versions.len());
         let Payload {
             decisions, nonces, ..
-        } = state.execute_block(&committed, &mut batch)?;
+        } = state.execute_block(&committed, mempool, &mut batch)?;
         mempool.record_block(
-            state.tip.height,
+            &state.registry,
             decisions,
             &batch.decisions[first_record_index..],
             &batch.versions[first_header_index..],

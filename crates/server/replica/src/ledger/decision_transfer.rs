@@ -1,30 +1,20 @@
-//! Announces pending decisions to the peers, and fetches those that they announce (R8).
+//! Fetches the decisions that the peers' heartbeats announce, and answers their requests (R8).
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use qlease_core::{Height, MonotonicTime, ReplicaId};
 use qlease_registry::{DecisionDigest, SignedDecision, find_decision_record};
 
 use super::activation::check_activation;
 use super::backoff::PeerBackoffs;
-use super::block_space::BLOCK_WEIGHT_MAX;
 use super::context::Context;
-use super::mempool::Mempool;
+use super::mempool::{Mempool, Source};
 use super::peers::Peers;
 use super::phase::Phase;
 use super::records::RegistryRecords;
 use super::transfer::{HEDGE_DELAY, Subject, has_common_digest};
 use crate::ReplicaError;
 use crate::message::{ANNOUNCEMENT_COUNT_MAX, PeerMessage};
-
-/// R8: a decision is announced to the peers once it has been pending for this long. Clients send
-/// to all replicas, so most decisions commit earlier and are never forwarded.
-const ANNOUNCEMENT_AGE: Duration = Duration::from_millis(100);
-
-/// The age for a decision behind a full block of its author's. The next block cannot contain it, and
-/// a peer that lacks it is probably still receiving it from the client.
-const BACKLOG_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct DecisionFetcher {
@@ -47,9 +37,8 @@ impl DecisionFetcher {
         mempool: &Mempool,
         now: MonotonicTime,
         peer: ReplicaId,
-        mut announced: Vec<DecisionDigest>,
+        announced: Vec<DecisionDigest>,
     ) -> Result<(), ReplicaError> {
-        announced.truncate(ANNOUNCEMENT_COUNT_MAX);
         self.missing.insert(peer, announced);
         self.update_request(context, mempool, now, peer)
     }
@@ -128,23 +117,6 @@ impl DecisionFetcher {
     }
 }
 
-/// Lists the decisions to announce in a heartbeat at `now`.
-pub(super) fn list_announcements(mempool: &Mempool, now: MonotonicTime) -> Vec<DecisionDigest> {
-    mempool
-        .interleave_queues()
-        .take(ANNOUNCEMENT_COUNT_MAX)
-        .filter_map(|(pending, preceding_weight)| {
-            let age_min = if preceding_weight < BLOCK_WEIGHT_MAX {
-                ANNOUNCEMENT_AGE
-            } else {
-                BACKLOG_ANNOUNCEMENT_AGE
-            };
-            (pending.received_at + age_min <= now).then_some(pending)
-        })
-        .map(|pending| pending.decision.get_digest())
-        .collect()
-}
-
 /// Creates the response with those pending decisions of `digests` that fit the block at `height`.
 pub(super) fn create_response(
     mempool: &Mempool,
@@ -176,7 +148,9 @@ pub(super) fn add_forwarded_decisions(
             && check_activation(context, peers, now, &signed).is_ok()
             && let Some(log) = phase.get_log()
         {
-            mempool.add_decision(now, &log.state.registry, signed).ok();
+            mempool
+                .add_decision(now, &log.state.registry, signed, Source::Replica)
+                .ok();
         }
     }
     Ok(digests)

@@ -1,9 +1,9 @@
 //! Routes each input of the ledger to the parts that it concerns.
 
-use qlease_core::{MonotonicTime, ReplicaId};
-use qlease_registry::{Request, SignedDecision};
+use qlease_core::{Digest, MonotonicTime, ReplicaId};
+use qlease_registry::{Request, SignedDecision, VerifiedSignatures};
 
-use super::block_space::Demand;
+use super::availability::send_holdings;
 use super::clients::{RequestOutcome, RequestScope};
 use super::evidence::Violation;
 use super::sessions::SessionChange;
@@ -11,7 +11,7 @@ use super::{Ledger, block_sync, decision_transfer, proposal_transfer};
 use crate::ReplicaError;
 use crate::event::{LedgerEvent, Requester};
 use crate::input::LedgerInput;
-use crate::message::{Heartbeat, PeerMessage, Segment, SnapshotScope};
+use crate::message::{ANNOUNCEMENT_COUNT_MAX, Heartbeat, PeerMessage, Segment, SnapshotScope};
 
 impl Ledger {
     pub(crate) fn handle_input(
@@ -30,7 +30,7 @@ impl Ledger {
                     .evidence
                     .record_violation(peer, Violation::InvalidMessage, error)
             }
-            LedgerInput::Client(client, request) => {
+            LedgerInput::Client(client, request, verified_signatures) => {
                 self.handle_client_request(
                     now,
                     Requester {
@@ -38,6 +38,7 @@ impl Ledger {
                         request_id: request.id,
                     },
                     request.request,
+                    verified_signatures,
                 )?;
             }
             LedgerInput::UploadProgress => self.bulk.record_upload_progress(now),
@@ -56,10 +57,9 @@ impl Ledger {
         now: MonotonicTime,
         requester: Requester,
         request: Request,
+        verified_signatures: Option<VerifiedSignatures>,
     ) -> Result<(), ReplicaError> {
-        if matches!(&request, Request::Submit(signed) if Demand::from_decision(signed).is_bulk()) {
-            self.bulk.record_upload_progress(now);
-        }
+        let bulk_arrival_count = self.mempool.get_bulk_arrival_count();
         let mut scope = RequestScope {
             context: &mut self.context,
             mempool: &mut self.mempool,
@@ -67,6 +67,7 @@ impl Ledger {
             peers: &self.peers,
             epochs: self.reconfiguration.get_epochs(),
             gateways: &self.gateways,
+            verified_signatures,
         };
         match self
             .clients
@@ -79,6 +80,9 @@ impl Ledger {
                     LedgerEvent::StatusRequested(requester, Box::new(self.create_status(now)));
                 self.context.events.push_back(event);
             }
+        }
+        if self.mempool.get_bulk_arrival_count() > bulk_arrival_count {
+            self.bulk.record_upload_progress(now);
         }
         Ok(())
     }
@@ -103,11 +107,8 @@ impl Ledger {
                 block_digest,
                 known,
             } => {
-                self.send_peer_response(
-                    now,
-                    peer,
-                    self.proposal_transfer.create_response(block_digest, known),
-                );
+                let response = self.proposal_transfer.create_response(block_digest, known);
+                self.send_peer_response(now, peer, response);
             }
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(now, peer, heartbeat)?,
             PeerMessage::GetDecisions(digests) => {
@@ -119,18 +120,24 @@ impl Ledger {
                 self.send_peer_response(now, peer, Some(response));
             }
             PeerMessage::Decisions(decisions) => self.handle_decisions(now, peer, decisions)?,
+            PeerMessage::Holdings(names) => self.handle_holdings(now, peer, &names),
             PeerMessage::BulkDecisions(digests) => {
+                self.mempool.add_holder(now, peer, &digests);
                 self.bulk
                     .handle_announcement(&self.context, &self.mempool, now, peer, digests)?
             }
             PeerMessage::GetBlocks { first_height } => {
-                self.send_peer_response(
-                    now,
-                    peer,
-                    block_sync::create_response(&self.context, first_height)?,
-                );
+                let response = block_sync::create_response(&self.context, first_height)?;
+                self.send_peer_response(now, peer, response);
             }
             PeerMessage::Blocks(blocks) => self.handle_blocks(now, peer, blocks)?,
+            PeerMessage::GetCompactBlock { height, known } => {
+                let response = block_sync::create_compact_response(&self.context, height, known)?;
+                self.send_peer_response(now, peer, response);
+            }
+            PeerMessage::CompactBlock(certificate, compact) => {
+                self.handle_compact_block(now, peer, certificate, compact)?
+            }
             PeerMessage::Manifest(manifest) => self.handle_manifest(now, peer, &manifest)?,
             PeerMessage::GetChunk { index } => {
                 let response =
@@ -186,6 +193,13 @@ impl Ledger {
         Ok(())
     }
 
+    fn handle_holdings(&mut self, now: MonotonicTime, peer: ReplicaId, names: &[Digest]) {
+        if self.mempool.add_holder(now, peer, names) {
+            // It announces the next decisions that the peer lacks.
+            self.send_heartbeat(now, [peer]);
+        }
+    }
+
     fn send_peer_response(
         &mut self,
         now: MonotonicTime,
@@ -211,7 +225,7 @@ impl Ledger {
                 self.handle_decisions(
                     now,
                     peer,
-                    proposal_transfer::list_bulk_decisions(&response),
+                    proposal_transfer::list_large_decisions(&response),
                 )?;
                 self.handle_peer_message(now, peer, response)?;
             }
@@ -273,9 +287,7 @@ impl Ledger {
         let mut announced = std::mem::take(&mut heartbeat.pending);
         self.update_peer(now, peer, heartbeat);
         // A peer that lacks several changes requests them from one replica at a time.
-        if !self.peers.supports_transfers(peer)
-            || peer_position.0.next() >= self.reconfiguration.get_epochs().find_open_epoch()
-        {
+        if peer_position.0.next() >= self.reconfiguration.get_epochs().find_open_epoch() {
             self.reconfiguration.repeat_epoch_proofs(
                 &mut self.context,
                 now,
@@ -283,6 +295,14 @@ impl Ledger {
                 peer,
                 peer_position,
             );
+        }
+        announced.truncate(ANNOUNCEMENT_COUNT_MAX);
+        self.mempool.add_holder(now, peer, &announced);
+        if self.can_report_holdings() {
+            // The peer has lost a report, or holds the decision with another signature.
+            let mut held = announced.clone();
+            held.retain(|digest| self.mempool.get_decision(digest).is_some());
+            send_holdings(&mut self.context, [peer], &held);
         }
         if !self.activity.is_active() {
             announced.clear();
@@ -299,11 +319,9 @@ impl Ledger {
     fn update_peer(&mut self, now: MonotonicTime, peer: ReplicaId, heartbeat: Heartbeat) {
         let was_connected = self.peers.iter_connected(now).any(|(id, _)| id == peer);
         let change = self.peers.handle_heartbeat(now, peer, heartbeat);
-        self.context
-            .incoming_transfers
-            .set_segment_support(peer, self.peers.supports_transfers(peer));
         if change == SessionChange::Started {
             self.outgoing_transfers.remove_peer(peer);
+            self.mempool.remove_holder(peer);
         }
         if !was_connected || change == SessionChange::Started {
             self.reset_backoff(peer);
@@ -324,6 +342,7 @@ impl Ledger {
     fn reset_backoff(&mut self, peer: ReplicaId) {
         self.context.incoming_transfers.handle_reconnection(peer);
         self.decision_fetcher.reset_backoff(peer);
+        self.holding_reporter.handle_reconnection(peer);
         self.reconfiguration.reset_backoff(peer);
         if let Some(log) = self.phase.get_log_mut() {
             log.voter.consensus.handle_reconnection();

@@ -30,10 +30,10 @@ impl EpochSync {
     ) {
         self.request
             .take_if(|(end, deadline)| open_epoch >= *end || now >= *deadline);
-        // A peer that is one epoch ahead, or of rules version 1, sends changes without a request.
-        let sources = peers.iter_connected(now).filter(|(peer, heartbeat)| {
-            heartbeat.open_epoch > open_epoch.next() && peers.supports_transfers(*peer)
-        });
+        // A peer that is one epoch ahead sends changes without a request.
+        let sources = peers
+            .iter_connected(now)
+            .filter(|(_, heartbeat)| heartbeat.open_epoch > open_epoch.next());
         if self.request.is_none()
             && let Some((peer, heartbeat)) =
                 sources.min_by_key(|(peer, _)| (*peer <= self.last_asked, *peer))

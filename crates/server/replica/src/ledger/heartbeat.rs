@@ -5,7 +5,6 @@ use std::time::Duration;
 use qlease_core::{Height, MonotonicTime, ReplicaId};
 
 use super::context::Context;
-use super::decision_transfer;
 use super::epochs::Epochs;
 use super::mempool::Mempool;
 use super::peers::Peers;
@@ -49,8 +48,6 @@ pub(super) fn create_heartbeat(
     phase: &Phase,
     recovery: &Recovery,
     epochs: &Epochs,
-    mempool: &Mempool,
-    now: MonotonicTime,
 ) -> Heartbeat {
     let log = phase.get_log();
     Heartbeat {
@@ -63,7 +60,7 @@ pub(super) fn create_heartbeat(
             .create_mark(log.map_or(Progress::default(), |log| log.voter.get_progress())),
         echo: None,
         snapshot_request: None,
-        pending: decision_transfer::list_announcements(mempool, now),
+        pending: Vec::new(),
     }
 }
 
@@ -73,16 +70,13 @@ pub(super) fn send_heartbeat(
     peers: &Peers,
     installer: &SnapshotInstaller,
     mempool: &Mempool,
+    now: MonotonicTime,
     template: &Heartbeat,
     recipients: impl IntoIterator<Item = ReplicaId>,
 ) {
-    for peer in recipients {
+    for (peer, missed_digests) in mempool.list_missed_decisions(now, recipients) {
         let mut heartbeat = template.clone();
-        if peers.supports_transfers(peer) {
-            heartbeat
-                .pending
-                .retain(|digest| !mempool.has_bulk_decision(digest));
-        }
+        heartbeat.pending = missed_digests;
         heartbeat.echo = peers.get_echo(peer);
         heartbeat.snapshot_request = installer.create_request(peer);
         context

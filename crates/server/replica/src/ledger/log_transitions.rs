@@ -19,7 +19,7 @@ use crate::storage::VoteRecords;
 
 impl Ledger {
     /// Applies those of `blocks` that extend the log. Blocks from a `sender` are verified first;
-    /// without one they come from this replica's consensus instance.
+    /// without one the caller has verified their certificates.
     pub(super) fn commit_blocks(
         &mut self,
         now: MonotonicTime,
@@ -117,7 +117,7 @@ impl Ledger {
     ) -> Result<(), ReplicaError> {
         self.context.metrics.decisions.inc_by(applied.len() as u64);
         for record in applied.into_iter().map(Arc::new) {
-            for requester in self.mempool.remove_decision(&record.digest) {
+            for requester in self.mempool.remove_decision(&record.digest, Some(now)) {
                 clients::report_decision(&mut self.context, requester, record.clone());
             }
         }

@@ -1,21 +1,36 @@
 //! Verified decisions and key registrations that wait for a block (R8).
 
-use std::collections::{BTreeMap, VecDeque};
+mod holders;
 
-use qlease_core::{Height, MonotonicTime, ReplicaId};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
 use qlease_registry::{
-    DecisionDigest, DecisionRecord, KeyRegistration, Outcome, Registry, Rejection, SignedDecision,
-    VerifiedDecision,
+    BACKLOG_SIZE_MAX, BacklogEntry, BacklogWindow, DECISION_SIZE_MAX, DecisionDigest,
+    DecisionRecord, KeyRegistration, Outcome, Registry, Rejection, RulesVersion, SignedDecision,
+    VerifiedDecision, VerifiedSignatures,
 };
 
+use self::holders::{EarlyNames, PeerProgress};
 use super::block_space::{BlockSpace, Demand, Priority, QueueId};
 use super::deadlines::DeadlineTracker;
 use crate::event::{CommittedHeader, Requester};
 
-/// The total size of each [`Priority`]: 8,192 small decisions or 32 of the largest size. The
-/// limits are separate, so bulk enrolment cannot keep a revocation out. One author gets half of what
-/// is free, so a compromised key cannot keep out other operators, or its own removal.
-const CLASS_SIZE_MAX: usize = 32 << 20;
+/// The total size of each [`Priority`]. The limits are separate, so bulk enrolment cannot keep a
+/// revocation out. One author gets half of what is free, which fits a client's window, so a
+/// compromised key cannot keep out other operators, or its own removal.
+const CLASS_SIZE_MAX: usize = 2 * (BACKLOG_SIZE_MAX + DECISION_SIZE_MAX);
+
+/// Further room for decisions from peers, so that full mempools still come to hold the same ones.
+const FORWARDING_RESERVE: usize = 8 << 20;
+
+/// Where a decision comes from.
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    /// With the signatures that the network thread has verified.
+    Client(Option<VerifiedSignatures>),
+    Replica,
+}
 
 /// Requests remembered per decision. Beyond it the oldest is forgotten, and its client retries.
 const REQUESTER_COUNT_MAX: usize = 16;
@@ -25,9 +40,15 @@ pub(super) struct PendingDecision {
     pub(super) decision: VerifiedDecision,
     pub(super) demand: Demand,
     pub(super) received_at: MonotonicTime,
-    /// Since when a proposal can contain the decision. `None` while a bulk decision awaits a quorum.
+    /// Since when a proposal can contain the decision. `None` while it awaits a quorum of holders.
     pub(super) available_at: Option<MonotonicTime>,
+    /// Bit i is set if replica i has reported the decision.
+    holder_bits: u32,
+    quorum_size: usize,
+    /// The name in reports: the hash if a client sent the decision, and otherwise the digest.
+    name: Digest,
     arrival_index: u64,
+    backlog_entry: BacklogEntry,
     requesters: VecDeque<Requester>,
 }
 
@@ -42,12 +63,19 @@ pub(super) struct PendingRegistration {
 struct Queue {
     /// By arrival index.
     digests: BTreeMap<u64, DecisionDigest>,
-    size: usize,
+    peer_progress: BTreeMap<ReplicaId, PeerProgress>,
+    /// When a decision last became available for proposals.
+    released_at: MonotonicTime,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Mempool {
     decisions: BTreeMap<DecisionDigest, PendingDecision>,
+    digests_by_hash: HashMap<Digest, DecisionDigest>,
+    early_names: BTreeMap<ReplicaId, EarlyNames>,
+    /// Outlives the queues, because a block can empty one in the middle of a burst. Only operators
+    /// get an entry.
+    backlogs: BTreeMap<QueueId, BacklogWindow>,
     /// No queue is empty.
     queues: BTreeMap<QueueId, Queue>,
     arrival_count: u64,
@@ -69,14 +97,23 @@ impl Mempool {
         now: MonotonicTime,
         registry: &Registry,
         signed: SignedDecision,
+        source: Source,
     ) -> Result<bool, Rejection> {
-        let demand = Demand::from_decision(&signed);
+        let rules_version = registry.get_rules_version();
+        let demand = Demand::from_decision(&signed, rules_version);
+        let (size_max, verified) = match source {
+            Source::Client(verified) => (CLASS_SIZE_MAX, verified),
+            Source::Replica => (CLASS_SIZE_MAX + FORWARDING_RESERVE, None),
+        };
         let class_size = &mut self.class_sizes[demand.queue.priority as usize];
-        let queue_size = self.queues.get(&demand.queue).map_or(0, |queue| queue.size);
-        if *class_size + queue_size + demand.size > CLASS_SIZE_MAX {
+        let queue_size = self
+            .backlogs
+            .get(&demand.queue)
+            .map_or(0, BacklogWindow::get_size);
+        if *class_size + queue_size + demand.size > size_max {
             return Ok(false);
         }
-        let decision = registry.verify_decision(signed)?;
+        let decision = registry.verify_decision(signed, verified)?;
         let digest = decision.get_digest();
         if self.decisions.contains_key(&digest) {
             return Ok(true);
@@ -85,22 +122,47 @@ impl Mempool {
         self.arrival_count += 1;
         self.bulk_arrival_count += u64::from(demand.is_bulk());
         let queue = self.queues.entry(demand.queue).or_default();
-        queue.size += demand.size;
         queue.digests.insert(self.arrival_count, digest);
         if demand.queue.priority == Priority::RemovesTrust {
             self.deadlines
                 .add_decision(now, self.arrival_count, decision.clone(), registry);
         }
+        let hash = decision.get_hash();
+        // Before rules version 3, peers report only bulk decisions on arrival.
+        let is_available = rules_version < RulesVersion::V3 && !demand.is_bulk();
+        let backlog = self.backlogs.entry(demand.queue).or_default();
         let pending = PendingDecision {
             decision,
             demand,
             received_at: now,
-            available_at: (!demand.is_bulk()).then_some(now),
+            available_at: is_available.then_some(now),
+            holder_bits: 0,
+            name: if matches!(source, Source::Replica) {
+                digest
+            } else {
+                hash
+            },
+            quorum_size: registry.get_trust_bundle().get_quorum_size(),
+            backlog_entry: backlog.add_entry(now, demand.size),
             arrival_index: self.arrival_count,
             requesters: VecDeque::new(),
         };
         self.decisions.insert(digest, pending);
+        self.digests_by_hash.insert(hash, digest);
+        self.add_early_holders(now, [hash, digest]);
         Ok(true)
+    }
+
+    /// Lists the authors whose further removals should stay unread for now.
+    pub(super) fn list_paused_authors(&self, now: MonotonicTime) -> BTreeSet<Digest> {
+        let removal_queues = self
+            .queues
+            .keys()
+            .filter(|id| id.priority == Priority::RemovesTrust);
+        removal_queues
+            .filter(|id| now < self.backlogs[id].get_admission_time())
+            .map(|id| id.author)
+            .collect()
     }
 
     /// Adds `registration` if it is valid. One whose key is already pending is not verified again.
@@ -139,8 +201,12 @@ impl Mempool {
         true
     }
 
-    /// Removes a decision and returns who waits for it.
-    pub(super) fn remove_decision(&mut self, digest: &DecisionDigest) -> VecDeque<Requester> {
+    /// Removes a committed or refused decision, and returns who waits for it.
+    pub(super) fn remove_decision(
+        &mut self,
+        digest: &DecisionDigest,
+        committed_at: Option<MonotonicTime>,
+    ) -> VecDeque<Requester> {
         let Some(pending) = self.decisions.remove(digest) else {
             return VecDeque::new();
         };
@@ -148,10 +214,15 @@ impl Mempool {
             queue: id, size, ..
         } = pending.demand;
         self.class_sizes[id.priority as usize] -= size;
+        self.digests_by_hash.remove(&pending.decision.get_hash());
+        let backlog = self.backlogs.entry(id).or_default();
+        match committed_at {
+            Some(now) => backlog.commit_entry(now, pending.backlog_entry),
+            None => backlog.cancel_entry(pending.backlog_entry),
+        }
         self.deadlines
             .remove_decision(id.author, pending.arrival_index);
         if let Some(queue) = self.queues.get_mut(&id) {
-            queue.size -= size;
             queue.digests.remove(&pending.arrival_index);
             if queue.digests.is_empty() {
                 self.queues.remove(&id);
@@ -160,10 +231,10 @@ impl Mempool {
         pending.requesters
     }
 
-    /// Records the block at `height`, whose `decisions` produced `records` and `headers`.
+    /// Records the last block of `registry`, whose `decisions` produced `records` and `headers`.
     pub(super) fn record_block(
         &mut self,
-        height: Height,
+        registry: &Registry,
         mut decisions: Vec<SignedDecision>,
         records: &[DecisionRecord],
         headers: &[CommittedHeader],
@@ -174,8 +245,11 @@ impl Mempool {
             decisions.retain(|signed| digests.next_if_eq(&signed.compute_digest()).is_some());
         }
         self.block_space.record_block(
-            height,
-            decisions.iter().map(Demand::from_decision).collect(),
+            registry.get_height(),
+            decisions
+                .iter()
+                .map(|signed| Demand::from_decision(signed, registry.get_rules_version()))
+                .collect(),
         );
         let changes = decisions
             .iter()
@@ -223,7 +297,7 @@ impl Mempool {
         let mut failures = Vec::new();
         for (digest, rejection) in rejected {
             failures.extend(
-                self.remove_decision(&digest)
+                self.remove_decision(&digest, None)
                     .into_iter()
                     .map(|requester| (requester, rejection.clone())),
             );
@@ -235,25 +309,35 @@ impl Mempool {
         self.decisions.get(digest)
     }
 
-    pub(super) fn has_bulk_decision(&self, digest: &DecisionDigest) -> bool {
-        self.get_decision(digest)
-            .is_some_and(|pending| pending.demand.is_bulk())
+    /// Finds the decision whose hash or digest is `name`.
+    pub(super) fn find_decision(&self, name: &Digest) -> Option<&PendingDecision> {
+        self.get_decision(self.digests_by_hash.get(name).unwrap_or(name))
+    }
+
+    pub(super) fn find_signed(&self, name: &Digest) -> Option<&SignedDecision> {
+        Some(self.find_decision(name)?.decision.get_signed())
+    }
+
+    pub(super) fn get_arrival_count(&self) -> u64 {
+        self.arrival_count
+    }
+
+    /// Lists the names of the decisions that followed the first `arrival_count` arrivals.
+    pub(super) fn list_names_after(&self, arrival_count: u64) -> Vec<Digest> {
+        self.queues
+            .values()
+            .flat_map(|queue| queue.digests.range(arrival_count + 1..))
+            .map(|(_, digest)| self.decisions[digest].name)
+            .collect()
     }
 
     pub(super) fn get_bulk_arrival_count(&self) -> u64 {
         self.bulk_arrival_count
     }
 
-    pub(super) fn set_available(&mut self, now: MonotonicTime, digest: &DecisionDigest) {
-        if let Some(pending) = self.decisions.get_mut(digest) {
-            pending.available_at = Some(now);
-        }
-    }
-
     /// Iterates in the order of [`Self::interleave_queues`].
     pub(super) fn iter_bulk_decisions(&self) -> impl Iterator<Item = &PendingDecision> {
         self.interleave_queues()
-            .map(|(pending, _)| pending)
             .filter(|pending| pending.demand.is_bulk())
     }
 
@@ -262,21 +346,17 @@ impl Mempool {
         self.decisions.values()
     }
 
-    /// Iterates over the oldest decision of each queue, then over the second oldest, and so on. Each
-    /// comes with the weight of the decisions that precede it in its queue.
-    pub(super) fn interleave_queues(&self) -> impl Iterator<Item = (&PendingDecision, usize)> {
-        let mut queues = VecDeque::from_iter(
-            self.queues
-                .values()
-                .map(|queue| (queue.digests.values(), 0)),
-        );
+    /// Iterates over the oldest decision of each queue, then over the second oldest, and so on.
+    fn interleave_queues(&self) -> impl Iterator<Item = &PendingDecision> {
+        let mut queues =
+            VecDeque::from_iter(self.queues.values().map(|queue| queue.digests.values()));
         std::iter::from_fn(move || {
-            let (mut digests, preceding_weight) = queues.pop_front()?;
+            let mut digests = queues.pop_front()?;
             let pending = &self.decisions[digests.next()?];
             if digests.len() > 0 {
-                queues.push_back((digests, preceding_weight + pending.demand.weight));
+                queues.push_back(digests);
             }
-            Some((pending, preceding_weight))
+            Some(pending)
         })
     }
 

@@ -10,6 +10,7 @@
 mod activation;
 mod activity;
 mod agreement;
+mod availability;
 mod backoff;
 mod block_space;
 mod block_store;
@@ -47,17 +48,19 @@ mod state;
 mod status;
 mod stored_log;
 mod transfer;
+mod upload_wait;
 mod voter;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qlease_core::{Digest, MonotonicTime, ReplicaId, TrustBundle};
-use qlease_registry::{ReplicaStatus, Response};
+use qlease_registry::{Registry, ReplicaStatus, Response, RulesVersion};
 
 use self::activation::Activation;
 use self::activity::{Activity, Inactivity};
 use self::agreement::Agreement;
+use self::availability::HoldingReporter;
 pub use self::block_store::read_blocks;
 use self::block_sync::BlockSync;
 use self::bulk::BulkDistribution;
@@ -93,6 +96,7 @@ pub(crate) struct Ledger {
     activity: Activity,
     peers: Peers,
     mempool: Mempool,
+    holding_reporter: HoldingReporter,
     agreement: Agreement,
     activation: Activation,
     proposal_transfer: ProposalTransfer,
@@ -132,6 +136,7 @@ impl Ledger {
             activity: Activity::default(),
             peers: Peers::default(),
             mempool: Mempool::default(),
+            holding_reporter: HoldingReporter::default(),
             agreement: Agreement::default(),
             activation: Activation::default(),
             proposal_transfer: ProposalTransfer::default(),
@@ -171,10 +176,13 @@ impl Ledger {
             &self.recovery,
             &self.reconfiguration,
         );
+        self.mempool.release_oldest_decisions(now);
+        let is_enabled = self.can_report_holdings();
+        self.holding_reporter
+            .send_reports(&mut self.context, &self.mempool, now, is_enabled);
         self.bulk.advance_distribution(
             &mut self.context,
-            &mut self.mempool,
-            &self.peers,
+            &self.mempool,
             now,
             self.activity.is_active(),
         )?;
@@ -237,6 +245,8 @@ impl Ledger {
             self.epoch_sync.poll_timeout(),
             self.decision_fetcher.poll_timeout(),
             self.bulk.poll_timeout(),
+            self.holding_reporter.poll_timeout(),
+            log.and(self.proposal_transfer.poll_timeout()),
             self.context.incoming_transfers.poll_timeout(),
         ];
         timeouts
@@ -266,6 +276,11 @@ impl Ledger {
     /// Returns the fingerprints of the operators' keys.
     pub(crate) fn list_operator_keys(&self) -> BTreeSet<Digest> {
         self.phase.list_operator_keys()
+    }
+
+    /// Lists the authors whose urgent submissions the transport should leave unread for now.
+    pub(crate) fn list_paused_authors(&self, now: MonotonicTime) -> BTreeSet<Digest> {
+        self.mempool.list_paused_authors(now)
     }
 
     pub(crate) fn create_status(&self, now: MonotonicTime) -> ReplicaStatus {
@@ -304,14 +319,13 @@ impl Ledger {
             &self.phase,
             &self.recovery,
             self.reconfiguration.get_epochs(),
-            &self.mempool,
-            now,
         );
         heartbeat::send_heartbeat(
             &mut self.context,
             &self.peers,
             &self.snapshot_installer,
             &self.mempool,
+            now,
             &heartbeat,
             recipients,
         );
@@ -333,6 +347,7 @@ impl Ledger {
         let Some(log) = self.phase.get_log_mut() else {
             return Ok(());
         };
+        let rules_version = log.state.registry.get_rules_version();
         let messages = self.agreement.advance_consensus(
             &mut self.context,
             log,
@@ -344,15 +359,22 @@ impl Ledger {
             // R6: a peer that has a vote also has the progress mark that covers it.
             self.broadcast_heartbeat(now);
         }
-        for message in messages {
-            self.proposal_transfer.broadcast_consensus_message(
+        for (recipients, message) in messages {
+            self.proposal_transfer.send_consensus_message(
                 &mut self.context,
                 &self.mempool,
-                now,
+                rules_version,
+                recipients,
                 message,
             );
         }
         Ok(())
+    }
+
+    /// A replica that cannot vote must not count towards a quorum of holders.
+    fn can_report_holdings(&self) -> bool {
+        self.activity.is_active()
+            && self.phase.get_registry().map(Registry::get_rules_version) >= Some(RulesVersion::V3)
     }
 
     fn find_inactivity(&self) -> Option<Inactivity> {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qlease_core::{Epoch, MonotonicTime, ReplicaId};
-use qlease_registry::RulesVersion;
 
 use super::sessions::{SessionChange, SessionHistory};
 use crate::message::{Heartbeat, Nonce, ProgressMark};
@@ -80,14 +79,6 @@ impl Peers {
     /// Forgets a peer whose identity key was replaced.
     pub(super) fn remove_peer(&mut self, id: ReplicaId) {
         self.0.remove(&id);
-    }
-
-    /// Returns whether the peer `id` decodes [`OpenTransfer`](crate::message::PeerMessage::OpenTransfer)
-    /// and the later messages.
-    pub(super) fn supports_transfers(&self, id: ReplicaId) -> bool {
-        self.0
-            .get(&id)
-            .is_some_and(|peer| peer.heartbeat.session.supports_rules(RulesVersion::V2))
     }
 
     pub(super) fn get_open_epoch(&self, id: ReplicaId) -> Option<Epoch> {

@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use qlease_consensus::{Application, PayloadVerdict};
 use qlease_core::{Height, MonotonicTime, ReplicaId, codec};
-use qlease_registry::{DecisionDigest, Registry, SignedDecision, find_decision_record};
+use qlease_registry::{
+    DecisionDigest, Registry, RulesVersion, SignedDecision, find_decision_record,
+};
 
 use super::block_space::{Demand, Priority};
 use super::mempool::{Mempool, PendingDecision};
 use super::peers::PendingNonce;
 use super::records::RegistryRecords;
 use crate::ReplicaError;
-use crate::message::Payload;
+use crate::message::{PAYLOAD_CONTENT_SIZE_MAX, Payload, V2_PAYLOAD_DECISION_COUNT_MAX};
 use crate::storage::Storage;
 
 /// A correct proposer knows an entry that has been pending here for this long: its source sends it
@@ -71,7 +73,11 @@ impl Application for PayloadSource<'_> {
     fn check_payload(&mut self, payload: &[u8]) -> PayloadVerdict {
         // Applying a block skips invalid decisions, so a payload is safe if all replicas decode it.
         let is_permitted = |signed| self.registry.is_permitted_in_block(signed);
-        let payload = Payload::decode(payload);
+        let payload = Payload::decode(payload).filter(|decoded| {
+            self.registry.get_rules_version() >= RulesVersion::V3
+                || (payload.len() <= PAYLOAD_CONTENT_SIZE_MAX
+                    && decoded.decisions.len() <= V2_PAYLOAD_DECISION_COUNT_MAX)
+        });
         let Some(payload) = payload
             .as_ref()
             .filter(|payload| payload.decisions.iter().all(is_permitted))
@@ -126,7 +132,10 @@ impl PayloadSource<'_> {
         for signed in &payload.decisions {
             let digest = signed.compute_digest();
             if !included.contains_key(&digest) && self.is_applicable(signed, &digest, &records)? {
-                included.insert(digest, Demand::from_decision(signed));
+                included.insert(
+                    digest,
+                    Demand::from_decision(signed, self.registry.get_rules_version()),
+                );
                 omitted.remove(&digest);
             }
             if omitted.is_empty() {
@@ -187,6 +196,6 @@ impl PayloadSource<'_> {
             return Ok(true);
         }
         Ok(find_decision_record(records, digest)?.is_none()
-            && self.registry.verify_decision(signed.clone()).is_ok())
+            && self.registry.verify_decision(signed.clone(), None).is_ok())
     }
 }

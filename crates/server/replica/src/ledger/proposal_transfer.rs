@@ -1,11 +1,10 @@
 //! Sends large proposals in compact form, and expands those of other replicas.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qlease_consensus::{Message, Statement};
 use qlease_core::{Digest, MonotonicTime, ReplicaId};
-use qlease_registry::{DecisionDigest, SignedDecision};
+use qlease_registry::{RulesVersion, SignedDecision};
 
 use super::block_space::Demand;
 use super::bulk::BulkDistribution;
@@ -14,63 +13,75 @@ use super::evidence::Violation;
 use super::mempool::Mempool;
 use super::phase::Log;
 use super::transfer::Subject;
-use crate::compact_proposal::{CompactProposal, ExpansionError};
+use super::upload_wait::UploadWait;
+use crate::compact_block::{CompactBlock, CompactProposal, ExpansionError, INLINE_SIZE_MAX};
+use crate::link::{LinkId, encode_frame};
 use crate::message::{Payload, PeerMessage};
 
-/// A smaller payload is sent whole. It fits TCP's initial window, so omitting decisions would save
-/// no time and could cost a round trip.
-const COMPACT_PAYLOAD_SIZE_MIN: usize = 12 << 10;
-
-/// A decision that arrived more recently is sent whole, because the peers may still be verifying it.
-const OMISSION_AGE: Duration = Duration::from_millis(30);
+/// The proposals of one peer that can wait for decisions: those of about a second.
+const WAITING_PROPOSAL_COUNT_MAX: usize = 4;
 
 #[derive(Default)]
 pub(super) struct ProposalTransfer {
     /// The last proposal that this replica sent, for peers that cannot expand it.
-    last_proposal: Option<Message>,
-    /// Each with the mempool's count of bulk arrivals at the last attempt to expand it.
-    unexpanded: BTreeMap<ReplicaId, (CompactProposal, Option<u64>)>,
+    last_proposal: Option<(Message, RulesVersion)>,
+    /// Oldest first.
+    waiting: BTreeMap<ReplicaId, VecDeque<(CompactProposal, UploadWait)>>,
 }
 
 impl ProposalTransfer {
-    pub(super) fn broadcast_consensus_message(
+    pub(super) fn send_consensus_message(
         &mut self,
         context: &mut Context,
         mempool: &Mempool,
-        now: MonotonicTime,
+        rules_version: RulesVersion,
+        recipients: Vec<ReplicaId>,
         message: Message,
     ) {
         if matches!(message, Message::Proposal { .. }) {
-            self.last_proposal = Some(message.clone());
+            self.last_proposal = Some((message.clone(), rules_version));
         }
-        context.broadcast_message(&compact_message(message, |digest| {
-            mempool.get_decision(digest).is_some_and(|pending| {
-                pending.demand.is_bulk() || pending.received_at + OMISSION_AGE <= now
+        let mut inline_size = 0;
+        let message = compact_message(message, rules_version, |name| {
+            mempool.find_decision(name).is_some_and(|pending| {
+                let is_inline = !pending.is_held_by_quorum()
+                    && inline_size + pending.demand.size <= INLINE_SIZE_MAX;
+                inline_size += usize::from(is_inline) * pending.demand.size;
+                !is_inline
             })
-        }));
+        });
+        context.outbox.send_frame(
+            recipients.into_iter().map(LinkId::Replica),
+            &encode_frame(&message),
+        );
     }
 
     /// Creates the last proposal again, if it has `block_digest`, with all but the `known` decisions.
     pub(super) fn create_response(
         &self,
         block_digest: Digest,
-        known: Vec<DecisionDigest>,
+        known: Vec<Digest>,
     ) -> Option<PeerMessage> {
-        let message @ Message::Proposal { proposal, .. } = self.last_proposal.as_ref()? else {
+        let (message @ Message::Proposal { proposal, .. }, rules_version) =
+            self.last_proposal.as_ref()?
+        else {
             return None;
         };
         let known = BTreeSet::from_iter(known);
         (proposal.statement.claim.get_block_digest() == Some(block_digest))
-            .then(|| compact_message(message.clone(), |digest| known.contains(digest)))
+            .then(|| compact_message(message.clone(), *rules_version, |name| known.contains(name)))
     }
 
-    /// Queues `compact` for [`Self::expand_proposals`], in place of the last one of `peer`.
+    /// Queues `compact` for [`Self::expand_proposals`].
     pub(super) fn add_proposal(&mut self, peer: ReplicaId, compact: CompactProposal) {
-        self.unexpanded.insert(peer, (compact, None));
+        let proposals = self.waiting.entry(peer).or_default();
+        if proposals.len() == WAITING_PROPOSAL_COUNT_MAX {
+            proposals.pop_front();
+        }
+        proposals.push_back((compact, UploadWait::default()));
     }
 
-    /// Passes the queued proposals to consensus, requests their missing decisions, or keeps them
-    /// until another bulk decision arrives.
+    /// Passes each queued proposal to consensus, requests its missing decisions, or keeps it.
     pub(super) fn expand_proposals(
         &mut self,
         context: &mut Context,
@@ -82,37 +93,43 @@ impl ProposalTransfer {
         let own_height = log.state.tip.height;
         context.close_transfers(|_, subject| matches!(subject, Subject::Proposal { height, .. } if *height <= own_height));
         let fault_count = context.options.trust_bundle.get_fault_count_max();
-        let arrival_count = mempool.get_bulk_arrival_count();
-        self.unexpanded.retain(|&peer, (compact, previous_count)| {
-            let statement = compact.proposal.statement;
-            if statement.height <= own_height {
-                return false;
-            }
-            if previous_count.replace(arrival_count) == Some(arrival_count) {
-                return true;
-            }
-            match compact.expand(|digest| Some(mempool.get_decision(digest)?.decision.get_signed()))
-            {
-                Ok(message) => log.voter.consensus.handle_message(peer, message),
-                Err(ExpansionError::Incomplete { known }) => {
-                    let is_in_transit = compact.omitted.iter().any(|(_, digest)| {
-                        mempool.get_decision(digest).is_none()
-                            && bulk.count_holders(digest) > fault_count
-                    });
-                    // Later rounds must not depend on the mempool, which may have no room.
-                    if is_in_transit && statement.round as usize <= 2 * fault_count {
+        for (&peer, proposals) in &mut self.waiting {
+            proposals.retain_mut(|(compact, wait)| {
+                let statement = compact.proposal.statement;
+                if statement.height <= own_height {
+                    return false;
+                }
+                if let Some(name) = wait.find_missing_name(&compact.block, mempool) {
+                    // Later rounds must not depend on a transfer that an operator can defer (R8).
+                    if statement.round as usize <= fault_count
+                        && bulk.has_decision_in_transit(fault_count)
+                        && mempool.list_early_holders(&[name]).len() > fault_count
+                    {
+                        wait.record_progress(now);
+                    }
+                    if now < wait.deadline {
                         return true;
                     }
-                    request_proposal(context, now, peer, &statement, known);
                 }
-                Err(error) => {
-                    context
-                        .evidence
-                        .record_violation(peer, Violation::InvalidMessage, error)
+                match compact.expand(|name| mempool.find_signed(name)) {
+                    Ok(message) => log.voter.consensus.handle_message(peer, message),
+                    Err(ExpansionError::Incomplete { known }) => {
+                        request_proposal(context, now, peer, &statement, known)
+                    }
+                    Err(error) => {
+                        context
+                            .evidence
+                            .record_violation(peer, Violation::InvalidMessage, error)
+                    }
                 }
-            }
-            false
-        });
+                false
+            });
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        let proposals = self.waiting.values().flatten();
+        proposals.map(|(_, wait)| wait.deadline).min()
     }
 }
 
@@ -122,7 +139,7 @@ fn request_proposal(
     now: MonotonicTime,
     peer: ReplicaId,
     statement: &Statement,
-    known: Vec<DecisionDigest>,
+    known: Vec<Digest>,
 ) {
     let Some(block_digest) = statement.claim.get_block_digest() else {
         return;
@@ -144,24 +161,37 @@ fn request_proposal(
     }
 }
 
-/// Lists the bulk decisions in a proposal. If its round fails, the next one needs them again.
-pub(super) fn list_bulk_decisions(response: &PeerMessage) -> Vec<SignedDecision> {
+/// Lists the large decisions in a proposal. If its round fails, the next one needs them again.
+pub(super) fn list_large_decisions(response: &PeerMessage) -> Vec<SignedDecision> {
     let payload = match response {
         PeerMessage::Consensus(Message::Proposal { block, .. }) => Payload::decode(&block.payload),
-        PeerMessage::CompactProposal(compact) => Payload::decode(&compact.partial_block.payload),
+        PeerMessage::CompactProposal(compact) => {
+            Payload::decode(&compact.block.partial_block.payload)
+        }
         _ => None,
     };
     let mut decisions = payload.unwrap_or_default().decisions;
-    decisions.retain(|signed| Demand::from_decision(signed).is_bulk());
+    decisions.retain(|signed| Demand::from_decision(signed, RulesVersion::LATEST).is_large);
     decisions
 }
 
-fn compact_message(message: Message, can_omit: impl Fn(&DecisionDigest) -> bool) -> PeerMessage {
+fn compact_message(
+    message: Message,
+    rules_version: RulesVersion,
+    mut can_omit: impl FnMut(&Digest) -> bool,
+) -> PeerMessage {
+    let compute_name = match rules_version {
+        version if version < RulesVersion::V3 => SignedDecision::compute_digest,
+        _ => SignedDecision::compute_hash,
+    };
     if let Message::Proposal { proposal, block } = &message
-        && block.payload.len() >= COMPACT_PAYLOAD_SIZE_MIN
-        && let Some(compact) = CompactProposal::new(proposal, block, can_omit)
+        && block.payload.len() > INLINE_SIZE_MAX
+        && let Some(block) = CompactBlock::new(block, |signed| {
+            Some(compute_name(signed)).filter(&mut can_omit)
+        })
     {
-        return PeerMessage::CompactProposal(compact);
+        let proposal = proposal.clone();
+        return PeerMessage::CompactProposal(CompactProposal { proposal, block });
     }
     PeerMessage::Consensus(message)
 }

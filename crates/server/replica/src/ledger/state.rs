@@ -13,6 +13,7 @@ use qlease_registry::{
 use super::block_store::{
     create_block_deletion, create_block_write, find_first_height, read_blocks,
 };
+use super::mempool::Mempool;
 use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP};
 use crate::ReplicaError;
 use crate::event::CommittedHeader;
@@ -127,7 +128,7 @@ impl State {
             return Ok(());
         }
         let mut batch = Batch::new(view);
-        self.execute_block(&committed, &mut batch)?;
+        self.execute_block(&committed, &Mempool::default(), &mut batch)?;
         Ok(storage.commit(batch.writes)?)
     }
 
@@ -135,6 +136,7 @@ impl State {
     pub(super) fn execute_block(
         &mut self,
         committed: &CommittedBlock,
+        mempool: &Mempool,
         batch: &mut Batch,
     ) -> Result<Payload, ReplicaError> {
         let block = &committed.block;
@@ -150,7 +152,9 @@ impl State {
         let mut decisions = Vec::from_iter(&payload.decisions);
         decisions.sort_by_key(|signed| !signed.decision.command.activates_rules());
         for decision in decisions {
-            executor.apply_decision(decision, &batch.registry_records)?;
+            executor.apply_verified_decision(decision, &batch.registry_records, |digest| {
+                Some(mempool.get_decision(digest)?.decision.get_signatures())
+            })?;
         }
         let effects = executor.finish();
         let mut digest = committed.certificate.block_digest;

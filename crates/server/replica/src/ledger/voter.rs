@@ -64,7 +64,7 @@ impl Voter {
     ) -> Result<(), StorageError> {
         self.unsynced_entries.append(&mut output.log_entries);
         let entries = &self.unsynced_entries;
-        if entries.is_empty() || output.messages.is_empty() && !self.has_deferred_block {
+        if entries.is_empty() || !output.has_messages() && !self.has_deferred_block {
             return Ok(());
         }
         let may_defer = self.record_count == 0

@@ -13,7 +13,8 @@ const CONNECTION_COUNT_MAX: usize = 4096;
 
 /// The most connections of one kind from one [`Origin`], so that a compromised gateway can neither
 /// lock the others out nor multiply its quota without bound. Loopback is exempt, for local proxies.
-const ORIGIN_CONNECTION_COUNT_MAX: usize = 128;
+/// An operator client has two connections.
+const ORIGIN_CONNECTION_COUNT_MAX: usize = 256;
 
 /// The party that a connection counts against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -154,11 +154,13 @@ fn spawn_workers(
     let (attester_sender, attester_inputs) = crossbeam_channel::unbounded();
     let (events, event_receiver) = crossbeam_channel::unbounded();
     let (operator_sender, operators) = watch::channel(ledger.list_operator_keys());
+    let (pause_sender, paused_authors) = watch::channel(Default::default());
     let channels = LedgerChannels {
         inputs,
         events,
         bundle,
         operators: operator_sender,
+        paused_authors: pause_sender,
     };
     let (ledger_context, attester_context) = (context.clone(), context.clone());
     let ledger = spawn_blocking(move || run_ledger(ledger, channels, &ledger_context));
@@ -175,6 +177,8 @@ fn spawn_workers(
         ledger_inputs,
         attester_inputs: attester_sender,
         operators,
+        paused_authors,
+        operator_key: None,
         context: context.clone(),
     };
     (dispatcher, async {

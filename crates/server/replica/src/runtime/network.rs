@@ -14,7 +14,7 @@ use qlease_net::{
     Connection, Endpoint, FrameReader, Identity, Link, LinkConfig, LinkEvent, Listener, NetError,
     Protocol, ServerKey,
 };
-use qlease_registry::REQUEST_SIZE_MAX;
+use qlease_registry::{REQUEST_SIZE_MAX, Request};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,8 +29,8 @@ use crate::{ClientId, ConnectionId, LinkId};
 /// The send queue of a peer: several proposals, sync responses and snapshot chunks of full size.
 const PEER_QUEUE_BYTES: usize = 32 << 20;
 
-/// The send queue of a client: the receipts of about 6,000 decisions.
-const CLIENT_QUEUE_BYTES: usize = 16 << 20;
+/// The send queue of a client: the receipts of a full backlog window.
+const CLIENT_QUEUE_BYTES: usize = 32 << 20;
 
 /// The send queue of a gateway: a site snapshot beside the updates of a bulk enrolment.
 const GATEWAY_QUEUE_BYTES: usize = 4 << 20;
@@ -52,6 +52,10 @@ pub(super) struct Dispatcher {
     pub(super) ledger_inputs: [Sender<Queued<LedgerInput>>; 3],
     pub(super) attester_inputs: Sender<Queued<AttesterInput>>,
     pub(super) operators: watch::Receiver<BTreeSet<Digest>>,
+    /// The authors whose urgent decisions exceed their backlog window.
+    pub(super) paused_authors: watch::Receiver<BTreeSet<Digest>>,
+    /// Set in the copy that serves an operator's connection.
+    pub(super) operator_key: Option<PublicKey>,
     pub(super) context: Context,
 }
 
@@ -212,6 +216,7 @@ impl Network {
             Quota::new()
         };
         let mut dispatcher = self.dispatcher.clone();
+        dispatcher.operator_key = connection.get_peer_key().filter(|_| is_operator).cloned();
         let (link, pool, frame_size_max, queue_bytes) = match connection.get_protocol() {
             Protocol::Replica => return self.accept_peer(connection, &mut connections.peers),
             Protocol::Feed => (
@@ -335,7 +340,8 @@ impl Dispatcher {
         };
         let frame = reader.read_frame_with_progress(report_upload).await?;
         if let Some(frame) = self.context.environment.filter_inbound(link, frame) {
-            let inputs = Inputs::from_frame(link, &frame)?;
+            let mut inputs = Inputs::from_frame(link, &frame)?;
+            self.prepare_submission(&mut inputs, quota).await;
             self.context.router.handle_frame(link, &frame);
             let is_expensive = inputs
                 .ledger
@@ -345,6 +351,25 @@ impl Dispatcher {
             self.queue_inputs(link, (inputs, Some(Arc::new(permit))));
         }
         Ok(())
+    }
+
+    /// Verifies an operator's own decision, so that the ledger need not, and applies backpressure.
+    /// Replicas that refused the excess instead would refuse different decisions, which then become
+    /// overdue (R8).
+    async fn prepare_submission(&self, inputs: &mut Inputs, quota: &Quota) {
+        if let Some(LedgerInput::Client(_, request, verified)) = &mut inputs.ledger
+            && let Request::Submit(signed) = &request.request
+            && let Some(operator_key) = &self.operator_key
+        {
+            *verified = quota
+                .run_exclusively(|| signed.verify_sole_approval(operator_key))
+                .await;
+            if signed.decision.command.is_urgent() {
+                let is_admitted = |paused: &BTreeSet<_>| !paused.contains(&signed.decision.author);
+                // The channel closes only while the replica stops.
+                self.paused_authors.clone().wait_for(is_admitted).await.ok();
+            }
+        }
     }
 
     /// A queue is closed only while the replica stops, so failures to send are ignored.

@@ -25,6 +25,7 @@ const BURST_WINDOW: Duration = Duration::from_millis(900);
 pub(super) struct Quota {
     slots: Arc<Semaphore>,
     cpu_budget: Mutex<TokenBucket>,
+    network_thread: tokio::sync::Mutex<()>,
 }
 
 /// A waiting frame's share of its sender's [`Quota`].
@@ -39,6 +40,7 @@ impl Quota {
         Arc::new(Self {
             slots: Arc::new(Semaphore::new(QUEUE_SLOT_COUNT_MAX as usize)),
             cpu_budget: Mutex::default(),
+            network_thread: tokio::sync::Mutex::default(),
         })
     }
 
@@ -70,6 +72,12 @@ impl Quota {
             quota: self.clone(),
             _slots: slots,
         }
+    }
+
+    /// Runs `work` on the calling network thread. All connections of the sender occupy at most one.
+    pub(super) async fn run_exclusively<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _guard = self.network_thread.lock().await;
+        work()
     }
 
     fn lock_cpu_budget(&self) -> MutexGuard<'_, TokenBucket> {

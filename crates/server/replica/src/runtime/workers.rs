@@ -43,6 +43,7 @@ pub(super) struct LedgerChannels {
     pub(super) bundle: watch::Sender<Arc<TrustBundle>>,
     /// The fingerprints of the operators' keys.
     pub(super) operators: watch::Sender<BTreeSet<Digest>>,
+    pub(super) paused_authors: watch::Sender<BTreeSet<Digest>>,
 }
 
 /// `channels` is dropped before `ledger`, so the attester ends before the database closes.
@@ -72,6 +73,10 @@ pub(super) fn run_ledger(
         if configuration_version < ledger.get_configuration_version() {
             configuration_version = ledger.get_configuration_version();
             channels.operators.send_replace(ledger.list_operator_keys());
+        }
+        let paused_authors = ledger.list_paused_authors(read_time());
+        if *channels.paused_authors.borrow() != paused_authors {
+            channels.paused_authors.send_replace(paused_authors);
         }
         while let Some(event) = ledger.poll_event() {
             if let LedgerEvent::GatewayKeys(keys) = &event {

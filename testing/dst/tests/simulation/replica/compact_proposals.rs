@@ -6,7 +6,7 @@ use std::rc::Rc;
 use qlease_core::Digest;
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{Request, SignedDecision};
-use qlease_replica::compact_proposal::{CompactProposal, ExpansionError};
+use qlease_replica::compact_block::{CompactProposal, ExpansionError};
 use qlease_replica::message::{PAYLOAD_DECISION_COUNT_MAX, PeerMessage};
 
 use super::create_revocation;
@@ -74,7 +74,10 @@ fn commit_burst(
 #[test]
 fn proposal_omits_the_decisions_that_every_replica_holds() {
     let transfer = commit_burst(|_, _, signed| Some(signed));
-    assert_eq!(transfer.proposals[0].omitted.len(), DECISION_COUNT + 1);
+    assert_eq!(
+        transfer.proposals[0].block.omitted.len(),
+        DECISION_COUNT + 1
+    );
     assert_eq!(transfer.known_counts, [0; 0]);
 }
 
@@ -82,11 +85,11 @@ fn proposal_omits_the_decisions_that_every_replica_holds() {
 fn replica_requests_only_the_decisions_that_it_lacks() {
     let transfer = commit_burst(|_, index, signed| (index % 4 > 0).then_some(signed));
     assert_eq!(transfer.known_counts, [31]);
-    assert_eq!(transfer.proposals[1].omitted.len(), 31);
+    assert_eq!(transfer.proposals[1].block.omitted.len(), 31);
 }
 
 #[test]
-fn replica_with_another_approval_of_a_decision_requests_the_whole_block() {
+fn replica_with_another_approval_of_a_decision_requests_only_that_decision() {
     let transfer = commit_burst(|cluster, index, mut signed| {
         if index == 7 {
             let original = signed.clone();
@@ -95,7 +98,7 @@ fn replica_with_another_approval_of_a_decision_requests_the_whole_block() {
         }
         Some(signed)
     });
-    assert_eq!(transfer.known_counts, [0]);
+    assert_eq!(transfer.known_counts, [DECISION_COUNT]);
 }
 
 #[test]
@@ -108,10 +111,8 @@ fn invalid_compact_proposal_does_not_expand() {
         (0, PAYLOAD_DECISION_COUNT_MAX + 1, ExpansionError::Malformed),
         (0, PAYLOAD_DECISION_COUNT_MAX, mismatch),
     ] {
-        let compact = CompactProposal {
-            omitted: vec![(index, Digest::ZERO); count],
-            ..transfer.proposals[0].clone()
-        };
+        let mut compact = transfer.proposals[0].clone();
+        compact.block.omitted = vec![(index, Digest::ZERO); count];
         assert_eq!(
             compact.expand(|_| transfer.decisions.first()),
             Err(expected)

@@ -8,6 +8,7 @@ use qlease_fixtures::create_site_enrolment;
 use qlease_registry::{
     Command, ConfigurationChange, Operator, Query, Rejection, Request, Response, Role,
 };
+use qlease_replica::message::PAYLOAD_DECISION_COUNT_MAX;
 
 use super::create_revocation;
 
@@ -226,7 +227,7 @@ fn r8_removals_are_proposed_before_a_backlog_that_fills_every_block() {
     let key = add_operator(&mut cluster, Role::Viewer);
     let change = ConfigurationChange::RemoveOperator(key.get_public_key().compute_fingerprint());
     let mut last_enrolment_id = 0;
-    for index in 1..600 {
+    for index in 1..PAYLOAD_DECISION_COUNT_MAX as u32 {
         last_enrolment_id =
             cluster.submit_command(&ALL, create_site_enrolment("south", index..index + 1));
     }

@@ -2,6 +2,7 @@
 
 mod activation;
 mod attestation;
+mod bursts;
 mod compact_proposals;
 mod decisions;
 mod feed_access;

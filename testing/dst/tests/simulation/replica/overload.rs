@@ -82,7 +82,7 @@ fn rewrite_payloads(
                 (proposal.statement, &**block)
             }
             PeerMessage::CompactProposal(compact) => {
-                (compact.proposal.statement, &compact.partial_block)
+                (compact.proposal.statement, &compact.block.partial_block)
             }
             _ => return true,
         };
@@ -246,10 +246,10 @@ fn r8_proposer_that_fills_its_blocks_from_one_author_is_replaced() {
     let mut cluster = ReplicaCluster::start();
     let key = add_south_operator(&mut cluster);
     // Each payload is full, and no other replica holds its decisions.
-    let payloads = Vec::from_iter(
-        (0..2)
-            .map(|_| Vec::from_iter((0..480).map(|_| sign_revocations(&mut cluster, &key, 0, 1)))),
-    );
+    let payloads =
+        Vec::from_iter((0..2).map(|_| {
+            Vec::from_iter((0..3840).map(|_| sign_revocations(&mut cluster, &key, 0, 1)))
+        }));
     let first_full_height = Rc::new(Cell::new(u64::MAX));
     let filter_height = first_full_height.clone();
     rewrite_payloads(&mut cluster, move |height, payload| {

@@ -90,10 +90,6 @@ impl IncomingTransfers {
         }
     }
 
-    pub(in crate::ledger) fn set_segment_support(&mut self, peer: ReplicaId, is_supported: bool) {
-        self.paths.entry(peer).or_default().is_segmented = is_supported;
-    }
-
     pub(in crate::ledger) fn record_round_trip(
         &mut self,
         now: MonotonicTime,
@@ -162,15 +158,11 @@ impl IncomingTransfers {
             buffer: Vec::new(),
             grants: VecDeque::new(),
         };
-        if path.is_segmented {
-            let credit = transfer.grant_credit(now, credit);
-            outbox.send_message(
-                LinkId::Replica(peer),
-                &PeerMessage::OpenTransfer { id, credit },
-            );
-        } else {
-            transfer.grant_credit(now, PEER_MESSAGE_SIZE_MAX);
-        }
+        let credit = transfer.grant_credit(now, credit);
+        outbox.send_message(
+            LinkId::Replica(peer),
+            &PeerMessage::OpenTransfer { id, credit },
+        );
         outbox.send_message(LinkId::Replica(peer), &transfer.subject.create_request());
         self.transfers.push(transfer);
     }
@@ -185,7 +177,7 @@ impl IncomingTransfers {
             .transfers
             .extract_if(.., |transfer| is_obsolete(transfer.peer, &transfer.subject))
         {
-            transfer.release_response(&self.paths[&transfer.peer], outbox);
+            transfer.release_response(outbox);
         }
     }
 
@@ -247,6 +239,7 @@ impl IncomingTransfers {
                 | PeerMessage::Chunk(_)
                 | PeerMessage::Decisions(_)
                 | PeerMessage::CompactProposal(_)
+                | PeerMessage::CompactBlock(..)
                 | PeerMessage::Consensus(_)),
             ) => Ok(Some(response)),
             _ => Err(SegmentError::InvalidResponse),
@@ -263,7 +256,7 @@ impl IncomingTransfers {
             let is_expired = now >= transfer.compute_deadline(path);
             if is_expired {
                 path.failure_count = path.failure_count.saturating_add(1);
-                transfer.release_response(path, outbox);
+                transfer.release_response(outbox);
             }
             !is_expired
         });
@@ -345,17 +338,16 @@ impl Transfer {
 
     fn compute_deadline(&self, path: &Path) -> MonotonicTime {
         let is_in_progress = self.size.is_some_and(|size| self.received_size < size);
-        let timeout = match path.compute_response_timeout() {
-            _ if is_in_progress => SEGMENT_TIMEOUT,
-            // A whole response shows no progress until it is complete.
-            timeout if !path.is_segmented && !self.subject.is_urgent() => 4 * timeout,
-            timeout => timeout,
+        let timeout = if is_in_progress {
+            SEGMENT_TIMEOUT
+        } else {
+            path.compute_response_timeout()
         };
         self.progressed_at + timeout
     }
 
-    fn release_response(&self, path: &Path, outbox: &mut Outbox) {
-        if path.is_segmented && self.size.is_none_or(|size| self.credit < size) {
+    fn release_response(&self, outbox: &mut Outbox) {
+        if self.size.is_none_or(|size| self.credit < size) {
             outbox.send_message(
                 LinkId::Replica(self.peer),
                 &PeerMessage::CloseTransfer(self.id),

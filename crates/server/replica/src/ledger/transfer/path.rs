@@ -22,8 +22,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct Path {
-    /// Whether the peer decodes transfer messages.
-    pub(super) is_segmented: bool,
     pub(super) window: DelayWindow,
     pub(super) failure_count: u32,
     used_at: MonotonicTime,

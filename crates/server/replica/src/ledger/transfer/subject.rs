@@ -9,13 +9,15 @@ use crate::message::PeerMessage;
 pub(in crate::ledger) enum Subject {
     /// Blocks from this height on.
     Blocks(Height),
+    /// The block at this height, without the decisions with these hashes or else without any.
+    CompactBlock(Height, Vec<Digest>),
     Chunk(u32),
     Decisions(Vec<DecisionDigest>),
     BulkDecision(DecisionDigest),
     Proposal {
         height: Height,
         block_digest: Digest,
-        known: Vec<DecisionDigest>,
+        known: Vec<Digest>,
     },
 }
 
@@ -23,6 +25,7 @@ impl Subject {
     pub(super) fn create_request(&self) -> PeerMessage {
         match self.clone() {
             Self::Blocks(first_height) => PeerMessage::GetBlocks { first_height },
+            Self::CompactBlock(height, known) => PeerMessage::GetCompactBlock { height, known },
             Self::Chunk(index) => PeerMessage::GetChunk { index },
             Self::Decisions(digests) => PeerMessage::GetDecisions(digests),
             Self::BulkDecision(digest) => PeerMessage::GetDecisions(vec![digest]),
@@ -51,7 +54,10 @@ impl Subject {
 
     /// Returns whether a revocation may be waiting for the response.
     pub(super) fn is_urgent(&self) -> bool {
-        matches!(self, Self::Decisions(_) | Self::Proposal { .. })
+        matches!(
+            self,
+            Self::Decisions(_) | Self::Proposal { .. } | Self::CompactBlock(..)
+        )
     }
 }
 

@@ -1,0 +1,139 @@
+//! Limits uncommitted decisions to what the cluster can commit well within the deadline of R8.
+//!
+//! A client keeps a window for what it has sent, and a replica one for each author's removals
+//! (`journal/backpressure.md`).
+
+use std::time::Duration;
+
+use qlease_core::MonotonicTime;
+
+use crate::SignedDecision;
+
+/// The cost in bytes of one robot change, in memory and when applied. Its encoding can take 5.
+pub const ROBOT_CHANGE_SIZE: usize = 96;
+
+/// The largest window in bytes: about 9,500 single revocations.
+pub const BACKLOG_SIZE_MAX: usize = 24 << 20;
+
+/// The initial and smallest window in bytes. The slowest supported link carries it in 1.7 s.
+const BACKLOG_SIZE_MIN: usize = 1 << 20;
+
+/// The time from arrival to commit under overload: half of the deadline of R8.
+const BACKLOG_DURATION: Duration = Duration::from_millis(1500);
+
+/// A faster commit does not show a rate that the cluster can sustain, because blocks are paced.
+const SAMPLE_DURATION_MIN: Duration = Duration::from_millis(250);
+
+/// R8: after this long without a commit the window opens, so that every blocked removal reaches the
+/// replicas and stops its site.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The uncommitted decisions of one source.
+#[derive(Debug, Default)]
+pub struct BacklogWindow {
+    size: usize,
+    committed_size: u64,
+    /// What commits in [`BACKLOG_DURATION`], according to the last commit.
+    measured_limit: usize,
+    /// The time of the last commit, or of the first arrival after it left the window empty.
+    progressed_at: MonotonicTime,
+}
+
+/// One decision in a [`BacklogWindow`].
+#[derive(Clone, Copy, Debug)]
+pub struct BacklogEntry {
+    size: usize,
+    added_at: MonotonicTime,
+    previous_committed_size: u64,
+}
+
+impl BacklogWindow {
+    /// Returns the total size of the entries in bytes.
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    /// Returns from when the window admits another decision, unless a commit comes first.
+    pub fn get_admission_time(&self) -> MonotonicTime {
+        if self.size
+            < self
+                .measured_limit
+                .clamp(BACKLOG_SIZE_MIN, BACKLOG_SIZE_MAX)
+        {
+            MonotonicTime::ZERO
+        } else {
+            self.progressed_at + STALL_TIMEOUT
+        }
+    }
+
+    /// Adds a decision of `size` bytes, whether or not the window admits it.
+    pub fn add_entry(&mut self, now: MonotonicTime, size: usize) -> BacklogEntry {
+        if self.size == 0 {
+            if now >= self.progressed_at + STALL_TIMEOUT {
+                self.measured_limit = 0;
+            }
+            self.progressed_at = now;
+        }
+        self.size += size;
+        BacklogEntry {
+            size,
+            added_at: now,
+            previous_committed_size: self.committed_size,
+        }
+    }
+
+    /// Removes a committed `entry`, and measures the commit rate while it waited.
+    pub fn commit_entry(&mut self, now: MonotonicTime, entry: BacklogEntry) {
+        self.cancel_entry(entry);
+        self.committed_size += entry.size as u64;
+        let duration = now.saturating_duration_since(entry.added_at);
+        let factor = BACKLOG_DURATION.div_duration_f64(duration.max(SAMPLE_DURATION_MIN));
+        let sample_size = self.committed_size - entry.previous_committed_size;
+        self.measured_limit = (sample_size as f64 * factor) as usize;
+        self.progressed_at = now;
+    }
+
+    /// Removes an `entry` that did not commit.
+    pub fn cancel_entry(&mut self, entry: BacklogEntry) {
+        self.size -= entry.size;
+    }
+}
+
+impl SignedDecision {
+    /// Computes the size in bytes that the decision takes in a [`BacklogWindow`].
+    pub fn compute_backlog_size(&self) -> usize {
+        let change_count = self.decision.command.get_robot_changes().len();
+        crate::records::compute_encoded_size(self).max(change_count * ROBOT_CHANGE_SIZE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const DECISION_SIZE: usize = 2650;
+
+    #[test]
+    fn unlimited_demand_fills_every_block_and_waits_at_most_two_seconds() {
+        for block_decision_count in [50, 400, 1200, 4096] {
+            let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
+            let mut now = MonotonicTime::from_millis(5000);
+            for block_index in 0..100 {
+                while window.get_admission_time() <= now {
+                    entries.push_back(window.add_entry(now, DECISION_SIZE));
+                }
+                now += Duration::from_millis(250);
+                assert!(block_index < 2 || entries.len() >= block_decision_count);
+                for entry in entries.drain(..block_decision_count.min(entries.len())) {
+                    assert!(
+                        now <= entry.added_at + Duration::from_secs(2),
+                        "{entry:?} at {now:?}"
+                    );
+                    window.commit_entry(now, entry);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! Bursts of separate revocations, which must cost only waiting (R8).
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use qlease_core::{Digest, SiteId};
+use qlease_dst::{ALL, ReplicaCluster};
+use qlease_fixtures::{create_site_enrolment, take_verification_count};
+use qlease_registry::{ClientRequest, Request, SignedDecision};
+use qlease_replica::message::PeerMessage;
+use qlease_replica::{ClientId, ConnectionId, LinkId};
+
+use super::create_revocation;
+
+const STEP_MS: u64 = 25;
+/// The decisions that 5 Mbit/s carry in one step.
+const SLOW_DECISION_COUNT: usize = 5;
+
+/// One connection to each replica, with the same decisions on each.
+struct Upload {
+    decisions: Vec<SignedDecision>,
+    read_counts: [usize; 7],
+}
+
+impl Upload {
+    /// Enrols `count` robots in `north`, and signs a revocation of each.
+    fn new(cluster: &mut ReplicaCluster, count: u32) -> Self {
+        cluster.decide_command(create_site_enrolment("north", 1..=count));
+        let decisions = (1..=count).map(|index| cluster.sign_command(create_revocation(index)));
+        Self {
+            decisions: decisions.collect(),
+            read_counts: [0; 7],
+        }
+    }
+
+    /// Lets each replica read up to its entry of `counts`, as the runtime does, and runs one step.
+    fn run_step(&mut self, cluster: &mut ReplicaCluster, counts: [usize; 7]) {
+        for (index, read_count) in self.read_counts.iter_mut().enumerate() {
+            for signed in self.decisions[*read_count..].iter().take(counts[index]) {
+                if cluster.is_author_paused(index, &signed.decision.author) {
+                    break;
+                }
+                cluster.send_request(&[index], Request::Submit(signed.clone()));
+                *read_count += 1;
+            }
+        }
+        cluster.run_millis(STEP_MS);
+    }
+
+    /// Runs steps until `indexes` have committed everything without stopping a site, and returns the
+    /// milliseconds that this took.
+    fn finish_upload(
+        &mut self,
+        cluster: &mut ReplicaCluster,
+        counts: [usize; 7],
+        indexes: &[usize],
+    ) -> u64 {
+        let step_count = (1..1000).find(|_| {
+            self.run_step(cluster, counts);
+            let unfinished = indexes.iter().filter(|&&index| {
+                let status = cluster.get_status(index);
+                assert_eq!(status.overdue_sites, [], "replica {index}");
+                status.pending_decision_count > 0 || self.read_counts[index] < self.decisions.len()
+            });
+            unfinished.count() == 0
+        });
+        step_count.expect("the burst commits") * STEP_MS
+    }
+}
+
+/// Drops the messages that `is_dropped` accepts by receiver. Counts the bytes of the others that carry decisions.
+fn count_decision_bytes(
+    cluster: &mut ReplicaCluster,
+    is_dropped: fn(usize, &PeerMessage) -> bool,
+) -> Rc<Cell<usize>> {
+    let byte_count = Rc::new(Cell::new(0));
+    let counter = byte_count.clone();
+    cluster.filter = Box::new(move |_, receiver, message| {
+        if matches!(
+            message,
+            PeerMessage::Segment(_) | PeerMessage::Decisions(_) | PeerMessage::Blocks(_)
+        ) {
+            counter.update(|count| count + borsh::object_length(message).unwrap());
+        }
+        !is_dropped(receiver, message)
+    });
+    byte_count
+}
+
+#[test]
+fn r8_burst_that_a_quorum_receives_slowly_stops_no_site_and_crosses_no_link_twice() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 1500);
+    for index in ALL {
+        cluster.limit_link(index, 5, 0);
+    }
+    let byte_count = count_decision_bytes(&mut cluster, |_, _| false);
+    let counts = ALL.map(|index| {
+        if index < 3 {
+            usize::MAX
+        } else {
+            SLOW_DECISION_COUNT
+        }
+    });
+    let duration_ms = upload.finish_upload(&mut cluster, counts, &ALL);
+    assert!(
+        duration_ms < 8000,
+        "{duration_ms} ms for an upload of 7,500 ms"
+    );
+    assert!(byte_count.get() < 500_000, "{byte_count:?}");
+}
+
+#[test]
+fn r8_proposer_that_fails_in_a_burst_on_slow_links_stops_no_site() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 500);
+    for index in ALL {
+        cluster.limit_link(index, 5, 0);
+    }
+    let counts = [SLOW_DECISION_COUNT; 7];
+    for _ in 0..40 {
+        upload.run_step(&mut cluster, counts);
+    }
+    let proposer = usize::from(cluster.get_status(6).proposer.unwrap().0);
+    let mut indexes = ALL;
+    indexes.rotate_left(proposer);
+    cluster.kill_nodes(&indexes[..2]);
+    let duration_ms = upload.finish_upload(&mut cluster, counts, &indexes[2..]);
+    assert!(
+        duration_ms < 2000,
+        "{duration_ms} ms for an upload of 1,500 ms"
+    );
+}
+
+#[test]
+fn r8_blocked_revocation_behind_a_full_window_stops_its_site() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 600);
+    cluster.decide_command(create_site_enrolment("south", [1000]));
+    upload
+        .decisions
+        .push(cluster.sign_command(create_revocation(1000)));
+    cluster.filter = Box::new(|_, _, message| !matches!(message, PeerMessage::Consensus(_)));
+    upload.run_step(&mut cluster, [usize::MAX; 7]);
+    assert!(upload.read_counts.iter().all(|count| *count < 600));
+    for _ in 0..4100 / STEP_MS {
+        upload.run_step(&mut cluster, [usize::MAX; 7]);
+    }
+    for index in ALL {
+        assert!(
+            cluster
+                .get_status(index)
+                .overdue_sites
+                .contains(&SiteId::from_name("south"))
+        );
+    }
+}
+
+#[test]
+fn backlog_of_a_quorum_loss_commits_without_its_client() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 1500);
+    cluster.kill_nodes(&ALL[4..]);
+    for _ in 0..2000 / STEP_MS {
+        upload.run_step(&mut cluster, [usize::MAX; 7]);
+    }
+    for index in ALL {
+        cluster.limit_link(index, 40, 0);
+    }
+    cluster.start_nodes(&ALL[4..]);
+    cluster.run_millis(4000);
+    assert_eq!(cluster.get_status(0).pending_decision_count, 0);
+    let size = borsh::object_length(&upload.decisions).unwrap();
+    assert!(cluster.get_link(6).received_byte_count < 2 * size);
+}
+
+#[test]
+fn replica_that_misses_the_proposals_fetches_only_the_decisions_that_it_lacks() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 300);
+    let byte_count = count_decision_bytes(&mut cluster, |receiver, message| {
+        matches!(message, PeerMessage::GetDecisions(_))
+            || (receiver == 6 && matches!(message, PeerMessage::CompactProposal(_)))
+    });
+    upload.run_step(&mut cluster, [100; 7]);
+    upload.read_counts[6] += 20;
+    upload.finish_upload(&mut cluster, [100; 7], &ALL);
+    cluster.wait_until_tables_match(0, 6);
+    assert!(
+        (50_000..100_000).contains(&byte_count.get()),
+        "{byte_count:?}"
+    );
+}
+
+#[test]
+fn each_replica_verifies_a_decision_once() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 300);
+    take_verification_count();
+    upload.finish_upload(&mut cluster, [300; 7], &ALL);
+    let count = take_verification_count();
+    assert!((7 * 300..7 * 400).contains(&count), "{count}");
+}
+
+#[test]
+fn r8_other_uploads_do_not_make_a_bulk_decision_stop_a_site() {
+    for (is_client_registered, crashed) in [(false, &[][..]), (false, &[3, 4]), (true, &[3, 4])] {
+        let mut cluster = ReplicaCluster::start();
+        cluster.decide_command(create_site_enrolment("north", 1..100));
+        cluster.kill_nodes(crashed);
+        let operator_key_hash = cluster.operator_key.get_public_key().compute_fingerprint();
+        let link = LinkId::Client(ClientId {
+            connection: ConnectionId(2),
+            key_hash: if is_client_registered {
+                operator_key_hash
+            } else {
+                Digest([7; 32])
+            },
+        });
+        for step in 0..300 {
+            if step % 4 == 0 {
+                let signed = cluster.sign_command(create_site_enrolment("south", [1000; 600]));
+                let request = ClientRequest {
+                    id: 0,
+                    request: Request::Submit(signed),
+                };
+                for index in ALL {
+                    cluster.deliver_message(index, link, &request);
+                }
+            }
+            if step % 50 == 0 {
+                cluster.submit_command(&[0, 1, 2], create_site_enrolment("south", [1001; 600]));
+            }
+            if step % 23 == 0 {
+                cluster.submit_command(&ALL, create_revocation(step / 23));
+            }
+            cluster.run_millis(100);
+            assert_eq!(cluster.get_status(0).overdue_sites, [], "step {step}");
+        }
+        assert!(cluster.get_status(0).pending_decision_count <= 1);
+    }
+}
