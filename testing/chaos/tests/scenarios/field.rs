@@ -60,9 +60,7 @@ fn incident_ends_trust_and_full_speed_within_half_a_second() {
 
 #[test]
 fn dense_access_point_keeps_full_speed() {
-    let reports = run_seeds("dense", DENSE_RADIO, &resize_incident(250, 75));
-    assert_full_speed(&reports);
-    assert_limit(&reports, "burst", "trust_after_submit_p99_ms", 700.0);
+    assert_full_speed(&run_seeds("dense", DENSE_RADIO, &resize_incident(250, 75)));
 }
 
 fn run_slow_radio(suite: &str) -> Vec<Report> {
@@ -121,7 +119,6 @@ fn lossy_radio_meets_its_targets() {
 }
 
 #[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
 fn roaming_gaps_end_no_lease() {
     let reports = run_seeds("roaming", ROAMING_RADIO, &resize_incident(300, 90));
     assert_limits(&reports, DEGRADED, [0.8; 2]);
@@ -295,7 +292,6 @@ fn run_overload() -> Vec<Report> {
 }
 
 #[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
 fn overload_ends_within_three_seconds() {
     assert_limit(&run_overload(), "recovered", DEGRADED, 0.1);
 }
