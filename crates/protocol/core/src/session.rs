@@ -18,8 +18,8 @@ pub use self::envelope::{
 };
 pub use self::handshake::{HandshakeReply, Hello, Welcome, is_handshake_datagram};
 pub use self::mailbox::{
-    BATCH_ITEMS_SIZE_MAX, Batch, BatchContent, BatchItem, DELIVERY_ITEMS_SIZE_MAX, Delivery,
-    DeliveryItem, ExchangeMessage, KeyProof, ProofKind, ProofStamp, RelayTimestamp,
+    BATCH_ITEMS_SIZE_MAX, Batch, BatchContent, BatchItem, Delivery, DeliveryItem, EncodedItems,
+    ExchangeMessage, KeyProof, ProofKind, ProofStamp, RelayTimestamp,
 };
 use crate::GrantIndex;
 use crate::codec::read_bounded_vec;
@@ -29,6 +29,8 @@ use crate::status::Report;
 
 /// The most indexes in [`RenewalOptions::contact_grants`], with which the largest request fits a datagram.
 pub const CONTACT_GRANT_COUNT_MAX: usize = 200;
+
+const DELIVERY_TYPE: u8 = 0x49;
 
 /// What a robot sends in a session.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,7 +65,7 @@ pub enum SessionReply {
     /// The gateway knows the session and the robot's address.
     Confirmation = 0x46,
     /// The content of the robot's mailbox.
-    Delivery(Delivery) = 0x49,
+    Delivery(Delivery) = DELIVERY_TYPE,
     /// The gateway has the [`ContactReport`] with this ID.
     ContactsStored(u32) = 0x5c,
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
-use super::{SessionReply, SessionRequest, Welcome};
+use super::{DELIVERY_TYPE, EncodedItems, RelayTimestamp, SessionReply, SessionRequest, Welcome};
 use crate::codec::{self, DecodeError};
 use crate::radio::{Cookie, DATAGRAM_SIZE_MAX};
 use crate::{Digest, Statement};
@@ -125,6 +125,16 @@ impl SessionKey {
     /// Appends a gateway's datagram to `output`.
     pub fn encode_reply(&self, body: &SessionReply, output: &mut Vec<u8>) {
         self.write_datagram(&(REPLY_TYPE, body), output);
+    }
+
+    /// Does [`Self::encode_reply`] for a [`SessionReply::Delivery`] whose items are already encoded.
+    pub fn encode_delivery(
+        &self,
+        echo: Option<RelayTimestamp>,
+        items: &EncodedItems,
+        output: &mut Vec<u8>,
+    ) {
+        self.write_datagram(&(REPLY_TYPE, DELIVERY_TYPE, echo, items), output);
     }
 
     /// Verifies the tag at the end of `datagram` in constant time.

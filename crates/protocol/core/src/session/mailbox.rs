@@ -14,8 +14,8 @@ use crate::{ChainExtension, MonotonicTime, ReplicaId, RobotId, SiteVersion};
 
 /// The largest sum of [`BatchItem::get_size`] in a [`Batch`]. Its other fields take at most 58 bytes.
 pub const BATCH_ITEMS_SIZE_MAX: usize = REQUEST_BODY_SIZE_MAX - 58;
-/// The largest sum of [`DeliveryItem::get_size`] in a [`Delivery`]. Its other fields take at most 5 bytes.
-pub const DELIVERY_ITEMS_SIZE_MAX: usize = REPLY_BODY_SIZE_MAX - 5;
+/// The largest size of the items of a [`Delivery`]. Its other fields take at most 5 bytes.
+const DELIVERY_ITEMS_SIZE_MAX: usize = REPLY_BODY_SIZE_MAX - 5;
 
 /// The first byte of a proof or a batch item has a [`ProofKind`] in its two lowest bits, and these.
 const HAS_CONTACT_FLAG: u8 = 0x04;
@@ -200,10 +200,47 @@ impl BatchItem {
     }
 }
 
-impl DeliveryItem {
-    /// Returns the encoded size in bytes.
-    pub fn get_size(&self) -> usize {
-        borsh::object_length(self).expect("a delivery item has an encoding")
+/// The items of one [`Delivery`] in encoded form, which is a third of their size in memory.
+#[derive(Debug, Default)]
+pub struct EncodedItems {
+    count: u8,
+    bytes: Vec<u8>,
+}
+
+impl EncodedItems {
+    /// Appends `item` if the delivery then still fits a datagram, and returns whether it did.
+    #[must_use]
+    pub fn try_push(&mut self, item: &DeliveryItem) -> bool {
+        let initial_size = self.bytes.len();
+        let fits_datagram =
+            item.serialize(&mut self.bytes).is_ok() && self.bytes.len() <= DELIVERY_ITEMS_SIZE_MAX;
+        if fits_datagram {
+            // An item has at least 10 bytes, so this cannot overflow.
+            self.count += 1;
+        } else {
+            self.bytes.truncate(initial_size);
+        }
+        fits_datagram
+    }
+
+    /// Returns the encoded items.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Removes all items, and keeps the memory that a usual delivery needs.
+    pub fn clear(&mut self) {
+        self.count = 0;
+        self.bytes.clear();
+        self.bytes.shrink_to(DELIVERY_ITEMS_SIZE_MAX / 2);
+    }
+}
+
+impl BorshSerialize for EncodedItems {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.count.serialize(writer)?;
+        writer.write_all(&self.bytes)
     }
 }
 

@@ -2,13 +2,13 @@
 //! notices that belong to them.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hint::black_box;
 use std::time::Duration;
 
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::session::{
-    Batch, BatchContent, BatchItem, DeliveryItem, ProofKind, ProofStamp, SessionId, SessionReply,
-};
+use qlease_core::session::{Batch, BatchContent, BatchItem, DeliveryItem, ProofKind, ProofStamp};
 use qlease_core::{MonotonicTime, RobotId, SiteVersion};
+use smallvec::SmallVec;
 
 use super::mailbox::{KEY_PROOF_LIFETIME, Urgency};
 use super::{Sender, Session, SessionTable};
@@ -29,12 +29,13 @@ const DELIVERY_COUNT_MAX: usize = 128;
 #[derive(Debug, Default)]
 pub(super) struct SenderState {
     budget: TokenBucket,
-    /// The recipient of each key proof that may still give trust, oldest first. `budget` bounds it.
-    proof_recipients: VecDeque<(MonotonicTime, SessionId)>,
+    /// The recipient's slot for each key proof that may still give trust, oldest first. `budget` bounds
+    /// it. If a slot is reused, its new robot at worst gets a true notice.
+    proof_recipients: VecDeque<(MonotonicTime, usize)>,
 }
 
-/// The sessions whose mailboxes have a deadline, by that deadline.
-pub(super) type MailboxDeadlines = BTreeSet<(MonotonicTime, SessionId)>;
+/// The slots of the sessions whose mailboxes have a deadline, by that deadline.
+pub(super) type MailboxDeadlines = BTreeSet<(MonotonicTime, usize)>;
 
 /// Changes mailboxes, and keeps their deadlines indexed.
 struct MailboxWriter<'a> {
@@ -55,15 +56,17 @@ impl SessionTable {
         outbox: &mut Outbox,
     ) -> bool {
         self.queue_notices(now, catalog, outbox);
+        let Some(sender_slot) = self.find_slot(sender) else {
+            return true;
+        };
+        let recipient_slots = self.find_recipients(&batch.items);
         let mut writer = MailboxWriter {
             now,
             catalog,
             deadlines: &mut self.deadlines,
             outbox,
         };
-        let Some(session) = self.sessions.get_mut(&sender.session_id) else {
-            return true;
-        };
+        let session = &mut self.sessions[sender_slot];
         if !session.sent.try_charge_cost(now, ITEM_COST) {
             return false;
         }
@@ -76,15 +79,15 @@ impl SessionTable {
             self.queue_own_notice(now, catalog, sender, outbox);
             return true;
         }
-        for item in batch.items {
-            let recipient_id = self.session_ids.get(&item.peer);
-            let [session, recipient] = match recipient_id {
-                Some(id) if *id != sender.session_id => {
-                    self.sessions.get_disjoint_mut([&sender.session_id, id])
+        for (item, slot) in batch.items.into_iter().zip(recipient_slots) {
+            let (session, recipient) = match slot.filter(|&slot| slot != sender_slot) {
+                Some(slot) => {
+                    let sessions = self.sessions.get2_mut(sender_slot, slot);
+                    let (session, recipient) = sessions.expect("forwarding removes no session");
+                    (session, Some(recipient))
                 }
-                _ => [self.sessions.get_mut(&sender.session_id), None],
+                None => (&mut self.sessions[sender_slot], None),
             };
-            let session = session.expect("forwarding removes no session");
             if !session.sent.try_charge_cost(now, compute_cost(&item)) {
                 return false;
             }
@@ -102,8 +105,9 @@ impl SessionTable {
         outbox: &mut Outbox,
     ) {
         if let Some(site_version) = sender.removal_version
-            && let Some(session) = self.sessions.get_mut(&sender.session_id)
+            && let Some(slot) = self.find_slot(sender)
         {
+            let session = &mut self.sessions[slot];
             let item = DeliveryItem::Removed {
                 peer: session.robot.clone(),
                 site_version,
@@ -140,18 +144,35 @@ impl SessionTable {
             outbox,
         };
         for _ in 0..DELIVERY_COUNT_MAX {
-            let Some((_, session_id)) = writer
+            let Some(&(_, slot)) = writer
                 .deadlines
                 .first()
                 .filter(|(deadline, _)| *deadline <= now)
             else {
                 return;
             };
-            match self.sessions.get_mut(session_id) {
-                Some(session) => writer.update_mailbox(session, MailboxWriter::send_deliveries),
-                None => drop(writer.deadlines.pop_first()),
-            }
+            writer.update_mailbox(&mut self.sessions[slot], MailboxWriter::send_deliveries);
         }
+    }
+
+    /// Finds the slot of each item's recipient, and loads its mailbox into the CPU cache. The CPU overlaps
+    /// the cache misses of these short loops, but not those of whole items.
+    fn find_recipients(&self, items: &[BatchItem]) -> SmallVec<[Option<usize>; 16]> {
+        let slots = SmallVec::from_iter(
+            items
+                .iter()
+                .map(|item| self.slots_by_robot.get(&item.peer).copied()),
+        );
+        for &slot in slots.iter().flatten() {
+            let session: &Session = &self.sessions[slot];
+            black_box((
+                session.granted_version,
+                session.address,
+                session.last_use_time,
+            ));
+            session.mailbox.prefetch_fields();
+        }
+        slots
     }
 
     /// Queues a notice of each new deletion for the robot itself, and for the holders of its proofs.
@@ -166,21 +187,16 @@ impl SessionTable {
             outbox,
         };
         for (robot, version) in deletions.iter_after(notified_count) {
-            let Some(session) = self
-                .session_ids
-                .get(robot)
-                .and_then(|id| self.sessions.get_mut(id))
-            else {
+            let Some(&own_slot) = self.slots_by_robot.get(robot) else {
                 continue;
             };
-            session.sent.remove_expired_proofs(now);
-            let holder_ids = session.sent.proof_recipients.drain(..).map(|(_, id)| id);
-            for session_id in BTreeSet::from_iter(holder_ids.chain([session.key.get_id()])) {
-                if let Some(session) = self.sessions.get_mut(&session_id) {
-                    writer.update_mailbox(session, |_, session| {
-                        session.mailbox.push_notice(now, robot, *version)
-                    });
-                }
+            let sent = &mut self.sessions[own_slot].sent;
+            sent.remove_expired_proofs(now);
+            let holder_slots = sent.proof_recipients.drain(..).map(|(_, slot)| slot);
+            for slot in BTreeSet::from_iter(holder_slots.chain([own_slot])) {
+                writer.update_mailbox(&mut self.sessions[slot], |_, session| {
+                    session.mailbox.push_notice(now, robot, *version)
+                });
             }
         }
     }
@@ -250,7 +266,7 @@ impl MailboxWriter<'_> {
                 sender
                     .sent
                     .proof_recipients
-                    .push_back((self.now, recipient.key.get_id()));
+                    .push_back((self.now, recipient.slot));
                 DeliveryItem::Proof { peer, stamp, proof }
             }
         };
@@ -293,29 +309,26 @@ impl MailboxWriter<'_> {
         }
         let prove_grant =
             |version, grant| catalog.prove_grant(catalog.find_offer_of_version(version)?, grant);
-        let memberships = match prove_grant(mailbox.site_version, grant) {
-            Some(membership) => [Some(membership), None],
-            // The recipient can verify the replaced grant at once, and the current one after a renewal.
-            None => [
-                catalog
-                    .site
-                    .find_replaced_grant(grant)
-                    .and_then(|replaced| prove_grant(mailbox.site_version, replaced)),
-                prove_grant(catalog.site.get_version(), grant),
-            ],
-        };
-        for membership in memberships.into_iter().flatten() {
+        // The newest version helps a recipient that has renewed since its last batch.
+        let membership = prove_grant(mailbox.site_version, grant)
+            .or_else(|| {
+                prove_grant(
+                    mailbox.site_version,
+                    catalog.site.find_replaced_grant(grant)?,
+                )
+            })
+            .or_else(|| prove_grant(catalog.site.get_version(), grant));
+        if let Some(membership) = membership {
             self.queue_item(recipient, DeliveryItem::Grant(membership), urgency);
         }
     }
 
     fn queue_item(&mut self, recipient: &mut Session, item: DeliveryItem, urgency: Urgency) {
         self.update_mailbox(recipient, |writer, session| {
-            let size = item.get_size();
-            if !session.mailbox.has_capacity(size) {
+            if !session.mailbox.try_push_item(writer.now, &item, urgency) {
                 writer.send_deliveries(session);
+                session.mailbox.try_push_item(writer.now, &item, urgency);
             }
-            session.mailbox.push_item(writer.now, item, size, urgency);
         });
     }
 
@@ -323,11 +336,11 @@ impl MailboxWriter<'_> {
         let address = session.get_recent_address(self.now);
         session
             .mailbox
-            .take_deliveries(self.now, self.catalog, |delivery| {
+            .take_deliveries(self.now, self.catalog, |echo, items| {
                 if let Some(address) = address {
-                    let reply = SessionReply::Delivery(delivery);
-                    self.outbox
-                        .write_burst(address, |output| session.key.encode_reply(&reply, output));
+                    self.outbox.write_burst(address, |output| {
+                        session.key.encode_delivery(echo, items, output)
+                    });
                 }
             });
     }
@@ -341,12 +354,11 @@ impl MailboxWriter<'_> {
         update(self, session);
         let current = session.mailbox.get_deadline();
         if current != previous {
-            let session_id = session.key.get_id();
             if let Some(deadline) = previous {
-                self.deadlines.remove(&(deadline, session_id));
+                self.deadlines.remove(&(deadline, session.slot));
             }
             self.deadlines
-                .extend(current.map(|deadline| (deadline, session_id)));
+                .extend(current.map(|deadline| (deadline, session.slot)));
         }
     }
 }

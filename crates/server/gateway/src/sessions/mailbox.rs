@@ -5,9 +5,7 @@
 
 use std::time::Duration;
 
-use qlease_core::session::{
-    Batch, DELIVERY_ITEMS_SIZE_MAX, Delivery, DeliveryItem, RelayTimestamp,
-};
+use qlease_core::session::{Batch, DeliveryItem, EncodedItems, RelayTimestamp};
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 use crate::catalog::Catalog;
@@ -45,8 +43,7 @@ struct Notice {
 pub(super) struct Mailbox {
     /// The version under which the robot can verify grants.
     pub(super) site_version: SiteVersion,
-    items: Vec<DeliveryItem>,
-    items_size: usize,
+    items: EncodedItems,
     item_deadline: Option<MonotonicTime>,
     notices: Vec<Notice>,
     last_send_time: MonotonicTime,
@@ -56,7 +53,7 @@ pub(super) struct Mailbox {
     chain_signers: u16,
     /// The bitmap of the grant indexes that the robot's process has been sent.
     sent_grants: Vec<u8>,
-    /// The grants of the latest deliveries, with the time by which the robot has seen them.
+    /// The grants in `items` and the latest deliveries, with the time by which the robot has seen them.
     grants_in_transit: Vec<(GrantIndex, MonotonicTime)>,
 }
 
@@ -89,6 +86,15 @@ impl Mailbox {
         is_new
     }
 
+    /// Loads the fields that a new item needs into the CPU cache.
+    pub(super) fn prefetch_fields(&self) {
+        std::hint::black_box((
+            self.item_deadline,
+            self.notices.len(),
+            self.items.as_bytes().last().copied(),
+        ));
+    }
+
     pub(super) fn clear_sent_grants(&mut self) {
         self.sent_grants.clear();
     }
@@ -96,38 +102,34 @@ impl Mailbox {
     /// Returns whether the grant at `index` waits here, or has crossed the robot's request for it.
     pub(super) fn is_grant_in_transit(&self, now: MonotonicTime, index: GrantIndex) -> bool {
         let mut sent_grants = self.grants_in_transit.iter();
-        sent_grants.any(|&(sent_index, seen_at)| sent_index == index && now < seen_at) ||
-        self.items.iter().any(
-            |item| matches!(item, DeliveryItem::Grant(membership) if membership.grant.index == index),
-        )
+        sent_grants.any(|&(sent_index, seen_at)| sent_index == index && now < seen_at)
     }
 
-    pub(super) fn has_capacity(&self, item_size: usize) -> bool {
-        self.items_size + item_size <= DELIVERY_ITEMS_SIZE_MAX
-    }
-
-    pub(super) fn push_item(
+    /// Adds `item` unless the mailbox is full, and returns whether it did.
+    pub(super) fn try_push_item(
         &mut self,
         now: MonotonicTime,
-        item: DeliveryItem,
-        item_size: usize,
+        item: &DeliveryItem,
         urgency: Urgency,
-    ) {
-        self.items.push(item);
-        self.items_size += item_size;
+    ) -> bool {
+        if !self.items.try_push(item) {
+            return false;
+        }
+        if let DeliveryItem::Grant(membership) = item {
+            self.grants_in_transit
+                .push((membership.grant.index, MonotonicTime::MAX));
+        }
         self.advance_deadline(now, urgency);
+        true
     }
 
-    /// Replaces what waits from `peer` with the notice that it has no grant in `site_version`.
+    /// Adds the notice that `peer` has no grant in `site_version`. It follows any proof that waits here.
     pub(super) fn push_notice(
         &mut self,
         now: MonotonicTime,
         peer: &RobotId,
         site_version: SiteVersion,
     ) {
-        self.items.retain(
-            |item| !matches!(item, DeliveryItem::Proof { peer: sender, .. } if sender == peer),
-        );
         self.notices.push(Notice {
             peer: peer.clone(),
             site_version,
@@ -147,29 +149,22 @@ impl Mailbox {
         self.item_deadline.into_iter().chain(repeat_time).min()
     }
 
-    /// Passes the content to `send_delivery`, in one datagram unless notices need more.
+    /// Passes the echo and the items to `send_delivery`, in one datagram unless notices need more.
     pub(super) fn take_deliveries(
         &mut self,
         now: MonotonicTime,
         catalog: &Catalog,
-        mut send_delivery: impl FnMut(Delivery),
+        mut send_delivery: impl FnMut(Option<RelayTimestamp>, &EncodedItems),
     ) {
         (self.item_deadline, self.last_send_time) = (None, now);
         let echo = self.last_batch.and_then(|(arrival_time, timestamp)| {
             let age = now.saturating_duration_since(arrival_time);
             (age <= ECHO_AGE_MAX).then(|| timestamp.add_duration(age))
         });
-        let (mut items, mut size) = (
-            std::mem::take(&mut self.items),
-            std::mem::take(&mut self.items_size),
-        );
-        self.grants_in_transit.retain(|&(_, seen_at)| now < seen_at);
-        for item in &items {
-            if let DeliveryItem::Grant(membership) = item {
-                self.grants_in_transit
-                    .push((membership.grant.index, now + 2 * self.spacing));
-            }
-        }
+        self.grants_in_transit.retain_mut(|(_, seen_at)| {
+            *seen_at = (now + 2 * self.spacing).min(*seen_at);
+            now < *seen_at
+        });
         self.notices.retain_mut(|notice| {
             now < *notice.first_send_time.get_or_insert(now) + KEY_PROOF_LIFETIME
         });
@@ -178,26 +173,18 @@ impl Mailbox {
                 peer: notice.peer.clone(),
                 site_version: notice.site_version,
             };
-            if items.contains(&item) {
-                continue;
+            while !self.items.try_push(&item) {
+                send_delivery(echo, &self.items);
+                self.items.clear();
             }
-            if size + item.get_size() > DELIVERY_ITEMS_SIZE_MAX {
-                send_delivery(Delivery {
-                    echo,
-                    items: std::mem::take(&mut items),
-                });
-                size = 0;
-            }
-            size += item.get_size();
-            items.push(item);
         }
         if let Some(item) = self.create_chain_values(catalog)
-            && size + item.get_size() <= DELIVERY_ITEMS_SIZE_MAX
+            && self.items.try_push(&item)
         {
             self.chain_signers = 0;
-            items.push(item);
         }
-        send_delivery(Delivery { echo, items });
+        send_delivery(echo, &self.items);
+        self.items.clear();
     }
 
     fn advance_deadline(&mut self, now: MonotonicTime, urgency: Urgency) {

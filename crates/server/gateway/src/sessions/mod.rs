@@ -23,6 +23,8 @@ use qlease_core::status::{Report, ReportedStatus};
 use qlease_core::{Digest, MonotonicTime, RobotId, SiteVersion};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+use slab::Slab;
+use smallvec::SmallVec;
 
 use self::clones::CloneDetector;
 use self::forwarding::{MailboxDeadlines, SenderState};
@@ -58,6 +60,8 @@ pub(crate) enum AuthenticationError {
 
 #[derive(Debug)]
 struct Session {
+    /// Its key in [`SessionTable::sessions`].
+    slot: usize,
     robot: RobotId,
     key_hash: Digest,
     key: SessionKey,
@@ -106,8 +110,10 @@ impl Session {
 pub(crate) struct SessionTable {
     /// The destination of the datagrams without an [`AddressPair::local_ip`].
     pub(crate) listen_ip: Option<IpAddr>,
-    sessions: HashMap<SessionId, Session>,
-    session_ids: HashMap<RobotId, SessionId>,
+    sessions: Slab<Session>,
+    /// The keys of `sessions`. Small entries keep these maps in the CPU cache.
+    slots_by_id: HashMap<SessionId, usize>,
+    slots_by_robot: HashMap<RobotId, usize>,
     deadlines: MailboxDeadlines,
     /// How many of the site's deletions have had their notices queued.
     notified_deletion_count: usize,
@@ -119,8 +125,9 @@ impl SessionTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
             listen_ip: None,
-            sessions: HashMap::new(),
-            session_ids: HashMap::new(),
+            sessions: Slab::new(),
+            slots_by_id: HashMap::new(),
+            slots_by_robot: HashMap::new(),
             deadlines: BTreeSet::new(),
             notified_deletion_count: 0,
             encapsulation_seed: Digest::compute("qlease/status-seed", &seed),
@@ -158,14 +165,15 @@ impl SessionTable {
 
     /// Loads the fields that [`Self::authenticate_datagram`] uses into the CPU cache.
     pub(crate) fn prefetch_sessions(&self, session_ids: impl Iterator<Item = SessionId>) {
-        for session in session_ids.filter_map(|session_id| self.sessions.get(&session_id)) {
+        let slots = session_ids.filter_map(|session_id| self.slots_by_id.get(&session_id));
+        for slot in SmallVec::<[_; 32]>::from_iter(slots.copied()) {
+            let session = &self.sessions[slot];
             black_box((
                 session.granted_version,
                 session.key.clone(),
                 session.replay_filter.get_highest_sequence(),
                 session.clone_detector.is_key_cloned(session.last_use_time),
                 session.address,
-                session.robot.as_str().len(),
             ));
         }
     }
@@ -179,8 +187,8 @@ impl SessionTable {
         header: SessionHeader,
         datagram: &[u8],
     ) -> Result<Sender, AuthenticationError> {
-        let session = self.sessions.get_mut(&header.session_id);
-        let session = session.ok_or(AuthenticationError::UnknownSession)?;
+        let slot = self.slots_by_id.get(&header.session_id);
+        let session = &mut self.sessions[*slot.ok_or(AuthenticationError::UnknownSession)?];
         let removal_version = session.check_grant(site)?;
         if !session.key.verify_datagram(datagram) {
             return Err(AuthenticationError::InvalidTag);
@@ -213,12 +221,12 @@ impl SessionTable {
     }
 
     pub(crate) fn find_robot(&self, sender: Sender) -> Option<RobotId> {
-        Some(self.sessions.get(&sender.session_id)?.robot.clone())
+        Some(self.sessions[self.find_slot(sender)?].robot.clone())
     }
 
     pub(crate) fn store_report(&mut self, now: MonotonicTime, sender: Sender, report: Report) {
-        if let Some(session) = self.sessions.get_mut(&sender.session_id) {
-            session.report = Some((now, report));
+        if let Some(slot) = self.find_slot(sender) {
+            self.sessions[slot].report = Some((now, report));
         }
     }
 
@@ -240,35 +248,44 @@ impl SessionTable {
         };
         match robot {
             Some(robot) => Vec::from_iter(
-                self.session_ids
+                self.slots_by_robot
                     .get(robot)
-                    .and_then(|id| convert_session(self.sessions.get(id)?)),
+                    .and_then(|&slot| convert_session(&self.sessions[slot])),
             ),
-            None => self.sessions.values().filter_map(convert_session).collect(),
+            None => self
+                .sessions
+                .iter()
+                .filter_map(|(_, session)| convert_session(session))
+                .collect(),
         }
     }
 
     /// Returns the robots whose key several processes have recently used at once.
     pub(crate) fn list_cloned_robots(&self, now: MonotonicTime) -> BTreeSet<RobotId> {
         self.sessions
-            .values()
-            .filter(|session| session.clone_detector.is_key_cloned(now))
-            .map(|session| session.robot.clone())
+            .iter()
+            .filter(|(_, session)| session.clone_detector.is_key_cloned(now))
+            .map(|(_, session)| session.robot.clone())
             .collect()
     }
 
     /// Sends `reply`, which must fit one datagram, to `recipient`.
     pub(crate) fn send_reply(&self, recipient: Sender, reply: &SessionReply, outbox: &mut Outbox) {
-        if let Some(session) = self.sessions.get(&recipient.session_id) {
+        if let Some(slot) = self.find_slot(recipient) {
             outbox.write_burst(recipient.address, |output| {
-                session.key.encode_reply(reply, output)
+                self.sessions[slot].key.encode_reply(reply, output)
             });
         }
     }
 
+    /// Another thread may have removed the session since it authenticated `sender`.
+    fn find_slot(&self, sender: Sender) -> Option<usize> {
+        self.slots_by_id.get(&sender.session_id).copied()
+    }
+
     /// Finds the session of `robot`, unless its key was replaced.
     fn find_session(&mut self, site: &Site, robot: &RobotId) -> Option<&mut Session> {
-        let session = self.sessions.get_mut(self.session_ids.get(robot)?)?;
+        let session = &mut self.sessions[*self.slots_by_robot.get(robot)?];
         session.check_grant(site).is_ok().then_some(session)
     }
 
@@ -288,6 +305,7 @@ impl SessionTable {
             .ok()?
             .encapsulate_with_rng(&mut ChaCha20Rng::from_seed(seed.0));
         let session = Session {
+            slot: self.sessions.vacant_key(),
             robot: robot.clone(),
             key_hash,
             key: SessionKey::new(&shared_secret.into()),
@@ -303,12 +321,22 @@ impl SessionTable {
             sent: SenderState::default(),
             mailbox: Mailbox::default(),
         };
-        let session_id = session.key.get_id();
-        if let Some(previous_id) = self.session_ids.insert(robot.clone(), session_id) {
-            self.sessions.remove(&previous_id);
+        if let Some(&slot) = self.slots_by_robot.get(robot) {
+            self.remove_session(slot);
         }
-        self.sessions.insert(session_id, session);
+        let (session_id, slot) = (session.key.get_id(), self.sessions.insert(session));
+        self.slots_by_id.insert(session_id, slot);
+        self.slots_by_robot.insert(robot.clone(), slot);
         Some(())
+    }
+
+    fn remove_session(&mut self, slot: usize) {
+        let session = self.sessions.remove(slot);
+        self.slots_by_id.remove(&session.key.get_id());
+        self.slots_by_robot.remove(&session.robot);
+        if let Some(deadline) = session.mailbox.get_deadline() {
+            self.deadlines.remove(&(deadline, slot));
+        }
     }
 
     fn evict_unused_sessions(&mut self, now: MonotonicTime, site: &Site) {
@@ -316,11 +344,12 @@ impl SessionTable {
             return;
         }
         self.next_sweep_time = now + RETENTION_DURATION;
-        self.sessions.retain(|_, session| {
-            session.check_grant(site) == Ok(None)
-                || now < session.last_use_time + RETENTION_DURATION
+        let unused_slots = self.sessions.iter_mut().filter_map(|(slot, session)| {
+            let is_idle = now >= session.last_use_time + RETENTION_DURATION;
+            (is_idle && session.check_grant(site) != Ok(None)).then_some(slot)
         });
-        self.session_ids
-            .retain(|_, session_id| self.sessions.contains_key(session_id));
+        for slot in Vec::from_iter(unused_slots) {
+            self.remove_session(slot);
+        }
     }
 }

@@ -99,7 +99,7 @@ fn grant_goes_with_the_first_request_to_each_robot_process() {
 }
 
 #[test]
-fn requested_grant_is_proven_under_the_robots_version_and_followed_by_its_replacement() {
+fn requested_grant_is_proven_under_the_robots_version_even_if_it_was_replaced() {
     let mut fleet = ScriptedFleet::new(3);
     let update = fleet.harness.commit_version(
         0..0,
@@ -129,7 +129,7 @@ fn requested_grant_is_proven_under_the_robots_version_and_followed_by_its_replac
                 .all(|(recipient, _)| *recipient != 0)
         );
         fleet.send_proof(1, 0, Answer);
-        fleet.assert_deliveries(0, &["0: Grant 1 v1, Grant 2 v1, Grant 2 v2, Answer 1"]);
+        fleet.assert_deliveries(0, &["0: Grant 1 v1, Grant 2 v1, Answer 1"]);
     }
 }
 

@@ -18,12 +18,13 @@ fn notice_goes_twice_to_the_robot_and_the_holders_of_its_proofs_even_if_revoked(
     fleet.take_deliveries(1000);
     fleet.send_proof(0, 2, Refresh);
     fleet.harness.revoke_grants(0..2);
-    let expected = [
+    let mut expected = [
         "0: Removed 0 v2",
         "1: Removed 0 v2, Removed 1 v2",
-        "2: Removed 0 v2",
+        "2: Refresh 0, Removed 0 v2",
     ];
     fleet.assert_deliveries(0, &expected);
+    expected[2] = "2: Removed 0 v2";
     fleet.assert_deliveries(59, &[]);
     fleet.assert_deliveries(1, &expected);
     fleet.assert_deliveries(5000, &[]);
@@ -96,8 +97,9 @@ fn notice_needs_equal_updates_of_three_replicas_but_no_certificate() {
             .unwrap();
     }
     fleet.assert_deliveries(100, &["0: Removed 0 v2"; 2]);
+    // The reply to the batch, and the unacknowledged notice.
     fleet.send_proof(0, 1, Answer);
-    fleet.assert_deliveries(0, &["0: Removed 0 v2"]);
+    fleet.assert_deliveries(0, &["0: Removed 0 v2, Removed 0 v2"]);
     fleet.harness.send_attestations(2..7);
     fleet.assert_deliveries(1000, &[]);
 }
