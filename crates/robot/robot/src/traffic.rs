@@ -191,12 +191,10 @@ mod tests {
     }
 
     #[test]
-    fn lasting_misses_cause_a_failover_and_one_lost_delivery_does_not() {
+    fn second_miss_causes_a_failover_for_a_minute() {
         let mut traffic = create_traffic_control();
         for expected in [0, 1] {
-            for _ in 0..5 {
-                traffic.record_answer(MonotonicTime::ZERO, 1, Some(0));
-            }
+            traffic.record_answer(MonotonicTime::ZERO, 1, Some(0));
             assert_eq!(get_preferred(&traffic, 59_999), expected);
         }
         assert_eq!(get_preferred(&traffic, 60_000), 0);

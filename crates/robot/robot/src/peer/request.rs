@@ -186,9 +186,8 @@ impl Neighbour {
         if self.needs_grant(cache) || self.proof_deadline <= context.now + REPAIR_MARGIN {
             return;
         }
-        // A refresh that the peer never sent is no fault of a gateway, and neither is a timeout of all.
-        let is_miss = (timeout_count > 0 || self.get_refresh_gateway().is_some())
-            && (timeout_count as usize) < self.mailboxes.len();
+        // A refresh that the peer never sent is no fault of a gateway.
+        let is_miss = timeout_count > 0 || self.get_refresh_gateway().is_some();
         context
             .traffic
             .record_answer(context.now, gateway, late_gateway.filter(|_| is_miss));

@@ -32,8 +32,8 @@ pub(super) const ROUND_TRIP_SMOOTHING: u32 = 4;
 /// A gateway's round trip counts for at most this multiple of any other's, and of its latest sample.
 pub(super) const ROUND_TRIP_RATIO_MAX: u32 = 4;
 /// The weight of a new outcome in the share of misses.
-pub(super) const MISS_SHARE_GAIN: f32 = 1.0 / 32.0;
-/// The lead in misses that causes a failover. It takes eight, more than one lost delivery causes.
+pub(super) const MISS_SHARE_GAIN: f32 = 0.125;
+/// The lead in misses that causes a failover. Two consecutive misses reach it.
 pub(super) const MISS_SHARE_MARGIN: f32 = 0.2;
 /// How long a robot avoids a gateway after that.
 pub(super) const FAILOVER_DURATION: Duration = Duration::from_secs(60);
