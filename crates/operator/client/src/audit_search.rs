@@ -38,14 +38,17 @@ impl Client {
     ) -> Result<DecisionSearch, ClientError> {
         let filter = filter.parse_filter(jiff::Timestamp::now())?;
         filter.validate()?;
-        let (sites, head, rules_version) = tokio::try_join!(
-            self.get_site_directory(),
+        let (mut sites, head, rules_version) = tokio::try_join!(
+            self.list_sites(),
             self.get_log_head(),
             self.get_rules_version()
         )?;
+        if rules_version >= RulesVersion::V3 {
+            sites.extend(self.read_sites(Query::RetiredSites).await?);
+        }
         Ok(DecisionSearch {
             client: self.clone(),
-            sites,
+            sites: sites.into_iter().collect(),
             is_indexed: rules_version >= RulesVersion::V2 && filter != LogFilter::default(),
             filter,
             first_sequence: (*sequences.start()).max(1),

@@ -1,11 +1,19 @@
 //! Reads and publishes the addresses at which robots reach the gateways.
 
 use qlease_config::HostAddress;
-use qlease_core::SiteId;
 use qlease_core::directory::GatewayDirectory;
 use qlease_registry::{Command, Query, QueryResult, RulesVersion};
 
 use crate::{Client, ClientError, EntryResult};
+
+/// A planned change of the published addresses.
+#[derive(Debug, Default)]
+pub struct GatewayPublication {
+    /// One for each site.
+    pub commands: Vec<Command>,
+    /// The addresses that are not yet published, each with its site.
+    pub additions: Vec<(String, HostAddress)>,
+}
 
 impl Client {
     /// Returns the published gateway addresses. Rules version 1 has none.
@@ -19,15 +27,45 @@ impl Client {
         }
     }
 
-    /// Plans the commands that publish the operator configuration's gateways, where they differ.
-    pub async fn plan_gateway_publication(&self) -> Result<Vec<Command>, ClientError> {
-        let (sites, directory) = tokio::try_join!(self.list_sites(), self.get_gateway_directory())?;
-        let commands = sites.iter().filter_map(|site| {
-            let gateways = self.gateways.get(&site.name)?;
-            (*gateways != HostAddress::list_published(&directory, &site.name))
-                .then(|| create_gateway_command(site.id, gateways))
+    /// Plans to publish the gateways of `site`, or else those of the operator's configuration that differ.
+    pub async fn plan_gateway_publication(
+        &self,
+        site: Option<(&str, &Vec<HostAddress>)>,
+    ) -> Result<GatewayPublication, ClientError> {
+        let (sites, directory, rules_version) = tokio::try_join!(
+            self.get_site_directory(),
+            self.get_gateway_directory(),
+            self.get_rules_version()
+        )?;
+        let configured = self.gateways.iter().filter(|(name, gateways)| {
+            site.is_none()
+                && sites.find_site(name).is_ok()
+                && **gateways != HostAddress::list_published(&directory, name)
         });
-        Ok(commands.collect())
+        let mut plan = GatewayPublication::default();
+        for (name, gateways) in configured
+            .map(|(name, gateways)| (name.as_str(), gateways))
+            .chain(site)
+        {
+            let site_id = sites.find_site(name)?.id;
+            let addresses = gateways.iter().map(ToString::to_string).collect();
+            plan.commands.push(if rules_version < RulesVersion::V3 {
+                Command::SetGateways { site_id, addresses }
+            } else {
+                Command::ReplaceGateways {
+                    site_id,
+                    addresses,
+                    known_version: directory.version,
+                }
+            });
+            let published = HostAddress::list_published(&directory, name);
+            let additions = gateways
+                .iter()
+                .filter(|gateway| !published.contains(gateway));
+            plan.additions
+                .extend(additions.map(|gateway| (name.to_owned(), gateway.clone())));
+        }
+        Ok(plan)
     }
 
     /// Submits independent `commands` concurrently, and returns the results of all their entries.
@@ -52,13 +90,5 @@ impl Client {
             );
         }
         Ok(results)
-    }
-}
-
-/// Creates the command that publishes `gateways` as those of a site.
-pub fn create_gateway_command(site_id: SiteId, gateways: &[HostAddress]) -> Command {
-    Command::SetGateways {
-        site_id,
-        addresses: gateways.iter().map(ToString::to_string).collect(),
     }
 }

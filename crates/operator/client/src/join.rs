@@ -181,6 +181,24 @@ impl Client {
             .collect())
     }
 
+    /// Returns the usable tokens, each with the name of the operator who created it.
+    pub async fn list_token_authors(&self) -> Result<Vec<(TokenView, String)>, ClientError> {
+        let mut tokens = self.list_join_tokens().await?;
+        tokens.retain(|token| token.state == "usable");
+        let reads = stream::iter(tokens).map(|token| async {
+            let sequences = token.record.sequence..=token.record.sequence;
+            let mut search = self
+                .search_decisions(&Default::default(), sequences)
+                .await?;
+            let creation = search.read_matches(1).await?.pop();
+            Ok((token, creation.ok_or(ClientError::UnexpectedResult)?.author))
+        });
+        reads
+            .buffered(CONCURRENT_QUERY_COUNT_MAX)
+            .try_collect()
+            .await
+    }
+
     /// Finds the registered token that `reference` names.
     pub async fn find_join_token(
         &self,

@@ -49,7 +49,7 @@ pub use error::{ClientError, InputError, TimeoutDetails};
 pub use explain::{Explanation, Finding, HistoryEvent};
 pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
-pub use gateway_directory::create_gateway_command;
+pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
 pub use input::{join_id_arguments, parse_labels, split_robot_ids};
 pub use log::{DecisionState, DecisionStatus};

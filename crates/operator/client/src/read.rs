@@ -55,11 +55,16 @@ impl Client {
 
     /// Returns all sites in name order.
     pub async fn list_sites(&self) -> Result<Vec<SiteSummary>, ClientError> {
+        self.read_sites(|after| Query::Sites { after }).await
+    }
+
+    pub(crate) async fn read_sites(
+        &self,
+        create_query: fn(Option<qlease_core::SiteId>) -> Query,
+    ) -> Result<Vec<SiteSummary>, ClientError> {
         let mut all_sites: Vec<SiteSummary> = Vec::new();
         loop {
-            let query = Query::Sites {
-                after: all_sites.last().map(|site| site.id),
-            };
+            let query = create_query(all_sites.last().map(|site| site.id));
             let (sites, has_more) = read_result!(self, query, QueryResult::Sites { sites, has_more } => (sites, has_more))?;
             all_sites.extend(sites);
             if !has_more {

@@ -176,7 +176,13 @@ impl SiteDirectory {
                 self.get_site_name(key.site_id),
                 format!("token {:.16}", key.id),
             ),
-            Command::SetGateways { site_id, addresses } => (
+            Command::RetireSite(site_id) => {
+                ("retire_site", self.get_site_name(*site_id), String::new())
+            }
+            Command::SetGateways { site_id, addresses }
+            | Command::ReplaceGateways {
+                site_id, addresses, ..
+            } => (
                 "set_gateways",
                 self.get_site_name(*site_id),
                 addresses.join(", "),

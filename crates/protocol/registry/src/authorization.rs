@@ -141,12 +141,14 @@ impl Registry {
                 .all(|change| author.role.permits_action(&change.action)),
             Command::AddZones { site_id, .. }
             | Command::SetGateways { site_id, .. }
+            | Command::ReplaceGateways { site_id, .. }
             | Command::CreateJoinToken(JoinToken { site_id, .. })
             | Command::RevokeJoinToken(JoinTokenKey { site_id, .. })
             | Command::ApproveRobots(JoinTokenKey { site_id, .. }, _) => {
                 author.role.can_add_trust() && author.role.can_change_site(*site_id)
             }
             Command::CreateSite(_)
+            | Command::RetireSite(_)
             | Command::RetireRobotKeys(_)
             | Command::RetireAccessKeys { .. }
             | Command::Configure { .. }

@@ -238,12 +238,24 @@ impl<'a> BlockExecutor<'a> {
 
     pub(crate) fn create_site(&mut self, definition: &SiteDefinition) -> Result<(), EntryError> {
         let site_id = SiteId::from_name(&definition.name);
-        match self.registry.get_site(site_id) {
-            Some(site) if site.get_definition().name == definition.name => {
-                return Err(EntryError::SiteExists);
+        let site_count = self.registry.sites.len();
+        match self.registry.sites.get_mut(&site_id) {
+            Some(site) if site.get_definition().name != definition.name => {
+                return Err(EntryError::SiteIdCollision { site_id });
             }
-            Some(_) => return Err(EntryError::SiteIdCollision { site_id }),
-            None if self.registry.sites.len() == crate::limits::SITE_COUNT_MAX => {
+            Some(site) if site.is_retired() => {
+                let mut zone_names = definition.zone_names.clone();
+                zone_names.retain(|name| !site.get_definition().zone_names.contains(name));
+                site.add_zones(&zone_names)?;
+                site.status.is_retired = false;
+                self.effects
+                    .changes
+                    .push(StateRecord::SiteStatus(site_id, site.status).into());
+                self.pending.definition_site_ids.insert(site_id);
+                return Ok(());
+            }
+            Some(_) => return Err(EntryError::SiteExists),
+            None if site_count == crate::limits::SITE_COUNT_MAX => {
                 return Err(EntryError::TooManySites);
             }
             None => {}
@@ -304,7 +316,17 @@ impl<'a> BlockExecutor<'a> {
                 registry.update_join_token(*key, |record| record.is_revoked = true)
             }),
             Command::SetGateways { site_id, addresses } => {
-                self.change_record(|registry| registry.set_gateways(*site_id, addresses))
+                self.change_records(|registry| registry.set_gateways(*site_id, addresses, None))
+            }
+            Command::ReplaceGateways {
+                site_id,
+                addresses,
+                known_version,
+            } => self.change_records(|registry| {
+                registry.set_gateways(*site_id, addresses, Some(*known_version))
+            }),
+            Command::RetireSite(site_id) => {
+                self.change_records(|registry| registry.retire_site(*site_id))
             }
             Command::ChangeGatewayKeys(change) => self
                 .change_gateway_keys(change, self.registry.log_head.sequence + 1)
@@ -346,7 +368,15 @@ impl<'a> BlockExecutor<'a> {
         &mut self,
         change: impl FnOnce(&mut Registry) -> Result<StateRecord, EntryError>,
     ) -> Result<u64, EntryError> {
-        self.effects.changes.push(change(self.registry)?.into());
+        self.change_records(|registry| Ok(vec![change(registry)?]))
+    }
+
+    fn change_records(
+        &mut self,
+        change: impl FnOnce(&mut Registry) -> Result<Vec<StateRecord>, EntryError>,
+    ) -> Result<u64, EntryError> {
+        let records = change(self.registry)?.into_iter();
+        self.effects.changes.extend(records.map(RecordChange::from));
         Ok(0)
     }
 
@@ -437,12 +467,7 @@ impl<'a> BlockExecutor<'a> {
     }
 
     fn add_zones(&mut self, site_id: SiteId, zone_names: &[String]) -> Result<(), EntryError> {
-        let site = self
-            .registry
-            .sites
-            .get_mut(&site_id)
-            .ok_or(EntryError::UnknownSite { site_id })?;
-        site.add_zones(zone_names)?;
+        self.registry.get_site_mut(site_id)?.add_zones(zone_names)?;
         self.pending.definition_site_ids.insert(site_id);
         Ok(())
     }

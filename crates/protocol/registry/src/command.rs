@@ -51,7 +51,7 @@ pub enum Command {
         #[borsh(deserialize_with = "read_bounded_vec::<_, _, DECISION_ENTRY_COUNT_MAX>")]
         Vec<RobotChange>,
     ),
-    /// Replaces the published gateway addresses of a site.
+    /// `ReplaceGateways` without its precondition. It is rejected from rules version 3 on.
     SetGateways {
         /// The site.
         site_id: SiteId,
@@ -67,6 +67,18 @@ pub enum Command {
         /// The fingerprints of gateway keys.
         gateway_keys: Vec<Digest>,
     },
+    /// Replaces the published gateway addresses of a site, unless they have changed meanwhile (R5).
+    ReplaceGateways {
+        /// The site.
+        site_id: SiteId,
+        /// The `HOST:PORT` addresses at which robots reach its gateways.
+        addresses: Vec<String>,
+        /// The version of the directory that the author saw.
+        known_version: u64,
+    },
+    /// Closes a site without robots: withdraws its gateway keys and addresses, and revokes its join
+    /// tokens. `CreateSite` opens it again, with its zones. Needs an administrator.
+    RetireSite(SiteId),
 }
 
 impl Command {

@@ -5,7 +5,7 @@ use qlease_core::directory::{DIRECTORY_SIZE_MAX, GatewayDirectory, SITE_ADDRESS_
 
 use crate::records::{StateRecord, compute_encoded_size};
 use crate::validation::check_range;
-use crate::{EntryError, Registry, ValidationError};
+use crate::{EntryError, Registry, RulesVersion, ValidationError};
 
 /// The longest DNS name, a colon and a port.
 const ADDRESS_SIZE_MAX: usize = 253 + 6;
@@ -16,24 +16,37 @@ impl Registry {
         &self.gateway_directory
     }
 
+    /// Without `addresses`, this removes the site from the directory. Returns the records to persist.
     pub(crate) fn set_gateways(
         &mut self,
         site_id: SiteId,
         addresses: &[String],
-    ) -> Result<StateRecord, EntryError> {
-        let site = self
-            .get_site(site_id)
-            .ok_or(EntryError::UnknownSite { site_id })?;
+        known_version: Option<u64>,
+    ) -> Result<Vec<StateRecord>, EntryError> {
+        if known_version.is_none() && self.rules_version >= RulesVersion::V3 {
+            return Err(EntryError::MissingPrecondition);
+        }
         let mut directory = self.gateway_directory.clone();
         directory.version = self.log_head.sequence + 1;
+        let site = self.get_site_mut(site_id)?;
         directory
             .sites
             .insert(site.get_definition().name.clone(), addresses.to_vec());
+        directory.sites.retain(|_, addresses| !addresses.is_empty());
         if compute_encoded_size(&directory) > DIRECTORY_SIZE_MAX {
             return Err(EntryError::GatewayDirectoryFull);
         }
-        self.gateway_directory = directory.clone();
-        Ok(StateRecord::GatewayDirectory(directory))
+        let mut records = vec![StateRecord::GatewayDirectory(directory.clone())];
+        if let Some(expected) = known_version {
+            let actual = site.status.gateway_version;
+            if actual > expected || expected >= directory.version {
+                return Err(EntryError::VersionConflict { expected, actual });
+            }
+            site.status.gateway_version = directory.version;
+            records.push(StateRecord::SiteStatus(site_id, site.status));
+        }
+        self.gateway_directory = directory;
+        Ok(records)
     }
 }
 

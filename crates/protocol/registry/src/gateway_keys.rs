@@ -104,12 +104,15 @@ impl GatewayKeys {
 
     /// Returns the keys that are registered for the same site as `fingerprint`, including itself.
     pub fn list_site_keys(&self, fingerprint: &Digest) -> BTreeSet<Digest> {
-        let Some(own) = self.records.get(fingerprint) else {
-            return BTreeSet::new();
-        };
+        let own = self.records.get(fingerprint);
+        own.map(|own| self.list_keys(own.key.site_id))
+            .unwrap_or_default()
+    }
+
+    pub(crate) fn list_keys(&self, site_id: SiteId) -> BTreeSet<Digest> {
         self.records
             .values()
-            .filter(|record| record.key.site_id == own.key.site_id)
+            .filter(|record| record.key.site_id == site_id)
             .map(|record| record.key.fingerprint)
             .collect()
     }

@@ -38,6 +38,7 @@ mod robot_change;
 mod rules;
 mod search;
 mod site;
+mod site_retirement;
 mod typography;
 mod validation;
 

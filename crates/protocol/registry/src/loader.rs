@@ -7,6 +7,7 @@ use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
 use crate::growth::RecordCounts;
 use crate::records::{StateRecord, decode_record};
+use crate::site::SiteStatus;
 use crate::{
     Configuration, GatewayKeys, Genesis, JoinTokenRecord, LimitScope, LogHead, Registry,
     Revocations, RobotRecord, RulesVersion, Site, SiteDefinition, StorageError,
@@ -21,6 +22,7 @@ pub struct RegistryLoader {
     operator_addition_count: u64,
     definitions: Vec<SiteDefinition>,
     headers: BTreeMap<SiteId, SiteHeader>,
+    site_statuses: Vec<(SiteId, SiteStatus)>,
     robots: Vec<(RobotId, RobotRecord)>,
     used_robot_keys: HashSet<Digest>,
     rules_version: Option<RulesVersion>,
@@ -68,6 +70,7 @@ impl RegistryLoader {
             StateRecord::SiteHeader(header) => {
                 self.headers.insert(header.site, header);
             }
+            StateRecord::SiteStatus(site_id, status) => self.site_statuses.push((site_id, status)),
             StateRecord::Robot(robot_id, record) => self.robots.push((robot_id, record)),
             StateRecord::RetiredRobotKey(key_hash) => {
                 self.used_robot_keys.insert(key_hash);
@@ -100,7 +103,7 @@ impl RegistryLoader {
     pub fn finish(mut self) -> Result<Registry, StorageError> {
         let mut record_counts = RecordCounts::default();
         // Indexing 1,000,000 keys takes about as long as building the trees, so both run at once.
-        let sites = std::thread::scope(|scope| {
+        let mut sites = std::thread::scope(|scope| {
             scope.spawn(|| {
                 for (_, record) in &self.robots {
                     *record_counts.get_count_mut(record) += 1;
@@ -115,6 +118,11 @@ impl RegistryLoader {
             });
             restore_sites(self.definitions, self.headers, &self.robots)
         })?;
+        for (site_id, status) in self.site_statuses {
+            let site = sites.get_mut(&site_id);
+            site.ok_or_else(|| create_missing_error("site definition"))?
+                .status = status;
+        }
         let (height, log_head) = self.head.ok_or_else(|| create_missing_error("head"))?;
         let genesis = self
             .genesis

@@ -185,4 +185,10 @@ pub enum EntryError {
     GatewayDirectoryFull,
     #[error("the author's role does not permit this action")]
     ActionNotPermitted,
+    #[error(
+        "gateway addresses need a precondition; repeat the command with a current version of qlease"
+    )]
+    MissingPrecondition,
+    #[error("site's robot count is {robot_count}, expected 0; move or retire them first")]
+    SiteNotEmpty { robot_count: u32 },
 }

@@ -67,6 +67,8 @@ pub enum Query {
     GatewayDirectory,
     /// The audit log entries that match a filter. Needs rules version 2.
     LogMatches(LogSearch),
+    /// Does `Sites` for the retired sites. Needs rules version 3.
+    RetiredSites(Option<SiteId>),
 }
 
 /// A result with the state at which a replica computed it.

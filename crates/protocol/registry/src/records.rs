@@ -9,6 +9,7 @@ use qlease_core::codec::{self, DecodeError};
 use qlease_core::directory::GatewayDirectory;
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
+use crate::site::SiteStatus;
 use crate::{
     Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, JoinTokenRecord,
     LimitScope, LimitUsage, LogEntry, LogHead, Revocations, RobotRecord, RulesVersion, SearchRow,
@@ -144,6 +145,7 @@ pub(crate) enum StateRecord {
     /// Has the key of `GatewayKeysRequired`, so that a lost record differs from open feeds.
     GatewayKeysOptional,
     OperatorAdditionCount(u64),
+    SiteStatus(SiteId, SiteStatus),
 }
 
 impl StateRecord {
@@ -157,6 +159,7 @@ impl StateRecord {
                 join(b"s/", &SiteId::from_name(&site.name).0.to_be_bytes())
             }
             Self::SiteHeader(header) => join(b"h/", &header.site.0.to_be_bytes()),
+            Self::SiteStatus(site_id, _) => join(b"t/", &site_id.0.to_be_bytes()),
             Self::Robot(robot_id, _) => join(b"r/", robot_id.as_str().as_bytes()),
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),
             Self::OperatorAdditionCount(_) => b"operator-additions".to_vec(),

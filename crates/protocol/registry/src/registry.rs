@@ -8,8 +8,8 @@ use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle};
 
 use crate::growth::RecordCounts;
 use crate::{
-    Configuration, GatewayKeys, Genesis, JoinTokenRecord, LimitScope, LogHead, Operator,
-    Revocations, RobotRecord, RulesVersion, Site,
+    Configuration, EntryError, GatewayKeys, Genesis, JoinTokenRecord, LimitScope, LogHead,
+    Operator, Revocations, RobotRecord, RulesVersion, Site,
 };
 
 /// The state that the log determines. Its size depends on the fleet, not on the history.
@@ -75,12 +75,20 @@ impl Registry {
         self.configuration.operators.get(fingerprint)
     }
 
-    /// Returns the site with `site_id`.
+    /// Returns the site with `site_id`, unless it is retired.
     pub fn get_site(&self, site_id: SiteId) -> Option<&Site> {
-        self.sites.get(&site_id)
+        self.sites.get(&site_id).filter(|site| !site.is_retired())
     }
 
-    /// Iterates over the sites in ID order.
+    pub(crate) fn get_site_mut(&mut self, site_id: SiteId) -> Result<&mut Site, EntryError> {
+        let site = self
+            .sites
+            .get_mut(&site_id)
+            .filter(|site| !site.is_retired());
+        site.ok_or(EntryError::UnknownSite { site_id })
+    }
+
+    /// Iterates over the sites in ID order, including retired ones.
     pub fn iter_sites(&self) -> impl ExactSizeIterator<Item = &Site> {
         self.sites.values()
     }

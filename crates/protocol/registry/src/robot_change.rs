@@ -242,10 +242,7 @@ impl Registry {
         if !role.can_change_site(site_id) {
             return Err(EntryError::SiteNotPermitted { site_id });
         }
-        let site = self
-            .sites
-            .get_mut(&site_id)
-            .ok_or(EntryError::UnknownSite { site_id })?;
+        let site = self.get_site_mut(site_id)?;
         site.check_zones(zones)?;
         Ok(site)
     }

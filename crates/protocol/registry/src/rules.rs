@@ -48,6 +48,7 @@ pub enum RulesVersion {
     /// revocations, and limits growth by site and by operator.
     V2 = 2,
     /// Lets a restore keep each revocation and each removed key.
+    /// Gateway addresses have a precondition, and sites can be retired.
     V3 = 3,
 }
 
@@ -95,7 +96,9 @@ impl Command {
             | Self::ApproveRobots(..)
             | Self::SetGateways { .. }
             | Self::ChangeGatewayKeys(_) => RulesVersion::V2,
-            Self::RetireAccessKeys { .. } => RulesVersion::V3,
+            Self::RetireAccessKeys { .. } | Self::ReplaceGateways { .. } | Self::RetireSite(_) => {
+                RulesVersion::V3
+            }
         }
     }
 

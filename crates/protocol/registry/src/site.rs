@@ -15,6 +15,7 @@ use crate::{EntryError, SiteDefinition, SiteSummary, StorageError};
 pub struct Site {
     definition: SiteDefinition,
     header: SiteHeader,
+    pub(crate) status: SiteStatus,
     tree: GrantTree,
     /// Grants by index. The index of a revoked robot stays allocated, without a grant.
     grants: Vec<Option<Grant>>,
@@ -25,7 +26,21 @@ pub struct Site {
     previous_grants: BTreeMap<GrantIndex, Option<Grant>>,
 }
 
+/// What rules version 3 adds to a site.
+#[derive(Clone, Copy, Debug, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct SiteStatus {
+    /// The version of the gateway directory that last set the site's addresses.
+    pub(crate) gateway_version: u64,
+    /// A retired site keeps its header chain and its zone IDs, in case it opens again.
+    pub(crate) is_retired: bool,
+}
+
 impl Site {
+    /// Returns whether the site is closed.
+    pub fn is_retired(&self) -> bool {
+        self.status.is_retired
+    }
+
     /// Returns the site's ID.
     pub fn get_id(&self) -> SiteId {
         self.header.site
@@ -63,6 +78,7 @@ impl Site {
         Self {
             definition,
             header,
+            status: SiteStatus::default(),
             tree: GrantTree::default(),
             grants: Vec::new(),
             free_indexes: BTreeSet::new(),

@@ -88,10 +88,13 @@ impl SignedDecision {
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
             Command::Configure { change, .. } => change.validate(),
             Command::ChangeGatewayKeys(change) => change.validate(),
-            Command::SetGateways { addresses, .. } => validate_addresses(addresses),
-            Command::ResetLimit(_) | Command::CreateJoinToken(_) | Command::RevokeJoinToken(_) => {
-                Ok(())
+            Command::SetGateways { addresses, .. } | Command::ReplaceGateways { addresses, .. } => {
+                validate_addresses(addresses)
             }
+            Command::ResetLimit(_)
+            | Command::RetireSite(_)
+            | Command::CreateJoinToken(_)
+            | Command::RevokeJoinToken(_) => Ok(()),
         }?;
         check_range(
             "decision size in bytes",

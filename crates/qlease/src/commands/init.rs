@@ -166,6 +166,7 @@ fn copy_configuration(backup: &Registry, genesis: &mut Genesis) {
     genesis.gateway_keys = backup.gateway_keys().iter_keys().cloned().collect();
     genesis.sites = backup
         .iter_sites()
+        .filter(|site| !site.is_retired())
         .map(|site| site.get_definition().clone())
         .collect();
 }

@@ -5,7 +5,7 @@ mod completions;
 mod config;
 mod console;
 mod dev;
-mod doctor;
+pub mod doctor;
 mod init;
 mod keygen;
 mod server;

@@ -10,6 +10,7 @@ use qlease_registry::limits::{OPERATOR_COUNT_MAX, SITE_COUNT_MAX};
 use qlease_registry::validate_name;
 
 use super::{Deployment, Site, get_monitoring_port};
+use crate::commands::doctor::operators::format_lockout_warning;
 
 impl Deployment {
     pub(super) fn check_values(&self) -> anyhow::Result<()> {
@@ -60,6 +61,12 @@ impl Deployment {
                 (1024..u16::MAX).contains(&port),
                 "port of {service} {host} is {port}, expected 1024 to 65534"
             );
+            if let Some(listen_ip) = self.listen_ip {
+                ensure!(
+                    listen_ip.is_unspecified() && (listen_ip.is_ipv6() || !host.contains(':')),
+                    "listen_ip {listen_ip} does not cover host {host}, expected 0.0.0.0 for IPv4 or :: for both versions"
+                );
+            }
             for port in [port, get_monitoring_port(port)] {
                 ensure!(
                     sockets.insert((host, port)),
@@ -81,7 +88,10 @@ impl Deployment {
                 .entry(replica.failure_domain.trim().to_lowercase())
                 .or_default() += 1;
         }
-        let mut warnings = Vec::new();
+        let mut warnings = Vec::from_iter(format_lockout_warning(
+            self.administrators.len(),
+            self.approval_threshold.into(),
+        ));
         for (domain, replica_count) in replica_counts.into_iter().filter(|(_, count)| *count > 1) {
             let consequence = match self.get_fault_count_max().checked_sub(replica_count) {
                 None => {
@@ -111,7 +121,7 @@ fn check_site(site: &Site) -> anyhow::Result<()> {
     check_names("zone", site.zones.iter(), ZONE_COUNT_MAX)
 }
 
-/// Names that differ only in letter case count as equal, because a misspelt one cannot be deleted.
+/// Names that differ only in letter case count as equal, because one is probably misspelt.
 fn check_names<'a>(
     kind: &str,
     names: impl ExactSizeIterator<Item = &'a String>,

@@ -4,7 +4,7 @@ mod checks;
 mod output;
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use qlease_config::file::FormatVersion;
@@ -24,8 +24,7 @@ pub struct Deployment {
     administrators: BTreeMap<String, PathBuf>,
     #[serde(default = "get_default::<1>")]
     approval_threshold: u16,
-    #[serde(default = "get_default_listen_ip")]
-    listen_ip: IpAddr,
+    listen_ip: Option<IpAddr>,
     #[serde(default)]
     time_servers: Vec<Host>,
     replicas: Vec<Replica>,
@@ -71,16 +70,33 @@ impl TryFrom<String> for Host {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        let is_name = text
-            .bytes()
-            .all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-        let is_valid = (is_name || text.parse::<IpAddr>().is_ok())
+        let name = text.strip_suffix('.').unwrap_or(&text).to_ascii_lowercase();
+        let is_label = |label: &str| {
+            label.starts_with(|character: char| character.is_ascii_alphanumeric())
+                && label
+                    .bytes()
+                    .all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte))
+                && label != "localhost"
+        };
+        let is_reachable = match text.parse::<IpAddr>().map(|ip| ip.to_canonical()) {
+            Ok(IpAddr::V4(ip)) if ip.is_broadcast() => false,
+            Ok(IpAddr::V6(ip)) if ip.is_unicast_link_local() => false,
+            Ok(ip) => !(ip.is_unspecified() || ip.is_loopback() || ip.is_multicast()),
+            // A name that ends in a number is a mistyped IPv4 address.
+            Err(_) => {
+                name.split('.').all(is_label)
+                    && name
+                        .rsplit('.')
+                        .take(1)
+                        .all(|label| label.parse::<u64>().is_err())
+            }
+        };
+        let is_valid = is_reachable
             && text.starts_with(|character: char| character.is_ascii_alphanumeric())
-            && text.len() <= NAME_SIZE_MAX
-            && !text.eq_ignore_ascii_case("localhost");
+            && text.len() <= NAME_SIZE_MAX;
         if !is_valid {
             return Err(format!(
-                "host is {text:?}, expected the name or IP address of a remote host, without a port and of at most {NAME_SIZE_MAX} bytes"
+                "host is {text:?}, expected a name or IP address that other machines can reach, without a port and of at most {NAME_SIZE_MAX} bytes"
             ));
         }
         Ok(Self(text.to_ascii_lowercase()))
@@ -95,6 +111,15 @@ impl Host {
                 .parse()
                 .expect("host and port are validated"),
         }
+    }
+}
+
+impl Deployment {
+    fn get_listen_ip(&self, host: &Host) -> IpAddr {
+        self.listen_ip.unwrap_or(match host.0.parse::<Ipv6Addr>() {
+            Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+        })
     }
 }
 
@@ -125,8 +150,4 @@ fn get_monitoring_port(port: u16) -> u16 {
 
 fn get_default<const VALUE: u16>() -> u16 {
     VALUE
-}
-
-fn get_default_listen_ip() -> IpAddr {
-    Ipv4Addr::UNSPECIFIED.into()
 }

@@ -40,8 +40,8 @@ impl Deployment {
     }
 
     fn write_server_configs(&self, directory: &Path) -> anyhow::Result<()> {
-        let create_address = |port| SocketAddr::new(self.listen_ip, port);
         for (index, replica) in (0..).zip(&self.replicas) {
+            let create_address = |port| SocketAddr::new(self.get_listen_ip(&replica.host), port);
             let config = ReplicaConfig {
                 id: ReplicaId(index),
                 listen_address: create_address(replica.port),
@@ -58,6 +58,8 @@ impl Deployment {
         }
         for site in &self.sites {
             for gateway in &site.gateways {
+                let create_address =
+                    |port| SocketAddr::new(self.get_listen_ip(&gateway.host), port);
                 let config = GatewayConfig {
                     site: site.name.clone(),
                     listen_address: create_address(gateway.port),

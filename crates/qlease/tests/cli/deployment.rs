@@ -24,7 +24,10 @@ fn example_yields_every_configuration() {
     let directory = tempfile::tempdir().unwrap();
     let text = format!(
         "\u{feff}{}",
-        EXAMPLE.replace('\n', "\r\n").replace("south-b", "SOUTH-B")
+        EXAMPLE
+            .replace('\n', "\r\n")
+            .replace("south-b", "SOUTH-B")
+            .replace("east-a.example", "fd00::5")
     );
     assert_eq!(
         generate_files(directory.path(), &text)
@@ -42,6 +45,8 @@ fn example_yields_every_configuration() {
     );
     let gateway = GatewayConfig::load(&fleet.join("hosts/south-b.example/gateway.toml")).unwrap();
     assert_eq!(gateway.site, "south");
+    let gateway = GatewayConfig::load(&fleet.join("hosts/fd00::5/gateway.toml")).unwrap();
+    assert_eq!(gateway.listen_address.to_string(), "[::]:7500");
     let operator = OperatorConfig::load(&fleet.join("operator.toml")).unwrap();
     assert_eq!(
         operator.gateways["south"][1].as_str(),
@@ -82,7 +87,17 @@ fn invalid_deployment_is_explained_and_writes_nothing() {
             "site \"North\" is listed twice",
         ),
         ("\"aisle\"", "\"{{ aisle }}\"", "site north: zone"),
-        ("threshold = 1", "threshold = 2", "approval_threshold is 2"),
+        ("threshold = 1", "threshold = 3", "approval_threshold is 3"),
+        ("south-a.example", "0.0.0.0", "can reach"),
+        ("south-a.example", "127.0.0.1", "can reach"),
+        ("south-a.example", "10.0.0.256", "can reach"),
+        ("south-a.example", "fe80::1", "can reach"),
+        ("south-a.example", "south..example", "can reach"),
+        (
+            "threshold = 1",
+            "threshold = 1\nlisten_ip = '10.0.0.1'",
+            "does not cover host",
+        ),
     ] {
         generate_files(directory.path(), &EXAMPLE.replace(old, new)).assert_failure(1, expected);
         assert!(!directory.path().join("fleet").exists());
@@ -104,6 +119,7 @@ fn unsafe_placement_causes_a_warning() {
             "domain = \"north",
             "breaks the safety promises",
         ),
+        ("threshold = 1", "threshold = 2", "one lost key"),
         (
             ", { host = \"east-b.example\" }",
             "",

@@ -3,6 +3,7 @@
 mod approval;
 mod changes;
 mod equipment;
+mod provisioning;
 
 use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;

@@ -3,13 +3,15 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
-use qlease_agent::{AgentConfig, StateDirectory, request_enrolment};
-use qlease_config::{ConfigFile, JoinTokenFile, read_toml};
+use anyhow::{Context, ensure};
+use qlease_agent::{AgentConfig, JoinState, StateDirectory, is_join_finished, request_enrolment};
+use qlease_config::{ConfigFile, JoinTokenFile, read_toml, read_trust_bundle};
 use qlease_core::RobotId;
 use qlease_terminal::OutputFormat;
 
-use crate::{CONFIG_FILE_NAME, SYSTEM_CONFIG_FILE, block_on, write_agent_files};
+use crate::{
+    CONFIG_FILE_NAME, SYSTEM_CONFIG_FILE, block_on, select_listen_address, write_agent_files,
+};
 
 #[derive(clap::Args)]
 pub(crate) struct JoinArguments {
@@ -32,24 +34,28 @@ pub(crate) struct JoinArguments {
 /// Joining again keeps the robot's key and its other settings.
 pub(crate) fn join_cluster(arguments: &JoinArguments, output: OutputFormat) -> anyhow::Result<()> {
     let token = JoinTokenFile::load(&arguments.token_file)?;
-    let expired_duration = qlease_clock::read_wall_time().saturating_duration_since(token.expiry);
-    ensure!(
-        expired_duration.is_zero(),
-        "{}: join token expired {} s ago by this machine's clock; ask an operator for a new one",
-        arguments.token_file.display(),
-        expired_duration.as_secs()
-    );
     let config_path = match &arguments.directory {
         Some(directory) => directory.join(CONFIG_FILE_NAME),
         None => SYSTEM_CONFIG_FILE.into(),
     };
-    write_agent_files(
-        &config_path,
-        &create_config(arguments, &token, &config_path)?,
-        &token.bundle,
-    )?;
-    let config = AgentConfig::load(&config_path)?;
-    let state = block_on(request_enrolment(&config, &token.secret))??;
+    let new_config = create_config(arguments, &token, &config_path)?;
+    let expired_duration = qlease_clock::read_wall_time().saturating_duration_since(token.expiry);
+    let (config, state) = if expired_duration.is_zero() {
+        send_request(&config_path, &new_config, &token).with_context(|| {
+            format!(
+                "join is incomplete, and may have written {}, the trust bundle and the key; repeat it, which keeps the key",
+                config_path.display()
+            )
+        })?
+    } else {
+        find_enrolment(&config_path, &token).with_context(|| {
+            format!(
+                "{}: join token expired {} s ago by this machine's clock, so nothing was changed; ask an operator for a new one",
+                arguments.token_file.display(),
+                expired_duration.as_secs()
+            )
+        })?
+    };
     let key_hash = StateDirectory::read_key(&config.state_directory)?.get_key_hash();
     let record = serde_json::json!({ "id": config.robot_id, "site": config.site, "key_hash": key_hash, "state": state });
     output.print_outcome(&record, || {
@@ -63,6 +69,27 @@ pub(crate) fn join_cluster(arguments: &JoinArguments, output: OutputFormat) -> a
     Ok(())
 }
 
+fn send_request(
+    config_path: &Path,
+    config: &AgentConfig,
+    token: &JoinTokenFile,
+) -> anyhow::Result<(AgentConfig, JoinState)> {
+    write_agent_files(config_path, config, &token.bundle)?;
+    let config = AgentConfig::load(config_path)?;
+    let state = block_on(request_enrolment(&config, &token.secret))??;
+    Ok((config, state))
+}
+
+/// Finds the result of an earlier join to the cluster of `token`. A start script may repeat the
+/// command long after the token has expired.
+fn find_enrolment(config_path: &Path, token: &JoinTokenFile) -> Option<(AgentConfig, JoinState)> {
+    let config = AgentConfig::load(config_path).ok()?;
+    let is_enrolled = read_trust_bundle(&config.trust_bundle_file).ok()?.cluster
+        == token.bundle.cluster
+        && block_on(is_join_finished(&config)).ok()?;
+    is_enrolled.then_some((config, JoinState::Enrolled))
+}
+
 /// Creates the configuration to write, with its paths still relative.
 fn create_config(
     arguments: &JoinArguments,
@@ -73,10 +100,7 @@ fn create_config(
         Some(_) => ("state", "agent.sock"),
         None => ("/var/lib/qlease-agent", "/run/qlease/agent.sock"),
     };
-    let has_ipv6_gateway = token
-        .gateways
-        .iter()
-        .any(|gateway| gateway.as_str().starts_with('['));
+    let default_address = select_listen_address(&token.gateways);
     let mut config = if config_path.exists() {
         read_toml(config_path)?
     } else {
@@ -84,12 +108,7 @@ fn create_config(
             robot_id: arguments.robot_id.clone(),
             site: String::new(),
             gateways: Vec::new(),
-            listen_address: if has_ipv6_gateway {
-                "[::]:0"
-            } else {
-                "0.0.0.0:0"
-            }
-            .parse()?,
+            listen_address: default_address,
             socket_path: socket_path.into(),
             trust_bundle_file: "trust-bundle.toml".into(),
             state_directory: state_directory.into(),
@@ -106,6 +125,13 @@ fn create_config(
     );
     config.site.clone_from(&token.site);
     config.gateways.clone_from(&token.gateways);
+    let has_ipv6_gateway = config
+        .gateways
+        .iter()
+        .any(|gateway| gateway.as_str().starts_with('['));
+    if has_ipv6_gateway && config.listen_address == select_listen_address(&[]) {
+        config.listen_address = default_address;
+    }
     config.listen_address = arguments.listen_address.unwrap_or(config.listen_address);
     config.observe_only |= arguments.observe_only;
     Ok(config)

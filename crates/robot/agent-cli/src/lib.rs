@@ -9,10 +9,11 @@ mod doctor;
 mod join;
 
 use std::io::ErrorKind;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use nix::sys::stat::{Mode, umask};
 use qlease_agent::protocol::{MotionReason, Status};
 use qlease_agent::{AgentClient, AgentConfig, StateDirectory};
 use qlease_config::bundle::select_newest_bundle;
@@ -97,8 +98,8 @@ struct InitArguments {
     )]
     operator_config: Option<PathBuf>,
     /// UDP address for gateways; port 0 selects a free port at each start
-    #[arg(long = "listen", value_name = "IP:PORT", default_value = "0.0.0.0:0")]
-    listen_address: SocketAddr,
+    #[arg(long = "listen", value_name = "IP:PORT")]
+    listen_address: Option<SocketAddr>,
     /// Only report what would have slowed the robot down
     #[arg(long)]
     observe_only: bool,
@@ -152,8 +153,10 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
     let config = AgentConfig {
         robot_id: arguments.robot_id,
         site: arguments.site,
+        listen_address: arguments
+            .listen_address
+            .unwrap_or_else(|| select_listen_address(&gateways)),
         gateways,
-        listen_address: arguments.listen_address,
         socket_path: arguments.socket_path,
         trust_bundle_file: "trust-bundle.toml".into(),
         state_directory: arguments.state_directory,
@@ -166,6 +169,17 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
     Ok(config_path)
 }
 
+/// Selects a free port, of both IP versions if a gateway may need IPv6 and this host has it.
+fn select_listen_address(gateways: &[HostAddress]) -> SocketAddr {
+    let is_ipv4 = |gateway: &HostAddress| gateway.as_str().parse::<SocketAddrV4>().is_ok();
+    let dual_stack = (Ipv6Addr::UNSPECIFIED, 0).into();
+    if !gateways.iter().all(is_ipv4) && qlease_agent::bind_udp_socket(dual_stack).is_ok() {
+        dual_stack
+    } else {
+        (Ipv4Addr::UNSPECIFIED, 0).into()
+    }
+}
+
 /// Writes `config`, whose paths are relative to `config_path`, its trust bundle and a key.
 fn write_agent_files(
     config_path: &Path,
@@ -173,6 +187,8 @@ fn write_agent_files(
     trust_bundle: &TrustBundle,
 ) -> anyhow::Result<()> {
     config.validate().map_err(anyhow::Error::msg)?;
+    // The agent usually runs as another user. The key and its directory have modes of their own.
+    umask(Mode::S_IWGRP | Mode::S_IWOTH);
     let directory = config_path.with_file_name("");
     let bundle_path = directory.join(&config.trust_bundle_file);
     // R11: an installed bundle of a later epoch stays, and a damaged one is replaced.

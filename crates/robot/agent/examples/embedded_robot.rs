@@ -6,7 +6,9 @@ use std::error::Error;
 use std::path::Path;
 use std::time::Duration;
 
-use qlease_agent::{AgentConfig, GatewayResolver, StateDirectory, bind_udp_socket, check_startup};
+use qlease_agent::{
+    AgentConfig, GatewayResolver, SourcePort, StateDirectory, bind_udp_socket, check_startup,
+};
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_config::ConfigFile;
 use qlease_core::{RobotId, ZoneId};
@@ -23,13 +25,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (peer_id, zone) = (RobotId::new(peer_id)?, ZoneId(zone.parse()?));
     let config = AgentConfig::load(Path::new(config_path))?;
-    let socket = bind_udp_socket(config.listen_address)?;
+    let mut source_port = SourcePort::new(config.listen_address);
+    let mut socket = bind_udp_socket(config.listen_address)?;
     let state = StateDirectory::open(&config.state_directory)?;
     let mut resolver = GatewayResolver::new(&config.gateways, config.listen_address);
     let mut robot = create_robot(&config, &state)?;
     let peer = robot.open_contact(read_monotonic_time(), &peer_id, Proximity::Near)?;
     loop {
         resolver.update_robot(&mut robot, read_monotonic_time());
+        if let Some(address) = source_port.poll_address(&robot, read_monotonic_time()) {
+            socket = bind_udp_socket(address).unwrap_or(socket);
+        }
         let cycle_end = read_monotonic_time() + CYCLE_DURATION;
         while let Some(event) = wait_for_event(&mut robot, &socket, cycle_end)? {
             // R11: the next start must not return to the previous epoch.

@@ -112,6 +112,13 @@ impl DiscoveryClient {
                 }
             }
         }
+        // A router may hold a stale NAT entry for this port, which each retry would prolong.
+        if !pending.is_empty()
+            && let Ok(address) = self.socket.local_addr()
+            && let Ok(client) = Self::open(address).await
+        {
+            self.socket = client.socket;
+        }
         answers
     }
 

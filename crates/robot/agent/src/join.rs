@@ -77,16 +77,29 @@ pub async fn request_enrolment(
         &file,
         FileAccess::Public,
     )?;
+    Ok(send_request(config, file.request).await)
+}
+
+/// Returns whether no join request waits: the agent has deleted it, or a gateway has the robot's grant.
+pub async fn is_join_finished(config: &AgentConfig) -> bool {
+    match read_request(&config.state_directory) {
+        Some(request) => send_request(config, request).await == JoinState::Enrolled,
+        None => true,
+    }
+}
+
+async fn send_request(config: &AgentConfig, request: JoinRequest) -> JoinState {
     let Ok(mut client) = DiscoveryClient::open(config.listen_address).await else {
-        return Ok(JoinState::GatewayUnreachable);
+        return JoinState::GatewayUnreachable;
     };
     let gateways = GatewayResolver::new(&config.gateways, config.listen_address)
         .resolve_within(LOOKUP_TIMEOUT)
         .await;
+    let key_hash = request.claim.key_hash;
     let results = client
-        .look_up_robot(&gateways, &DiscoveryQuery::Join(file.request))
+        .look_up_robot(&gateways, &DiscoveryQuery::Join(request))
         .await;
-    Ok(JoinState::from_results(&results, key_hash))
+    JoinState::from_results(&results, key_hash)
 }
 
 /// Returns the stored request, unless it is absent or unreadable.

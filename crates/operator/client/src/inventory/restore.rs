@@ -288,6 +288,7 @@ fn plan_sites_and_keys(backup: &Registry, sites: &SiteDirectory) -> Vec<Command>
     let mut commands = Vec::from_iter(
         backup
             .iter_sites()
+            .filter(|site| !site.is_retired())
             .filter_map(|site| sites.plan_site(site.get_definition())),
     );
     let mut add_commands = |keys: &BTreeSet<Digest>, create_command: fn(Vec<Digest>) -> Command| {

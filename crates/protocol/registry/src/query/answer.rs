@@ -29,7 +29,8 @@ impl Registry {
         let result = match query {
             Query::Genesis => Some(QueryResult::Genesis(self.genesis.clone())),
             Query::Configuration => Some(QueryResult::Configuration(self.configuration.clone())),
-            Query::Sites { after } => Some(self.list_sites(*after)),
+            Query::Sites { after } => Some(self.list_sites(*after, false)),
+            Query::RetiredSites(after) => Some(self.list_sites(*after, true)),
             Query::Robots(robot_ids) | Query::Revocations(robot_ids)
                 if robot_ids.len() > PAGE_ROBOT_COUNT_MAX =>
             {
@@ -110,8 +111,11 @@ impl Registry {
         })
     }
 
-    fn list_sites(&self, after: Option<SiteId>) -> QueryResult {
-        let mut remaining = self.sites.range(create_range_after(after.as_ref()));
+    fn list_sites(&self, after: Option<SiteId>, is_retired: bool) -> QueryResult {
+        let mut remaining = self
+            .sites
+            .range(create_range_after(after.as_ref()))
+            .filter(|(_, site)| site.is_retired() == is_retired);
         let mut sites = Vec::new();
         let mut page_bytes = 0;
         while page_bytes < PAGE_SIZE_BYTES

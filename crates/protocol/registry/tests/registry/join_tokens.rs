@@ -108,6 +108,8 @@ fn commands_need_an_operator_of_the_site() {
         Command::RevokeJoinToken(token.get_key()),
         create_approval(&token, &["a"]),
         Command::CreateJoinToken(token),
+        create_publication("south", "a:1", 0),
+        Command::RetireSite(SiteId::from_name("north")),
         Command::SetGateways {
             site_id,
             addresses: vec!["a:1".into()],
@@ -153,18 +155,83 @@ fn full_site_replaces_only_an_unusable_token() {
     }
 }
 
-#[test]
-fn published_gateways_survive_a_restart() {
-    let mut fixture = Fixture::new();
-    for address in ["a:1", "b:2"] {
-        let command = Command::SetGateways {
-            site_id: SiteId::from_name("north"),
-            addresses: vec![address.into()],
-        };
-        apply_command(&mut fixture, command).unwrap();
+fn apply_as_administrator(fixture: &mut Fixture, command: Command) -> Result<u64, EntryError> {
+    let signed = fixture.sign_command(ADMINISTRATOR, command);
+    fixture.apply_decision(&signed)[0]
+}
+
+fn create_publication(site: &str, address: &str, known_version: u64) -> Command {
+    Command::ReplaceGateways {
+        site_id: SiteId::from_name(site),
+        addresses: vec![address.into()],
+        known_version,
     }
-    let registry = fixture.restore_registry();
-    let directory = registry.get_gateway_directory();
-    assert_eq!(directory.version, 2);
+}
+
+#[test]
+fn delayed_gateway_addresses_replace_no_later_ones_even_after_a_restart() {
+    let mut fixture = Fixture::new();
+    for (site, address, known_version) in [
+        ("north", "a:1", 0),
+        ("north", "b:2", 1),
+        ("south", "c:3", 0),
+    ] {
+        apply_as_administrator(
+            &mut fixture,
+            create_publication(site, address, known_version),
+        )
+        .unwrap();
+    }
+    fixture.registry = fixture.restore_registry();
+    let unconditional = Command::SetGateways {
+        site_id: SiteId::from_name("north"),
+        addresses: vec!["old:1".into()],
+    };
+    for delayed in [create_publication("north", "old:1", 1), unconditional] {
+        apply_as_administrator(&mut fixture, delayed).unwrap_err();
+    }
+    let directory = fixture.registry.get_gateway_directory();
+    assert_eq!(directory.version, 3);
     assert_eq!(directory.sites["north"], ["b:2"]);
+}
+
+#[test]
+fn retired_site_accepts_nothing_and_reopens_without_its_tokens() {
+    let (mut fixture, token) = (Fixture::new(), create_token(0));
+    let site_id = token.site_id;
+    let definition = fixture
+        .registry
+        .get_site(site_id)
+        .unwrap()
+        .get_definition()
+        .clone();
+    let enrolment =
+        Command::ChangeRobots(create_approval(&token, &["a"]).get_robot_changes().to_vec());
+    for command in [
+        Command::CreateJoinToken(token.clone()),
+        create_publication("north", "a:1", 0),
+        Command::RetireSite(site_id),
+    ] {
+        apply_as_administrator(&mut fixture, command).unwrap();
+    }
+    fixture.registry = fixture.restore_registry();
+    assert!(fixture.registry.get_gateway_directory().sites.is_empty());
+    let unknown = Err(EntryError::UnknownSite { site_id });
+    for (command, expected) in [
+        (enrolment.clone(), unknown),
+        (Command::CreateJoinToken(create_token(1)), unknown),
+        (create_publication("north", "a:1", 3), unknown),
+        (Command::CreateSite(definition), Ok(0)),
+        (
+            create_approval(&token, &["a"]),
+            Err(EntryError::JoinTokenRevoked),
+        ),
+        (enrolment, Ok(1)),
+        (
+            Command::RetireSite(site_id),
+            Err(EntryError::SiteNotEmpty { robot_count: 1 }),
+        ),
+    ] {
+        assert_eq!(apply_as_administrator(&mut fixture, command), expected);
+    }
 }

@@ -10,8 +10,9 @@ use serde_json::json;
 
 use super::decision::{ProposalArguments, propose_change};
 use super::session::OperatorSession;
+use crate::commands::doctor::operators::{find_lockout_warning, list_token_warnings};
 use crate::exit_code::CommandError;
-use crate::terminal::{format_count, format_table};
+use crate::terminal::{format_count, format_table, print_notes};
 
 #[derive(clap::Subcommand)]
 pub enum OperatorCommand {
@@ -94,6 +95,29 @@ pub async fn run_command(
             (ConfigurationChange::SetApprovalThreshold(count), proposal)
         }
     };
+    let mut next = configuration.clone();
+    match &change {
+        ConfigurationChange::SetApprovalThreshold(count) => next.approval_threshold = *count,
+        ConfigurationChange::RemoveOperator(fingerprint) => {
+            let name = next
+                .operators
+                .remove(fingerprint)
+                .map(|operator| operator.name);
+            let warnings =
+                list_token_warnings(&session.client, |author| Some(author) == name.as_deref())
+                    .await;
+            // The removal of a stolen key must not depend on this read.
+            print_notes(
+                "warning",
+                &warnings
+                    .unwrap_or_else(|error| vec![format!("cannot read the join tokens: {error}")]),
+            );
+        }
+        _ => {}
+    }
+    if next != configuration {
+        print_notes("warning", find_lockout_warning(&next).as_slice());
+    }
     propose_change(change, &configuration, &proposal, session).await
 }
 
@@ -134,6 +158,7 @@ async fn list_operators(
     configuration: &Configuration,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
+    print_notes("warning", find_lockout_warning(configuration).as_slice());
     let sites = session.client.get_site_directory().await?;
     let mut rows: Vec<_> = configuration
         .operators

@@ -1,6 +1,6 @@
 //! `qlease site` and `qlease zone`.
 
-use qlease_client::create_gateway_command;
+use futures::future::join_all;
 use qlease_config::HostAddress;
 use qlease_registry::{Command, RulesVersion, SiteDefinition};
 use serde_json::json;
@@ -8,6 +8,8 @@ use serde_json::json;
 use super::deployment::{ApplyArguments, apply_deployment};
 use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
+use crate::commands::doctor::gateway::check_gateway_address;
+use crate::exit_code::CommandError;
 use crate::terminal::{format_table, print_note};
 
 #[derive(clap::Subcommand)]
@@ -30,6 +32,13 @@ pub enum SiteCommand {
         #[command(flatten)]
         decision: DecisionArguments,
     },
+    /// Close a site without robots, withdraw its gateway keys and revoke its join tokens
+    Retire {
+        /// The site
+        name: String,
+        #[command(flatten)]
+        decision: DecisionArguments,
+    },
     /// Add the sites, zones and gateway keys of a deployment file that the cluster lacks
     Apply(ApplyArguments),
     /// List the gateway addresses that robots follow
@@ -42,6 +51,9 @@ pub enum SiteCommand {
         /// All gateways of the site
         #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
         gateways: Vec<HostAddress>,
+        /// Do not request a lease at each new address first, as when only robots can reach it
+        #[arg(long)]
+        skip_check: bool,
         #[command(flatten)]
         decision: DecisionArguments,
     },
@@ -90,24 +102,40 @@ pub async fn run_site_command(
             })
         }
         SiteCommand::Apply(arguments) => apply_deployment(&arguments, session).await,
+        SiteCommand::Retire { name, decision } => {
+            let site_id = session
+                .client
+                .get_site_directory()
+                .await?
+                .find_site(&name)?
+                .id;
+            decision.confirmation.require_confirmation(|| {
+                format!(
+                    "Retire site {name}? Its gateway keys and join tokens can never be used again."
+                )
+            })?;
+            let signed = session
+                .client
+                .sign_decision(Command::RetireSite(site_id), decision.get_reason());
+            session.submit_decision(&signed).await
+        }
         SiteCommand::Gateways => print_gateways(session).await,
         SiteCommand::SetGateways {
             name,
             gateways,
+            skip_check,
             decision,
         } => {
             let client = &session.client;
             client.require_rules_version(RulesVersion::V2).await?;
-            let commands = match name {
-                Some(name) => {
-                    let site_id = client.get_site_directory().await?.find_site(&name)?.id;
-                    vec![create_gateway_command(site_id, &gateways)]
-                }
-                None => client.plan_gateway_publication().await?,
-            };
+            let site = name.as_deref().map(|name| (name, &gateways));
+            let plan = client.plan_gateway_publication(site).await?;
+            if !skip_check {
+                check_addresses(&plan.additions, session).await?;
+            }
             check_results(
                 &client
-                    .submit_commands(commands, decision.get_reason())
+                    .submit_commands(plan.commands, decision.get_reason())
                     .await?,
             )?;
             print_note("Running robots learn these addresses within a minute.");
@@ -124,6 +152,24 @@ pub async fn run_site_command(
                 .await
         }
     }
+}
+
+async fn check_addresses(
+    addresses: &[(String, HostAddress)],
+    session: &OperatorSession,
+) -> Result<(), CommandError> {
+    let bundle = &session.client.get_trust_bundle();
+    let checks = addresses.iter().map(|(site, address)| async move {
+        let error = check_gateway_address(site, address, bundle).await.err()?;
+        Some(format!("{address} does not serve site {site}: {error}\n"))
+    });
+    let problems = String::from_iter(join_all(checks).await.into_iter().flatten());
+    if problems.is_empty() {
+        return Ok(());
+    }
+    Err(CommandError::Rejected(format!(
+        "{problems}Nothing was published. If only robots can reach an address, pass --skip-check."
+    )))
 }
 
 async fn print_gateways(session: &OperatorSession) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use super::health::{
     list_feed_warnings, list_replica_problems,
 };
 use super::host::describe_round_trip;
+use super::operators::{find_lockout_warning, list_token_warnings};
 use super::sites::check_sites;
 use super::{Diagnosis, Severity, create_outcome};
 
@@ -47,6 +48,15 @@ pub(super) async fn check_cluster(
             Severity::Failure,
             "Run `qlease status` and `qlease operator list`.",
         );
+        let warnings = list_operator_warnings(&client).await;
+        for warning in warnings.unwrap_or_else(|error| vec![error.to_string()]) {
+            diagnosis.add_check(
+                "operators",
+                Err(warning),
+                Severity::Warning,
+                "Run `qlease operator list`.",
+            );
+        }
     }
     for warning in list_feed_warnings(&client, &health).await {
         diagnosis.add_check(
@@ -85,6 +95,19 @@ fn check_replicas(health: &ClusterHealth, diagnosis: &mut Diagnosis) {
             "Run `qlease doctor` on its host.",
         );
     }
+}
+
+async fn list_operator_warnings(client: &Client) -> anyhow::Result<Vec<String>> {
+    let configuration = client.get_configuration().await?;
+    let is_removed = |name: &str| {
+        configuration
+            .operators
+            .values()
+            .all(|operator| operator.name != name)
+    };
+    let mut warnings = list_token_warnings(client, is_removed).await?;
+    warnings.extend(find_lockout_warning(&configuration));
+    Ok(warnings)
 }
 
 async fn describe_operator(client: &Client) -> anyhow::Result<String> {

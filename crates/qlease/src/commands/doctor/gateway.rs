@@ -1,10 +1,11 @@
 //! Checks of a gateway's host. They work before the gateway starts and while it runs.
 
-use std::net::UdpSocket;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use futures::future::join_all;
-use qlease_config::GatewayConfig;
+use anyhow::Context;
+use futures::future::{join_all, try_join_all};
+use qlease_config::{GatewayConfig, HostAddress};
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{RobotId, SiteId, TrustBundle};
 use qlease_gateway::runtime::{bind_sockets, check_buffer_sizes};
@@ -17,6 +18,9 @@ use super::host::{
     probe_replicas, run_with_timeout,
 };
 use super::{Diagnosis, Severity, create_outcome};
+
+/// Allows for a gateway that has just started.
+const ADDRESS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) async fn check_gateway(
     config: &GatewayConfig,
@@ -48,6 +52,57 @@ pub(super) fn create_probe_robot_id() -> RobotId {
     "qlease-doctor".parse().expect("the ID is valid")
 }
 
+/// Checks that some IP address of `gateway` serves leases of `site`.
+pub async fn check_gateway_address(
+    site: &str,
+    gateway: &HostAddress,
+    bundle: &TrustBundle,
+) -> anyhow::Result<()> {
+    let addresses = qlease_resolver::resolve_host(gateway.as_str()).await?;
+    let requests = addresses.into_iter().map(|address| {
+        let (site, bundle) = (site.to_owned(), bundle.clone());
+        let local_ip: IpAddr = if address.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        tokio::task::spawn_blocking(move || {
+            request_lease(
+                &UdpSocket::bind((local_ip, 0))?,
+                &site,
+                address,
+                &bundle,
+                ADDRESS_CHECK_TIMEOUT,
+            )
+        })
+    });
+    let results = try_join_all(requests).await?.into_iter();
+    Ok(results
+        .reduce(Result::or)
+        .context("host has no address")??)
+}
+
+/// Succeeds if the gateway at `address` answers as one of `site` with a fresh certificate does.
+fn request_lease(
+    socket: &UdpSocket,
+    site: &str,
+    address: SocketAddr,
+    bundle: &TrustBundle,
+    timeout: Duration,
+) -> Result<(), FetchError> {
+    let robot = RobotConfig {
+        robot_id: create_probe_robot_id(),
+        site: SiteId::from_name(site),
+        trust_bundle: bundle.clone().into(),
+        gateways: vec![address],
+        settings: Default::default(),
+    };
+    match fetch_lease(&robot, socket, generate_random_bytes(), timeout) {
+        Err(FetchError::Unavailable(ConservativeReason::NoGrant)) => Ok(()),
+        result => result.map(drop),
+    }
+}
+
 /// Requests a lease at `listen_address` as a robot does. Returns whether a gateway of the site answered.
 fn check_service(
     config: &GatewayConfig,
@@ -60,17 +115,8 @@ fn check_service(
     let Ok(socket) = UdpSocket::bind((address.ip(), 0)) else {
         return Ok(false);
     };
-    let robot = RobotConfig {
-        robot_id: create_probe_robot_id(),
-        site: SiteId::from_name(&config.site),
-        trust_bundle: bundle.clone().into(),
-        gateways: vec![address],
-        settings: Default::default(),
-    };
-    let outcome = match fetch_lease(&robot, &socket, generate_random_bytes(), timeout) {
-        Ok(_) | Err(FetchError::Unavailable(ConservativeReason::NoGrant)) => {
-            Ok(format!("the gateway serves site {}", config.site))
-        }
+    let outcome = match request_lease(&socket, &config.site, address, bundle, timeout) {
+        Ok(()) => Ok(format!("the gateway serves site {}", config.site)),
         Err(FetchError::Unavailable(
             ConservativeReason::Starting
             | ConservativeReason::GatewayUnreachable

@@ -2,9 +2,10 @@
 
 mod agent;
 mod cluster;
-mod gateway;
+pub mod gateway;
 pub mod health;
 mod host;
+pub mod operators;
 mod replica;
 mod sites;
 

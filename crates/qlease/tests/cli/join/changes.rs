@@ -62,6 +62,45 @@ fn agent_follows_routine_changes_without_a_restart() {
     check_restore(cluster, &mut agent);
 }
 
+#[test]
+fn wrong_addresses_are_refused_and_can_be_corrected() {
+    let cluster = TestCluster::start();
+    let [first, second] = cluster.nodes.get_gateway_addresses(0)[..]
+        .try_into()
+        .unwrap();
+    cluster.run_for_json(&format!("site set-gateways north {first}"));
+    let mut agent = TestAgent::enrol(&cluster, "amr", "");
+    let sockets = [(); 8].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let addresses = sockets
+        .each_ref()
+        .map(|socket| socket.local_addr().unwrap().to_string());
+    let wrong_command = format!("site set-gateways north {}", addresses.join(","));
+    cluster
+        .run_command(&wrong_command)
+        .assert_failure(3, "does not serve site north");
+    let version = agent
+        .wait_for_status(|status| status.setup.directory_version > 0)
+        .setup
+        .directory_version;
+
+    cluster.run_for_json(&format!("{wrong_command} --skip-check"));
+    agent.wait_for_status(|status| status.setup.directory_version > version);
+    let state_file = agent.config.state_directory.join("sites.toml");
+    wait_until("the agent has stored the wrong addresses", || {
+        fs::read_to_string(&state_file).is_ok_and(|text| text.contains(&addresses[0]))
+    });
+    drop(agent);
+    agent = TestAgent::start(&cluster, "amr");
+    agent.wait_for_lease(|_| true);
+    cluster.run_for_json(&format!("site set-gateways north {second}"));
+    agent.wait_for_lease(|status| status.setup.gateways == [second.into()]);
+
+    cluster
+        .nodes
+        .kill_nodes(&[Node::Gateway { site: 0, index: 1 }]);
+    agent.wait_for_lease(|status| status.setup.gateways.contains(&first.into()));
+}
+
 /// While the robot is revoked, a gateway of `south` claims its grant and a newer directory.
 fn check_faulty_gateway(cluster: &TestCluster, agent: &mut TestAgent) {
     let outdated = wait_for_ok(|| download_directory(cluster.nodes.get_gateway_addresses(0)[0]));
@@ -74,7 +113,7 @@ fn check_faulty_gateway(cluster: &TestCluster, agent: &mut TestAgent) {
         .directory
         .sites
         .insert("north".into(), vec![address.to_string()]);
-    cluster.run_for_json(&format!("site set-gateways south {address}"));
+    cluster.run_for_json(&format!("site set-gateways south {address} --skip-check"));
     cluster.run_for_json("robot revoke amr --reason test --yes");
     let expected =
         agent.wait_for_status(|status| status.setup.directory_version > outdated.directory.version);

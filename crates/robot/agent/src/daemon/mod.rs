@@ -31,7 +31,7 @@ use crate::discovery::DiscoveryClient;
 use crate::gateways::{REMAINING_LOOKUP_TIMEOUT, open_socket};
 use crate::site_state::SiteState;
 use crate::store::generate_seed;
-use crate::{AgentConfig, GatewayResolver, StateDirectory, check_startup};
+use crate::{AgentConfig, GatewayResolver, SourcePort, StateDirectory, check_startup};
 
 /// The longest sleep. Timers stop during suspend, so this bounds the delay of the first renewal
 /// after resuming.
@@ -116,7 +116,7 @@ async fn run_daemon(
         "agent started"
     );
     tokio::select! {
-        () = drive_robot(&agent, &socket, resolver, resolver_updates) => {}
+        () = drive_robot(&agent, socket, SourcePort::new(address), resolver, resolver_updates) => {}
         () = setup.follow_changes(watcher) => {}
         () = server.accept_clients(&agent) => {}
         () = writer.persist_state(&agent, shutdown) => {}
@@ -144,13 +144,20 @@ fn create_robot(robot_config: RobotConfig, state: &StateDirectory) -> Result<Rob
 
 async fn drive_robot(
     agent: &SharedAgent,
-    socket: &UdpSocket,
+    mut socket: UdpSocket,
+    mut source_port: SourcePort,
     mut resolver: GatewayResolver,
     mut resolver_updates: mpsc::UnboundedReceiver<GatewayResolver>,
 ) {
     // The extra byte lets the decoder see that a truncated datagram was too large.
     let mut buffer = [0; DATAGRAM_SIZE_MAX + 1];
     loop {
+        let next_address = source_port.poll_address(&agent.lock().robot, read_monotonic_time());
+        if let Some(address) = next_address
+            && let Ok(next_socket) = open_socket(address).await
+        {
+            socket = next_socket;
+        }
         let resolver_timeout =
             resolver.update_robot(&mut agent.lock().robot, read_monotonic_time());
         agent.lock().robot.handle_clock_slew(read_slew_offset_us());

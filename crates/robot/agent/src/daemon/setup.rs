@@ -110,6 +110,12 @@ impl SetupTask<'_> {
         self.active_config = config;
     }
 
+    async fn set_fallback(&mut self, uses_fallback: bool) {
+        if std::mem::replace(&mut self.site_state.uses_fallback, uses_fallback) != uses_fallback {
+            self.apply_changes(None).await;
+        }
+    }
+
     /// Creates a configuration without gateways.
     fn create_robot_config(&self, site: &str, bundle: &Arc<TrustBundle>) -> RobotConfig {
         RobotConfig {

@@ -1,11 +1,14 @@
 //! The agent follows the addresses of its gateways' host names.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use qlease_agent::{GatewayResolver, ProbeError, probe_gateways};
+use qlease_core::discovery::is_discovery_request;
+use qlease_fixtures::wait_until;
 use qlease_resolver::set_lookup_function;
 
 use crate::fixture::Fixture;
@@ -69,6 +72,22 @@ fn agent_starts_before_any_name_resolves() {
         agent.block_on(resolver.resolve_addresses()).unwrap().len(),
         2
     );
+}
+
+#[test]
+fn lasting_silence_changes_the_source_ports_of_renewals_and_lookups() {
+    let mut fixture = Fixture::new();
+    let gateway = UdpSocket::bind("127.0.0.1:0").unwrap();
+    gateway.set_nonblocking(true).unwrap();
+    fixture.config.gateways = vec![gateway.local_addr().unwrap().into()];
+    let _agent = fixture.start_agent();
+    let (mut sources, mut buffer) = ([BTreeSet::new(), BTreeSet::new()], [0; 1500]);
+    wait_until("both sockets have a second port", || {
+        while let Ok((size, source)) = gateway.recv_from(&mut buffer) {
+            sources[usize::from(is_discovery_request(&buffer[..size]))].insert(source);
+        }
+        sources.iter().all(|sources| sources.len() > 1)
+    });
 }
 
 #[tokio::test]

@@ -43,9 +43,15 @@ const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(20);
 /// UDP counts as blocked at this many probes without a datagram, 7.5 s after connecting.
 const UNANSWERED_PROBE_COUNT_MAX: u32 = 5;
 
+/// A socket without a datagram for this long is replaced, in case its NAT entry is stale. It exceeds
+/// the longest interval between probes.
+const REBIND_TIMEOUT: Duration = Duration::from_secs(15);
+
 pub(super) enum FeedInput {
     /// With a socket that is connected to the replica's UDP port.
     Connected(Option<Arc<UdpSocket>>),
+    /// The socket that replaces a silent one.
+    Rebound(Option<Arc<UdpSocket>>),
     /// With the frame's size.
     Frame(usize, Result<FeedMessage, DecodeError>),
     Datagram(Vec<u8>),
@@ -116,6 +122,7 @@ impl FeedLink {
             FeedInput::Connected(socket) => {
                 (self.socket, self.unanswered_probe_count) = (socket.clone(), 0)
             }
+            FeedInput::Rebound(socket) => self.socket.clone_from(socket),
             FeedInput::Datagram(_) => self.unanswered_probe_count = 0,
             FeedInput::Frame(..) | FeedInput::Disconnected(_) => {}
         }
@@ -148,7 +155,7 @@ async fn forward_events(
     budget: watch::Receiver<TokenBucket>,
     events: mpsc::Sender<(ReplicaId, FeedInput)>,
 ) -> Option<()> {
-    let mut socket = None;
+    let (mut socket, mut rebind_time) = (None::<Arc<UdpSocket>>, MonotonicTime::ZERO);
     loop {
         let ready_time = budget.borrow().get_ready_time(PROCESSING_CAPACITY);
         let delay = ready_time.saturating_duration_since(read_monotonic_time());
@@ -163,6 +170,21 @@ async fn forward_events(
         };
         if let FeedInput::Connected(connected) = &event {
             socket.clone_from(connected);
+        }
+        let now = read_monotonic_time();
+        if !matches!(event, FeedInput::Frame(..)) {
+            rebind_time = now + REBIND_TIMEOUT;
+        } else if now >= rebind_time
+            && let Some(Ok(address)) = socket.as_deref().map(UdpSocket::peer_addr)
+        {
+            (socket, rebind_time) = (
+                connect_socket(address).await.ok().map(Arc::new).or(socket),
+                now + REBIND_TIMEOUT,
+            );
+            events
+                .send((replica, FeedInput::Rebound(socket.clone())))
+                .await
+                .ok()?;
         }
         events.send((replica, event)).await.ok()?;
     }

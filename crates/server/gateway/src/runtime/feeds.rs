@@ -99,6 +99,7 @@ impl FeedDriver {
                 self.subscriber.handle_connected(replica);
                 Ok(())
             }
+            FeedInput::Rebound(_) => Ok(()),
             FeedInput::Disconnected(error) => {
                 tracing::warn!(%replica, %error, "no connection to replica");
                 self.subscriber.handle_disconnected(replica);

@@ -94,7 +94,15 @@ impl SiteSearch {
             if now >= self.lookup_time {
                 self.lookup_time = now + add_jitter(LOOKUP_INTERVAL);
                 // The join request of an enrolled robot removes itself from the gateways.
-                self.query_own_gateways(task).await;
+                let current = task.site_state.list_current_gateways(&task.config);
+                let claimants = self.query_own_gateways(task).await;
+                if current != task.site_state.list_current_gateways(&task.config) {
+                    self.lookup_time = now;
+                } else if task.site_state.uses_fallback {
+                    let addresses = resolve_gateways(task, &current).await;
+                    let is_working = addresses.iter().any(|address| claimants.contains(address));
+                    task.set_fallback(!is_working).await;
+                }
                 if self.request.is_some() {
                     task.access_state(|path| fs::remove_file(join::get_request_path(path)))
                         .await
@@ -110,6 +118,9 @@ impl SiteSearch {
             reason,
             ConservativeReason::NoGrant | ConservativeReason::UnknownSite
         ) || now >= self.last_lease_time + OUTAGE_DELAY;
+        if is_search_needed {
+            task.set_fallback(true).await;
+        }
         if (is_search_needed || self.request.is_some())
             && self.retry.start_attempt(now, RETRY_INTERVAL_MAX)
         {
@@ -135,13 +146,13 @@ impl SiteSearch {
         version == *newest
     }
 
-    async fn query_own_gateways(&mut self, task: &mut SetupTask<'_>) {
+    async fn query_own_gateways(&mut self, task: &mut SetupTask<'_>) -> Vec<SocketAddr> {
         let query = match &self.request {
             Some(request) => DiscoveryQuery::Join(request.clone()),
             None => DiscoveryQuery::LookUp(task.config.robot_id.clone()),
         };
         let gateways = resolve_gateways(task, &task.active_config.gateways).await;
-        self.look_up_robot(task, &gateways, &query).await;
+        self.look_up_robot(task, &gateways, &query).await
     }
 
     /// Updates the directory, and returns the `gateways` that claim a grant for the robot's key.

@@ -1,0 +1,40 @@
+//! Warnings about the operators' keys and tokens.
+
+use qlease_client::{Client, ClientError};
+use qlease_registry::{Configuration, Role, RulesVersion};
+
+pub fn find_lockout_warning(configuration: &Configuration) -> Option<String> {
+    let operators = configuration.operators.values();
+    let administrators = operators.filter(|operator| operator.role == Role::Administrator);
+    format_lockout_warning(
+        administrators.count(),
+        configuration.approval_threshold.into(),
+    )
+}
+
+pub fn format_lockout_warning(
+    administrator_count: usize,
+    approval_threshold: usize,
+) -> Option<String> {
+    (administrator_count <= approval_threshold).then(|| {
+        format!("administrator count is {administrator_count} and approval_threshold is {approval_threshold}, so one lost key blocks every change of operators and replicas permanently; add an administrator")
+    })
+}
+
+/// Describes the usable join tokens of the operators whose names `is_removed` selects.
+pub async fn list_token_warnings(
+    client: &Client,
+    is_removed: impl Fn(&str) -> bool,
+) -> Result<Vec<String>, ClientError> {
+    if client.get_rules_version().await? < RulesVersion::V2 {
+        return Ok(Vec::new());
+    }
+    let tokens = client.list_token_authors().await?.into_iter();
+    let warnings = tokens.filter(|(_, author)| is_removed(author)).map(|(token, author)| {
+        format!(
+            "join token {0} of site {1} stays usable without its creator {author}; end it with `qlease robot join-token revoke {0}`",
+            token.id, token.site
+        )
+    });
+    Ok(warnings.collect())
+}
