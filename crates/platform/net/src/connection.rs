@@ -46,6 +46,8 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 pub enum Protocol {
     /// Replica to replica.
     Replica,
+    /// Replica to a replica that cannot reach it, and so sends on this connection.
+    ReverseReplica,
     /// Gateway to replica.
     Feed,
     /// Operator client to replica.
@@ -57,7 +59,8 @@ pub enum Protocol {
 }
 
 impl Protocol {
-    pub(crate) const ALL: [Self; 5] = [
+    pub(crate) const ALL: [Self; 6] = [
+        Self::ReverseReplica,
         Self::Replica,
         Self::Feed,
         Self::Client,
@@ -79,6 +82,7 @@ impl Protocol {
     pub(crate) fn as_alpn(self) -> &'static [u8] {
         match self {
             Self::Replica => b"qlease-replica/1",
+            Self::ReverseReplica => b"qlease-reverse-replica/1",
             Self::Feed => b"qlease-feed/1",
             Self::Client => b"qlease-client/1",
             Self::Status => b"qlease-status/4",

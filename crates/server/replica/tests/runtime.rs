@@ -230,6 +230,29 @@ async fn create_site(client: &Client, name: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_at_a_new_address_rejoins_before_its_peers_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut nodes, client) = start_cluster(directory.path()).await;
+    let Node {
+        mut config,
+        stop,
+        task,
+        ..
+    } = nodes.pop().unwrap();
+    stop.cancel();
+    task.await.unwrap().unwrap();
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    config.listen_address.set_ip([127, 0, 0, 2].into());
+    config.replica_addresses[usize::from(config.id.0)] = config.listen_address.into();
+    let node = Node::start(config);
+    create_site(&client, "south").await;
+    let (mut reader, _writer) = node.open_feed().await;
+    timeout(TIMEOUT, wait_for_attestation(&mut reader))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replica_with_a_wiped_disk_rejoins_after_a_key_rotation() {
     let directory = tempfile::tempdir().unwrap();
     let (mut nodes, client) = start_cluster(directory.path()).await;

@@ -16,7 +16,7 @@ use qlease_net::{
 };
 use qlease_registry::{REQUEST_SIZE_MAX, Request};
 use tokio::sync::{mpsc, watch};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::admission::{ConnectionPool, Origin};
 use super::quota::Quota;
@@ -46,6 +46,9 @@ const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// may linger, and a second process with the peer's key must be heard to be reported.
 const PEER_CONNECTION_COUNT_MAX: usize = 2;
 
+/// How long a peer has to connect before this replica opens a reverse connection to it.
+const REVERSE_CONNECTION_DELAY: Duration = Duration::from_secs(3);
+
 /// The workers' queues. The senders' quotas bound them.
 #[derive(Clone)]
 pub(super) struct Dispatcher {
@@ -70,6 +73,8 @@ struct Peer {
     identity_key: PublicKey,
     quota: Arc<Quota>,
     readers: VecDeque<AbortOnDropHandle<()>>,
+    running_readers: TaskTracker,
+    _reverse_reader: AbortOnDropHandle<()>,
 }
 
 #[derive(Default)]
@@ -146,6 +151,13 @@ impl Network {
                 server_key: ServerKey::Pinned(identity_key.clone()),
                 identity: Some(self.identity.clone()),
             };
+            let (quota, running_readers) = (Quota::new(), TaskTracker::new());
+            let reverse_reader = self.dispatcher.clone().read_reverse_connections(
+                id,
+                endpoint.clone(),
+                quota.clone(),
+                running_readers.clone(),
+            );
             let link = Link::spawn(
                 LinkConfig {
                     endpoint,
@@ -158,12 +170,14 @@ impl Network {
             self.dispatcher
                 .context
                 .router
-                .add_route(LinkId::Replica(id), Route::Outgoing(link));
+                .add_route(LinkId::Replica(id), Route::Outgoing(link, None));
             connections.peers.insert(
                 id,
                 Peer {
                     identity_key,
-                    quota: Quota::new(),
+                    quota,
+                    running_readers,
+                    _reverse_reader: AbortOnDropHandle::new(tokio::spawn(reverse_reader)),
                     readers: VecDeque::new(),
                 },
             );
@@ -218,7 +232,9 @@ impl Network {
         let mut dispatcher = self.dispatcher.clone();
         dispatcher.operator_key = connection.get_peer_key().filter(|_| is_operator).cloned();
         let (link, pool, frame_size_max, queue_bytes) = match connection.get_protocol() {
-            Protocol::Replica => return self.accept_peer(connection, &mut connections.peers),
+            Protocol::Replica | Protocol::ReverseReplica => {
+                return self.accept_peer(connection, &mut connections.peers);
+            }
             Protocol::Feed => (
                 LinkId::Gateway(client_id),
                 if is_gateway {
@@ -284,22 +300,59 @@ impl Network {
         else {
             return tracing::debug!(%address, "refused a replica whose key is not in the trust bundle");
         };
+        let link = LinkId::Replica(*id);
+        if connection.get_protocol() == Protocol::ReverseReplica {
+            tracing::warn!(peer = %id, %address, "cannot reach a running replica, so its own connection is used; check replica_addresses");
+            let sender = connection.split(0).1.spawn_queue(PEER_QUEUE_BYTES);
+            self.dispatcher
+                .context
+                .router
+                .set_reverse_route(link, sender);
+            return self
+                .dispatcher
+                .queue_inputs(link, (LedgerInput::PeerConnected(*id).into(), None));
+        }
         peer.readers.retain(|reader| !reader.is_finished());
         if peer.readers.len() == PEER_CONNECTION_COUNT_MAX {
             peer.readers.pop_front();
         }
-        let link = LinkId::Replica(*id);
         let (reader, _) = connection.split(PEER_MESSAGE_SIZE_MAX);
         let task = self
             .dispatcher
             .clone()
             .read_frames(reader, address, link, peer.quota.clone());
         peer.readers
-            .push_back(AbortOnDropHandle::new(tokio::spawn(task)));
+            .push_back(AbortOnDropHandle::new(peer.running_readers.spawn(task)));
     }
 }
 
 impl Dispatcher {
+    /// Connects to `peer` for its frames while it opens no connection, as when it has an old address
+    /// of this replica. The peers can then be reconfigured one at a time, with the fault margin kept.
+    async fn read_reverse_connections(
+        self,
+        peer: ReplicaId,
+        mut endpoint: Endpoint,
+        quota: Arc<Quota>,
+        readers: TaskTracker,
+    ) {
+        endpoint.protocol = Protocol::ReverseReplica;
+        loop {
+            let was_unreached = readers.is_empty();
+            tokio::time::sleep(REVERSE_CONNECTION_DELAY).await;
+            if was_unreached
+                && readers.is_empty()
+                && let Ok(connection) = qlease_net::connect(&endpoint).await
+            {
+                let address = connection.get_peer_address();
+                let (reader, _) = connection.split(PEER_MESSAGE_SIZE_MAX);
+                self.clone()
+                    .read_frames(reader, address, LinkId::Replica(peer), quota.clone())
+                    .await;
+            }
+        }
+    }
+
     async fn read_frames(
         self,
         mut reader: FrameReader,

@@ -14,7 +14,8 @@ use crate::LinkId;
 #[derive(Debug)]
 pub(super) enum Route {
     /// A replica sends to a peer on the connection that it opened, and receives on the peer's.
-    Outgoing(Link),
+    /// While that is closed, it uses a reverse connection that the peer has opened for this.
+    Outgoing(Link, Option<FrameSender>),
     /// With the local address of the connection.
     Accepted(FrameSender, SendBudget, Option<IpAddr>),
 }
@@ -43,7 +44,12 @@ impl Router {
             .unwrap_or_else(PoisonError::into_inner)
             .get(&link)
         {
-            Some(Route::Outgoing(sender)) => sender.try_send(frame),
+            Some(Route::Outgoing(sender, reverse)) => {
+                match (sender.try_send(frame.clone()), reverse) {
+                    (Err(SendError::Closed), Some(reverse)) => reverse.try_send(frame),
+                    (result, _) => result,
+                }
+            }
             Some(Route::Accepted(sender, ..)) if sender.is_closed() => Err(SendError::Closed),
             Some(Route::Accepted(.., local_ip))
                 if self
@@ -87,6 +93,15 @@ impl Router {
             .write()
             .unwrap_or_else(PoisonError::into_inner)
             .insert(link, route);
+    }
+
+    pub(super) fn set_reverse_route(&self, link: LinkId, sender: FrameSender) {
+        let mut routes = self.routes.write().unwrap_or_else(PoisonError::into_inner);
+        if let Some(Route::Outgoing(_, reverse)) = routes.get_mut(&link)
+            && let Some(previous) = reverse.replace(sender)
+        {
+            previous.close();
+        }
     }
 
     /// Also discards the queued frames. Otherwise a peer that shuts down only its sending direction
