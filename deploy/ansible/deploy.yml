@@ -1,5 +1,8 @@
 ---
 # Installs, extends and upgrades a cluster. docs/deployment.md describes its use.
+- name: Select the user
+  ansible.builtin.import_playbook: select-user.yml
+
 - name: Inspect the hosts
   hosts: replicas:gateways
   become: true
@@ -41,7 +44,7 @@
       loop: ["check_{{ qlease_service }}_margin.yml", update_service.yml]
       loop_control:
         loop_var: qlease_task_file
-      when: qlease_service in qlease_running_services and qlease_is_outdated
+      when: qlease_service in qlease_running_services and qlease_is_outdated and qlease_is_due | default(true)
 
 - name: Set up the sites and start the gateways that are not running
   hosts: gateways
@@ -76,6 +79,35 @@
   gather_facts: false
   vars:
     qlease_service: gateway
+    qlease_is_due: "{{ not qlease_waits_for_agents }}"
+  tasks: *upgrade_tasks
+
+- name: Upgrade the agents and restart them together
+  hosts: "{{ groups.robots | default('!all') if qlease_agent_package_file is defined else '!all' }}"
+  become: true
+  gather_subset: ["!all", "!min", local]
+  tasks:
+    - name: Upgrade the agent
+      ansible.builtin.import_tasks: tasks/update_agent.yml
+
+- name: Upgrade the gateways that served the old agents one at a time
+  hosts: gateways
+  serial: 1
+  become: true
+  gather_facts: false
+  vars:
+    qlease_service: gateway
+    qlease_is_due: "{{ qlease_waits_for_agents }}"
+    qlease_agent_results: "{{ groups.robots | default([]) | map('extract', hostvars) | map(attribute='qlease_is_agent_current', default=false) }}"
+  pre_tasks:
+    - name: Require upgraded agents
+      ansible.builtin.assert:
+        that: qlease_agents_upgraded | default(false) | bool or (qlease_agent_results != [] and qlease_agent_results is all)
+        fail_msg: >-
+          {{ inventory_hostname }} still serves the old agents of its site. Upgrade them, with the group `robots` and
+          qlease_agent_package_file, or by other means and then pass -e qlease_agents_upgraded=true.
+        quiet: true
+      when: qlease_is_due
   tasks: *upgrade_tasks
 
 - name: Publish the gateway addresses
@@ -96,6 +128,6 @@
 
         - name: Publish the addresses that differ
           ansible.builtin.command:
-            argv: "{{ ['qlease', 'site', 'set-gateways', '--reason=deployment'] + qlease_operator_options }}"
+            argv: "{{ ['qlease', 'site', 'set-gateways', '--skip-check', '--reason=deployment'] + qlease_operator_options }}"
           register: qlease_new_addresses
           changed_when: qlease_new_addresses.stdout != qlease_old_addresses.stdout

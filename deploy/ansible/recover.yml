@@ -2,6 +2,9 @@
 # Replaces the cluster whose ID is qlease_lost_cluster, which has lost too many data directories, by
 # a new one with the same decisions. It deletes no data, and a second run resumes the first.
 # docs/backups.md describes its use.
+- name: Select the user
+  ansible.builtin.import_playbook: select-user.yml
+
 - name: Make a backup from the surviving replicas
   hosts: replicas
   become: true

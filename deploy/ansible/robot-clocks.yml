@@ -1,5 +1,8 @@
 ---
 # Needs the generated inventory, and one of yours with the group `robots`.
+- name: Select the user
+  ansible.builtin.import_playbook: select-user.yml
+
 - name: Give the robots the cluster's time sources
   hosts: robots
   become: true

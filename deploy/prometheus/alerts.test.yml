@@ -77,6 +77,7 @@ tests:
       - { series: 'up{job="qlease-gateway", instance="b", site="north"}', values: 1x5 }
       - series: 'qlease_gateway_certificate_expiry_timestamp_seconds{job="qlease-gateway", instance="b", site="north"}'
         values: 3+60x3 183 183
+      - { series: 'qlease_gateway_grants{instance="b", site="north"}', values: 10x5 }
     promql_expr_test:
       - expr: *firing
         eval_time: 3m30s
@@ -131,7 +132,6 @@ tests:
         eval_time: 7m
         exp_samples:
           - { labels: '{alertname="QleaseRobotsSlowed"}', value: 1 }
-          - { labels: '{alertname="QleaseRobotsSilent"}', value: 1 }
       - expr: *firing
         eval_time: 22m
         exp_samples:
@@ -153,3 +153,32 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="QleaseReplicaDiskLow", alertstate="firing"})
         eval_time: 3m
         exp_samples: [{ labels: '{instance="0"}', value: 1 }, { labels: '{instance="1"}', value: 1 }]
+
+  - name: a new site and robots that are switched off gradually are quiet, and a radio outage is not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qlease-gateway", instance="a", site="new"}', values: 0x12 }
+      - { series: 'qlease:robots{site="imported", mode="silent"}', values: 100x12 }
+      - { series: 'qlease:robots{site="north", mode="normal"}', values: 100-8x9 0x2 }
+      - { series: 'qlease:robots{site="north", mode="silent"}', values: 0+8x9 100x2 }
+    promql_expr_test:
+      - expr: &sites count by (alertname, site) (ALERTS{alertname=~"Qlease(Site|Robots|Renewals).*", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *sites
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="QleaseRobotsSilent", site="north"}', value: 1 }
+
+  - name: renewals are late if every gateway's certificate is old for over 1% of the time
+    interval: 1m
+    input_series:
+      - { series: 'qlease_gateway_certificate_age_seconds_count{instance="a", site="north"}', values: 0+600x15 }
+      - { series: 'qlease_gateway_certificate_age_seconds_bucket{instance="a", site="north", le="0.3"}', values: 0+590x15 }
+      - { series: 'qlease_gateway_certificate_age_seconds_count{instance="b", site="south"}', values: 0+600x15 }
+      - { series: 'qlease_gateway_certificate_age_seconds_bucket{instance="b", site="south", le="0.3"}', values: 0+597x15 }
+    promql_expr_test:
+      - expr: *sites
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="QleaseRenewalsLate", site="north"}', value: 1 }

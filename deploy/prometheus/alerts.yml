@@ -70,8 +70,12 @@ groups:
           qlease_gateway_certificate_expiry_timestamp_seconds
             > bool timestamp(qlease_gateway_certificate_expiry_timestamp_seconds)
           or up{job="qlease-gateway"} * 0
+      # A new site has never had a grant.
       - alert: QleaseSiteWithoutLeases
-        expr: sum by (site) (qlease:gateway_serving) == 0 and on (site) count_over_time(up{job="qlease-gateway"}[5m]) > 1
+        expr: >-
+          sum by (site) (qlease:gateway_serving) == 0
+          and on (site) count_over_time(up{job="qlease-gateway"}[5m]) > 1
+          and on (site) max_over_time(qlease_gateway_grants[7d]) > 0
         labels: { severity: critical }
         annotations:
           summary: No gateway of this site has a fresh certificate, so its robots slow down.
@@ -81,6 +85,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A gateway is unreachable or has no fresh certificate.
+      # A renewal counts from its certificate's issue time, so it is at least as slow as this age.
+      - record: qlease:late_certificate_ratio
+        expr: >-
+          min by (site) (1 - rate(qlease_gateway_certificate_age_seconds_bucket{le="0.3"}[5m])
+            / ignoring (le) rate(qlease_gateway_certificate_age_seconds_count[5m]))
+      - alert: QleaseRenewalsLate
+        expr: qlease:late_certificate_ratio > 0.01
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Over 1% of this site's renewals take longer than 300 ms.
       - alert: QleaseRobotKeyCloned
         expr: max by (site) (qlease_gateway_cloned_keys) > 0
         labels: { severity: critical }
@@ -100,12 +115,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Robots that are not revoked move at the conservative speed.
+      - record: qlease:reporting_robots
+        expr: sum by (site) (qlease:robots{mode!~"silent|unknown"} or qlease:robots * 0)
+      # Robots that are switched off are silent too, but not most of a site at once.
       - alert: QleaseRobotsSilent
-        expr: sum by (site) (qlease:robots{mode="silent"}) > 0
-        for: 5m
+        expr: >-
+          sum by (site) (qlease:robots{mode="silent"}) >= 5
+          and qlease:reporting_robots < qlease:reporting_robots offset 2m / 2 - 1
+        keep_firing_for: 15m
         labels: { severity: warning }
         annotations:
-          summary: Robots with a grant reach no gateway. They are switched off or slowed.
+          summary: Most robots of this site stopped reaching its gateways within two minutes.
       - alert: QleaseRobotModesUnknown
         expr: sum by (site) (qlease:robots{mode="unknown"}) > 0
         for: 10m

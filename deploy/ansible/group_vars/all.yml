@@ -22,3 +22,11 @@ qlease_lost_bundle_file: "{{ qlease_recovery_directory }}/trust-bundle.toml"
 qlease_lost_cluster_line: cluster = "{{ qlease_lost_cluster }}"
 qlease_selection_file: "{{ qlease_recovery_directory }}/backup.json"
 qlease_selection: "{{ lookup('file', qlease_selection_file) | from_json }}"
+
+# Agents trust each other only through a gateway with their version of the peer protocol.
+qlease_peer_protocol: 2
+qlease_has_old_gateway: "{{ 'gateway' in qlease_running_services | default([]) and qlease_recorded.qlease_gateway.peer_protocol | default(1) != qlease_peer_protocol }}"
+# Whether this gateway must serve the old agents: it is not the first of several that all are old.
+qlease_waits_for_agents: >-
+  {{ qlease_has_old_gateway and not (qlease_gateway.other_hosts and inventory_hostname < qlease_gateway.other_hosts | min
+     and qlease_gateway.other_hosts | map('extract', hostvars, 'qlease_has_old_gateway') is all) }}

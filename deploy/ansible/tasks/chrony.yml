@@ -4,6 +4,11 @@
     # The apt module would need a reachable mirror even if chrony is installed.
     cmd: apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes chrony
     creates: /usr/sbin/chronyd
+  register: qlease_installation
+  until: qlease_installation is success or 'lock' not in qlease_installation.stderr | default('')
+  retries: "{{ qlease_retry_count }}"
+  delay: 5
+  environment: { LC_ALL: C }
 
 # Replaces the whole file: other sources and leapsectz would apply a smeared leap second again.
 - name: Use only the cluster's time sources

@@ -9,7 +9,7 @@
 
 - name: Copy the package
   ansible.builtin.copy:
-    src: "{{ qlease_package_file }}"
+    src: "{{ qlease_package.stat.path }}"
     dest: /var/cache/qlease/qlease.deb
     mode: "644"
 
@@ -17,10 +17,15 @@
 - name: Install the package and record its checksum
   ansible.builtin.shell: |
     set -e
-    dpkg --install /var/cache/qlease/qlease.deb
-    /lib/systemd/systemd-sysctl 30-qlease.conf
+    dpkg --force-confold --install /var/cache/qlease/qlease.deb
     echo '{"checksum": "{{ qlease_package.stat.checksum }}"}' >/etc/ansible/facts.d/qlease_package.fact
   changed_when: true
+  register: qlease_installation
+  # Unattended upgrades can hold the package manager's lock for minutes.
+  until: qlease_installation is success or 'lock' not in qlease_installation.stderr | default('')
+  retries: "{{ qlease_retry_count }}"
+  delay: 5
+  environment: { LC_ALL: C }
 
 - name: Record the installation for later plays
   ansible.builtin.set_fact:

@@ -28,6 +28,6 @@
 
 - name: Record the revision
   ansible.builtin.copy:
-    content: "{{ {'revision': qlease_revision, 'time_servers': qlease_time_servers} | to_json }}"
+    content: "{{ {'revision': qlease_revision, 'time_servers': qlease_time_servers, 'peer_protocol': qlease_peer_protocol} | to_json }}"
     dest: /etc/ansible/facts.d/qlease_{{ qlease_service }}.fact
     mode: "644"

@@ -188,7 +188,8 @@ fn robots_are_counted_once_and_each_alert_ends_with_its_remedy() {
     prometheus.wait_for_counts(&format!(
         "conservative no_grant 1, normal none 2, {counts}, silent none 1"
     ));
-    prometheus.wait_for_alerts("QleaseRobotsSilent 1");
+    // One robot that is switched off is no incident.
+    prometheus.wait_for_alerts("");
     prometheus.assert_dashboard_has_data();
     assert_exposure(&incident.cluster);
 

@@ -1,14 +1,24 @@
 //! The gateway's Prometheus metrics. None has a label for each robot.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use qlease_core::{MonotonicTime, ReplicaId};
 use qlease_monitoring::prometheus_client::metrics::counter::Counter;
 use qlease_monitoring::prometheus_client::metrics::family::Family;
 use qlease_monitoring::prometheus_client::metrics::gauge::Gauge;
+use qlease_monitoring::prometheus_client::metrics::histogram::Histogram;
 use qlease_monitoring::prometheus_client::registry::{Metric, Registry};
 
+use super::Shared;
 use crate::Outcome;
 use crate::catalog::Catalog;
 use crate::subscriber::FeedState;
+
+const AGE_BUCKETS_S: [f64; 9] = [0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.5, 1.0, 3.0];
+
+/// It is no multiple of an attestation interval, so the samples cover every phase.
+const AGE_SAMPLE_INTERVAL: Duration = Duration::from_millis(97);
 
 const OUTCOME_LABELS: [(Outcome, &str); 9] = [
     (Outcome::Lease, "lease"),
@@ -41,6 +51,7 @@ pub(super) struct Metrics {
     grants: Gauge,
     pub(super) cloned_keys: Gauge,
     certificate_expiry: Gauge,
+    certificate_age: Histogram,
 }
 
 impl Metrics {
@@ -48,7 +59,14 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix("qlease_gateway");
         let requests: Family<[(&str, &str); 1], Counter> =
             register_metric(registry, "requests", "Received datagrams by outcome");
+        let certificate_age = Histogram::new(AGE_BUCKETS_S);
+        registry.register(
+            "certificate_age_seconds",
+            "Age of the freshest certificate, sampled evenly in time",
+            certificate_age.clone(),
+        );
         Self {
+            certificate_age,
             requests: OUTCOME_LABELS.map(|(outcome, label)| {
                 (outcome, requests.get_or_create_owned(&[("outcome", label)]))
             }),
@@ -146,6 +164,23 @@ impl Metrics {
         if let Ok(offer) = catalog.get_current_offer(now) {
             self.certificate_expiry
                 .set((offer.expiry.as_micros() / 1_000_000) as i64);
+        }
+    }
+}
+
+/// Records how old a lease would be if it left now, which is a renewal's latency without the radio (P5).
+pub(super) async fn sample_certificate_ages(shared: Arc<Shared>) -> std::io::Result<()> {
+    let mut issue_time = None;
+    loop {
+        tokio::time::sleep(AGE_SAMPLE_INTERVAL).await;
+        let (now, catalog) = (qlease_clock::read_clocks(), shared.catalog.read());
+        if let Ok(offer) = catalog.get_current_offer(now.monotonic) {
+            let timing = catalog.epochs.get_current_bundle().timing;
+            issue_time = Some(offer.expiry - timing.get_lease_duration());
+        }
+        if let Some(issue_time) = issue_time {
+            let age = now.wall.saturating_duration_since(issue_time);
+            shared.metrics.certificate_age.observe(age.as_secs_f64());
         }
     }
 }

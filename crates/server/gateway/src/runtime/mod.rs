@@ -158,6 +158,7 @@ impl Server {
             let robot_metrics = RobotMetrics::new(&config.site);
             registry.register_collector(Box::new(robot_metrics.clone()));
             tasks.spawn(robot_metrics.update_counts(shared.clone(), identity.clone()));
+            tasks.spawn(metrics::sample_certificate_ages(shared.clone()));
             let shared = shared.clone();
             spawn_monitoring_server(address, registry, move || {
                 shared
