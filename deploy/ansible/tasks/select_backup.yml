@@ -46,9 +46,9 @@
         chdir: "{{ qlease_temporary.path }}"
         cmd: |
           set -e
+          cat >trust-bundle.toml
           test -d /var/lib/qlease/data || exit 0
           systemctl stop qlease-replica
-          cat >trust-bundle.toml
           qlease backup create --data-dir /var/lib/qlease/data --trust-bundle trust-bundle.toml --out backup --output json
           chmod 644 backup
         stdin: "{{ lookup('file', qlease_lost_bundle_file) }}"
