@@ -243,7 +243,6 @@ fn intercontinental_links_meet_their_targets() {
 
 /// Four sites, one at each location, get as many revocations a second as all 24 of the scenario.
 #[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
 fn intercontinental_incident_meets_its_targets() {
     let sites =
         ["a", "b", "c", "d"].map(|name| format!("{{ name = '{name}', robot_count = 420 }}"));
@@ -258,7 +257,6 @@ fn intercontinental_incident_meets_its_targets() {
 }
 
 #[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
 fn one_percent_loss_between_continents_keeps_the_renewal_budget() {
     let overrides = format!("{NO_NEIGHBOURS}\nnetwork.wan.loss_percent = 1");
     assert_full_speed(&run_seeds(
