@@ -304,7 +304,8 @@ fn measure_directory(path: &Path) -> Result<u64> {
 
 fn describe_durations(mut durations: Vec<Duration>) -> String {
     durations.sort();
-    let [median, maximum] = [durations.get(durations.len() / 2), durations.last()]
+    let get_percentile = |rank| durations.get(durations.len() * rank / 100);
+    let [median, p99, maximum] = [get_percentile(50), get_percentile(99), durations.last()]
         .map(|duration| duration.copied().unwrap_or_default());
-    format!("median {median:.1?}, maximum {maximum:.1?}")
+    format!("median {median:.1?}, p99 {p99:.1?}, maximum {maximum:.1?}")
 }
