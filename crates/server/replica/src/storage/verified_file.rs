@@ -15,6 +15,7 @@
 //! synced it. So after a crash, each page in use matches its checksum.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use super::StorageFile;
@@ -25,6 +26,10 @@ const MAGIC: [u8; 4] = *b"QPC\x01";
 const PREFIX_BYTES: usize = 12;
 /// redb reads and writes whole pages of this size, except for its header in the first page.
 const PAGE_BYTES: usize = 4096;
+
+/// A checkpoint syncs its pages in portions of this size. A sync of the logs then waits for at most
+/// one portion, 130 ms at 125 MB/s. Smaller portions write more (`journal/block-log.md`).
+const UNSYNCED_BYTES_MAX: usize = 16 << 20;
 
 /// A little-endian CRC-32.
 type Checksum = [u8; 4];
@@ -39,6 +44,7 @@ pub(super) struct VerifiedFile {
     /// The checksum of the database's header at the last sync, or `None` while incomplete. A read of
     /// a valid page does not take the lock, so it never waits for a checkpoint.
     synced_header: Mutex<Option<Checksum>>,
+    unsynced_bytes: AtomicUsize,
 }
 
 impl VerifiedFile {
@@ -57,6 +63,7 @@ impl VerifiedFile {
             database,
             checksum_file,
             synced_header: Mutex::new(Some(header)),
+            unsynced_bytes: AtomicUsize::new(0),
         };
         if !is_complete {
             file.discard_checksums()?;
@@ -82,6 +89,11 @@ impl VerifiedFile {
         self.checksum_file.sync()?;
         *self.lock_synced_header() = Some(compute_header_checksum(&*self.database)?);
         Ok(())
+    }
+
+    fn sync_database(&self) -> io::Result<()> {
+        self.unsynced_bytes.store(0, Ordering::Relaxed);
+        self.database.sync()
     }
 
     fn lock_synced_header(&self) -> MutexGuard<'_, Option<Checksum>> {
@@ -127,6 +139,9 @@ impl StorageFile for VerifiedFile {
     }
 
     fn write_bytes(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        if self.unsynced_bytes.fetch_add(data.len(), Ordering::Relaxed) >= UNSYNCED_BYTES_MAX {
+            self.sync_database()?;
+        }
         self.database.write_bytes(offset, data)?;
         match (
             compute_page_checksums(offset, data)?,
@@ -149,7 +164,7 @@ impl StorageFile for VerifiedFile {
 
     fn sync(&self) -> io::Result<()> {
         self.checksum_file.sync()?;
-        self.database.sync()?;
+        self.sync_database()?;
         if let Some(header) = &mut *self.lock_synced_header() {
             *header = compute_header_checksum(&*self.database)?;
         }
