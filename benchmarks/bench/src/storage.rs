@@ -37,7 +37,7 @@ const RESTART_INTERVAL_DECISION_COUNT: u64 = 8000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The parent of the temporary data directory, on a disk and not on tmpfs
+    /// The parent of the temporary data directory
     directory: PathBuf,
     /// The decisions of the shorter history, and of each measured burst
     #[arg(long, default_value_t = 300_000)]
@@ -287,13 +287,14 @@ impl Cluster {
     }
 }
 
-/// Returns the bytes of the pages that this process has caused to be written.
+/// Returns the bytes that this process has passed to write calls. `write_bytes` would count a whole
+/// folio of the page cache for each changed page.
 fn read_written_bytes() -> Result<u64> {
     let text = fs::read_to_string("/proc/self/io")?;
     let value = text
         .lines()
-        .find_map(|line| line.strip_prefix("write_bytes: "));
-    Ok(value.context("/proc/self/io has no write_bytes")?.parse()?)
+        .find_map(|line| line.strip_prefix("wchar: "));
+    Ok(value.context("/proc/self/io has no wchar")?.parse()?)
 }
 
 /// Returns the allocated bytes of the files in `path`. A checkpoint may remove one meanwhile.

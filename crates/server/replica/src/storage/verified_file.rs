@@ -28,7 +28,7 @@ const PREFIX_BYTES: usize = 12;
 const PAGE_BYTES: usize = 4096;
 
 /// A checkpoint syncs its pages in portions of this size. A sync of the logs then waits for at most
-/// one portion, 130 ms at 125 MB/s. Smaller portions write more (`journal/block-log.md`).
+/// one portion, 130 ms at 125 MB/s.
 const UNSYNCED_BYTES_MAX: usize = 16 << 20;
 
 /// A little-endian CRC-32.
