@@ -287,13 +287,10 @@ impl Cluster {
     }
 }
 
-/// Returns the bytes that this process has passed to write calls. `write_bytes` would count a whole
-/// folio of the page cache for each changed page.
+/// Returns the bytes that this process has passed to write calls.
 fn read_written_bytes() -> Result<u64> {
     let text = fs::read_to_string("/proc/self/io")?;
-    let value = text
-        .lines()
-        .find_map(|line| line.strip_prefix("wchar: "));
+    let value = text.lines().find_map(|line| line.strip_prefix("wchar: "));
     Ok(value.context("/proc/self/io has no wchar")?.parse()?)
 }
 

@@ -9,9 +9,10 @@ use redb::{BackendError, ReadableDatabase, ReadableTable, TableDefinition, Table
 
 use super::commit_log::LogPosition;
 use super::directory::Directory;
+use super::disk::StorageOptions;
 use super::leveled_index::{self, IndexView, MergeCursors};
-use super::verified_file::VerifiedFile;
-use super::write_buffer::WriteBuffer;
+use super::verified_file::{PAGE_BYTES, VerifiedFile};
+use super::write_buffer::{TableChanges, WriteBuffer};
 use super::{StorageError, StorageFile, Table, View, Visitor};
 
 pub(super) const DATABASE_FILE_NAME: &str = "state.redb";
@@ -74,16 +75,10 @@ impl Database {
                 merge_cursors: MergeCursors::default(),
             },
         };
-        let position = record.position;
-        // Creates the tables, and syncs a checkpoint that a killed process left in the page cache.
-        commit_buffer(
-            transaction,
-            &WriteBuffer::default(),
-            record,
-            u32::MAX.into(),
-        )
-        .map_err(wrap_error)?;
-        Ok((Self(database), position))
+        create_tables(&transaction).map_err(wrap_error)?;
+        // Also syncs a checkpoint that a killed process left in the page cache.
+        commit_checkpoint(transaction, &record).map_err(wrap_error)?;
+        Ok((Self(database), record.position))
     }
 
     /// Durably applies `buffer`, which holds the commits from the last checkpoint to `position`.
@@ -91,23 +86,66 @@ impl Database {
         &self,
         buffer: &WriteBuffer,
         position: LogPosition,
-        first_index_level_size: u64,
+        options: StorageOptions,
     ) -> Result<(), StorageError> {
-        let transaction = begin_write(&self.0).map_err(wrap_error)?;
-        let previous = read_checkpoint_record(&transaction).map_err(wrap_error)?;
-        let merge_cursors = previous
-            .map(|record| record.merge_cursors)
-            .unwrap_or_default();
-        commit_buffer(
-            transaction,
-            buffer,
-            CheckpointRecord {
-                position,
-                merge_cursors,
-            },
-            first_index_level_size,
-        )
-        .map_err(wrap_error)
+        let write_tables = || {
+            for (table, changes) in Table::ALL.into_iter().zip(&buffer.0) {
+                if let Some(definition) = get_definition(table) {
+                    self.write_tree(definition, changes, options.transaction_bytes)?;
+                }
+            }
+            let transaction = begin_write(&self.0)?;
+            let previous = read_checkpoint_record(&transaction)?;
+            let mut merge_cursors = previous
+                .map(|record| record.merge_cursors)
+                .unwrap_or_default();
+            let changes = &buffer.0[Table::DigestIndex as usize];
+            leveled_index::apply_changes(
+                &transaction,
+                changes,
+                &mut merge_cursors,
+                options.first_index_level_size,
+            )?;
+            commit_checkpoint(
+                transaction,
+                &CheckpointRecord {
+                    position,
+                    merge_cursors,
+                },
+            )
+        };
+        write_tables().map_err(wrap_error)
+    }
+
+    /// Applies `changes` in transactions of about `transaction_bytes`, which become durable together
+    /// with the checkpoint. redb writes each page twice if a transaction exceeds its write cache.
+    fn write_tree(
+        &self,
+        definition: TreeDefinition<'_>,
+        changes: &TableChanges,
+        transaction_bytes: usize,
+    ) -> Result<(), redb::Error> {
+        let (mut records, mut must_clear) = (changes.records.iter(), changes.is_cleared);
+        while must_clear || records.len() > 0 {
+            let mut transaction = self.0.begin_write()?;
+            transaction.set_durability(redb::Durability::None)?;
+            if std::mem::take(&mut must_clear) {
+                transaction.delete_table(definition)?;
+            }
+            let (mut tree, mut byte_count) = (transaction.open_table(definition)?, 0);
+            while byte_count < transaction_bytes
+                && let Some((key, value)) = records.next()
+            {
+                match value {
+                    Some(value) => tree.insert(&**key, &**value)?,
+                    None => tree.remove(&**key)?,
+                };
+                byte_count += PAGE_BYTES + value.as_ref().map_or(0, |value| value.len());
+            }
+            drop(tree);
+            transaction.commit()?;
+        }
+        Ok(())
     }
 
     pub(super) fn open_view(&self) -> Result<DatabaseView, StorageError> {
@@ -222,36 +260,23 @@ fn read_checkpoint_record(
         .map_err(|error| redb::Error::Corrupted(format!("checkpoint record: {error}")))
 }
 
-fn commit_buffer(
-    transaction: redb::WriteTransaction,
-    buffer: &WriteBuffer,
-    mut record: CheckpointRecord,
-    first_index_level_size: u64,
-) -> Result<(), redb::Error> {
-    for (table, changes) in Table::ALL.into_iter().zip(&buffer.0) {
-        let Some(definition) = get_definition(table) else {
-            leveled_index::apply_changes(
-                &transaction,
-                changes,
-                &mut record.merge_cursors,
-                first_index_level_size,
-            )?;
-            continue;
-        };
-        if changes.is_cleared {
-            transaction.delete_table(definition)?;
-        }
-        let mut tree = transaction.open_table(definition)?;
-        for (key, value) in &changes.records {
-            match value {
-                Some(value) => tree.insert(&**key, &**value)?,
-                None => tree.remove(&**key)?,
-            };
-        }
+fn create_tables(transaction: &redb::WriteTransaction) -> Result<(), redb::Error> {
+    for definition in Table::ALL.into_iter().filter_map(get_definition) {
+        transaction.open_table(definition)?;
     }
+    for definition in leveled_index::LEVELS {
+        transaction.open_table(definition)?;
+    }
+    Ok(())
+}
+
+fn commit_checkpoint(
+    transaction: redb::WriteTransaction,
+    record: &CheckpointRecord,
+) -> Result<(), redb::Error> {
     transaction
         .open_table(CHECKPOINT_TABLE)?
-        .insert((), &*codec::encode(&record))?;
+        .insert((), &*codec::encode(record))?;
     Ok(transaction.commit()?)
 }
 

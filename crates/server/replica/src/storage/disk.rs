@@ -28,6 +28,8 @@ pub(super) struct StorageOptions {
     /// as many, the commit waits for it, which bounds memory and replay.
     pub(super) checkpoint_interval_bytes: u64,
     pub(super) audit_segment_bytes: u64,
+    /// The changed pages of one database transaction.
+    pub(super) transaction_bytes: usize,
     /// The keys in the first level of [`Table::DigestIndex`].
     pub(super) first_index_level_size: u64,
     /// Without a thread, which is deterministic, a checkpoint runs when a commit waits for it.
@@ -38,6 +40,7 @@ const DEFAULT_OPTIONS: StorageOptions = StorageOptions {
     // About 50,000 decisions of a burst, or 2,500 blocks of one decision.
     checkpoint_interval_bytes: 32 << 20,
     audit_segment_bytes: 1 << 30,
+    transaction_bytes: 2 << 20,
     first_index_level_size: 1 << 18,
     has_checkpoint_thread: true,
 };
@@ -166,7 +169,7 @@ impl DiskStorage {
         let (database, directory) = (self.database.clone(), self.directory.clone());
         let (buffer, options) = (self.checkpoint_buffer.clone(), self.options);
         let write_checkpoint = move || {
-            database.write_checkpoint(&buffer, position, options.first_index_level_size)?;
+            database.write_checkpoint(&buffer, position, options)?;
             remove_covered_segments(&*directory, position)?;
             database.open_view()
         };

@@ -12,7 +12,7 @@ use super::write_buffer::TableChanges;
 
 const LEVEL_RATIO: u64 = 16;
 /// The last level is unbounded. By default it reaches its ratio with a billion keys.
-const LEVELS: [TableDefinition<'static, u128, ()>; 4] = [
+pub(super) const LEVELS: [TableDefinition<'static, u128, ()>; 4] = [
     TableDefinition::new("digests-0"),
     TableDefinition::new("digests-1"),
     TableDefinition::new("digests-2"),

@@ -13,6 +13,7 @@ use super::{DiskStorage, Storage, StorageError, View, VoteRecords, Write};
 const OPTIONS: StorageOptions = StorageOptions {
     checkpoint_interval_bytes: 48 << 10,
     audit_segment_bytes: 16 << 10,
+    transaction_bytes: 32 << 10,
     first_index_level_size: 2,
     has_checkpoint_thread: false,
 };

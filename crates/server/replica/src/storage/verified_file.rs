@@ -25,7 +25,7 @@ const MAGIC: [u8; 4] = *b"QPC\x01";
 /// The magic and both header CRCs.
 const PREFIX_BYTES: usize = 12;
 /// redb reads and writes whole pages of this size, except for its header in the first page.
-const PAGE_BYTES: usize = 4096;
+pub(super) const PAGE_BYTES: usize = 4096;
 
 /// A checkpoint syncs its pages in portions of this size. A sync of the logs then waits for at most
 /// one portion, 130 ms at 125 MB/s.
