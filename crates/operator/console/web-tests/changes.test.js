@@ -149,7 +149,7 @@ test("lifting one revocation keeps a robot that another one covers revoked", asy
   await page.goto(`${cluster.origin}/#/decisions/${result.digests[0]}`);
   await clickButton("Lift this revocation…");
   await confirmChange("Reinstate 1 robot");
-  await waitForText("1 not applied");
+  await waitForText("1 reinstated, 1 stays revoked");
   await saveScreenshot("lifted");
   assert.deepEqual(await listStatuses(...ids), ["revoked", "active"]);
 });

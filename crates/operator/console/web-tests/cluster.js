@@ -34,9 +34,12 @@ function listChildProcesses(parent) {
   }));
 }
 
-export async function startCluster(robotCount) {
+export async function startCluster(robotCount, neighbourCount) {
   const directory = mkdtempSync(join(tmpdir(), "qlease-console-"));
-  const dev = await startProcess(["dev", "--data-dir", directory, "--robots", robotCount], "kill -CONT");
+  const dev = await startProcess(
+    ["dev", "--data-dir", directory, "--robots", robotCount, "--neighbours", neighbourCount],
+    "kill -CONT",
+  );
   const nodes = listChildProcesses(dev.child);
   const replicas = nodes.filter(({ args }) => args[0] === "replica");
   const configFile = join(directory, "operator.toml");

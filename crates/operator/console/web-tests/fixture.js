@@ -17,7 +17,8 @@ export let browser, callApi, cluster, page;
 export const pageErrors = [];
 
 before(async () => {
-  cluster = await startCluster(180);
+  // The changing neighbours of a revoked robot slow down too, so counts by mode are exact only without any.
+  cluster = await startCluster(180, process.argv[1].endsWith("contacts.test.js") ? 10 : 0);
   callApi = await createApiClient(cluster);
   browser = await chromium.launch({
     executablePath: execSync("command -v chromium").toString().trim(),

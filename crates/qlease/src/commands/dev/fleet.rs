@@ -19,13 +19,14 @@ const ZONE_COUNT: u32 = 8;
 pub struct FleetArguments {
     config_file: PathBuf,
     robot_count: u32,
+    neighbour_count: u8,
 }
 
 /// Runs the robots and prints their figures every second.
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_command(arguments: &FleetArguments) -> anyhow::Result<()> {
     let fleet = LiveFleet::start(
-        create_world(arguments.robot_count)?.into(),
+        create_world(arguments.robot_count, arguments.neighbour_count)?.into(),
         &arguments.config_file,
     )?;
     let mut output = io::stdout();
@@ -63,13 +64,14 @@ pub fn get_default_robot_count() -> u32 {
 }
 
 /// Divides `robot_count` robots between two sites.
-pub fn create_world(robot_count: u32) -> anyhow::Result<World> {
+pub fn create_world(robot_count: u32, neighbour_count: u8) -> anyhow::Result<World> {
     let south_count = robot_count / 3;
     let sites: Vec<_> = [("north", robot_count - south_count), ("south", south_count)]
         .into_iter()
         .filter(|&(_, robot_count)| robot_count > 0)
         .map(|(name, robot_count)| serde_json::json!({ "name": name, "robot_count": robot_count, "zone_count": ZONE_COUNT }))
         .collect();
-    let scenario = serde_json::json!({ "sites": sites });
+    let scenario =
+        serde_json::json!({ "sites": sites, "neighbours": { "mean_count": neighbour_count } });
     Ok(World::new(serde_json::from_value(scenario)?)?)
 }

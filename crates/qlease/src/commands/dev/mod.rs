@@ -33,12 +33,15 @@ pub struct DevArguments {
     #[arg(long = "robots", value_name = "N", default_value_t = fleet::get_default_robot_count())]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     robot_count: u32,
+    /// Mean number of neighbours of a simulated robot. Those of a revoked robot slow down too
+    #[arg(long = "neighbours", value_name = "N", default_value_t = 10)]
+    neighbour_count: u8,
 }
 
 #[tokio::main(worker_threads = 4)]
 pub async fn run_command(arguments: &DevArguments) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
-    let world = fleet::create_world(arguments.robot_count)?;
+    let world = fleet::create_world(arguments.robot_count, arguments.neighbour_count)?;
     let site_names = world
         .get_scenario()
         .sites
@@ -82,7 +85,8 @@ async fn run_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()
     command
         .arg("dev-fleet")
         .arg(config_file)
-        .arg(world.count_robots().to_string());
+        .arg(world.count_robots().to_string())
+        .arg(world.get_scenario().neighbours.mean_count.to_string());
     let fleet_log_file = directory.join("fleet.log");
     let mut fleet = ChildProcess::spawn(command, &fleet_log_file)?;
     loop {
