@@ -204,9 +204,10 @@ impl RenewalClient {
             bytes: Vec::new(),
             links,
         };
-        let change = self.accept_lease(now, outbox, gateway_index, object).ok()?;
+        let change = self.accept_lease(now, outbox, gateway_index, object).ok();
+        self.schedule.keep_gap_margin(now.monotonic);
         self.timeout = self.compute_timeout();
-        Some(change)
+        change
     }
 
     /// Handles a gateway's reply. One that answers no current request is ignored.

@@ -241,7 +241,7 @@ impl Robot {
         self.outbox.pop_event()
     }
 
-    /// Returns when the next scheduled renewal is due. Later ones follow at the renewal interval.
+    /// Returns when the next scheduled renewal is due. Later ones follow at most one renewal interval apart.
     pub fn get_next_renewal_time(&self) -> MonotonicTime {
         self.renewal.get_next_renewal_time()
     }

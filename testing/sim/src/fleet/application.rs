@@ -164,6 +164,9 @@ impl Application {
                 _ => tracing::debug!(robot = self.profile.index, at_s = now.as_seconds(), ?event),
             }
         }
+        let monotonic = self.profile.read_clocks(context, now).monotonic;
+        self.renewals
+            .advance_phase(monotonic, self.core.get_next_renewal_time());
         if has_lease_changed || !changed_handles.is_empty() {
             self.update_verdicts(context, context.clock.now(), |handle| {
                 has_lease_changed || changed_handles.contains(&handle)
@@ -294,8 +297,6 @@ impl Application {
         self.record_missing_renewals(context, received_at);
         self.update_motion_mode(context, verified_at);
         if let Some(scheduled_at) = self.renewals.take_due(renewal.verified_at) {
-            self.renewals
-                .advance_phase(renewal.verified_at, self.core.get_next_renewal_time());
             let scheduled_at = self.profile.clock.find_true_time(scheduled_at);
             let start = scheduled_at.min(context.clock.to_run_time(renewal.issue_time));
             self.record_renewal_latency(

@@ -12,6 +12,8 @@ use qlease_core::MonotonicTime;
 pub(crate) struct RenewalTracker {
     interval: Duration,
     oldest_unanswered: MonotonicTime,
+    /// The limit of all advances of `oldest_unanswered`.
+    earliest_time: MonotonicTime,
 }
 
 impl RenewalTracker {
@@ -19,13 +21,14 @@ impl RenewalTracker {
         Self {
             interval,
             oldest_unanswered: first_renewal,
+            earliest_time: first_renewal - interval / 4,
         }
     }
 
     /// Moves the next renewal to `scheduled_at` if that is after `now`, and earlier by at most a
     /// quarter of the interval. The limit keeps a core from diluting percentiles with extra samples.
     pub(crate) fn advance_phase(&mut self, now: MonotonicTime, scheduled_at: MonotonicTime) {
-        let earliest = now.max(self.oldest_unanswered - self.interval / 4);
+        let earliest = now.max(self.earliest_time);
         if earliest < scheduled_at && scheduled_at < self.oldest_unanswered {
             self.oldest_unanswered = scheduled_at;
         }
@@ -42,6 +45,7 @@ impl RenewalTracker {
         let scheduled_at = self.oldest_unanswered;
         (scheduled_at <= now).then(|| {
             self.oldest_unanswered += self.interval;
+            self.earliest_time = self.oldest_unanswered - self.interval / 4;
             scheduled_at
         })
     }

@@ -1,6 +1,6 @@
 //! When a robot renews: on its phase, before a short lease ends, and when a gateway gives it cause.
 //!
-//! Nothing moves the phase, so neither an outage nor a removal synchronizes the fleet.
+//! The phase moves only by small steps, so neither an outage nor a removal synchronizes the fleet.
 
 use core::time::Duration;
 
@@ -10,7 +10,7 @@ use qlease_core::timing::RENEWAL_BUDGET;
 
 use crate::event::Outbox;
 use crate::traffic::compute_backoff;
-use crate::traffic::policy::{CHAIN_VALUE_INTERVAL, POLL_DELAY_INITIAL};
+use crate::traffic::policy::{CHAIN_VALUE_INTERVAL, GAP_MARGIN, POLL_DELAY_INITIAL};
 use crate::transfer::Channel;
 use crate::{ConservativeReason, Event};
 
@@ -27,6 +27,7 @@ pub(super) struct Schedule {
     renewal_due_at: MonotonicTime,
     short_lease_count: u32,
     renewed_at: MonotonicTime,
+    valid_until: MonotonicTime,
     requested_renewals: TokenBucket,
 }
 
@@ -40,6 +41,7 @@ impl Schedule {
             renewal_due_at: now,
             short_lease_count: 0,
             renewed_at: MonotonicTime::MAX,
+            valid_until: MonotonicTime::ZERO,
             requested_renewals: TokenBucket::default(),
         }
     }
@@ -56,6 +58,15 @@ impl Schedule {
     /// Returns whether chain values are useful. Just before a renewal they would leave it nothing to fetch.
     pub(super) fn needs_chain_values(&self, now: MonotonicTime) -> bool {
         self.renewed_at + CHAIN_VALUE_INTERVAL <= now && now + RENEWAL_BUDGET < self.get_due_time()
+    }
+
+    /// Advances the phase so that the lease has [`GAP_MARGIN`] left at the next renewal, if a fifth of the
+    /// interval suffices. After chain values that is needed only if a site change has ended the chains.
+    pub(super) fn keep_gap_margin(&mut self, now: MonotonicTime) {
+        let target = self.valid_until - GAP_MARGIN;
+        if now.max(self.next_scheduled_at - self.interval / 5) < target {
+            self.next_scheduled_at = self.next_scheduled_at.min(target);
+        }
     }
 
     /// Makes the latest scheduled time up to `now` pending, and reports unfinished earlier ones.
@@ -92,8 +103,8 @@ impl Schedule {
         channel: &mut Channel,
         valid_until: Option<MonotonicTime>,
     ) -> Option<MonotonicTime> {
-        self.renewed_at = now;
-        let ending_at = valid_until.unwrap_or(now) - RENEWAL_BUDGET;
+        (self.renewed_at, self.valid_until) = (now, valid_until.unwrap_or(now));
+        let ending_at = self.valid_until - RENEWAL_BUDGET;
         let earliest =
             now + compute_backoff(POLL_DELAY_INITIAL, self.short_lease_count, self.interval);
         self.renewal_due_at = ending_at.max(earliest);

@@ -105,6 +105,8 @@ pub(crate) const OUTAGE_FAILURE_COUNT: u32 = 4;
 pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(650);
 /// A batch asks for chain values once the lease is this old, as a margin for roaming gaps.
 pub(crate) const CHAIN_VALUE_INTERVAL: Duration = Duration::from_millis(700);
+/// What a lease should have left at the next renewal, so that most roaming gaps do not end it.
+pub(crate) const GAP_MARGIN: Duration = Duration::from_millis(800);
 
 // Sessions and reports.
 
