@@ -79,7 +79,7 @@ impl PeerSet {
         let is_paired = key == AnswerKey::Paired || neighbour.adopt_candidate(cache, gateway);
         self.statistics.key_exchange_count += u64::from(is_paired && key == AnswerKey::Candidate);
         let mut result = Ok(());
-        if neighbour.needs_answer(context, gateway, proof.kind) {
+        if neighbour.needs_answer(proof.kind) {
             let mailbox = &mut neighbour.mailboxes[gateway];
             result = mailbox.charge_reply(now, ANSWER_INTERVAL);
             mailbox.due_answer = mailbox.due_answer.or(result.is_ok().then_some(key));

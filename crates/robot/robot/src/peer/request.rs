@@ -147,24 +147,19 @@ impl Neighbour {
         }
     }
 
-    /// Returns whether a proof of `kind` from `source` needs an answer. Two requests that cross answer
-    /// each other, unless the peer has reason to doubt the gateway of the robot's own.
-    pub(super) fn needs_answer(
-        &self,
-        context: &PeerContext<'_>,
-        source: usize,
-        kind: ProofKind,
-    ) -> bool {
-        let is_recent = || {
-            context.now < self.proof_sent_at + context.traffic.compute_request_timeout(source, 0)
-        };
-        match (kind, self.request) {
-            (ProofKind::Answer | ProofKind::Refresh, _) => false,
-            (_, RequestState::Idle { .. }) => true,
-            (ProofKind::Request, RequestState::Pending { .. }) => !is_recent(),
-            (ProofKind::Retransmission, RequestState::Pending { gateway, .. }) => {
-                gateway != source || !is_recent()
-            }
+    /// Returns whether a proof of `kind` needs an answer. Two first requests that cross
+    /// answer each other.
+    pub(super) fn needs_answer(&self, kind: ProofKind) -> bool {
+        match kind {
+            ProofKind::Answer | ProofKind::Refresh => false,
+            ProofKind::Retransmission => true,
+            ProofKind::Request => !matches!(
+                self.request,
+                RequestState::Pending {
+                    late_gateway: None,
+                    ..
+                }
+            ),
         }
     }
 
