@@ -51,6 +51,9 @@ update more than a second before the third fastest. Neither can be told from a f
 | All announce, then the gateway requests one | One more round trip in each rotation, and an older replica rejects the request. Not built. |
 | One standing source, and the others announce (chosen) | 49 kB for a rotation with six feeds, attestations included; six copies would be 184 kB alone |
 
+With 600 robots behind 2 Mbit/s, one run each in real time, a rotation left robots without a lease for 0.9% of 14 s before, and
+for none after. The slowest renewal still took 1.1 s.
+
 A source that withholds the change costs 300 ms and a round trip; then two more are asked, so one is correct. The timer starts
 when five have announced, so two liars cannot cause copies. The gateway holds each attestation of the announced epoch until it
 can verify it, which also removed seven subscriptions for each change. The two earlier changes that every feed delivered at

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qlease_core::feed::FeedMessage;
-use qlease_core::{Epoch, ReplicaId, SiteVersion};
+use qlease_core::{Attestation, Epoch, ReplicaId, SiteVersion};
 
 use super::{Subscriber, select_largest};
 
@@ -84,10 +84,7 @@ impl Subscriber {
                         expected.repetition_count -= u8::from(is_requested);
                         is_requested
                     }
-                    // Signed times tell a backlog from a flood. Arrival times do not.
-                    Some(previous) => {
-                        attestation.expiry >= previous.attestation.expiry + CHAIN_DURATION_MIN
-                    }
+                    Some(previous) => is_renewal(&previous.attestation, attestation),
                     // A datagram can overtake its update, which another replica has then usually sent.
                     None => follows_update || self.site_sync.contains_header(*header_hash),
                 };
@@ -113,4 +110,17 @@ impl Subscriber {
             _ => Charge::Normal,
         }
     }
+}
+
+/// Returns whether the chain of `next` starts or ends clearly later than that of `previous`. Signed
+/// times tell a backlog from a flood, which arrival times do not.
+fn is_renewal(previous: &Attestation, next: &Attestation) -> bool {
+    let compute_last_expiry = |attestation: &Attestation| {
+        let duration = attestation
+            .chain
+            .map(|chain| chain.compute_extension_duration(chain.length));
+        attestation.expiry + duration.unwrap_or_default()
+    };
+    next.expiry >= previous.expiry + CHAIN_DURATION_MIN
+        || compute_last_expiry(next) >= compute_last_expiry(previous) + CHAIN_DURATION_MIN
 }
