@@ -40,6 +40,9 @@ My first rule was itself a cause: with exactly five fresh feeds, only the sixth 
 The rate of one signature a second was the larger error. Restarts, short chains and a paused gateway's backlog exceed it, while
 the attack that the limit exists for signs at every tick. Slower waste is left to the byte limit.
 
+With two Byzantine replicas, a site's inbound traffic over 30 s was 650 kbit/s with `flood_messages`, 631 with
+`replay_messages` and 398 with `sign_future_expiry`, against 522 (one run each). Replays cost more than before, 21% instead of 8%.
+
 Two cases remain in which a correct replica can exceed a limit: it replays about 900 versions at once, or it delivers a large
 update more than a second before the third fastest. Neither can be told from a flood when it happens.
 

@@ -202,6 +202,8 @@ fn robots_are_counted_once_and_each_alert_ends_with_its_remedy() {
     prometheus.wait_for_alerts("");
 
     incident.section.cover_passage("| Slowed |", 2);
+    incident.set_placeholder("ID", "suspect");
+    assert_contains(&incident.run_command("qlease robot explain", 0), "revoked");
     let replicas = [0, 1, 2].map(Node::Replica);
     incident.cluster.nodes.kill_nodes(&replicas);
     prometheus.wait_for_result(

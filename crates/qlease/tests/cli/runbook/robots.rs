@@ -40,7 +40,7 @@ fn compromised_robot_loses_trust_and_returns_with_a_new_key() {
     incident.section.cover_passage("For the all-clear", 2);
     let output = incident.run_in_terminal("qlease robot revoke --site north --reason drill", 0);
     incident.set_placeholder("DIGEST", find_digest(&output));
-    incident.run_command("qlease robot reinstate --revoked-by", 3);
+    incident.run_command("qlease robot reinstate --revoked-by", 0);
     assert_eq!(incident.cluster.list_ids("--status active"), "observer");
 
     incident.section.cover_passage("On any other exit code", 1);
