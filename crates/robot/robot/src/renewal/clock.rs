@@ -21,6 +21,7 @@ const SLEW_STEP_US_MIN: i64 = 1000;
 const REPEAT_DELAY_INITIAL: Duration = Duration::from_secs(8);
 /// The robots of a site refresh at one instant in each such period, so that their nonces share batches
 /// and the replicas' signing rate does not grow with the fleet. Each site has its own instant.
+/// A short delay uses a quarter of its length as the period.
 const REFRESH_ALIGNMENT: Duration = Duration::from_secs(30);
 
 /// True time is between these two.
@@ -198,8 +199,11 @@ impl QuorumClock {
         let (now, interval) = (now.monotonic, self.refresh_interval);
         let repeat_delay = compute_backoff(REPEAT_DELAY_INITIAL, self.repeat_count, interval);
         self.repeat_at = self.sample_refresh_time(now, channel, repeat_delay, repeat_delay / 4);
-        // The first delay is fully random, which spreads out a fleet that booted together.
-        let jitter_max = if is_first { interval } else { interval / 4 };
+        // The first delay has a wider range, which spreads out a fleet that booted together.
+        let mut jitter_max = interval / 4;
+        if is_first {
+            jitter_max = jitter_max.max(interval.saturating_sub(2 * REFRESH_ALIGNMENT));
+        }
         self.refresh_at = if is_imprecise {
             self.repeat_at
         } else {
@@ -215,13 +219,11 @@ impl QuorumClock {
         jitter_max: Duration,
     ) -> MonotonicTime {
         let delay = delay_max - channel.sample_delay(jitter_max);
-        if delay <= REFRESH_ALIGNMENT {
-            return now + delay;
-        }
+        let period_us = REFRESH_ALIGNMENT.min(delay_max / 4).as_micros().max(1) as u64;
         // The lower bounds of a site's robots agree more closely than their upper bounds.
         let time = self.lower_bound.extrapolate_to(now) + delay;
         let shifted_time = time + Duration::from_millis(channel.site.0.into());
-        now + delay - Duration::from_micros(shifted_time.0 % REFRESH_ALIGNMENT.as_micros() as u64)
+        now + delay - Duration::from_micros(shifted_time.0 % period_us)
     }
 }
 
