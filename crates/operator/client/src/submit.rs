@@ -244,7 +244,7 @@ impl Client {
         &self,
         digest: DecisionDigest,
         lane: Lane,
-        mut permit: Option<WindowPermit<'_>>,
+        mut permit: Option<WindowPermit>,
         create_submission: impl FnOnce(Arc<TrustBundle>) -> Submission,
         acknowledged_at_us: &AtomicU64,
         on_progress: Option<&(dyn Fn(Progress) + Sync)>,

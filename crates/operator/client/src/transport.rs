@@ -39,7 +39,7 @@ pub(crate) enum Lane {
 pub(crate) struct Transport {
     /// By replica and then by [`Lane`].
     connections: Vec<[Arc<ReplicaConnection>; 2]>,
-    windows: [SendWindow; 2],
+    windows: [Arc<SendWindow>; 2],
     pub(crate) identity: Identity,
     pub(crate) trust_bundle: watch::Sender<Arc<TrustBundle>>,
     /// Notified when a key or a response suggests that there is a newer epoch.
@@ -76,6 +76,9 @@ impl Transport {
             Arc::clone(&transport),
             options.newest_bundle_file.clone(),
         ));
+        for lane in [Lane::General, Lane::Urgent] {
+            tasks.spawn(Arc::clone(&transport).admit_decisions(lane));
+        }
         Ok(transport)
     }
 

@@ -224,7 +224,7 @@ impl Network {
             connections
                 .operator_quotas
                 .entry(key_hash)
-                .or_insert_with(Quota::new)
+                .or_insert_with(Quota::for_operator)
                 .clone()
         } else {
             Quota::new()

@@ -10,10 +10,13 @@ use qlease_core::rate_limit::TokenBucket;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The most frames of one sender that wait for a worker.
-const QUEUE_SLOT_COUNT_MAX: u32 = 64;
+const QUEUE_SLOT_COUNT: u32 = 64;
 
-/// A frame takes one more slot for each multiple of this size, which bounds the waiting bytes.
-const QUEUE_SLOT_SIZE_BYTES: usize = 64 << 10;
+/// The same for an operator, whose decisions the network threads verify while the ledger commits.
+const OPERATOR_SLOT_COUNT: u32 = 1024;
+
+/// The size in bytes of all slots together. A larger frame takes several.
+const QUEUE_SIZE: usize = 4 << 20;
 
 /// The inverse of the share of a worker's time that one sender gets in the long run.
 const TIME_SHARE_DIVISOR: u32 = 3;
@@ -24,6 +27,7 @@ const BURST_WINDOW: Duration = Duration::from_millis(900);
 #[derive(Debug)]
 pub(super) struct Quota {
     slots: Arc<Semaphore>,
+    slot_count: u32,
     cpu_budget: Mutex<TokenBucket>,
     network_thread: tokio::sync::Mutex<()>,
 }
@@ -37,8 +41,17 @@ pub(super) struct Permit {
 
 impl Quota {
     pub(super) fn new() -> Arc<Self> {
+        Self::with_slot_count(QUEUE_SLOT_COUNT)
+    }
+
+    pub(super) fn for_operator() -> Arc<Self> {
+        Self::with_slot_count(OPERATOR_SLOT_COUNT)
+    }
+
+    fn with_slot_count(slot_count: u32) -> Arc<Self> {
         Arc::new(Self {
-            slots: Arc::new(Semaphore::new(QUEUE_SLOT_COUNT_MAX as usize)),
+            slots: Arc::new(Semaphore::new(slot_count as usize)),
+            slot_count,
             cpu_budget: Mutex::default(),
             network_thread: tokio::sync::Mutex::default(),
         })
@@ -51,12 +64,12 @@ impl Quota {
         is_expensive: bool,
     ) -> Permit {
         let minimum = if is_expensive {
-            QUEUE_SLOT_COUNT_MAX / 2 + 1
+            self.slot_count / 2 + 1
         } else {
             1
         };
-        let slot_count =
-            ((frame_size / QUEUE_SLOT_SIZE_BYTES) as u32 + 1).clamp(minimum, QUEUE_SLOT_COUNT_MAX);
+        let slot_count = ((frame_size * self.slot_count as usize / QUEUE_SIZE) as u32 + 1)
+            .clamp(minimum, self.slot_count);
         let slots = self
             .slots
             .clone()
