@@ -111,7 +111,7 @@ async fn datagram_round_trip_follows_the_matrix() {
 
 #[tokio::test]
 async fn datagrams_share_the_capacity_loss_and_partitions_of_their_uplink() {
-    let network = "{ uplink = { capacity_mbit_s = 8, loss_percent = 10, has_backup = true } }";
+    let network = "{ uplink = { capacity_mbit_s = 8, queue_ms = 5000, loss_percent = 10, has_backup = true } }";
     let ((wan, ..), now) = (open_connection(network).await, Instant::now());
     let send_datagrams = |site| {
         Vec::from_iter((0..1000).filter_map(|_| wan.schedule_datagram(REPLICA, site, now, 972)))
