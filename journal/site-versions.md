@@ -17,6 +17,8 @@ a burst's p99 can no longer be under 700 + 250 ms. It caps throughput at 2,048 d
 
 ## The overlap
 
+[A later entry](header-changes.md) makes this the only mechanism.
+
 With datagrams, the burst of `intercontinental` still had a p99 of 317 ms in real time. Replicas commit at different times, and a
 lease ages from the first commit to the last. So a replica now signs the new header at once and continues the old chain.
 Burst p99 in ms, in virtual time:

@@ -221,7 +221,6 @@ fn thin_uplink_meets_its_targets() {
 }
 
 #[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
 fn lossy_thin_uplink_carries_seven_correct_replicas() {
     let overrides = format!("{NO_NEIGHBOURS}\n{NO_FAULTS}\nnetwork.wan.loss_percent = 1");
     assert_full_speed(&run_seeds("thin-uplink", THIN_UPLINK, &overrides));

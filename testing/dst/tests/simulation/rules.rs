@@ -75,11 +75,12 @@ fn r2_receipt_delay_bounds_the_trust_of_cut_off_robots() -> Result<()> {
     Ok(())
 }
 
-/// Submits a revocation at `start_ms`. Replica 6 is down, so an overlap has its longest duration.
+/// Submits a revocation at `start_ms`. Replica 6 is down and round trips exceed 125 ms, so an
+/// overlap has its longest duration.
 fn submit_with_overlap(start_ms: u64) -> Result<Simulation> {
     let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
     simulation.inject_fault(Fault::SetConditions(Conditions {
-        delay_max_ms: 130,
+        delay_max_ms: 190,
         ..Conditions::default()
     }))?;
     simulation.run_for(Duration::from_millis(start_ms))?;
