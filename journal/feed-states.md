@@ -19,6 +19,8 @@ The deterministic simulation saw none of this, because it left a suspended feed'
 `FeedState` has five states and one transition function. Everything that ends with a connection is one struct, which is
 replaced as a whole. Only chain values and fragments now keep a feed on UDP.
 
+The feed did not get smaller: 2,613 lines instead of 2,163. The fixes below added more than the states removed.
+
 A stalled replica looks like blocked UDP, and its feeds then stayed on TCP until the next probe, up to 8 s later. Keeping the
 route through silence would never detect a block. Restoring it unprobed would cost a blocked feed another 300 ms. So the
 replica's first message causes a probe, and the route is back after two round trips. The timeout is at least four intervals: with
@@ -34,8 +36,11 @@ The simulation now closes suspended connections and fails if the replica was cor
 | Judge that freshness equally for all feeds; replicas never sign without a chain | 12 of 2,000 |
 | Forgive four signatures a second instead of one | 6 of 3,000 |
 | Charge no redundancy in a cluster without chains, in place of the freshness rule; a replacement inherits no debt | 7 of 2,000 |
-| Compare signed times instead of arrival times, and charge nothing unless three replicas attest | See below |
+| Compare signed times instead of arrival times, and charge nothing unless three replicas attest | About 1 of 1,000 |
+| Credit subscriptions only to repeated signatures, and accept the first on a connection | 5 of 10,000 |
+| Accept a chain that ends 300 ms later than the previous one | 0 of 10,000 new seeds |
 
+Some failures were the simulation's own: it delivered a paused process's frames for a closed connection on the next one.
 My first rule was itself a cause: with exactly five fresh feeds, only the sixth had five others, so only it was charged.
 The rate of one signature a second was the larger error. Restarts, short chains and a paused gateway's backlog exceed it, while
 the attack that the limit exists for signs at every tick. Slower waste is left to the byte limit.
