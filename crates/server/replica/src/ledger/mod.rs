@@ -162,7 +162,7 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// Does one step of the work that is due. A step has at most one consensus or block `fsync`.
+    /// Does one step of the work that is due. A step syncs at most one vote record or one block.
     pub(crate) fn advance(&mut self, now: MonotonicTime) -> Result<(), ReplicaError> {
         self.has_immediate_work = false;
         self.clients

@@ -1,7 +1,7 @@
 //! A compact copy of the audit log's searchable fields, so that a search reads no signatures.
 //!
 //! The index is local and derived from the log, whose entries never change. So it stays valid across
-//! a snapshot or a downgrade, and a replica without one builds it in the background. Only the newest
+//! a snapshot, and a replica without one builds it in the background. Only the newest
 //! rows are in memory. See `journal/audit-search.md`.
 
 use std::ops::ControlFlow;
