@@ -1,5 +1,6 @@
 //! The largest fleet that all replicas and gateways serve together on a fixed set of cores.
 
+use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use anyhow::Result;
@@ -17,7 +18,13 @@ pub struct Arguments {
     search: CapacitySearch,
     #[command(flatten)]
     deployment: DeploymentArguments,
-    /// Threads that generate the requests of one site. There is one site for each core
+    /// Sites, each with one gateway [default: one for each core]
+    #[arg(long)]
+    site_count: Option<NonZeroUsize>,
+    /// Each gateway's udp.thread_count
+    #[arg(long, default_value_t = UdpConfig::default().thread_count)]
+    thread_count: usize,
+    /// Threads that generate the requests of one site
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=256))]
     generator_count: u32,
     /// Also send the key proofs of the reference workload, whose p99 must meet the same limit
@@ -27,7 +34,7 @@ pub struct Arguments {
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let cores = reserve_cores(arguments.search.core_count)?;
-    let site_count = cores.len();
+    let site_count = arguments.site_count.map_or(cores.len(), usize::from);
     let robot_count_max = arguments
         .search
         .robot_counts
@@ -39,7 +46,10 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         robot_count_max
             .div_ceil(site_count as u32)
             .next_multiple_of(arguments.generator_count),
-        UdpConfig::default(),
+        UdpConfig {
+            thread_count: arguments.thread_count,
+            ..UdpConfig::default()
+        },
     )?;
     let sample = RobotSample::start(&deployment)?;
     let pids = deployment

@@ -34,16 +34,15 @@ pub struct GatewayConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct UdpConfig {
-    /// The number of threads that answer robots. Capacity grows with it, but the default is 1
-    /// because the largest site needs a few percent of one core. Raise it if that thread saturates.
+    /// The number of threads that answer robots. The default of 2 carries the key proofs of 10,000 robots.
     pub thread_count: usize,
     /// The most messages in one system call. 1 turns batching off.
     pub batch_size: usize,
     /// Whether the kernel or the network device divides a reply into datagrams.
     pub segmentation_offload: bool,
     /// Whether requests outside a session share one rate limit for each IP address in each thread, so
-    /// that a stranger gains nothing by sending from many ports. Turn it off only while agents of
-    /// version 0.1 share an address; later ones have a limit each. See `journal/gateway-sessions.md`.
+    /// that a stranger gains nothing by sending from many ports. Turn it off only if hundreds of robots
+    /// behind one address wait for approval, and so have no session. See `journal/gateway-sessions.md`.
     pub rate_limit_per_ip: bool,
 }
 
@@ -53,7 +52,7 @@ const UDP_SETTING_MAX: usize = 1024;
 impl Default for UdpConfig {
     fn default() -> Self {
         Self {
-            thread_count: 1,
+            thread_count: 2,
             batch_size: 32,
             segmentation_offload: true,
             rate_limit_per_ip: true,
