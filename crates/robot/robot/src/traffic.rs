@@ -15,8 +15,8 @@ use qlease_core::rate_limit::TokenBucket;
 
 use self::estimator::GatewayEstimate;
 use self::policy::{
-    BATCH_SPACING, EXCHANGE_BURST_DURATION, FAILOVER_DURATION, MISS_SHARE_MARGIN, REFRESH_AGE,
-    RENEWAL_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SILENCE_DURATION,
+    BATCH_SPACING, EXCHANGE_BURST_DURATION, FAILOVER_DURATION, REFRESH_AGE, RENEWAL_TIMEOUT,
+    REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SILENCE_DURATION,
 };
 use crate::transfer::GatewayMapping;
 
@@ -120,10 +120,17 @@ impl TrafficControl {
             return;
         };
         self.estimates[late_gateway].record_outcome(true);
-        let get_share = |gateway: usize| self.estimates[gateway].get_miss_share();
-        if get_share(late_gateway) > get_share(gateway) + MISS_SHARE_MARGIN {
+        if self.estimates[late_gateway].has_more_misses(&self.estimates[gateway]) {
             self.estimates[late_gateway].avoided_until = now + FAILOVER_DURATION;
             self.estimates[gateway].avoided_until = now;
+        }
+    }
+
+    /// Records that a contact has repeated a request through `gateway`, so it has missed the robot's proof.
+    pub(crate) fn record_peer_retransmission(&mut self, now: MonotonicTime, gateway: usize) {
+        let preferred = self.select_gateway(now, None, |_| true);
+        if preferred != Some(gateway) {
+            self.record_answer(now, gateway, preferred);
         }
     }
 

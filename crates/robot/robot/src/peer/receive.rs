@@ -78,6 +78,9 @@ impl PeerSet {
         }
         let is_paired = key == AnswerKey::Paired || neighbour.adopt_candidate(cache, gateway);
         self.statistics.key_exchange_count += u64::from(is_paired && key == AnswerKey::Candidate);
+        if proof.kind == ProofKind::Retransmission && neighbour.contact.is_some() {
+            context.traffic.record_peer_retransmission(now, gateway);
+        }
         let mut result = Ok(());
         if neighbour.needs_answer(proof.kind) {
             let mailbox = &mut neighbour.mailboxes[gateway];

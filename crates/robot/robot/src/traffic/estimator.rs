@@ -4,7 +4,9 @@ use core::time::Duration;
 
 use qlease_core::MonotonicTime;
 
-use super::policy::{MISS_SHARE_GAIN, REQUEST_TIMEOUT, ROUND_TRIP_INITIAL, ROUND_TRIP_SMOOTHING};
+use super::policy::{
+    MISS_SHARE_GAIN, MISS_SHARE_MARGIN, REQUEST_TIMEOUT, ROUND_TRIP_INITIAL, ROUND_TRIP_SMOOTHING,
+};
 use super::{ROUND_TRIP_RATIO_MAX, TrafficControl};
 
 /// How suitable a gateway is for refreshes and first requests, best first.
@@ -51,20 +53,27 @@ impl GatewayEstimate {
         }
     }
 
-    pub(super) fn get_miss_share(self) -> f32 {
-        self.miss_share
+    pub(super) fn has_more_misses(&self, other: &Self) -> bool {
+        self.miss_share > other.miss_share + MISS_SHARE_MARGIN
     }
 }
 
 impl TrafficControl {
     /// Returns the smoothed round trip to `gateway`. All gateways are behind the same radio queue, so
-    /// one that is much slower than another cannot make the robot wait for it.
+    /// one that is much slower than another, or has more misses too, cannot make the robot wait for it.
     pub(super) fn get_round_trip(&self, gateway: usize) -> Duration {
         let get_estimate =
             |estimate: &GatewayEstimate| estimate.round_trip.unwrap_or(ROUND_TRIP_INITIAL);
         self.estimates
             .iter()
-            .map(|other| get_estimate(other) * ROUND_TRIP_RATIO_MAX)
+            .map(|other| {
+                let ratio_max = if self.estimates[gateway].has_more_misses(other) {
+                    1
+                } else {
+                    ROUND_TRIP_RATIO_MAX
+                };
+                get_estimate(other) * ratio_max
+            })
             .fold(get_estimate(&self.estimates[gateway]), Ord::min)
     }
 }

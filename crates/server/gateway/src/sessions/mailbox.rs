@@ -140,12 +140,11 @@ impl Mailbox {
 
     /// Returns when [`Self::take_deliveries`] is due.
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
-        // A long spacing shows a queue on the radio. The next delivery then replaces the repetition.
         let repeat_time = self
             .notices
             .last()
             .and_then(|notice| Some(notice.first_send_time? + NOTICE_REPEAT_DELAY))
-            .filter(|&time| time > self.last_send_time && self.spacing < NOTICE_REPEAT_DELAY);
+            .filter(|&time| time > self.last_send_time);
         self.item_deadline.into_iter().chain(repeat_time).min()
     }
 
