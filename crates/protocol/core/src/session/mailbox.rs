@@ -349,8 +349,9 @@ mod tests {
     #[test]
     fn every_valid_flag_byte_has_one_encoding() {
         let valid_flags = (0..=u8::MAX).filter(|&flags| {
-            // The last 12 bytes are a tag, or a payload with its length.
-            let bytes = [&[1, b'a', flags, 10][..], &[0; 11]].concat();
+            // The content is a tag, or an exchange request.
+            let content_size = if flags & EXCHANGE_FLAG == 0 { 12 } else { 1 };
+            let bytes = [&[1, b'a', flags], &[0; 12][..content_size]].concat();
             borsh::from_slice::<BatchItem>(&bytes)
                 .inspect(|item| assert_eq!(borsh::to_vec(item).unwrap(), bytes))
                 .is_ok()

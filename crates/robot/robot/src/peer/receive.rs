@@ -7,6 +7,7 @@ use qlease_core::{MonotonicTime, RobotId};
 use super::cache::{KeyState, PeerCache};
 use super::neighbour::{AnswerKey, Neighbour, ReceivedProof};
 use super::proof::FullStamp;
+use super::request::RequestState;
 use super::set::{PeerContext, PeerSet};
 use super::table::NeighbourTable;
 use super::{KEY_PROOF_LIFETIME, PeerError, PeerEventKind};
@@ -78,7 +79,11 @@ impl PeerSet {
         }
         let is_paired = key == AnswerKey::Paired || neighbour.adopt_candidate(cache, gateway);
         self.statistics.key_exchange_count += u64::from(is_paired && key == AnswerKey::Candidate);
-        if proof.kind == ProofKind::Retransmission && neighbour.contact.is_some() {
+        // A pending request records its own outcome.
+        if proof.kind == ProofKind::Retransmission
+            && neighbour.contact.is_some()
+            && matches!(neighbour.request, RequestState::Idle { .. })
+        {
             context.traffic.record_peer_retransmission(now, gateway);
         }
         let mut result = Ok(());
