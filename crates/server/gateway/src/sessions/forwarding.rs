@@ -194,7 +194,10 @@ impl SessionTable {
             sent.remove_expired_proofs(now);
             let holder_slots = sent.proof_recipients.drain(..).map(|(_, slot)| slot);
             for slot in BTreeSet::from_iter(holder_slots.chain([own_slot])) {
-                writer.update_mailbox(&mut self.sessions[slot], |_, session| {
+                let Some(session) = self.sessions.get_mut(slot) else {
+                    continue;
+                };
+                writer.update_mailbox(session, |_, session| {
                     session.mailbox.push_notice(now, robot, *version)
                 });
             }

@@ -304,6 +304,9 @@ impl SessionTable {
         let (ciphertext, shared_secret) = EncapsulationKey::new(public_key.into())
             .ok()?
             .encapsulate_with_rng(&mut ChaCha20Rng::from_seed(seed.0));
+        if let Some(&slot) = self.slots_by_robot.get(robot) {
+            self.remove_session(slot);
+        }
         let session = Session {
             slot: self.sessions.vacant_key(),
             robot: robot.clone(),
@@ -321,9 +324,6 @@ impl SessionTable {
             sent: SenderState::default(),
             mailbox: Mailbox::default(),
         };
-        if let Some(&slot) = self.slots_by_robot.get(robot) {
-            self.remove_session(slot);
-        }
         let (session_id, slot) = (session.key.get_id(), self.sessions.insert(session));
         self.slots_by_id.insert(session_id, slot);
         self.slots_by_robot.insert(robot.clone(), slot);

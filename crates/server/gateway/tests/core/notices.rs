@@ -138,3 +138,37 @@ fn notices_beyond_one_datagram_all_arrive() {
     let item_counts = Vec::from_iter(deliveries.iter().map(|(_, delivery)| delivery.items.len()));
     assert_eq!((item_counts.len(), item_counts.iter().sum()), (2, 100));
 }
+
+#[test]
+fn session_that_replaces_another_gets_deliveries_and_notices() {
+    let mut fleet = ScriptedFleet::new(2);
+    fleet.send_proof(1, 0, Refresh);
+    let update = fleet
+        .harness
+        .commit_version(0..1, [create_keyed_grant(0, 9)]);
+    fleet.harness.publish_update(ALL, &update);
+    fleet.sessions[0] = fleet.open_session(0, 9).unwrap();
+    fleet.send_items(0, []);
+    fleet.send_proof(1, 0, Answer);
+    fleet.assert_deliveries(1000, &["0: Answer 1"]);
+    fleet.harness.revoke_grants(1..2);
+    fleet.assert_deliveries(0, &["0: Removed 1 v3", "1: Removed 1 v3"]);
+}
+
+#[test]
+fn evicted_session_leaves_no_deadline_and_its_successor_gets_deliveries() {
+    let mut fleet = ScriptedFleet::new(3);
+    fleet.take_deliveries(600_000);
+    fleet.harness.revoke_grants(0..2);
+    fleet.take_deliveries(0);
+    let update = fleet
+        .harness
+        .commit_version(0..0, [create_keyed_grant(3, 3)]);
+    fleet.harness.publish_update(ALL, &update);
+    let session = fleet.open_session(3, 3).unwrap();
+    fleet.sessions.push(session);
+    fleet.send_items(3, []);
+    fleet.send_proof(2, 3, Answer);
+    fleet.send_proof(0, 3, Answer);
+    fleet.assert_deliveries(1000, &["3: Answer 2"]);
+}

@@ -83,6 +83,8 @@ fn refuted_or_unconfirmed_notice_suspends_its_gateway_for_ten_minutes() {
         site.advance_ms(100 + delay_ms);
         site.revoke_robot(10);
         site.renew_all();
+        // Only the notices of the gateway that delivers the proofs can end trust.
+        site.filter = Box::new(|message| message.gateway == 0);
         for (suspension_s, expected) in [(590, true), (10, false)] {
             site.now = site.now + std::time::Duration::from_secs(suspension_s);
             site.renew_all();
