@@ -103,7 +103,7 @@ impl Catalog {
 
     pub(crate) fn apply_publication(&mut self, now: MonotonicTime, publication: Publication) {
         match publication {
-            Publication::Committed(update) => self.site.record_committed_update(update),
+            Publication::Committed(update) => self.site.record_committed_update(now, update),
             Publication::Site(transition) => self.site.apply_transition(now, transition),
             Publication::Attestations {
                 candidates,
@@ -123,6 +123,8 @@ impl Catalog {
                 self.time_batches.clear();
             }
         }
+        self.site
+            .discard_uncertified_updates(now - self.timing.get_lease_duration());
         self.evict_old_objects(now);
     }
 

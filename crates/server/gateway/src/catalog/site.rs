@@ -51,6 +51,7 @@ pub(crate) struct Site {
     pub(super) tree: Arc<GrantTree>,
     /// The newest version that `deletions` covers.
     committed_version: SiteVersion,
+    committed_at: MonotonicTime,
     grants: HashMap<RobotId, Grant>,
     robots: HashMap<GrantIndex, RobotId>,
     /// The grant that each robot had before its zones last changed.
@@ -70,6 +71,7 @@ impl Site {
             last_removal_version: SiteVersion(0),
             deletions: DeletionLog::default(),
             committed_version: SiteVersion(0),
+            committed_at: MonotonicTime::ZERO,
             tree: Arc::default(),
             grants: HashMap::new(),
             robots: HashMap::new(),
@@ -146,7 +148,7 @@ impl Site {
 
     /// Records the deletions of `update`. After a missing version or a grant that changes its index,
     /// the certified grants no longer say whom an index belongs to, so they wait for the certificate.
-    pub(super) fn record_committed_update(&mut self, update: SiteUpdate) {
+    pub(super) fn record_committed_update(&mut self, now: MonotonicTime, update: SiteUpdate) {
         let (version, changes) = (
             update.header.version,
             GrantChanges::from_iter(update.changes),
@@ -168,7 +170,17 @@ impl Site {
         });
         self.deletions
             .record_uncertified(deleted_robots.collect(), version);
-        self.committed_version = version;
+        (self.committed_version, self.committed_at) = (version, now);
+    }
+
+    /// Discards the uncertified deletions if the last arrived before `time`. Updates carry no signature,
+    /// so an attacker on the uplink can forge equal ones, and their effect must end with the attack.
+    pub(super) fn discard_uncertified_updates(&mut self, time: MonotonicTime) {
+        if self.committed_version > self.get_version() && self.committed_at < time {
+            self.deletions
+                .record_certified(Vec::new(), self.committed_version);
+            self.committed_version = self.get_version();
+        }
     }
 
     pub(crate) fn apply_transition(&mut self, now: MonotonicTime, transition: SiteTransition) {

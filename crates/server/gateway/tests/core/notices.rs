@@ -172,3 +172,19 @@ fn evicted_session_leaves_no_deadline_and_its_successor_gets_deliveries() {
     fleet.send_proof(0, 3, Answer);
     fleet.assert_deliveries(1000, &["3: Answer 2"]);
 }
+
+#[test]
+fn forged_updates_block_a_robot_for_one_lease_duration() {
+    let mut fleet = ScriptedFleet::new(2);
+    let update = FeedMessage::Update(fleet.harness.commit_version(0..1, []));
+    for replica in 0..3 {
+        fleet
+            .harness
+            .send_feed_message(replica, update.clone())
+            .unwrap();
+    }
+    fleet.assert_deliveries(3100, &["0: Removed 0 v2"; 2]);
+    fleet.harness.send_extensions(ALL);
+    fleet.send_proof(0, 1, Answer);
+    fleet.assert_deliveries(0, &["1: Answer 0"]);
+}
