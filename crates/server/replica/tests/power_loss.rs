@@ -178,7 +178,7 @@ fn a_view_keeps_its_height_while_checkpoints_pass() {
 }
 
 #[test]
-fn a_damaged_segment_is_reported_or_loses_only_the_last_commit() {
+fn a_damaged_segment_is_reported_unless_only_the_end_of_the_log_is_lost() {
     let (model, mut storage) = (create_model(), MemoryStorage::default());
     write_heights(&mut storage, &mut (0, 0)).unwrap();
     // Two further commits, so that the last segment is not empty.
