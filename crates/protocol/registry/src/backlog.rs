@@ -35,7 +35,7 @@ pub struct BacklogWindow {
     committed_size: u64,
     /// What commits in [`BACKLOG_DURATION`], according to the last commit.
     measured_limit: usize,
-    /// The time of the last commit, or of the first arrival after it left the window empty.
+    /// The time of the last timely commit, or of the first arrival after it left the window empty.
     progressed_at: MonotonicTime,
 }
 
@@ -90,7 +90,10 @@ impl BacklogWindow {
         let factor = BACKLOG_DURATION.div_duration_f64(duration.max(SAMPLE_DURATION_MIN));
         let sample_size = self.committed_size - entry.previous_committed_size;
         self.measured_limit = (sample_size as f64 * factor) as usize;
-        self.progressed_at = now;
+        // R8: a trickle of overdue commits must not keep later removals from their deadline.
+        if duration < 2 * BACKLOG_DURATION {
+            self.progressed_at = now;
+        }
     }
 
     /// Removes an `entry` that did not commit.
@@ -114,6 +117,17 @@ mod tests {
     use super::*;
 
     const DECISION_SIZE: usize = 2650;
+
+    #[test]
+    fn r8_trickle_of_commits_does_not_keep_the_window_closed() {
+        let (mut window, mut now) = (BacklogWindow::default(), MonotonicTime::ZERO);
+        let entries = Vec::from_iter((0..500).map(|_| window.add_entry(now, DECISION_SIZE)));
+        for (entry, expected) in entries.into_iter().zip([false, false, false, false, true]) {
+            now += Duration::from_millis(800);
+            window.commit_entry(now, entry);
+            assert_eq!(window.get_admission_time() <= now, expected, "{now:?}");
+        }
+    }
 
     #[test]
     fn unlimited_demand_fills_every_block_and_waits_at_most_two_seconds() {

@@ -70,7 +70,7 @@ struct Queue {
 
 #[derive(Debug, Default)]
 pub(super) struct Mempool {
-    decisions: BTreeMap<DecisionDigest, PendingDecision>,
+    decisions: HashMap<DecisionDigest, PendingDecision>,
     digests_by_hash: HashMap<Digest, DecisionDigest>,
     early_names: BTreeMap<ReplicaId, EarlyNames>,
     /// Outlives the queues, because a block can empty one in the middle of a burst. Only operators
@@ -284,7 +284,7 @@ impl Mempool {
         }
         self.deadlines.handle_configuration_change();
         let decisions = self.decisions.iter();
-        let rejected: Vec<_> = decisions
+        let mut rejected: Vec<_> = decisions
             .filter_map(|(digest, pending)| {
                 Some((
                     *digest,
@@ -294,6 +294,8 @@ impl Mempool {
                 ))
             })
             .collect();
+        // The simulation needs a deterministic order of responses.
+        rejected.sort_unstable_by_key(|(digest, _)| *digest);
         let mut failures = Vec::new();
         for (digest, rejection) in rejected {
             failures.extend(

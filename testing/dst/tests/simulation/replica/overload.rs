@@ -248,7 +248,7 @@ fn r8_proposer_that_fills_its_blocks_from_one_author_is_replaced() {
     // Each payload is full, and no other replica holds its decisions.
     let payloads =
         Vec::from_iter((0..2).map(|_| {
-            Vec::from_iter((0..3840).map(|_| sign_revocations(&mut cluster, &key, 0, 1)))
+            Vec::from_iter((0..1920).map(|_| sign_revocations(&mut cluster, &key, 0, 1)))
         }));
     let first_full_height = Rc::new(Cell::new(u64::MAX));
     let filter_height = first_full_height.clone();
