@@ -2,8 +2,8 @@
 
 The large run costs an estimated 650 core-hours and can be made once, so it was rehearsed on 30 hosts in two halves:
 22 fleet hosts with their full share of robots, and the replicas with all 300 sites, about 1,300 gateways and every
-decision, but only one host's robots. `docs/performance/scale.md` has the conditions. Both halves failed, so the large
-run has not been made.
+decision, but only one host's robots. `scale.md` has the conditions. Both halves failed, so the large
+run was postponed; `million-robots.md` has it.
 
 ## Fleet hosts
 

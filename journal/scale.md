@@ -206,3 +206,81 @@ Replicas logged hundreds of full send queues within 30 ms, and recovered within 
 128 MiB for all gateways' queues, which holds snapshots of about 2,000,000 grants. Two gateways for each site of this fleet
 already request as much. Once the budget is used, the router closes any connection that needs another frame, however small.
 Not built: deferring snapshot requests until the budget has room, with a reserve for small frames.
+
+## Figures that versions 0.1 and 0.2 published
+
+Unless stated, replicas had four cores, two were Byzantine, robots had a pool of 200 peers, and there was no wide-area delay.
+
+### Default settings and wide-area delay
+
+Each column is one run on 30 hosts: 8 cores for a replica, and 2 for a fleet host with about 1,000 robots. Each robot had
+two gateways. Round trips were 40 ms between replicas and 70 ms to the sites. No run had a violation. Misses are in bold.
+
+| | Fleet | Fleet, smaller pool | Servers of `1m.toml` |
+|---|--:|--:|--:|
+| Commit | 46d67a3 | 833af1c | 833af1c |
+| Enrolled robots | 22,180 | 22,180 | 1,000,000 |
+| Running robots | 22,180 | 22,180 | 1,028 |
+| Pool of peers | 1,000 | 200 | 1,000 |
+| Separate revocations in the 5 s burst | 111 | 111 | 5,000 |
+| p99, steady (ms; limit 300) | 143 | 160 | 180 |
+| p99 in the 10 s with the burst | 154 | 170 | **Unbounded** |
+| Degraded time before the stall (limit 0.01%) | 0.006% | 0.0002% | **0.30%** |
+| Recovery, peers included (ms; limit 1,500) | **3,090** | 1,020 | 1,170 |
+| Acknowledgement p99 in the burst (ms) | 1,119 | 1,147 | 5,800 |
+| Load generator late, before the stall | 1.2% | 0.46% | 0.002% |
+
+In the last run, the hosts of three correct replicas lost 12 to 36% of their CPU time to other tenants. Even without
+gateways, about 1,200 separate decisions a second fill every block at these round trips. Revoke many robots with one command.
+
+### 1,000,000 and 100,000 robots
+
+| `scenarios/scale/` | `1m.toml` | `100k.toml` | `100k.toml` |
+|---|--:|--:|--:|
+| Commit | f5a562b | 1fb3445 | 1fb3445 |
+| Seed | 33 | 11 | 12 |
+| Sites | 300 | 30 | 30 |
+| Gateways | 459 | 78 | 87 |
+| Gateways per robot | 1 | 1 | 2 |
+| Fleet hosts | 160 | 50 | 50 |
+| Cores per fleet host | 8 | 3 or 4 | 3 or 4 |
+| `attestation.interval_ms` | 75 | 25 | 25 |
+| Renewals (millions) | 25.3 | 2.5 | 2.5 |
+| Peer checks (millions) | 5,396 | 540 | 537 |
+| Separate revocations in the 5 s burst | 5,000 | 500 | 500 |
+| p99, steady (ms; limit 300) | 121 | 89 | 99 |
+| p99 in the 10 s with the burst | 134 | 90 | 132 |
+| p99, 3 to 9 s after the stall | 147 | 115 | 159 |
+| Recovery (ms; limit 1,200) | 870 | 590 | 1,170 |
+| Degraded time before the stall | 0.002% | 0.002% | 0.003% |
+| Acknowledgement p99, steady (ms) | 872 | 778 | 786 |
+| Acknowledgement p99 in the burst (ms) | 1,327 | 848 | 864 |
+| Trust after acknowledgement (ms) | 1,864 | 1,782 | 1,458 |
+| Trust after submission (ms) | 3,523 | 3,119 | 3,279 |
+| Violations | 0 | 0 | 0 |
+| Unacknowledged decisions | 0 | 0 | 0 |
+| Clock error (ms) | 15 | 8 | 8 |
+| Load generator late, before the stall | 0.008% | 0.005% | 0.06% |
+
+This build has not run on more hosts. An earlier one [missed both limits on 508](scale.md).
+
+Replica load follows sites, gateways and decisions. On the same hosts, with the gateways and decisions of the middle
+column, a correct replica used 0.203 cores without robots and 0.223 with 100,000: 10% more.
+
+### 4,000 robots across a wide-area network
+
+`scenarios/scale/separate-hosts.toml`, one run with default settings and a pool of 1,000 peers, on 20 hosts of 2 to 4
+cores. They were in seven locations with round trips of 20 to 70 ms, and the clock error was 15 ms. All 642 decisions
+received their receipts. Trust ended at most 2,109 ms after an acknowledgement (10,846 ms after a submission), and
+there was no violation.
+
+Each fault came on top of the two Byzantine replicas, so robots slowed down until it ended.
+
+| Period with only the two Byzantine replicas | p99 |
+|---|--:|
+| Before any fault | 101 ms |
+| After a 10 s partition of one location | 89 ms |
+| After a destroyed replica returned with an empty disk (active after 1.7 s) | 100 ms |
+| After a power loss on all seven during a burst of 500 revocations | 88 ms |
+
+[Replica performance](../docs/performance/replica.md) covers restart, catch-up and memory over 30 minutes.

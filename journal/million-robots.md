@@ -1,0 +1,48 @@
+# 1,000,000 robots on 1,000 machines
+
+`scale-rehearsals.md` ended with two failed halves: replicas that committed 2.3 blocks a second in the burst, and fleet hosts that were
+73% busy. `docs/performance/scale.md` has the conditions and results of the run that followed the block log, hashed proposals and mailboxes.
+
+## Layout
+
+| Option | Result |
+|---|---|
+| 300 uneven sites across hosts, as in `1m.toml` | Not run. Every key proof now crosses one gateway, so a site of 10,000 would send one host about 100,000 datagrams a second. A two-core host's tunnel carries 16,000. |
+| One site on each host | Chosen. Lighter for gateways, but heavier for replicas, which serve 1,984 gateways instead of 600. |
+
+## Rehearsals
+
+Both had the final replicas, 992 sites, 1,984 gateways and every decision, and ran once.
+
+| | Full sites (e57892a) | Small sites (37e86d3) |
+|---|--:|--:|
+| Enrolled robots | 1,000,928 | 59,520 |
+| Running robots | 16 sites of 1,009 | 992 sites of 60, on 16 hosts |
+| Steady p99, median and worst site (ms) | 213, 222 | 213, 1,020 |
+| Burst p99 | 219, 260 | 219, 371 |
+| Recovery (ms) | 430, 970 | 420, 12,990 |
+| Blocks a second in the burst; acknowledgement p99 (ms) | 3.9; 1,262 | 3.9; 1,303 |
+| Median fleet host busy; generator late | 33%; 0.03% | 59%; 4.8% |
+| Time signatures a second at boot | 320 | 2,790 |
+
+The first passed every limit. It lacked one load: gateways without robots ask for no quorum time. The second added that, and the
+replicas carried it. Its worst sites were on hosts whose generator was late for up to 78% of a window, with 3,720 robots and 124
+gateways each, so I did not count them. That was too quick for recovery: the large run had slow recoveries on idle hosts, and this
+noise could hide them. Sixteen sites were too few to show what happens to one site in fifteen.
+
+A first attempt at the second rehearsal measured nothing, because its start time was chosen by hand and had passed. After that the
+operator's host announced the start time, and the large run had no manual step between the start of the hosts and the results.
+
+Enrolling the million took 113 s with 40 ms between the replicas, and 40 s without.
+
+## The run
+
+It held 2,048 cores for 18 minutes, ten of them for starting the hosts.
+
+- Recovery has three groups: 859 sites under 0.6 s, about 60 near 0.9 s, and 70 from 1.4 to 2.7 s. When the replicas resumed, 9 to 17 sites
+  had an overdue revocation (R8), and at most one did a second later. R8 alone therefore does not explain the third group.
+- Twelve sites with a punctual generator had a burst p99 of 301 to 350 ms. Their maximum was 359 to 409 ms, about one attestation
+  interval above the usual tail. With two Byzantine replicas a lease needs all five others, so one late or lost chain value would do that.
+- Only the Byzantine replicas' feeds were suspended, about 8,600 times in the ends of the logs that were kept.
+- Time signatures stayed above 1,400 a second until 29 s after the first robot booted, and were at most 170 from the burst on.
+- The Byzantine replicas reached 1,052 MiB. They run the fault injector's build, so the sizing figure is the correct ones' 791 MiB.
