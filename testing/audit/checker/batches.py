@@ -84,18 +84,24 @@ def check_reinstatements(model: Model, report: Report) -> None:
     """Track the revocations that cover each robot, and compare the resulting status with reads."""
     revocations: dict[str, set[str]] = defaultdict(set)
     statuses: dict[tuple[str, int], str] = {}
+    # Each command has its own reason, and the digest of any of its decisions lifts them all.
+    reasons = {record["digest"]: record["reason"] for record in model.log}
+    command_digests: dict[str, set[str]] = defaultdict(set)
     for record, batch in get_logged_batches(model):
         action, entries = batch.request["action"], get_applied_entries(record)
         lifted = batch.request.get("revoked_by")
-        covered = {robot for robot, digests in revocations.items() if lifted in digests}
+        command_digests[record["reason"]].add(record["digest"])
+        lifted_digests = command_digests[reasons.get(lifted, "")]
+        covered = {robot for robot, digests in revocations.items() if digests & lifted_digests}
         for entry in entries:
             digests = revocations[entry["target"]]
             if lifted:
-                expected = "reinstate" if digests == {lifted} else "lift_revocation"
-                is_correct = lifted in digests and entry["action"] == expected
+                expected = "reinstate" if digests <= lifted_digests else "lift_revocation"
+                is_correct = bool(digests & lifted_digests) and entry["action"] == expected
                 report.check_condition("lifts_one_revocation", is_correct, (digests, entry, batch))
                 report.add_count(f"selective_{expected}_count")
-                digests.discard(lifted)
+                matching = sorted(digests & lifted_digests)
+                digests.difference_update(matching if expected == "reinstate" else matching[:1])
             elif action == "revoke":
                 digests.add(record["digest"])
             elif action == "reinstate":
