@@ -48,6 +48,9 @@ the attack that the limit exists for signs at every tick. Slower waste is left t
 With two Byzantine replicas, a site's inbound traffic over 30 s was 650 kbit/s with `flood_messages`, 631 with
 `replay_messages` and 398 with `sign_future_expiry`, against 522 (one run each). Replays cost more than before, 21% instead of 8%.
 
+A second reader found that the exemption for late updates started again with each connection, so a replica could replay
+them by reconnecting. It now outlasts the connection.
+
 Two cases remain in which a correct replica can exceed a limit: it replays about 900 versions at once, or it delivers a large
 update more than a second before the third fastest. Neither can be told from a flood when it happens.
 

@@ -32,8 +32,8 @@ pub(super) struct ExpectedMessages {
     pub(super) fragment_count: usize,
     /// The changes that close this epoch and later ones.
     pub(super) epoch: Epoch,
-    /// The updates after this version.
-    version: SiteVersion,
+    /// The updates after this version. It outlasts the connection, so reconnecting earns no exemption.
+    pub(super) version: SiteVersion,
     /// The subscriptions whose answer may repeat an attestation.
     repetition_count: u8,
     has_unattested_update: bool,

@@ -185,7 +185,8 @@ impl Subscriber {
     fn replace_connection(&mut self, replica: ReplicaId, event: FeedEvent) {
         if let Some(feed) = self.feeds.get_mut(usize::from(replica.0)) {
             feed.state.apply_event(event);
-            feed.connection = Connection::default();
+            let previous = std::mem::take(&mut feed.connection);
+            feed.connection.expected.version = previous.expected.version;
         }
     }
 

@@ -154,6 +154,7 @@ fn import_during_a_pause_causes_no_suspension_but_its_replay_does() {
     harness.publish_update(1..7, &update);
     run_steps(&mut harness, 150, |harness| harness.send_extensions(1..7));
     for expected in [&[][..], &[0]] {
+        harness.gateway.handle_connected(ReplicaId(0));
         harness
             .send_feed_message(0, FeedMessage::Update(update.clone()))
             .unwrap();
