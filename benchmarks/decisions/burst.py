@@ -45,7 +45,7 @@ def run_locally(case: Case, congestion_control: str) -> bool:
     run_on_all_hosts("measure", str(int(time.time()) + lead_time_s))
     is_met = Run().report_results()
     # The servers still write until this process ends.
-    shutil.rmtree(directory if is_met and "X_TRACE" not in os.environ else "deployment", ignore_errors=True)
+    shutil.rmtree(directory if is_met else "deployment", ignore_errors=True)
     return is_met
 
 
