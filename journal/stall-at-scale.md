@@ -40,6 +40,23 @@ The alignment then grew to 30 s, and shorter delays stayed unaligned. A tenth of
 own. It showed on `thin-uplink` with seven correct replicas and 1% loss, whose burst p99 rose from 222 to 236 ms to 222 to 367 (five seeds). With no first refresh
 within 30 s, and short delays aligned too, it is 205 to 223 on ten seeds.
 
+## Late sites with 1,000,000 robots
+
+On 1,000 hosts the median site recovered in 0.4 s, but 74 took 1.3 to 2.7 s. I suspected grants of a skipped site version, and small runs in virtual time
+showed nothing. The decisions are a function of the scenario, so I matched them against the sites:
+
+| Sites | Recovery | What each of them had | Cause |
+|--:|---|---|---|
+| 57 | 1.3 to 2.7 s, with no longer a lapse of leases than the others | A reinstatement submitted from 0.3 s before the stall to 0.4 s before its end. 179 sites had one. | A shard assumes its acknowledgement after 700 ms. The robot and its ten neighbours, 1.1% of a site, then count as degraded before it is admitted. |
+| 17 | 1.6 to 2.1 s | A removal submitted in the last 350 ms before the stall | R8 stops the site until it commits, which took 1.0 s. Downloads are then spread over 650 ms. |
+
+The first row is an error of the measurement: such a robot is eligible only 2.5 s after its real acknowledgement. The second is a real miss of the 1.5 s limit.
+A site of 200 robots in that case recovers in 0.82 to 0.96 s in virtual time, without a backlog. I did not find out why the first commits took 1.0 s, and changed nothing.
+Not counting a stall towards R8's deadline would keep a robot trusted whose revocation is overdue.
+
+14 sites had a burst p99 of 301 to 430 ms, with ordinary numbers of decisions. One lost or late chain value adds 155 ms for 1.5% of a 10 s window, which would explain
+most. No packets were recorded, so that is unconfirmed.
+
 ## What limits a burst
 
 5,000 revocations spread over all sites add 6,000 packets a second in the model, and raise the fleet's p99 from 214 to 252 ms. The 155 ms interval
