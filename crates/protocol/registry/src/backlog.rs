@@ -12,8 +12,12 @@ use crate::SignedDecision;
 /// The cost in bytes of one robot change, in memory and when applied. Its encoding can take 5.
 pub const ROBOT_CHANGE_SIZE: usize = 96;
 
-/// The largest window in bytes: about 9,500 single revocations.
+/// The size in bytes to which a stalled window opens: about 9,500 single revocations.
 pub const BACKLOG_SIZE_MAX: usize = 24 << 20;
+
+/// The largest window in bytes while decisions commit: one full block in progress, and the next.
+/// Small blocks commit quickly, so their samples overestimate the rate of full ones.
+const MEASURED_SIZE_MAX: usize = 9 << 20;
 
 /// The initial and smallest window in bytes. The slowest supported link carries it in 1.7 s.
 const BACKLOG_SIZE_MIN: usize = 1 << 20;
@@ -27,6 +31,9 @@ const SAMPLE_DURATION_MIN: Duration = Duration::from_millis(250);
 /// R8: after this long without a commit the window opens, so that every blocked removal reaches the
 /// replicas and stops its site.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A stalled window opens by [`BACKLOG_SIZE_MIN`] at this interval, so one failed round admits little.
+const OPENING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The uncommitted decisions of one source.
 #[derive(Debug, Default)]
@@ -55,15 +62,16 @@ impl BacklogWindow {
 
     /// Returns from when the window admits another decision, unless a commit comes first.
     pub fn get_admission_time(&self) -> MonotonicTime {
-        if self.size
-            < self
-                .measured_limit
-                .clamp(BACKLOG_SIZE_MIN, BACKLOG_SIZE_MAX)
-        {
-            MonotonicTime::ZERO
-        } else {
-            self.progressed_at + STALL_TIMEOUT
-        }
+        let limit = self
+            .measured_limit
+            .clamp(BACKLOG_SIZE_MIN, MEASURED_SIZE_MAX);
+        self.size
+            .checked_sub(limit)
+            .map_or(MonotonicTime::ZERO, |excess| {
+                self.progressed_at
+                    + STALL_TIMEOUT
+                    + OPENING_INTERVAL * (excess / BACKLOG_SIZE_MIN) as u32
+            })
     }
 
     /// Adds a decision of `size` bytes, whether or not the window admits it.
@@ -91,7 +99,7 @@ impl BacklogWindow {
         let sample_size = self.committed_size - entry.previous_committed_size;
         self.measured_limit = (sample_size as f64 * factor) as usize;
         // R8: a trickle of overdue commits must not keep later removals from their deadline.
-        if duration < 2 * BACKLOG_DURATION {
+        if duration < 2 * BACKLOG_DURATION || self.measured_limit >= BACKLOG_SIZE_MIN {
             self.progressed_at = now;
         }
     }
@@ -119,6 +127,30 @@ mod tests {
     const DECISION_SIZE: usize = 2650;
 
     #[test]
+    fn r8_slow_blocks_and_a_failed_round_make_no_decision_overdue() {
+        let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
+        let mut now = MonotonicTime::from_millis(5000);
+        for block_index in 0..20 {
+            let decision_count = entries.len().min(1920);
+            let stall_ms = if block_index == 10 { 900 } else { 0 };
+            for _ in 0..100 + decision_count / 4 + stall_ms {
+                while window.get_admission_time() <= now && window.get_size() < BACKLOG_SIZE_MAX {
+                    entries.push_back(window.add_entry(now, DECISION_SIZE));
+                }
+                now += Duration::from_millis(1);
+            }
+            assert!(entries.len() < 3 * 1920, "block {block_index}");
+            for entry in entries.drain(..decision_count) {
+                assert!(
+                    now < entry.added_at + 2 * BACKLOG_DURATION,
+                    "block {block_index}"
+                );
+                window.commit_entry(now, entry);
+            }
+        }
+    }
+
+    #[test]
     fn r8_trickle_of_commits_does_not_keep_the_window_closed() {
         let (mut window, mut now) = (BacklogWindow::default(), MonotonicTime::ZERO);
         let entries = Vec::from_iter((0..500).map(|_| window.add_entry(now, DECISION_SIZE)));
@@ -131,7 +163,7 @@ mod tests {
 
     #[test]
     fn unlimited_demand_fills_every_block_and_waits_at_most_two_seconds() {
-        for block_decision_count in [50, 400, 1200, 4096] {
+        for block_decision_count in [50, 400, 1200, 1920] {
             let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
             let mut now = MonotonicTime::from_millis(5000);
             for block_index in 0..100 {
