@@ -172,12 +172,16 @@ impl RenewalClient {
         }
     }
 
-    /// Handles a delivery from `gateway_index`, which shows that any roaming gap has ended.
-    pub(crate) fn end_backoff(&mut self, gateway_index: usize) {
+    /// Handles a delivery from `gateway_index`. It shows that any roaming gap has ended, and that the
+    /// robot is among others, where the next one may come.
+    pub(crate) fn handle_delivery(&mut self, now: MonotonicTime, gateway_index: usize) {
         for transfer in &mut self.transfers {
             transfer.end_backoff(&self.channel, gateway_index);
-            self.timeout = self.timeout.min(transfer.poll_timeout());
         }
+        if !self.channel.traffic.has_queue(gateway_index) {
+            self.schedule.keep_gap_margin(now);
+        }
+        self.timeout = self.compute_timeout();
     }
 
     /// Returns the bitmap of the replicas whose chain values a batch asks for.
@@ -204,10 +208,9 @@ impl RenewalClient {
             bytes: Vec::new(),
             links,
         };
-        let change = self.accept_lease(now, outbox, gateway_index, object).ok();
-        self.schedule.keep_gap_margin(now.monotonic);
+        let change = self.accept_lease(now, outbox, gateway_index, object).ok()?;
         self.timeout = self.compute_timeout();
-        change
+        Some(change)
     }
 
     /// Handles a gateway's reply. One that answers no current request is ignored.

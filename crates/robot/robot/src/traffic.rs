@@ -15,8 +15,8 @@ use qlease_core::rate_limit::TokenBucket;
 
 use self::estimator::GatewayEstimate;
 use self::policy::{
-    BATCH_SPACING, EXCHANGE_BURST_DURATION, FAILOVER_DURATION, REFRESH_AGE, RENEWAL_TIMEOUT,
-    REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SILENCE_DURATION,
+    BATCH_SPACING, EXCHANGE_BURST_DURATION, FAILOVER_DURATION, IDLE_ROUND_TRIP_MAX, REFRESH_AGE,
+    RENEWAL_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SILENCE_DURATION, STARTUP_DURATION,
 };
 use crate::transfer::GatewayMapping;
 
@@ -42,6 +42,7 @@ pub(crate) struct TrafficControl {
     /// The indexes of the gateways with an open session, ordered by address.
     open_gateways: Vec<usize>,
     exchanges: TokenBucket,
+    first_answer_at: Option<MonotonicTime>,
 }
 
 impl TrafficControl {
@@ -50,6 +51,7 @@ impl TrafficControl {
             estimates: alloc::vec![GatewayEstimate::default(); gateway_count],
             open_gateways: Vec::new(),
             exchanges: TokenBucket::default(),
+            first_answer_at: None,
         }
     }
 
@@ -86,12 +88,19 @@ impl TrafficControl {
 
     /// Returns the timeout of a request to a peer through `gateway`, after `timeout_count` timeouts.
     pub(crate) fn compute_request_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
-        REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count)
+        let timeout = REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count);
+        // The first timeout counts as a miss, so it also allows for the longest wait in batches.
+        timeout + self.compute_batch_spacing(gateway) * u32::from(timeout_count == 0)
     }
 
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.
     pub(crate) fn compute_renewal_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
         RENEWAL_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count)
+    }
+
+    /// Returns whether the round trip to `gateway` is longer than on an idle radio.
+    pub(crate) fn has_queue(&self, gateway: usize) -> bool {
+        self.get_round_trip(gateway) > IDLE_ROUND_TRIP_MAX
     }
 
     /// Returns the earliest time at which the robot may start or repeat a key exchange.
@@ -115,6 +124,9 @@ impl TrafficControl {
         gateway: usize,
         late_gateway: Option<usize>,
     ) {
+        if now < *self.first_answer_at.get_or_insert(now) + STARTUP_DURATION {
+            return;
+        }
         self.estimates[gateway].record_outcome(false);
         let Some(late_gateway) = late_gateway.filter(|&late| late != gateway) else {
             return;
@@ -198,12 +210,13 @@ mod tests {
     }
 
     #[test]
-    fn second_miss_causes_a_failover_for_a_minute() {
+    fn third_miss_after_startup_causes_a_failover_for_a_minute() {
         let mut traffic = create_traffic_control();
-        for expected in [0, 1] {
-            traffic.record_answer(MonotonicTime::ZERO, 1, Some(0));
-            assert_eq!(get_preferred(&traffic, 59_999), expected);
+        (0..10).for_each(|_| traffic.record_answer(MonotonicTime::ZERO, 1, Some(0)));
+        for expected in [0, 0, 1] {
+            traffic.record_answer(MonotonicTime::from_millis(2000), 1, Some(0));
+            assert_eq!(get_preferred(&traffic, 61_999), expected);
         }
-        assert_eq!(get_preferred(&traffic, 60_000), 0);
+        assert_eq!(get_preferred(&traffic, 62_000), 0);
     }
 }

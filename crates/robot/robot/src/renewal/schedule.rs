@@ -21,6 +21,8 @@ const MISSED_EVENT_COUNT_MAX: u64 = 32;
 pub(super) struct Schedule {
     interval: Duration,
     next_scheduled_at: MonotonicTime,
+    /// How far `next_scheduled_at` can advance: by under a quarter of the interval.
+    scheduled_at_min: MonotonicTime,
     /// The scheduled renewal that is due and not finished.
     pending_scheduled_at: Option<MonotonicTime>,
     /// At the latest when the lease has only the renewal budget left.
@@ -37,6 +39,7 @@ impl Schedule {
         Self {
             interval,
             next_scheduled_at: now + channel.sample_delay(interval),
+            scheduled_at_min: MonotonicTime::MAX,
             pending_scheduled_at: None,
             renewal_due_at: now,
             short_lease_count: 0,
@@ -60,11 +63,11 @@ impl Schedule {
         self.renewed_at + CHAIN_VALUE_INTERVAL <= now && now + RENEWAL_BUDGET < self.get_due_time()
     }
 
-    /// Advances the phase so that the lease has [`GAP_MARGIN`] left at the next renewal, if a fifth of the
-    /// interval suffices. After chain values that is needed only if a site change has ended the chains.
+    /// Advances the phase, so that the lease has [`GAP_MARGIN`] left at the next renewal. It waits until
+    /// chain values are overdue, which they are if a site change has ended the chains.
     pub(super) fn keep_gap_margin(&mut self, now: MonotonicTime) {
-        let target = self.valid_until - GAP_MARGIN;
-        if now.max(self.next_scheduled_at - self.interval / 5) < target {
+        let target = self.scheduled_at_min.max(self.valid_until - GAP_MARGIN);
+        if (self.scheduled_at_min - RENEWAL_BUDGET..target).contains(&now) {
             self.next_scheduled_at = self.next_scheduled_at.min(target);
         }
     }
@@ -92,6 +95,7 @@ impl Schedule {
             }
             self.next_scheduled_at += self.interval;
         }
+        self.scheduled_at_min = self.next_scheduled_at - self.interval * 6 / 25;
         self.renewal_due_at = now;
     }
 

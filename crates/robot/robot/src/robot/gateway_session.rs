@@ -82,7 +82,6 @@ impl Robot {
         if let Some(round_trip) = delivery.echo.and_then(|echo| echo.compute_age(now)) {
             traffic.record_round_trip(gateway, round_trip);
         }
-        self.renewal.end_backoff(gateway);
         for item in delivery.items {
             let DeliveryItem::ChainValues {
                 site_version,
@@ -101,6 +100,7 @@ impl Robot {
                 self.apply_lease_change(now, change);
             }
         }
+        self.renewal.handle_delivery(now, gateway);
         if core::mem::take(&mut self.peers.needs_renewal) {
             self.renewal.request_renewal(now);
         }

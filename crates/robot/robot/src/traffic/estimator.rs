@@ -5,7 +5,7 @@ use core::time::Duration;
 use qlease_core::MonotonicTime;
 
 use super::policy::{
-    MISS_SHARE_GAIN, MISS_SHARE_MARGIN, REQUEST_TIMEOUT, ROUND_TRIP_INITIAL, ROUND_TRIP_SMOOTHING,
+    IDLE_ROUND_TRIP_MAX, MISS_SHARE_GAIN, MISS_SHARE_MARGIN, REQUEST_TIMEOUT, ROUND_TRIP_SMOOTHING,
 };
 use super::{ROUND_TRIP_RATIO_MAX, TrafficControl};
 
@@ -33,7 +33,7 @@ impl GatewayEstimate {
     pub(super) fn record_round_trip(&mut self, sample: Duration) {
         let sample = sample.min(REQUEST_TIMEOUT.maximum);
         // The estimate drops at once when a queue has drained.
-        let previous_max = sample.max(ROUND_TRIP_INITIAL / 2) * ROUND_TRIP_RATIO_MAX;
+        let previous_max = sample.max(IDLE_ROUND_TRIP_MAX / 2) * ROUND_TRIP_RATIO_MAX;
         let previous = self.round_trip.unwrap_or(sample).min(previous_max);
         self.round_trip =
             Some((previous * (ROUND_TRIP_SMOOTHING - 1) + sample) / ROUND_TRIP_SMOOTHING);
@@ -63,7 +63,7 @@ impl TrafficControl {
     /// one that is much slower than another, or has more misses too, cannot make the robot wait for it.
     pub(super) fn get_round_trip(&self, gateway: usize) -> Duration {
         let get_estimate =
-            |estimate: &GatewayEstimate| estimate.round_trip.unwrap_or(ROUND_TRIP_INITIAL);
+            |estimate: &GatewayEstimate| estimate.round_trip.unwrap_or(IDLE_ROUND_TRIP_MAX);
         self.estimates
             .iter()
             .map(|other| {

@@ -25,18 +25,21 @@ impl AdaptiveTimer {
 
 // The estimator and the choice of gateway.
 
-/// The round trip before the first sample.
-pub(super) const ROUND_TRIP_INITIAL: Duration = Duration::from_millis(20);
+/// A longer round trip shows a queue. It is also the estimate before the first sample.
+pub(super) const IDLE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
 /// The inverse of a new sample's weight in the round trip.
 pub(super) const ROUND_TRIP_SMOOTHING: u32 = 4;
 /// A gateway's round trip counts for at most this multiple of any other's, and of its latest sample.
 pub(super) const ROUND_TRIP_RATIO_MAX: u32 = 4;
 /// The weight of a new outcome in the share of misses.
-pub(super) const MISS_SHARE_GAIN: f32 = 0.125;
-/// The lead in misses that causes a failover. Two consecutive misses reach it.
+pub(super) const MISS_SHARE_GAIN: f32 = 1.0 / 12.0;
+/// The lead in misses that causes a failover. Three consecutive misses reach it.
 pub(super) const MISS_SHARE_MARGIN: f32 = 0.2;
 /// How long a robot avoids a gateway after that.
 pub(super) const FAILOVER_DURATION: Duration = Duration::from_secs(60);
+/// Misses count only this long after a robot's first answer, because its neighbours have been
+/// retransmitting while it was off.
+pub(super) const STARTUP_DURATION: Duration = Duration::from_millis(1500);
 /// A gateway has probably stopped if another delivers after it has been silent for this long.
 pub(super) const SILENCE_DURATION: Duration = Duration::from_millis(300);
 
@@ -106,7 +109,7 @@ pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(650);
 /// A batch asks for chain values once the lease is this old, as a margin for roaming gaps.
 pub(crate) const CHAIN_VALUE_INTERVAL: Duration = Duration::from_millis(700);
 /// What a lease should have left at the next renewal, so that most roaming gaps do not end it.
-pub(crate) const GAP_MARGIN: Duration = Duration::from_millis(800);
+pub(crate) const GAP_MARGIN: Duration = Duration::from_millis(950);
 
 // Sessions and reports.
 
