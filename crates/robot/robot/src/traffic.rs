@@ -90,7 +90,13 @@ impl TrafficControl {
     pub(crate) fn compute_request_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
         let timeout = REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count);
         // The first timeout counts as a miss, so it also allows for the longest wait in batches.
-        timeout + self.compute_batch_spacing(gateway) * u32::from(timeout_count == 0)
+        // The fastest gateway sets that allowance, so that a slow one cannot raise it.
+        let spacings = (0..self.estimates.len()).map(|index| self.compute_batch_spacing(index));
+        timeout
+            + spacings
+                .min()
+                .filter(|_| timeout_count == 0)
+                .unwrap_or_default()
     }
 
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.

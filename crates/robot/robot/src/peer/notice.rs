@@ -74,7 +74,10 @@ impl PeerSet {
         site_version: SiteVersion,
     ) {
         let source = &mut self.notice_sources[gateway];
-        source.acknowledged_version = source.acknowledged_version.max(site_version);
+        // A revoked robot gets its own notice in reply to every batch, whatever else was lost.
+        if *robot_id != self.identity.robot_id {
+            source.acknowledged_version = source.acknowledged_version.max(site_version);
+        }
         let (Some(bounds), Some(certified_version)) =
             (context.time_bounds, context.view.get_version())
         else {

@@ -128,3 +128,13 @@ fn robot_slows_once_every_gateway_reports_its_removal() {
     (0..2).for_each(|gateway| site.deliver_notice(gateway, 1, 1, 1));
     assert!(!site.has_lease(1));
 }
+
+#[test]
+fn own_notice_does_not_acknowledge_a_lost_notice_of_a_peer() {
+    let mut site = Site::with_trusted_pair(2);
+    for (removed_robot, expected) in [(0, 0), (1, 1)] {
+        site.deliver_notice(0, 0, removed_robot, 1);
+        let source = &site.robots[0].peers.notice_sources[0];
+        assert_eq!(source.acknowledged_version.0, expected);
+    }
+}
