@@ -52,7 +52,7 @@ each drew 19 parameters at random, and an additive model was fitted to the logar
 | Renewal timeout, round trips | 2, 3, 5 | 1.39, 1.02, 0.74 | 4, as 5 adds 30 ms to the p99 of `lossy-radio` |
 | Batch spacing, round trips | 1, 1.5, 2, 3 | 1.49, 1.01, 0.86, 0.81 | 2 |
 | Cap by another gateway's round trip | 2, 4, none | 1.37, 0.82, 0.92 | 4 |
-| Request timeout, round trips | 6, 9, 12 | 1.08, 0.77, 1.18 | About 8, then 6, which gives 0.01 instead of 0.045 in `lossy-radio` |
+| Request timeout, round trips | 6, 9, 12 | 1.08, 0.77, 1.18 | 8 for a first request. Faster retries gave 0.01 instead of 0.045 in `lossy-radio`, and 0.58 instead of 0.65 in `roaming`. |
 | Refresh age, round trips | fixed, 16, 32 | 1.19, 0.98, 0.86 | 24 |
 | Probe before a download; delay the request after a notice; no chain values behind a queue | | within 10% | No |
 
@@ -109,14 +109,14 @@ and left 68% degraded 3 s after the overload. Their neighbours limit those robot
 
 ## Result
 
-Seeds 101 to 110, shortly before three small changes to misses, the first timeout and the acknowledgement of notices:
+Seeds 101 to 110, shortly before small changes to misses, request timeouts and the handling of the own removal:
 
 | Scenario | Seeds that pass | Degraded, mean and worst |
 |---|--:|---|
 | `roaming` | 10 of 10 | 0.68, 0.79 (steady) |
 | `crowded-zone` | 9 of 10 | 0.037, 0.13 |
 | `cold-keys` | 9 of 10 | 0.33, 0.83 (steady) |
-| `dense` | 8 of 8 | 0.008, 0.035 |
+| `dense` | 8 of the 8 that ran | 0.008, 0.035 |
 
 `slow-radio` misses with the default suite: 0.06 steady and 0.13 in the burst, on five seeds of an earlier build.
 The core benchmark uses 188 us/s against an aim of 100: 61 for renewals, 53 for deliveries, 39 for timers and 35 for contacts and checks.

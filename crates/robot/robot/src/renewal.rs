@@ -167,7 +167,7 @@ impl RenewalClient {
     /// Makes a renewal due, unless one is under way or the robot has had too many of these.
     pub(crate) fn request_renewal(&mut self, now: MonotonicTime) {
         if !self.is_renewing() {
-            self.schedule.request_renewal(now);
+            self.schedule.request_renewal(now, &mut self.channel);
             self.timeout = self.compute_timeout();
         }
     }

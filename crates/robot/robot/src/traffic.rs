@@ -89,14 +89,14 @@ impl TrafficControl {
     /// Returns the timeout of a request to a peer through `gateway`, after `timeout_count` timeouts.
     pub(crate) fn compute_request_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
         let timeout = REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count);
-        // The first timeout counts as a miss, so it also allows for the longest wait in batches.
+        // An answer can also wait in batches, which matters behind a queue and before a miss is counted.
         // The fastest gateway sets that allowance, so that a slow one cannot raise it.
+        let spacing_count = match timeout_count {
+            0 => 2,
+            _ => self.has_queue(gateway).into(),
+        };
         let spacings = (0..self.estimates.len()).map(|index| self.compute_batch_spacing(index));
-        timeout
-            + spacings
-                .min()
-                .filter(|_| timeout_count == 0)
-                .unwrap_or_default()
+        timeout + spacings.min().unwrap_or_default() * spacing_count
     }
 
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.
@@ -138,7 +138,10 @@ impl TrafficControl {
             return;
         };
         self.estimates[late_gateway].record_outcome(true);
-        if self.estimates[late_gateway].has_more_misses(&self.estimates[gateway]) {
+        // A silent gateway is left anyway, and is preferred again as soon as it has restarted.
+        if !self.estimates[late_gateway].is_silent
+            && self.estimates[late_gateway].has_more_misses(&self.estimates[gateway])
+        {
             self.estimates[late_gateway].avoided_until = now + FAILOVER_DURATION;
             self.estimates[gateway].avoided_until = now;
         }

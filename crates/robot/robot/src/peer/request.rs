@@ -111,7 +111,7 @@ impl Neighbour {
         // An exchange is large and takes twice as long. A notice is probably true, so it gets one fast retry.
         let skipped_count = match (is_exchange, self.has_notice()) {
             (_, true) => REQUEST_TIMEOUT.backoff_threshold - 1,
-            (true, false) => REQUEST_TIMEOUT.backoff_threshold + 1,
+            (true, false) => REQUEST_TIMEOUT.backoff_threshold + 2,
             (false, false) => 0,
         };
         let duration = context

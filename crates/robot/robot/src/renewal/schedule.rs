@@ -10,7 +10,9 @@ use qlease_core::timing::RENEWAL_BUDGET;
 
 use crate::event::Outbox;
 use crate::traffic::compute_backoff;
-use crate::traffic::policy::{CHAIN_VALUE_INTERVAL, GAP_MARGIN, POLL_DELAY_INITIAL};
+use crate::traffic::policy::{
+    CHAIN_VALUE_INTERVAL, GAP_MARGIN, POLL_DELAY_INITIAL, RECOVERY_SPREAD,
+};
 use crate::transfer::Channel;
 use crate::{ConservativeReason, Event};
 
@@ -125,13 +127,16 @@ impl Schedule {
         valid_until.and_then(|_| self.pending_scheduled_at.take())
     }
 
-    /// Makes a renewal due at `now`. That happens at most once in each interval, with bursts of two.
-    pub(super) fn request_renewal(&mut self, now: MonotonicTime) {
+    /// Makes a renewal due soon, at most once in each interval with bursts of two. The delay is random,
+    /// because a faulty gateway can cause this in a whole site at once.
+    pub(super) fn request_renewal(&mut self, now: MonotonicTime, channel: &mut Channel) {
         if self
             .requested_renewals
             .try_charge_cost(now, self.interval, 2 * self.interval)
         {
-            self.renewal_due_at = now;
+            self.renewal_due_at = self
+                .renewal_due_at
+                .min(now + channel.sample_delay(RECOVERY_SPREAD));
         }
     }
 }

@@ -53,12 +53,12 @@ pub(super) const BATCH_SPACING: AdaptiveTimer = AdaptiveTimer {
     maximum: Duration::from_millis(400),
     backoff_threshold: 0,
 };
-/// An answer takes two round trips, and can wait for the spacing three times.
+/// An answer takes two round trips. The backoff starts after the longest roaming gap.
 pub(crate) const REQUEST_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 6,
-    minimum: Duration::from_millis(50),
+    round_trip_count: 4,
+    minimum: Duration::from_millis(35),
     maximum: Duration::from_secs(1),
-    backoff_threshold: 20,
+    backoff_threshold: 28,
 };
 /// After a pause, exchanges whose spacings add up to this start together.
 pub(super) const EXCHANGE_BURST_DURATION: Duration = Duration::from_millis(200);
