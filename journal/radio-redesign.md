@@ -102,6 +102,9 @@ slow or short one hurts when a gateway withholds. Three to five seeds each:
 | For 2 s and then 60 s, likewise | 0.027 | 0.07 |
 | Three misses, none at start-up, for 60 s, likewise (kept) | 0.021 | 0.05 |
 
+With three misses, a gateway that delays its replies cost up to 0.025% after the first 5 s, against a limit of 0.01%. A miss therefore
+counts twice if its gateway has four times the round trip. That was checked on three seeds only.
+
 ## Overload
 
 At twice the channel's capacity, half the robots lose their lease. Spacings of up to 6 s behind a standing queue lowered that only to 42%,

@@ -137,7 +137,10 @@ impl TrafficControl {
         let Some(late_gateway) = late_gateway.filter(|&late| late != gateway) else {
             return;
         };
-        self.estimates[late_gateway].record_outcome(true);
+        // Loss and queues affect all gateways alike, so a miss of a much slower one counts twice.
+        for _ in 0..=u8::from(self.is_slower(late_gateway, gateway)) {
+            self.estimates[late_gateway].record_outcome(true);
+        }
         // A silent gateway is left anyway, and is preferred again as soon as it has restarted.
         if !self.estimates[late_gateway].is_silent
             && self.estimates[late_gateway].has_more_misses(&self.estimates[gateway])
@@ -215,6 +218,17 @@ mod tests {
         ] {
             traffic.record_delivery(MonotonicTime::from_millis(now_ms), gateway);
             assert_eq!(get_preferred(&traffic, now_ms), expected, "at {now_ms} ms");
+        }
+    }
+
+    #[test]
+    fn second_miss_of_a_much_slower_gateway_causes_a_failover() {
+        let mut traffic = create_traffic_control();
+        traffic.record_round_trip(0, Duration::from_millis(200));
+        traffic.record_round_trip(1, Duration::from_millis(10));
+        for (now_ms, expected) in [(0, 0), (2000, 0), (2000, 1)] {
+            traffic.record_answer(MonotonicTime::from_millis(now_ms), 1, Some(0));
+            assert_eq!(get_preferred(&traffic, now_ms), expected);
         }
     }
 
