@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Run the cases of tables.toml, and rewrite the tables of their pages in docs/performance.
 
-A report that the output directory already has is used again, so an interrupted run continues.
+A report in the output directory is used again, unless its load generator fell behind.
 """
 
 import argparse
@@ -25,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("output_directory", type=Path, help="gets one report for each run")
     parser.add_argument("--pages", nargs="+", choices=PAGES, default=list(PAGES))
     parser.add_argument("--seeds", type=int, nargs="+", default=[701, 702, 703])
-    parser.add_argument("--jobs", type=int, default=1, help="each needs about six idle cores")
+    parser.add_argument("--jobs", type=int, default=1, help="each needs about eight idle cores")
     parser.add_argument("--virtual-time", action="store_true", help="for field, on a busy machine")
     parser.add_argument("--program", type=Path, default=Path("target/release/qlease-chaos"))
     return parser.parse_args()
@@ -35,8 +35,9 @@ def collect_reports(names: set[str], arguments: argparse.Namespace) -> dict[str,
     def load_report(name: str, seed: int) -> Report:
         case = resolve_case(name + "+virtual" * arguments.virtual_time)
         path = get_report_path(case, seed, arguments.output_directory)
-        if path.exists() and (report := json.loads(path.read_text()))["violation_count"] == 0:
-            return dict(report)
+        report: Report = json.loads(path.read_text()) if path.exists() else {}
+        if report and not (report["violation_count"] or report["generator"]["fell_behind"]):
+            return report
         print(f"running {name} with seed {seed}", flush=True)
         return run_case(case, seed, arguments.program, arguments.output_directory)
 
