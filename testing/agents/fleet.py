@@ -57,6 +57,16 @@ class Robot:
     def is_eligible(self, now_s: float) -> bool:
         return self.is_admitted and self.running_since_s + QUALIFYING_TIME_S <= now_s
 
+    def is_degraded(
+        self, now_s: float, peers: set["Robot"], grace_s: float = CONTACT_GRACE_S
+    ) -> bool:
+        """Return whether the robot lacks a lease, or distrusts one of `peers` after `grace_s`."""
+        return self.normal_until_s <= now_s or any(
+            self.trusted_until_s.get(peer.robot_id, 0) <= now_s
+            for peer, start_s in self.contact_starts_s.items()
+            if peer in peers and start_s + grace_s <= now_s
+        )
+
     async def run_planner(self, phase_s: float, begins_contacts: bool) -> None:
         """Pass `near_robots` to the agent at 10 Hz, until cancelled."""
         while True:
@@ -138,21 +148,8 @@ async def count_checks(robots: list[Robot], counts: Counter[str]) -> None:
         counts["late_rounds"] += now_s > due_s + CHECK_LAG_MAX_S
         eligible = {robot for robot in robots if robot.is_eligible(now_s)}
         for robot in eligible:
-            contact_ages_s = {
-                peer.robot_id: now_s - start_s
-                for peer, start_s in robot.contact_starts_s.items()
-                if peer in eligible
-            }
-            untrusted_ages_s = [
-                age_s
-                for peer_id, age_s in contact_ages_s.items()
-                if robot.trusted_until_s.get(peer_id, 0) <= now_s
-            ]
-            is_conservative = robot.normal_until_s <= now_s
             counts["eligible"] += 1
-            counts["peer_checks"] += len(contact_ages_s)
-            counts["conservative"] += is_conservative
-            counts["limited"] += is_conservative or bool(untrusted_ages_s)
-            counts["degraded"] += (
-                is_conservative or max(untrusted_ages_s, default=0) >= CONTACT_GRACE_S
-            )
+            counts["peer_checks"] += len(eligible.intersection(robot.contact_starts_s))
+            counts["conservative"] += robot.normal_until_s <= now_s
+            counts["limited"] += robot.is_degraded(now_s, eligible, grace_s=0)
+            counts["degraded"] += robot.is_degraded(now_s, eligible)

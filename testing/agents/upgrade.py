@@ -9,7 +9,7 @@ from pathlib import Path
 from audit.recorder.deployment import REPLICAS
 
 from agents.deployment import GATEWAYS, SITE, ZONE, Deployment
-from agents.fleet import Robot
+from agents.fleet import CHECK_INTERVAL_S, Robot, read_clock_s
 from agents.phases import STEADY_S, Figures, run_incident, start_agents
 
 Phase = Callable[[], Awaitable[Figures | None]]
@@ -32,10 +32,17 @@ def plan_phases(
     ]
 
 
-async def restart_agents(deployment: Deployment, robots: list[Robot]) -> None:
-    """Restart all agents together, because the two builds do not trust each other."""
+async def restart_agents(deployment: Deployment, robots: list[Robot]) -> Figures:
+    """Restart all agents together, and measure the time until the last robot is not degraded."""
+    start_s = read_clock_s()
     await start_agents(deployment, robots, deployment.binary, 0)
-    await asyncio.sleep(STEADY_S)
+    degraded_at_s = read_clock_s()
+    end_s = degraded_at_s + STEADY_S
+    while (now_s := read_clock_s()) < end_s:
+        if any(robot.is_degraded(now_s, set(robots)) for robot in robots):
+            degraded_at_s = now_s
+        await asyncio.sleep(CHECK_INTERVAL_S)
+    return {"restart_slowdown_s": degraded_at_s + CHECK_INTERVAL_S - start_s}
 
 
 async def run_commands(deployment: Deployment, *commands: str) -> list[str]:
