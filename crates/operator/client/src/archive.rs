@@ -118,6 +118,10 @@ pub enum ArchiveError {
          older than that bundle"
     )]
     UnrelatedTrustBundle(Epoch),
+    #[error(
+        "log ends with signatures of epoch {actual}, which a trust bundle of epoch {expected_min} cannot authenticate; use an earlier bundle"
+    )]
+    UntrustedCheckpoint { expected_min: Epoch, actual: Epoch },
     #[error("log differs from the one that a quorum of replicas signed")]
     CheckpointMismatch,
     #[error("no stored block proves the log; that needs a block committed under rules version 3")]

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use super::final_block::{FinalBlock, list_decisions, verify_certificate};
 use super::format::{Checkpoint, Start};
-use super::replay::Replay;
+use super::replay::{Replay, check_checkpoint_epoch};
 use super::writer::PartWriter;
 use super::{ArchiveError, ExportOptions, ExportedPart};
 
@@ -188,6 +188,7 @@ impl Candidate {
         if !log.iter_bundles().any(|bundle| bundle == trusted_bundle) {
             return Err(ArchiveError::UnrelatedTrustBundle(trusted_bundle.epoch));
         }
+        check_checkpoint_epoch(block_epoch, trusted_bundle)?;
         Ok(Self {
             index,
             log,

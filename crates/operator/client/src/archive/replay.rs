@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use qlease_core::TrustBundle;
+use qlease_core::{Epoch, TrustBundle};
 use qlease_registry::{DecisionDigest, Genesis, LogEntry, LogHead, LogVerifier, Registry};
 
 use super::final_block::{BlockCheck, FinalBlock, list_decisions};
@@ -30,14 +30,20 @@ pub fn verify_archive(
 ) -> Result<VerifiedArchive, PartError> {
     // The first pass is fast, so a missing or damaged part is reported before the long replay.
     let (mut replay, mut previous_end, mut is_anchored) = (None, None, false);
+    let mut checkpoint_epoch = Epoch(0);
     visit_parts(parts, |part| {
         check_continuity(previous_end.as_ref(), &part.header.start)?;
         if let (None, Start::Genesis(genesis)) = (&replay, &part.header.start) {
             replay = Some(Replay::new(genesis)?);
         }
         let replay = replay.as_mut().ok_or(ArchiveError::UnrelatedPart)?;
-        if let Checkpoint::Block(block) = &part.header.checkpoint {
-            replay.track_decisions(block);
+        match &part.header.checkpoint {
+            Checkpoint::Unchanged => {}
+            Checkpoint::Receipts(_) => checkpoint_epoch = part.newest_bundle.epoch,
+            Checkpoint::Block(block) => {
+                checkpoint_epoch = block.epoch;
+                replay.track_decisions(block);
+            }
         }
         is_anchored |= part.bundle_hashes.contains(&trusted_bundle.compute_hash());
         previous_end = Some((part.header.end, part.newest_bundle));
@@ -48,10 +54,26 @@ pub fn verify_archive(
     let mut replay = replay
         .filter(|_| is_anchored)
         .ok_or(PartError { index, cause })?;
+    check_checkpoint_epoch(checkpoint_epoch, trusted_bundle)
+        .map_err(|cause| PartError { index, cause })?;
     visit_parts(parts, |part| replay.add_part(part))?;
     replay
         .into_archive()
         .map_err(|cause| PartError { index, cause })
+}
+
+/// Closings authenticate only later bundles, so the keys of an earlier `epoch` could be anybody's.
+pub(super) fn check_checkpoint_epoch(
+    epoch: Epoch,
+    trusted_bundle: &TrustBundle,
+) -> Result<(), ArchiveError> {
+    if epoch < trusted_bundle.epoch {
+        return Err(ArchiveError::UntrustedCheckpoint {
+            expected_min: trusted_bundle.epoch,
+            actual: epoch,
+        });
+    }
+    Ok(())
 }
 
 /// The state after the entries so far. The caller checks that the parts' bundles are authentic.

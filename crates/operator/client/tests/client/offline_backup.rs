@@ -190,3 +190,27 @@ fn an_unreadable_log_with_a_later_block_shows_that_the_backup_is_incomplete() {
         (1, None)
     );
 }
+
+/// Anybody can close an epoch of their own with a public bundle as its successor.
+#[test]
+fn a_trust_bundle_does_not_authenticate_a_block_of_the_previous_epoch() {
+    let (log, mut cluster) = (create_log(&[&[0], &[1]]), TestCluster::new(1));
+    let (first_bundle, change) = (cluster.bundle.clone(), cluster.advance_epoch());
+    let directory = tempfile::tempdir().unwrap();
+    let options = ExportOptions {
+        output_file: directory.path().join("archive"),
+        ..ExportOptions::default()
+    };
+    for (bundle, is_trusted) in [(&first_bundle, true), (&cluster.bundle, false)] {
+        let surviving_log = SurvivingLog {
+            epoch_changes: vec![change.clone()],
+            ..create_directory(&log, 0)
+        };
+        let backup = create_offline_backup(vec![Ok(surviving_log)], bundle, &options).unwrap();
+        let result = verify_archive(std::slice::from_ref(&options.output_file), bundle);
+        assert_eq!(
+            (backup.part.is_some(), result.is_ok()),
+            (is_trusted, is_trusted)
+        );
+    }
+}
