@@ -64,6 +64,7 @@ fn full_uplink_queue_drops_datagrams_until_it_drains() {
         let arrivals = (0..200).filter_map(|_| wan.schedule_datagram(REPLICA, SITE, now, 972));
         assert_eq!(arrivals.count(), expected_count);
     }
+    assert_eq!(wan.get_statistics(REPLICA, SITE).sent_bytes, 400_000);
 }
 
 #[tokio::test]

@@ -147,7 +147,6 @@ fn zone_closure_slows_no_robot() {
 }
 
 #[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
 fn withholding_gateway_slows_no_robot() {
     let conditions = format!("{DENSE_RADIO}\nfaults = [{{ kind = 'byzantine_gateways' }}]");
     assert_full_speed(&run_seeds(
@@ -265,36 +264,80 @@ fn one_percent_loss_between_continents_keeps_the_renewal_budget() {
     ));
 }
 
-/// Runs `overload` with half of the capacity that the fleet uses without a limit.
-fn run_overload() -> Vec<Report> {
-    const SHARE: &str = "windows/overload/busiest_access_point_percent";
-    let conditions = "neighbours.mean_count = 20\nnetwork.radio.robots_per_access_point = 100";
-    let limit_capacity = |percent: f64| {
-        format!(
-            "faults = [{{ at_s = 5, duration_s = 15, kind = 'limit_radio', capacity_percent = {percent:.1} }},
-             {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }}]"
-        )
-    };
-    let demand_percent =
-        run_seed("overload", conditions, &limit_capacity(100.0), 1).get_number(SHARE);
+const OVERLOAD_SHARE: &str = "windows/overload/busiest_access_point_percent";
+const OVERLOAD_RADIO: &str = "network.radio.robots_per_access_point = 100";
+
+fn limit_capacity(percent: f64) -> String {
+    format!(
+        "faults = [{{ at_s = 5, duration_s = 15, kind = 'limit_radio', capacity_percent = {percent:.1} }},
+         {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }}]\n"
+    )
+}
+
+fn measure_demand_percent(overrides: &str) -> f64 {
+    run_seed(
+        "overload",
+        OVERLOAD_RADIO,
+        &(limit_capacity(100.0) + overrides),
+        1,
+    )
+    .get_number(OVERLOAD_SHARE)
+}
+
+/// Runs `overload` with half of `demand_percent` as its capacity.
+fn run_overload(demand_percent: f64) -> Vec<Report> {
+    let conditions = format!("{OVERLOAD_RADIO}\nneighbours.mean_count = 20");
     let reports = run_seeds(
         "overload",
-        conditions,
+        &conditions,
         &limit_capacity(demand_percent / 2.0),
     );
     for report in &reports {
-        report.assert_at_least(SHARE, 80.0);
+        report.assert_at_least(OVERLOAD_SHARE, 80.0);
     }
     reports
 }
 
 #[test]
 fn overload_ends_within_three_seconds() {
-    assert_limit(&run_overload(), "recovered", DEGRADED, 0.1);
+    assert_limit(
+        &run_overload(measure_demand_percent("")),
+        "recovered",
+        DEGRADED,
+        0.1,
+    );
 }
 
 #[test]
 #[ignore = "misses its target; see docs/performance/field.md"]
 fn overload_ends_no_lease() {
-    assert_limit(&run_overload(), "overload", "conservative_percent", 0.1);
+    assert_limit(
+        &run_overload(measure_demand_percent("")),
+        "overload",
+        "conservative_percent",
+        0.1,
+    );
+}
+
+/// Useful airtime is what the delivered renewals and trust cost on an uncongested channel.
+#[test]
+#[ignore = "misses its target; see docs/performance/field.md"]
+fn overload_keeps_most_airtime_useful() {
+    let [total_demand, renewal_demand] = ["", NO_NEIGHBOURS].map(measure_demand_percent);
+    for report in run_overload(total_demand) {
+        let get_figure = |key| report.get_number(&format!("windows/overload/{key}"));
+        let missing_renewals =
+            get_figure("missing_renewal_count") / get_figure("scheduled_renewal_count");
+        let missing_trust = f64::max(
+            get_figure("distrusted_neighbour_percent") / 100.0,
+            get_figure("untrusted_contact_count") / get_figure("contact_count"),
+        );
+        let served_demand = (1.0 - missing_renewals) * renewal_demand
+            + (1.0 - missing_trust) * (total_demand - renewal_demand);
+        let useful_percent = 100.0 * served_demand / (total_demand / 2.0);
+        assert!(
+            useful_percent >= 80.0,
+            "useful airtime is {useful_percent}%"
+        );
+    }
 }

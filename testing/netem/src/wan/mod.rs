@@ -36,7 +36,7 @@ pub enum Node {
 /// Traffic in one direction between two nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WanStatistics {
-    /// Bytes that took capacity, whether or not they arrived.
+    /// Bytes that were sent, whether or not they arrived.
     pub sent_bytes: u64,
     /// Bytes written to the receiver.
     pub delivered_bytes: u64,

@@ -90,6 +90,8 @@ impl Path {
         byte_count: usize,
         overflow: Overflow,
     ) -> (Instant, bool) {
+        self.sent_bytes
+            .fetch_add(byte_count as u64, Ordering::Relaxed);
         let conditions = &self.conditions;
         let (mut arrival, mut has_overflowed) = (now, false);
         for bottleneck in &conditions.bottlenecks {
@@ -99,8 +101,6 @@ impl Path {
             }
             arrival = bottleneck.reserve_capacity(arrival, byte_count);
         }
-        self.sent_bytes
-            .fetch_add(byte_count as u64, Ordering::Relaxed);
         let mut random = lock_mutex(&self.random);
         arrival += conditions.one_way_delay
             + Duration::from_secs_f64(random.random::<f64>() * conditions.jitter_ms / 1e3);
