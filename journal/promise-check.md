@@ -284,8 +284,35 @@ six gateways also slowed 72% of the robots, perhaps through their snapshots; tha
 Seed 9401 on one machine, with 4,000 robots at commit 4dcd785, passed all 49 checks. It had 48 faults and 310,095 renewals,
 and the slowest recovery took 2,704 ms. The run on separate machines was not repeated.
 
+## The third release on separate machines
+
+Seed 9501 ran once on commit 1ebe1ab for 290 s, with the hosts, links and disk caps of run 22. The model that ran it wrote this release's
+console and backups, and the log hash in the parent digest, but no other protocol code. The Byzantine replicas, 0 and 1, were nearest, and
+correct from 227 to 242 s. The correct replicas' clocks measured within 26 ms of the client's at the end.
+
+| At (s) | Fault | Length (s) | Recovery (ms) |
+|--:|---|--:|--:|
+| 10 | Pause of both Byzantine replicas | 8 | 1,409 |
+| 38, 111, 180 | Power loss on all replicas: the first in the burst, the last 0.2 to 0.7 s after a key rotation began | 6, 14, 5 | At most 2,257 |
+| 66 | Partition in which the Byzantine replicas reach both sides | 7 | 4,145 |
+| 89 | Pause of three correct replicas | 7 | 1,410 |
+| 147 | Three correct replicas cut off from all other hosts | 10 | 2,660 |
+| 221 | A replica is down for 3 s and returns empty | 6 | 2,056 |
+| 256 | Power loss on one gateway of each site | 6 | 1,827 |
+| 277 | Partition of three replicas from four | 7 | 4,212 |
+
+It passed 50 of 51 checks, with 1,374 acknowledged decisions, 2,358 verified leases, 165,065 trusting verdicts and 812,842 background
+renewals. Trust ended at most 1,980 ms after an acknowledgement. The interrupted rotation was acknowledged after the restart.
+
+**P5 failed again.** The renewal p99 was 362 ms with two Byzantine replicas (475 ms at the worst site, and at most 593 ms), and 157 ms with both paused.
+The generator was late for 1.8% of that window, against 0.3% of the second. The slow renewals fall between 1.5 and 6 s, when radio traffic was also highest, and
+slowed no robot. A possible cause is a lost packet in a site change, when all five correct feeds are needed; that was not established. The run was not repeated.
+
+**Key rotations still slowed robots,** which no check covers: 5% of them after the rotation at 203 s, and 44% after the one at 245 s, 2 s after two replicas had restarted.
+From 264 to 273 s, after six gateways had returned, up to 53% were slow. These were not examined.
+
 ## Not done
 
-- There are four runs on separate machines. None had an old disk, a replacement or a clock fault.
+- There are five runs on separate machines. None had an old disk, a replacement or a clock fault.
 - Nothing shows how many unsynced writes each power loss dropped.
 - The changes for separate machines add or tighten checks. A second model has read only 7fdaeec and 635d59b.
