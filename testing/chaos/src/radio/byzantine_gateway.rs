@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use qlease_core::radio::{CookieReply, GatewayMessage, Refusal, RefusalReason, RobotMessage};
 use qlease_core::session::{Delivery, SessionRequest, decode_unverified_request};
-use qlease_core::{RobotId, codec};
+use qlease_core::{Digest, RobotId, codec};
 use qlease_fixtures::mutate_bytes;
 use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use super::byzantine_mailbox::{alter_delivery, create_false_notices, get_sender};
 use super::forgery::advance_chain_indexes;
@@ -53,6 +55,8 @@ pub(super) struct ByzantineGateway {
     /// Datagrams for the robot, by arrival time.
     scheduled: VecDeque<(RunTime, Vec<u8>)>,
     next_notice_at: RunTime,
+    /// Follows from the scenario's seed, so that a run in virtual time is reproducible.
+    rng: StdRng,
 }
 
 impl ByzantineGateway {
@@ -80,6 +84,9 @@ impl ByzantineGateway {
             evidence,
             recorded_replies: VecDeque::new(),
             scheduled: VecDeque::new(),
+            rng: StdRng::from_seed(
+                Digest::compute("byzantine gateway", &(world.get_scenario().seed, robot)).0,
+            ),
         }
     }
 
@@ -102,7 +109,13 @@ impl ByzantineGateway {
             .iter()
             .filter(|_| self.period.contains(&now))
         {
-            if alter_delivery(behaviour, &self.robot_id, self.reply_delay, &mut delivery) {
+            if alter_delivery(
+                behaviour,
+                &self.robot_id,
+                self.reply_delay,
+                &mut delivery,
+                &mut self.rng,
+            ) {
                 self.evidence.add_count(behaviour.into(), 1);
                 let is_delayed = matches!(
                     behaviour,
@@ -154,15 +167,16 @@ impl RobotHook for ByzantineGateway {
         };
         let request_id = request.request_id;
         let (behaviour, reply) = match self.select_behaviour(now, request_id) {
-            Some(behaviour @ GatewayBehaviour::FalseRefusals) => {
-                (behaviour, vec![create_false_refusal(request_id)])
-            }
+            Some(behaviour @ GatewayBehaviour::FalseRefusals) => (
+                behaviour,
+                vec![create_false_refusal(request_id, &mut self.rng)],
+            ),
             Some(behaviour @ GatewayBehaviour::ReplayReplies)
                 if !self.recorded_replies.is_empty() =>
             {
                 (
                     behaviour,
-                    self.recorded_replies[rand::random_range(..self.recorded_replies.len())]
+                    self.recorded_replies[self.rng.random_range(..self.recorded_replies.len())]
                         .clone(),
                 )
             }
@@ -207,12 +221,12 @@ impl RobotHook for ByzantineGateway {
             }
             (GatewayBehaviour::MalformReplies, _) => actions
                 .deliveries
-                .push((source, mutate_bytes(datagram, &mut rand::rng()))),
+                .push((source, mutate_bytes(datagram, &mut self.rng))),
             (GatewayBehaviour::WithholdFragments, GatewayMessage::Fragment(fragment))
                 if fragment.index == 0 => {}
             (GatewayBehaviour::FalseExpiry, GatewayMessage::Summary(mut summary)) => {
                 summary.expiry += Duration::from_secs(3600);
-                if rand::random() {
+                if self.rng.random() {
                     advance_chain_indexes(&mut summary.links);
                 }
                 actions
@@ -240,8 +254,11 @@ impl RobotHook for ByzantineGateway {
                 RunTime::MAX
             };
             let robots = self.recent_peers.drain(..).chain([self.robot_id.clone()]);
-            let delivery =
-                create_false_notices(robots, core.get_site_version().unwrap_or_default());
+            let delivery = create_false_notices(
+                robots,
+                core.get_site_version().unwrap_or_default(),
+                &mut self.rng,
+            );
             actions
                 .deliveries
                 .extend(self.sessions.encode_delivery(self.address, delivery));
@@ -268,12 +285,12 @@ fn decode_request(datagram: &[u8]) -> Option<qlease_core::radio::Request> {
 }
 
 /// Returns a refusal with a random reason, or a demand to repeat the request with a new cookie.
-fn create_false_refusal(request_id: u32) -> GatewayMessage {
-    match FALSE_REASONS.get(rand::random_range(..=FALSE_REASONS.len())) {
+fn create_false_refusal(request_id: u32, rng: &mut StdRng) -> GatewayMessage {
+    match FALSE_REASONS.get(rng.random_range(..=FALSE_REASONS.len())) {
         Some(&reason) => GatewayMessage::Refusal(Refusal { request_id, reason }),
         None => GatewayMessage::Cookie(CookieReply {
             request_id,
-            cookie: qlease_core::radio::Cookie(rand::random()),
+            cookie: qlease_core::radio::Cookie(rng.random()),
             is_request_served: false,
         }),
     }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use qlease_core::session::{Delivery, DeliveryItem, RelayTimestamp};
 use qlease_core::{Digest, MonotonicTime, RobotId, SiteVersion};
+use rand::RngExt;
+use rand::rngs::StdRng;
 
 use crate::scenario::GatewayBehaviour;
 
@@ -16,6 +18,7 @@ pub(super) fn alter_delivery(
     recipient: &RobotId,
     delay: Duration,
     delivery: &mut Delivery,
+    rng: &mut StdRng,
 ) -> bool {
     let is_withheld = |item: &DeliveryItem| {
         get_sender(item).is_some_and(|peer| {
@@ -34,7 +37,7 @@ pub(super) fn alter_delivery(
             items.retain(|item| !matches!(item, DeliveryItem::Removed { .. }))
         }
         GatewayBehaviour::FalseEchoes => {
-            delivery.echo = Some(RelayTimestamp::new(MonotonicTime(rand::random())))
+            delivery.echo = Some(RelayTimestamp::new(MonotonicTime(rng.random())))
         }
         GatewayBehaviour::FalseExpiry => {
             for item in items {
@@ -57,9 +60,10 @@ pub(super) fn alter_delivery(
 pub(super) fn create_false_notices(
     robots: impl Iterator<Item = RobotId>,
     version: SiteVersion,
+    rng: &mut StdRng,
 ) -> Delivery {
     let site_version =
-        [version, version.next(), SiteVersion(u64::MAX)][rand::random_range(..3_usize)];
+        [version, version.next(), SiteVersion(u64::MAX)][rng.random_range(..3_usize)];
     Delivery {
         echo: None,
         items: robots
