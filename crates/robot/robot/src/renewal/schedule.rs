@@ -69,7 +69,10 @@ impl Schedule {
     /// chain values are overdue, which they are if a site change has ended the chains.
     pub(super) fn keep_gap_margin(&mut self, now: MonotonicTime) {
         let target = self.scheduled_at_min.max(self.valid_until - GAP_MARGIN);
-        if (self.scheduled_at_min - RENEWAL_BUDGET..target).contains(&now) {
+        // An unanswered renewal is still being retried, so an earlier next one would gain nothing.
+        if self.pending_scheduled_at.is_none()
+            && (self.scheduled_at_min - RENEWAL_BUDGET..target).contains(&now)
+        {
             self.next_scheduled_at = self.next_scheduled_at.min(target);
         }
     }
