@@ -124,3 +124,9 @@ Seeds 101 to 110, shortly before small changes to misses, request timeouts and t
 `slow-radio` misses with the default suite: 0.06 steady and 0.13 in the burst, on five seeds of an earlier build.
 The core benchmark uses 188 us/s against an aim of 100: 61 for renewals, 53 for deliveries, 39 for timers and 35 for contacts and checks.
 No function but SHA-256 and Keccak stands out, and it was not optimized further.
+
+## The gap margin moved the phase of revoked robots
+
+Once every delivery could advance the phase, a revoked robot's own removal notices did too. The simulator's schedule does not move while a
+renewal is unanswered, so after a reinstatement each renewal was 560, 1,040 or 1,520 ms late against it. `intercontinental` missed its
+burst p99 on five of ten seeds, and the decision path was suspected first. The phase now stays while a renewal is unanswered.

@@ -41,3 +41,8 @@ No way was found to gain or extend trust, learn a pair key, replay a message, pa
 - `QleaseRobotsSilent` misses an outage of under half a site, and resolves after about 17 minutes of one that continues.
 - `QleaseSiteWithoutLeases` needs a sample of `qlease_gateway_grants` from the last 7 days. A new Prometheus whose site has no running
   gateway raises only a warning.
+
+## Outcome
+
+The threat model's cell is corrected, and the three defects in code are fixed. The suppressed refresh and the expiring nonce have tests; the
+order of the gateway's checks has none. Both limits of the alerts are documented. The gap in the audit's checker remains.

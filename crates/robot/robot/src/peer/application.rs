@@ -7,6 +7,7 @@ use alloc::collections::VecDeque;
 use core::time::Duration;
 
 use qlease_core::MonotonicTime;
+use qlease_core::timing::RENEWAL_BUDGET;
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
@@ -108,7 +109,10 @@ impl PeerSet {
             .neighbours
             .get(handle)
             .ok_or(DistrustReason::NoContact)?;
-        let proof = neighbour.newest_proof.filter(|proof| now < proof.deadline);
+        // The nonce must outlast the message's transit.
+        let proof = neighbour
+            .newest_proof
+            .filter(|proof| now + RENEWAL_BUDGET < proof.deadline);
         let (proof, key) = proof
             .zip(neighbour.get_pair_key(&self.cache))
             .ok_or(MessageError::NoPeerNonce)?;

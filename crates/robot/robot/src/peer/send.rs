@@ -148,7 +148,12 @@ impl PeerSet {
                 let proof =
                     stamp.create_proof(key, &self.identity, kind, neighbour.contact.is_some());
                 items.push(neighbour.create_item(cache, BatchContent::Proof(proof)));
-                neighbour.proof_sent_at = now;
+                // A candidate key can be a gateway's, so the peer still needs its refresh.
+                if pair_key.is_none_or(|held| {
+                    held.peer_key_hash == key.peer_key_hash && held.secret == key.secret
+                }) {
+                    neighbour.proof_sent_at = now;
+                }
             }
             neighbour.schedule_batches(context, cache, &mut self.timers);
         }

@@ -193,18 +193,22 @@ impl SessionTable {
         if !session.key.verify_datagram(datagram) {
             return Err(AuthenticationError::InvalidTag);
         }
+        // A faulty gateway can pass a robot's hello on, and would then be its address here. Its
+        // datagrams are refused first, so that they evict no replay window.
+        let local_ip = address.local_ip.or(self.listen_ip);
+        let is_direct =
+            local_ip.map(SessionHeader::hash_destination) == Some(header.destination_hash);
+        if !is_direct && now < session.addressed_directly_until {
+            return Err(AuthenticationError::Forwarded);
+        }
         if !session
             .replay_filter
             .admit_sequence(address.remote, header.sequence)
         {
             return Err(AuthenticationError::Replay);
         }
-        // A faulty gateway can pass a robot's hello on, and would then be its address here.
-        let local_ip = address.local_ip.or(self.listen_ip);
-        if local_ip.map(SessionHeader::hash_destination) == Some(header.destination_hash) {
+        if is_direct {
             session.addressed_directly_until = now + ADDRESS_LIFETIME;
-        } else if now < session.addressed_directly_until {
-            return Err(AuthenticationError::Forwarded);
         }
         if session
             .clone_detector

@@ -1,8 +1,28 @@
 //! One faulty gateway or peer does not affect the contacts between honest robots.
 
+use std::sync::mpsc;
+
 use qlease_core::session::{DeliveryItem, ExchangeMessage};
 
 use super::site::{Message, Site, ZONE, create_key, create_robot, get_id};
+
+/// Robot 2 stands for `faulty_gateway`. It has the ID of robot 1, and a key that no grant has.
+fn create_site_with_impostor(faulty_gateway: usize) -> Site {
+    let mut site = Site::new(3);
+    site.robots[2] = create_robot(1, create_key(900), site.now);
+    site.renew_lease(2);
+    let traffic = &mut site.robots[2].renewal.channel.traffic;
+    traffic.set_open_gateways(vec![faulty_gateway]);
+    site.filter = Box::new(move |message| {
+        if message.gateway == faulty_gateway && message.receiver == 1 {
+            message.receiver = 2;
+        } else if message.sender == 2 {
+            message.set_claimed_sender(1);
+        }
+        message.gateway != faulty_gateway || message.sender != 1
+    });
+    site
+}
 
 fn create_exchange(sender: usize, receiver: usize, message: &ExchangeMessage) -> Message {
     let item = DeliveryItem::Exchange {
@@ -20,20 +40,7 @@ fn create_exchange(sender: usize, receiver: usize, message: &ExchangeMessage) ->
 #[test]
 fn gateway_that_answers_with_its_own_key_blocks_no_first_contact() {
     for (faulty_gateway, is_mutual) in [(0, false), (0, true), (1, true)] {
-        // Robot 2 stands for the gateway. It has the ID of robot 1, and a key that no grant has.
-        let mut site = Site::new(3);
-        site.robots[2] = create_robot(1, create_key(900), site.now);
-        site.renew_lease(2);
-        let traffic = &mut site.robots[2].renewal.channel.traffic;
-        traffic.set_open_gateways(vec![faulty_gateway]);
-        site.filter = Box::new(move |message| {
-            if message.gateway == faulty_gateway && message.receiver == 1 {
-                message.receiver = 2;
-            } else if message.sender == 2 {
-                message.set_claimed_sender(1);
-            }
-            message.gateway != faulty_gateway || message.sender != 1
-        });
+        let mut site = create_site_with_impostor(faulty_gateway);
         site.begin_contact(2, 0);
         site.advance_ms(1000);
         site.begin_contact(0, 1);
@@ -175,4 +182,30 @@ fn robot_leaves_a_gateway_that_withholds_and_returns_only_once_it_delivers() {
     run_and_list_gateways(&mut site, 3);
     site.filter = Box::new(|_| true);
     assert_eq!(run_and_list_gateways(&mut site, 5), [true, false]);
+}
+
+#[test]
+fn answers_under_a_gateways_own_key_replace_no_refresh() {
+    let mut site = create_site_with_impostor(1);
+    let mut redirect_message = std::mem::replace(&mut site.filter, Box::new(|_| true));
+    let (sender, messages) = mpsc::channel();
+    site.filter =
+        Box::new(move |message| redirect_message(message) && sender.send(message.clone()).is_ok());
+    site.begin_contact(2, 0);
+    site.advance_ms(300);
+    let exchanges = Vec::from_iter(
+        messages
+            .try_iter()
+            .filter(|message| message.receiver == 0 && message.is_exchange()),
+    );
+    site.begin_mutual_contact(0, 1);
+    for _ in 0..50 {
+        site.advance_ms(200);
+        site.deliver_message(exchanges.last().unwrap().clone());
+    }
+    let proofs = messages
+        .try_iter()
+        .filter(|message| message.receiver == 1 && message.is_proof());
+    let proof_count = proofs.count();
+    assert!(proof_count >= 9, "proof_count is {proof_count} in 10 s");
 }
