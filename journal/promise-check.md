@@ -309,7 +309,46 @@ The generator was late for 1.8% of that window, against 0.3% of the second. The 
 slowed no robot. A possible cause is a lost packet in a site change, when all five correct feeds are needed; that was not established. The run was not repeated.
 
 **Key rotations still slowed robots,** which no check covers: 5% of them after the rotation at 203 s, and 44% after the one at 245 s, 2 s after two replicas had restarted.
-From 264 to 273 s, after six gateways had returned, up to 53% were slow. These were not examined.
+From 264 to 273 s, after six gateways had returned, up to 53% were slow.
+
+### Causes
+
+**The slowdown after the gateways' return was also a rotation.** Their outage slowed almost no robot. They started at 261.7 s, and epoch 5 began at 262.9 s.
+Four of the six then lost a connection to a correct replica, when every lease needed all five. No more than two replicas were faulty in any of these rotations.
+
+The local runs below had one site of 200 robots and 0.5% wide-area loss, for 24 s in real time. Each ran once, on a loaded machine, with the generator late
+for under 0.1%. Each cell has the number of slowdowns, and the slowest renewal in ms.
+
+| Uplink, Mbit/s | Byzantine replicas | No rotation | Three rotations | A gateway restarts | The same, and a rotation 0.8 s later |
+|--:|--:|---|---|---|---|
+| 1,000 | 0 | 0; 181 | 0; 348 | | |
+| 1.67 | 0 | | 1; 777 | | |
+| 10 | 2 | | 0; 272 | | |
+| 2 | 2 | | 5; 1,214 | | |
+| 1.67 | 2 | 0; 333 | 8; 1,455 | 0; 415 | 0; 740 |
+| 1.17 | 2 | 0; 1,169 | 26; 1,786 | 0; 1,673 | 7; 1,664 |
+
+**A rotation lets leases expire on a thin uplink.** The run had 1.67 Mbit/s for each site, 1.17 of it from correct replicas. Twelve copies of the change
+take 0.7 to 1 s on one location's link, and a lease outlasts its renewal by 750 ms. Locally at most 4.8% of the robots were slow, so 44 and 53% were not reproduced.
+Two effects may add to it, and neither was measured:
+
+- A gateway asks two more sources after 300 ms, which can triple the traffic on a full link.
+- Gateways rejected 63 signatures of correct replicas around the changes of epoch. Probably an attestation's datagrams overtake the announcement on TCP.
+
+**A rotation near a site change delays trust in neighbours, on any uplink.** With no fault and 1,000 Mbit/s, at 240 decisions a minute, each of three rotations
+degraded 20 to 29% of the robots at the peak, for about 1.2 s. Rotations alone and decisions alone degraded none. On separate machines, 23% were degraded when 5% lacked a lease.
+The gateway discards its offers at a change of epoch, so it cannot prove a neighbour's grant under the older version that a robot still holds.
+
+**The miss of P5 was not reproduced.** Only the largest site exceeded the limit; the four smallest had a p99 of 135 to 182 ms. The audit's clients
+change that site, and the cluster committed about five blocks a second. The generator does not explain the miss alone: it was late for 2.1% there, and for 3.7% at the
+second site, whose p99 was 281 ms. In virtual time, with 400 robots, 300 decisions a minute, two Byzantine replicas and ten seeds:
+
+| Uplink, Mbit/s | 1,000 | 1,000 | 5 | 3 | 2 |
+|---|--:|--:|--:|--:|--:|
+| Wide-area loss | 0 | 0.5% | 0.5% | 0.5% | 0.5% |
+| Worst p99, ms | 124 | 130 | 145 | 175 | 260 |
+
+So loss alone, our first guess, is not enough in the model. A queue on the shared links, with the generator's lag added, is the better guess. The run recorded no link counters.
 
 ## Not done
 
