@@ -77,3 +77,28 @@ commits on seed 702 would tell.
 
 The time from a submission to distrust went unnoticed in the same way. Steady runs of 30 s at `338364d` gave at most 266 ms, and only the
 case with 25 revocations showed the miss in every run.
+
+## Version 0.3.0
+
+Three commits ran `qlease sim run` on `scenarios/incident.toml` with `network = "warehouse"` and `duration_s = 35`, alternately, on one idle
+eight-core AMD EPYC virtual machine. Cells list seeds 801, 802 and 803. No run had a violation. `6a42b68` first failed to start on seed 801
+because a port was in use, so that run came last. Each commit used its own simulator, and **the older two omit some of a real agent's
+traffic**, which favours them.
+
+| Figure | `6a42b68` | `5bb1a37` | `36be123` |
+|---|--:|--:|--:|
+| Submission to distrust p99, ms | 2,834; 2,851; 2,802 | 2,966; 3,015; 3,015 | 451, 424, 442 |
+| Frames per robot-second | 24.7, 24.7, 24.9 | 39.4, 39.8, 39.6 | 10.4, 10.6, 10.6 |
+| Airtime, µs per robot-second | Not reported | 4,911; 4,994; 4,946 | 1,900; 1,966; 1,940 |
+| Radio, kB/s | 9.47, 9.55, 9.47 | 6.07, 6.38, 6.19 | 5.38, 5.64, 5.51 |
+| The same at the incident's site, during it | 9.3, 9.9, 9.2 | 14.2, 15.0, 13.4 | 8.4, 8.7, 8.2 |
+| Degraded time, % | 0.0005, 0.0004, 0.0009 | 0, 0, 0 | 0, 0, 0 |
+| Worst site's renewal p99, ms | 113, 113, 113 | 79, 79, 87 | 83, 84, 88 |
+| The same in the incident | 114, 114, 113 | 87, 88, 98 | 89, 90, 95 |
+| Contact to trust p99, ms | 74, 73, 74 | 146, 144, 150 | 95, 95, 100 |
+| Acknowledgement p99, ms | 893, 885, 881 | 1,106; 1,090; 1,139 | 1,116; 1,114; 1,130 |
+| Robot CPU, µs/s | 242, 236, 221 | 282, 216, 277 | 258, 251, 292 |
+| Server CPU, µs per renewal | 545, 513, 477 | 271, 196, 282 | 748, 704, 908 |
+
+Distrust is almost seven times as fast as in `5bb1a37`, with 39% of the airtime. Server CPU for each renewal has tripled. It now includes
+the forwarding of key proofs, whose share we did not isolate.

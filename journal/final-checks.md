@@ -1,0 +1,55 @@
+# Final checks of version 0.3.0
+
+A model that wrote none of the code ran the long checks on 40 eight-core AMD EPYC virtual machines, in 17 minutes. Each run in real
+time had a machine to itself. The machines differed: the same build took 123 to 234 s. No failed check was repeated.
+
+| Check | Commit | Result |
+|---|---|---|
+| Simulation, seeds 1,000,000 to 1,099,999 | `826736f` | **3 fail**; no violation of P1 to P4 in the others |
+| Simulation, seeds 1,100,000 to 1,104,999 | `9409dfe` | All pass |
+| Code mutants | `826736f` | 52 of 52 caught; 24 of them again at `9409dfe` |
+| Formal model | `36be123` | Safe in 1,023,798 states; 34 of 34 mutants caught |
+| 14 fuzz targets, 5 min each | `826736f` | No finding |
+| `suite`, `known_failures` and `overload` at full fleet size | `36be123` | 27 of 27 pass |
+| `latency` at full fleet size | `36be123` | 17 of 17 pass |
+| The `field::` tests that are ignored as misses | `36be123` | **All 4 fail** |
+| 14 field scenarios, seeds 201 to 210, virtual time | `36be123` | **126 of 140** meet every target |
+| The same; two runs were cut off | `9409dfe` | **123 of 138** |
+| The same, seeds 801 to 803, real time | `36be123` | **36 of 42** |
+| All 177 runs of the field, fleet and fault tables | `36be123` | No violation; the pages list the misses |
+| `cargo test --workspace` on two cores | `36be123` | Unfinished after 11 min, without a failure |
+
+## Field scenarios
+
+The other eleven scenarios met every target in every run.
+
+| Seeds that pass | Virtual, `36be123` | Virtual, `9409dfe` | Real, `36be123` | Worst degraded time |
+|---|--:|--:|--:|---|
+| `slow-radio` | 0 of 10 | 0 of 10 | 0 of 3 | 0.40% steady, 0.66% in the burst |
+| The same with FN-DSA-512 | 10 of 10 | 8 of 8 | 3 of 3 | |
+| `crowded-zone` | 8 of 10 | 7 of 10 | 3 of 3 | 0.44% in the burst |
+| `cold-keys` | 8 of 10 | 8 of 10 | 0 of 3 | 15% |
+
+`cold-keys` collapsed in real time on seed 803, with the load generator on time. It stayed congested for about 23 s and then
+recovered. Virtual time never exceeded 0.54%, so it understates this risk. The [previous release](release-comparison.md) had 0.1%.
+
+## A gateway suspends a correct replica after a pause
+
+Seeds 1024578, 1093842 and 1095240 fail with `gateway 2 suspended the correct Replica`. All three have `chain_duration_ms = 0`, which
+is not the default, and a gateway that is paused for about 4 s while most correct replicas send it little. On resuming, it reads about
+200 kB from one or two replicas in a single [budget](feed-budgets.md) window. The replica of rank three has sent 66 to 100 kB.
+
+A running gateway charges nothing while fewer than three replicas attest. `has_reference` tests that by arrival time, so old frames
+that arrive together pass the test. One feed is then suspended for 30 s, or until the quorum needs it. Discarding the first window
+after a gap in the gateway's own input should fix it; that is untried.
+
+## Other findings
+
+- The libFuzzer crate did not build, and CI does not build it. Cargo ignores an `exclude` below an explicit member, so the crate is now
+  its own workspace.
+- The `transfer` target ran only 287 inputs, which says little.
+- `compromised-robots` and `flood_messages` miss their [targets](../docs/performance/faults.md#misses) on all three seeds. The earlier
+  figures were a p99 of 87 to 91 ms and a longest acknowledgement of 918 ms. The test of the first has no latency limit, and that of the
+  second runs in virtual time, where computation is free.
+- The load generator fell behind in 8 of the 177 runs, five of them on two machines. `benchmarks/run tables` would have repeated those
+  runs. The tables keep them.
