@@ -37,7 +37,7 @@ recovered. Virtual time never exceeded 0.54%, so it understates this risk. The [
 
 Seeds 1024578, 1093842 and 1095240 fail with `gateway 2 suspended the correct Replica`. All three have `chain_duration_ms = 0`, which
 is not the default, and a gateway that is paused for about 4 s while most correct replicas send it little. On resuming, it reads about
-200 kB from one or two replicas in a single [budget](feed-budgets.md) window. The replica of rank three has sent 66 to 100 kB.
+200 kB from one or two replicas in a single [budget](feed-budgets.md) window. The replica of rank three has sent 20 to 100 kB.
 
 A running gateway charges nothing while fewer than three replicas attest. `has_reference` tests that by arrival time, so old frames
 that arrive together pass the test. One feed is then suspended for 30 s, or until the quorum needs it. Discarding the first window
@@ -51,5 +51,7 @@ after a gap in the gateway's own input should fix it; that is untried.
 - `compromised-robots` and `flood_messages` miss their [targets](../docs/performance/faults.md#misses) on all three seeds. The earlier
   figures were a p99 of 87 to 91 ms and a longest acknowledgement of 918 ms. The test of the first has no latency limit, and that of the
   second runs in virtual time, where computation is free.
+- The first looked like a regression, and is none. Only the site with 35 flooding robots misses, and that site alone has an infinite p99
+  and 4.6% degraded time at `5bb1a37` too (seed 801, virtual time), against 3.4 to 4.1% now. The published figure was outdated.
 - The load generator fell behind in 8 of the 177 runs, five of them on two machines. `benchmarks/run tables` would have repeated those
   runs. The tables keep them.
