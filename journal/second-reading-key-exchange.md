@@ -46,3 +46,8 @@ No way was found to gain or extend trust, learn a pair key, replay a message, pa
 
 The threat model's cell is corrected, and the three defects in code are fixed. The suppressed refresh and the expiring nonce have tests; the
 order of the gateway's checks has none. Both limits of the alerts are documented. The gap in the audit's checker remains.
+
+The first fix of the suppressed refresh compared the secrets too. That changed honest exchanges, and `roaming` seed 3 with 300 robots then
+lacked a lease for 0.0066% of the time (limit 0.005); nine other seeds had 0. The lapse is chance and not an effect of the comparison, so
+the scenario can miss with either form. The fix now compares only key hashes, which keeps the behaviour that the seed sweeps measured. By
+reading, a gateway that forges ciphertexts for the peer's true public key can still replace refreshes with repairs.

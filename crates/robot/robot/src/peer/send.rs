@@ -149,9 +149,7 @@ impl PeerSet {
                     stamp.create_proof(key, &self.identity, kind, neighbour.contact.is_some());
                 items.push(neighbour.create_item(cache, BatchContent::Proof(proof)));
                 // A candidate key can be a gateway's, so the peer still needs its refresh.
-                if pair_key.is_none_or(|held| {
-                    held.peer_key_hash == key.peer_key_hash && held.secret == key.secret
-                }) {
+                if pair_key.is_none_or(|held| held.peer_key_hash == key.peer_key_hash) {
                     neighbour.proof_sent_at = now;
                 }
             }
