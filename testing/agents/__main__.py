@@ -140,9 +140,10 @@ def main() -> None:
     directory = Path(tempfile.mkdtemp(prefix="qlease-agents-"))
     with contextlib.closing(Deployment(directory, arguments.binary)) as deployment:
         deployment.start_servers()
-        results = asyncio.run(
-            run_phases(deployment, create_fleet(deployment, arguments), arguments)
-        )
+        robots = create_fleet(deployment, arguments)
+        if arguments.case == "rate-limit":
+            phases.wait_for_new_chains()
+        results = asyncio.run(run_phases(deployment, robots, arguments))
         failures = [f"{name} exited" for name in deployment.list_exited_processes()]
     failures += iter_failures(deployment, results, arguments)
     if failures:

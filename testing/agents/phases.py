@@ -1,7 +1,9 @@
 """The measured phases of a run, and the same phases in the emulator."""
 
 import asyncio
+import hashlib
 import json
+import time
 from collections import Counter
 from collections.abc import Awaitable
 from pathlib import Path
@@ -21,6 +23,22 @@ Figures = dict[str, float]
 WARM_UP_S, STEADY_S, BURST_S, INCIDENT_S = 10, 6, 5, 12
 REVOKED_SHARE = 0.2
 FRAME_RATE_KEY = "radio_frames_per_robot_s"
+
+# The replicas' defaults, and a bound on the duration of a run with its set-up.
+ATTESTATION_INTERVAL_S, CHAIN_DURATION_S, RUN_DURATION_MAX_S = 0.025, 60, 45
+
+
+def wait_for_new_chains() -> None:
+    """Wait until the site's hash chains outlast a run.
+
+    Every robot downloads a certificate when they end. That adds 30% to the frames of `STEADY_S`,
+    so two runs are comparable only if neither has it.
+    """
+    encoded_site = len(SITE).to_bytes(4, "little") + SITE.encode()
+    site_id = int.from_bytes(hashlib.sha256(b"qlease/site\0" + encoded_site).digest()[:4], "little")
+    remaining_s = -(time.time() + site_id * ATTESTATION_INTERVAL_S) % CHAIN_DURATION_S
+    if remaining_s < RUN_DURATION_MAX_S:
+        time.sleep(remaining_s)
 
 
 async def measure_phase(robots: list[Robot], phase: Awaitable[Figures | None]) -> Figures:
@@ -108,6 +126,7 @@ at_s = {STEADY_S}
 duration_s = {BURST_S}
 count = {round(robot_count * REVOKED_SHARE)}
 """)
+    wait_for_new_chains()
     deployment.run_qlease("sim run scenario.toml --report report.json")
     report = json.loads((deployment.directory / "report.json").read_text())
     phases = {}
