@@ -79,6 +79,8 @@ pub(crate) struct Catalog {
     current_offer: Option<Offer>,
     /// Oldest first, each with the time at which it was superseded.
     superseded_offers: VecDeque<(MonotonicTime, Offer)>,
+    /// The offers of the last closed epoch. They only prove grants, and are never served (R11).
+    closed_offers: VecDeque<(MonotonicTime, Offer)>,
     next_generation: u16,
     /// Oldest first, each with its publication time.
     time_batches: VecDeque<(MonotonicTime, SignedBatch)>,
@@ -93,6 +95,7 @@ impl Catalog {
             time_batch_count: 0,
             current_offer: None,
             superseded_offers: VecDeque::new(),
+            closed_offers: VecDeque::new(),
             // A random start keeps object IDs from before a restart from naming new offers.
             next_generation: u16::from_le_bytes(
                 Digest::compute("qlease/offer-generation", &seed).get_prefix(),
@@ -118,8 +121,9 @@ impl Catalog {
                 encoded,
             } => {
                 self.epochs.close_current_epoch(next_bundle, encoded);
-                self.current_offer = None;
-                self.superseded_offers.clear();
+                self.closed_offers = std::mem::take(&mut self.superseded_offers);
+                self.closed_offers
+                    .extend(self.current_offer.take().map(|offer| (now, offer)));
                 self.time_batches.clear();
             }
         }
@@ -152,6 +156,17 @@ impl Catalog {
     pub(crate) fn find_offer_of_version(&self, version: SiteVersion) -> Option<&Offer> {
         self.iter_offers(MonotonicTime::ZERO)
             .find(|offer| offer.version == version)
+    }
+
+    /// Like [`Self::prove_grant`], for a robot whose lease may be from the last closed epoch.
+    pub(crate) fn prove_peer_grant(
+        &self,
+        version: SiteVersion,
+        grant: &Grant,
+    ) -> Option<Membership> {
+        let closed_offers = self.closed_offers.iter().map(|(_, offer)| offer);
+        let mut offers = self.iter_offers(MonotonicTime::ZERO).chain(closed_offers);
+        self.prove_grant(offers.find(|offer| offer.version == version)?, grant)
     }
 
     /// Proves the current `grant` under the version of `offer`, unless it has changed since.
@@ -242,6 +257,9 @@ impl Catalog {
             .pop_front_if(|(time, _)| is_old(*time))
             .is_some()
         {}
+        let lease_duration = self.timing.get_lease_duration();
+        self.closed_offers
+            .retain(|(time, _)| now <= *time + lease_duration);
         while let Some((time, offer)) = self.superseded_offers.front() {
             let version_count = self.site.get_version().0 - offer.version.0;
             let leaf_count = version_count.saturating_mul(self.site.get_grant_count() as u64);

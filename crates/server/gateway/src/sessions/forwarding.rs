@@ -310,8 +310,7 @@ impl MailboxWriter<'_> {
         {
             return;
         }
-        let prove_grant =
-            |version, grant| catalog.prove_grant(catalog.find_offer_of_version(version)?, grant);
+        let prove_grant = |version, grant| catalog.prove_peer_grant(version, grant);
         // The newest version helps a recipient that has renewed since its last batch.
         let membership = prove_grant(mailbox.site_version, grant)
             .or_else(|| {
