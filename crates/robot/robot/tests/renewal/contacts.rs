@@ -178,3 +178,17 @@ fn address_request_is_answered_locally() {
     fleet.run_for(100);
     assert!(fleet.is_trusted(0, handle));
 }
+
+#[test]
+fn robot_with_a_lease_of_the_closed_epoch_gets_a_new_contacts_grant() {
+    let mut fleet = Fleet::boot(2);
+    fleet.run_for(1000);
+    let held_version = fleet.robots[0].get_site_version();
+    fleet.site.change_grants(fleet.now, [9], []);
+    fleet.run_for(30);
+    fleet.site.advance_epoch(fleet.now);
+    let handle = fleet.begin_contact(0, 1);
+    fleet.run_for(150);
+    assert_eq!(fleet.robots[0].get_site_version(), held_version);
+    assert!(fleet.is_trusted(0, handle));
+}
