@@ -314,7 +314,7 @@ From 264 to 273 s, after six gateways had returned, up to 53% were slow.
 ### Causes
 
 **The slowdown after the gateways' return was also a rotation.** Their outage slowed almost no robot. They started at 261.7 s, and epoch 5 began at 262.9 s.
-Four of the six then lost a connection to a correct replica, when every lease needed all five. No more than two replicas were faulty in any of these rotations.
+Three of the six then lost a connection to a correct replica, when every lease needed all five. No more than two replicas were faulty in any of these rotations.
 
 The local runs below had one site of 200 robots and 0.5% wide-area loss, for 24 s in real time. Each ran once, on a loaded machine, with the generator late
 for under 0.1%. Each cell has the number of slowdowns, and the slowest renewal in ms.
@@ -355,3 +355,6 @@ So loss alone, our first guess, is not enough in the model. A queue on the share
 - There are five runs on separate machines. None had an old disk, a replacement or a clock fault.
 - Nothing shows how many unsynced writes each power loss dropped.
 - The changes for separate machines add or tighten checks. A second model has read only 7fdaeec and 635d59b.
+
+The gateway now keeps the closed epoch's offers for one lease duration, only to prove grants. With three rotations beside 240 decisions a
+minute, degraded time fell from 2.4% to 0, in one run each. That confirms the cause of the distrust. The slowdowns on thin uplinks remain.
