@@ -33,3 +33,12 @@ of 1 s did the same. The backlog then stayed overdue, which kept the window open
 opens by 4 MiB a second, and overdue commits count as progress unless they only trickle.
 
 The price is that a blocked revocation behind 9,000 others of its author reaches the replicas after 7 s.
+
+## The bounded window on separate hosts
+
+Commit 9409dfe ran on three groups of nine hosts; `docs/performance/decisions.md` has the table. At an offered 5,000 a second, the time without a
+lease fell from 17% to 0, but commits fell from 1,550 to 1,026 a second, on other hosts. At 8,000 robots still lacked a lease for 2% of the run.
+
+The ledger thread was 30 to 59% busy and blocks came 2.4 to 2.6 times a second, with 430 to 950 decisions each. So the ledger thread, which limits
+one machine, is not the limit here. A guess, not tested: the client's pacer and the window both follow the commit rate, and rise too slowly.
+Measure the client's send rate and the time of each phase of a block first.
