@@ -55,3 +55,14 @@ after a gap in the gateway's own input should fix it; that is untried.
   and 4.6% degraded time at `5bb1a37` too (seed 801, virtual time), against 3.4 to 4.1% now. The published figure was outdated.
 - The load generator fell behind in 8 of the 177 runs, five of them on two machines. `benchmarks/run tables` would have repeated those
   runs. The tables keep them.
+
+## The hour with faults
+
+Commit 37e86d3. After each ten minutes a replica had 27.3, 34.7, 40.0, 45.5, 50.6 and 63.2 MiB. The steady 5 MiB fits the commits that wait for a
+checkpoint, and the last step fits the first checkpoint, due after about 2,500 blocks, filling the 16 MiB page cache. Neither was measured
+separately. A run of three hours would cover two whole periods.
+
+## Real agents against the emulator
+
+That comparison failed once, with 8.67 against 6.64 frames per robot-second. The site's chains end at second 44.8 of each minute, and the real
+agents' 6 s window ran from about second 43 to 49. One certificate is 12 frames, or 2.0 a second in that window. Both runs now start where no chain ends.
