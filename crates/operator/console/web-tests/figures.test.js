@@ -60,7 +60,8 @@ test("a stalled connection dims and dates the page, and leaves a gap in the plot
   cluster.child.kill("SIGCONT");
   await waitForText("no samples during the gaps");
   assert.ok((await page.locator(".plot polygon.success").count()) >= 2);
-  assert.equal(await page.locator(".stale").count(), 0);
+  // The first answer after the stall can still hold site figures from before it, which stay dimmed.
+  await page.locator(".stale").first().waitFor({ state: "detached", timeout: STALE_TIMEOUT_MS });
 });
 
 test("the robots of a gateway that does not answer are unknown, not slowed or silent", async (context) => {
