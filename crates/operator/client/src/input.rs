@@ -11,7 +11,7 @@ use qlease_registry::is_invisible_character;
 pub(crate) use self::comments::{is_comment, is_numbered_reference};
 pub use self::labels::parse_labels;
 pub(crate) use self::labels::{deserialize_labels, format_labels};
-pub(crate) use self::robot_ids::split_id_text;
+pub(crate) use self::robot_ids::{AnnotatedIds, split_id_text};
 pub use self::robot_ids::{join_id_arguments, split_robot_ids};
 pub(crate) use self::words::{EnrolledWords, find_digitless_words};
 

@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use self::identification::Lookup;
 pub use self::reinstatement::{RevocationSummary, StillRevokedRobot};
-use crate::input::EnrolledWords;
+use crate::input::{AnnotatedIds, EnrolledWords};
 use crate::{
     Client, ClientError, InputError, RobotOperation, RobotView, Selection, Selector, SiteDirectory,
 };
@@ -147,7 +147,7 @@ impl Client {
             .await
         {
             Err(ClientError::NoQuorum(_)) => {
-                let (robot_ids, not_applied) = selector.parse_ids(&EnrolledWords::default())?;
+                let (robot_ids, not_applied) = selector.parse_ids(&EnrolledWords::default(), AnnotatedIds::Select)?;
                 let changes = robot_ids.into_iter().map(|robot_id| RobotChange {
                     robot_id,
                     action: RobotAction::Revoke,
@@ -223,6 +223,10 @@ impl Client {
             return self.select_robots(selector).await;
         }
         let lookup = Lookup {
+            annotated_ids: match operation {
+                RobotOperation::Revoke | RobotOperation::RemoveZones { .. } => AnnotatedIds::Select,
+                _ => AnnotatedIds::Report,
+            },
             accepts_unknown_ids: plan.options.block_unknown_ids
                 && *operation == RobotOperation::Revoke,
             accepts_blocked_ids: matches!(

@@ -6,7 +6,7 @@ use qlease_core::{Digest, RobotId, ZoneSet};
 use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus};
 use serde::{Deserialize, Serialize};
 
-use crate::input::{EnrolledWords, deserialize_labels, find_digitless_words, split_id_text};
+use crate::input::{AnnotatedIds, EnrolledWords, deserialize_labels, find_digitless_words, split_id_text};
 use crate::{
     Client, ClientError, InputError, RobotView, SiteDirectory, UnappliedCause, UnappliedId,
 };
@@ -117,7 +117,7 @@ impl Client {
             let page = self.get_robot_page(&filter, cursor, limit).await?;
             (page.robots, page.next_cursor)
         } else {
-            let (mut robot_ids, invalid_ids) = self.parse_ids(selector).await?;
+            let (mut robot_ids, invalid_ids) = self.parse_ids(selector, AnnotatedIds::Select).await?;
             if let Some(invalid) = invalid_ids.into_iter().next() {
                 return Err(InputError::InvalidId(invalid.message).into());
             }
@@ -139,6 +139,7 @@ impl Client {
     pub(crate) async fn parse_ids(
         &self,
         selector: &Selector,
+        annotated_ids: AnnotatedIds,
     ) -> Result<(Vec<RobotId>, Vec<UnappliedId>), ClientError> {
         let texts = selector
             .ids
@@ -148,7 +149,7 @@ impl Client {
         let mut robots = self.get_robots_with_ids(Vec::from_iter(words)).await?;
         robots.retain(|(_, record)| record.status != RobotStatus::Unenrolled);
         let enrolled = EnrolledWords(robots.into_iter().map(|(id, _)| id).collect());
-        Ok(selector.parse_ids(&enrolled)?)
+        Ok(selector.parse_ids(&enrolled, annotated_ids)?)
     }
 
     /// Pairs each of `robot_ids` with its record, which is the default value for an unknown ID.
@@ -188,8 +189,8 @@ impl Client {
     }
 }
 
-const AMBIGUOUS_ROW_MESSAGE: &str = "this row may be a title, a note or another column, so it \
-    selects no robot; put each ID in a row of its own, or in a column named \"id\"";
+const AMBIGUOUS_ROW_MESSAGE: &str = "this row may be a title, a note, another column or another \
+    section, so it selects no robot; put each ID in a row of its own, or in a column named \"id\"";
 
 impl Selector {
     /// Returns whether there is no condition, so that every robot matches.
@@ -210,11 +211,12 @@ impl Selector {
     pub(crate) fn parse_ids(
         &self,
         enrolled: &EnrolledWords,
+        annotated_ids: AnnotatedIds,
     ) -> Result<(Vec<RobotId>, Vec<UnappliedId>), InputError> {
         let words: BTreeSet<_> = self
             .ids
             .iter()
-            .flat_map(|text| split_id_text(text, enrolled))
+            .flat_map(|text| split_id_text(text, enrolled, annotated_ids))
             .collect();
         if words.is_empty() {
             return Err(InputError::NoIds);
@@ -224,7 +226,7 @@ impl Selector {
             match RobotId::new(&word) {
                 Ok(robot_id) => robot_ids.push(robot_id),
                 Err(error) => invalid_ids.push(UnappliedId {
-                    message: if word.contains(char::is_whitespace) {
+                    message: if word.contains([' ', '\t', ',', ';', '|']) {
                         AMBIGUOUS_ROW_MESSAGE.into()
                     } else {
                         error.to_string()

@@ -3,8 +3,8 @@
 use super::words::{is_number, is_separator};
 
 const LINE_MARKERS: [&str; 2] = ["#", "//"];
-/// The delimiters of C and HTML comments, and of Markdown's strikethrough.
-const BLOCK_MARKERS: [(&str, &str); 3] = [("/*", "*/"), ("<!--", "-->"), ("~~", "~~")];
+/// The delimiters of C, PowerShell and HTML comments, and of Markdown's strikethrough.
+const BLOCK_MARKERS: [(&str, &str); 4] = [("/*", "*/"), ("<#", "#>"), ("<!--", "-->"), ("~~", "~~")];
 /// These start a comment in some formats, and are a bullet or an empty cell in others.
 const AMBIGUOUS_MARKERS: [&str; 5] = [";", "--", "%", "!", "::"];
 /// A spreadsheet writes these in place of an ID that its formula did not find.
@@ -44,7 +44,10 @@ pub(super) fn remove_block_comments(text: &str) -> String {
         let mut output = String::new();
         let mut rest = text.as_str();
         while let Some((before, tail)) = rest.split_once(opening) {
-            if before.ends_with(|character| !is_separator(character)) {
+            // Longer runs of tildes are a horizontal rule or a code fence.
+            if before.ends_with(|character| !is_separator(character))
+                || opening == closing && (tail.starts_with('~') || tail.starts_with(char::is_whitespace))
+            {
                 output.extend([before, opening]);
                 rest = tail;
             } else if let Some((_, after)) = tail.split_once(closing) {

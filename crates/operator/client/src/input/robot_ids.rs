@@ -4,12 +4,20 @@ use qlease_core::{Digest, RobotId};
 use qlease_registry::RobotStatus;
 use serde_json::Value;
 
-use super::comments::{is_comment, remove_block_comments, split_comment};
+use super::comments::{is_comment, is_numbered_reference, remove_block_comments, split_comment};
 use super::id_table::{classify_column_name, read_id_column};
 use super::words::{EnrolledWords, format_ambiguous_text, is_number, normalize_text, split_words};
 use crate::inventory::PREAMBLE_ROW_COUNT_MAX;
 
 const CONJUNCTIONS: [&str; 4] = ["and", "&", "+", "/"];
+
+/// What to do with the IDs that precede a note in their line, such as `amr-1 stolen`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AnnotatedIds {
+    Select,
+    /// The note may say that the robot must not get the change.
+    Report,
+}
 
 /// Splits `text` into the words that the operator meant as robot IDs.
 ///
@@ -17,7 +25,7 @@ const CONJUNCTIONS: [&str; 4] = ["and", "&", "+", "/"];
 /// is returned even if it is not a valid ID, so that the caller can report it. Text that may only
 /// mention a robot, such as a title or a note, is returned whole and is never a valid ID.
 pub fn split_robot_ids(text: &str) -> Vec<String> {
-    split_id_text(text, &EnrolledWords::default())
+    split_id_text(text, &EnrolledWords::default(), AnnotatedIds::Select)
 }
 
 /// Joins command-line `arguments` into text for [`split_robot_ids`], in which none starts a note.
@@ -34,7 +42,7 @@ pub fn join_id_arguments(arguments: &[String]) -> String {
 }
 
 /// Does [`split_robot_ids`], and takes no word in `enrolled` for prose or a column name.
-pub(crate) fn split_id_text(text: &str, enrolled: &EnrolledWords) -> Vec<String> {
+pub(crate) fn split_id_text(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) -> Vec<String> {
     if RobotId::new(text).is_ok() {
         return vec![text.into()];
     }
@@ -42,7 +50,7 @@ pub(crate) fn split_id_text(text: &str, enrolled: &EnrolledWords) -> Vec<String>
     let text = remove_code_fence(&text).unwrap_or(&text);
     read_json_ids(text).unwrap_or_else(|| {
         let text = remove_block_comments(text);
-        read_id_column(&text, enrolled).unwrap_or_else(|| read_list(&text, enrolled))
+        read_id_column(&text, enrolled).unwrap_or_else(|| read_list(&text, enrolled, annotated_ids))
     })
 }
 
@@ -57,7 +65,8 @@ fn remove_code_fence(text: &str) -> Option<&str> {
         .then_some(content)
 }
 
-/// Reads an array of IDs or robots, a page of robots, or the report of a change.
+/// Reads an array of IDs or robots, a page of robots, or the report of a change. Other JSON with
+/// an object is reported, because any of its fields may hold the IDs.
 fn read_json_ids(text: &str) -> Option<Vec<String>> {
     let value: Value = serde_json::from_str(text).ok()?;
     let items = value
@@ -65,17 +74,19 @@ fn read_json_ids(text: &str) -> Option<Vec<String>> {
         .or(value.get("entries"))
         .unwrap_or(&value);
     let read_id = |item: &Value| Some(item.get("id").unwrap_or(item).as_str()?.to_owned());
-    items.as_array()?.iter().map(read_id).collect()
+    let ids = items.as_array().and_then(|items| items.iter().map(read_id).collect());
+    ids.or_else(|| text.contains('{').then(|| vec![format!("{:.60} ...", value.to_string())]))
 }
 
-fn read_list(text: &str, enrolled: &EnrolledWords) -> Vec<String> {
+fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) -> Vec<String> {
     let is_single_line = !text.contains('\n');
     let mut comments = Vec::new();
     let mut lines = Vec::new();
     for line in text.lines() {
         let (content, comment) = split_comment(line.trim());
+        let is_item_number = comment.split_once(' ').is_some_and(|(marker, _)| is_numbered_reference(marker));
         let is_certain =
-            content.is_empty() || comment.trim_start_matches(['#', '/']).starts_with(' ');
+            content.is_empty() && !is_item_number || comment.trim_start_matches(['#', '/']).starts_with(' ');
         // A shell may have joined several lines, of which only the first was a comment.
         let is_dropped = is_comment(comment) && is_certain && !is_single_line;
         if !is_dropped && comment.contains(char::is_alphanumeric) {
@@ -94,14 +105,21 @@ fn read_list(text: &str, enrolled: &EnrolledWords) -> Vec<String> {
         Some(index) => (&lines[..index], &lines[index + 1..]),
         None => lines.split_at(0),
     };
+    // The IDs under a further heading, such as `Keep:`, may be those to leave out.
+    let has_id = |line: &str| split_words(line).any(|(_, word)| !enrolled.is_prose(word));
+    let is_heading = |line: &str| !has_id(line) && line.contains([':', ']', ' ']);
+    let first_index = list.iter().position(|line| has_id(line)).unwrap_or(list.len());
+    let heading_index = (first_index..list.len()).find(|&index| is_heading(list[index]));
+    let (list, other_sections) = list.split_at(heading_index.unwrap_or(list.len()));
     let items = list
         .iter()
-        .flat_map(|line| split_line(line, is_single_line, enrolled));
+        .flat_map(|line| split_line(line, is_single_line, enrolled, annotated_ids));
+    let other_rows = other_sections.iter().copied().map(format_ambiguous_text);
     let items = preamble.iter().copied().chain(items).map(String::from);
-    items.chain(comments).collect()
+    items.chain(other_rows).chain(comments).collect()
 }
 
-fn split_line<'a>(line: &'a str, is_single_line: bool, enrolled: &EnrolledWords) -> Vec<&'a str> {
+fn split_line<'a>(line: &'a str, is_single_line: bool, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) -> Vec<&'a str> {
     // The last line of a truncated preview, such as "... and 12 more", does not name robot 12.
     if line.starts_with("...") {
         return vec![line];
@@ -120,20 +138,47 @@ fn split_line<'a>(line: &'a str, is_single_line: bool, enrolled: &EnrolledWords)
         // A shell has joined the rows, so their first columns cannot be found.
         _ => return vec![line],
     }
-    // One word between commas is a mistyped ID, unless it can be a later column of a table.
-    let starts_note = |&(offset, word): &(usize, &str)| {
-        let item_start = line[..offset].trim_end();
-        let is_item = (item_start.is_empty() || is_single_line && item_start.ends_with(','))
-            && line[offset + word.len()..].trim_start().starts_with(',');
-        enrolled.is_prose(word) && !is_item
+    let note_index = find_note_index(line, &words, is_single_line, enrolled);
+    // A last word after a comma is a mistyped argument.
+    let is_note = |index: usize| {
+        !is_single_line || index + 1 < words.len() || !line[..words[index].0].ends_with(',')
     };
-    let has_id = words.iter().any(|(_, word)| !enrolled.is_prose(word));
-    let note_index = words.iter().position(starts_note).filter(|_| has_id);
+    if annotated_ids == AnnotatedIds::Report && note_index.is_some_and(is_note) {
+        return vec![line];
+    }
     let note = note_index.map(|index| match words.split_off(index)[..] {
         [(_, word)] => word,
         ref note_words => &line[note_words[0].0..],
     });
     words.iter().map(|&(_, word)| word).chain(note).collect()
+}
+
+/// Returns the index of the first of `words` that belongs to a note.
+fn find_note_index(line: &str, words: &[(usize, &str)], is_single_line: bool, enrolled: &EnrolledWords) -> Option<usize> {
+    words.iter().find(|(_, word)| !enrolled.is_prose(word))?;
+    let (mut cell_index, mut previous_end) = (None, 0);
+    for (index, &(offset, word)) in words.iter().enumerate() {
+        let separator = &line[previous_end..offset];
+        let is_remark = separator.contains('(') && !line.starts_with('(')
+            || line[..previous_end].ends_with(':')
+            || !word.contains(char::is_alphanumeric);
+        if index > 0 && is_remark {
+            return Some(index);
+        }
+        // A comma and a space separate the items of a list, and not the cells of a table.
+        if index > 0 && (separator.contains([',', ';', '|', '\t']) && !separator.contains(", ") || separator.contains("  ")) {
+            cell_index = Some(index);
+        }
+        previous_end = offset + word.len();
+        // One word between commas is a mistyped ID, unless it can be a later column of a table.
+        let item_start = line[..offset].trim_end();
+        let is_item = (item_start.is_empty() || is_single_line && item_start.ends_with(','))
+            && line[previous_end..].trim_start().starts_with(',');
+        if enrolled.is_prose(word) && !is_item {
+            return cell_index.or(Some(index));
+        }
+    }
+    None
 }
 
 /// Each row of `robot list` has a status before a version, and each of `robot export` a key hash.

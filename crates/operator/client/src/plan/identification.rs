@@ -6,6 +6,7 @@ use qlease_core::RobotId;
 use qlease_registry::{EntryError, RobotFilter, RobotRecord, RobotStatus};
 
 use super::{ChangePlan, CorrectedId, REVOCATION_READ_TIMEOUT, UnappliedCause};
+use crate::input::AnnotatedIds;
 use crate::{Client, ClientError, Selector};
 
 /// Most robots that one read of a search returns: two of the largest sites.
@@ -16,9 +17,10 @@ const SEPARATE_SEARCH_COUNT_MAX: usize = 8;
 const COMPARISON_COUNT_MAX: usize = 1_000_000;
 const SUGGESTION_COUNT_MAX: usize = 3;
 
-/// Which IDs without a robot an operation applies to.
+/// Which doubtful IDs an operation applies to.
 #[derive(Clone, Copy)]
 pub(super) struct Lookup {
+    pub(super) annotated_ids: AnnotatedIds,
     pub(super) accepts_unknown_ids: bool,
     pub(super) accepts_blocked_ids: bool,
 }
@@ -45,7 +47,7 @@ impl Client {
         plan: &mut ChangePlan,
     ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
         let robot_ids;
-        (robot_ids, plan.not_applied) = self.parse_ids(selector).await?;
+        (robot_ids, plan.not_applied) = self.parse_ids(selector, lookup.annotated_ids).await?;
         let (mut robots, unknown_robots): (BTreeMap<_, _>, BTreeMap<_, _>) = self
             .get_robots_with_ids(robot_ids)
             .await?

@@ -1,6 +1,7 @@
 //! IDs and labels as operators type and paste them.
 
 use qlease_client::{InputError, join_id_arguments, parse_labels, split_robot_ids};
+use qlease_core::RobotId;
 
 use crate::csv::parse_text;
 
@@ -19,6 +20,8 @@ fn lists_tables_and_exports_give_the_same_ids() {
         "- `n-1`\n* **n-2**",
         "- [ ] n-1\n- [x] n-2",
         "1. n-1\n2) n-2",
+        "~~~~~~\nn-1\n~~~~~~\nn-2",
+        "~~~\nn-1\nn-2\n~~~",
         "[\"n-1\", \"n-2\"]",
         "['n-1', 'n-2']",
         "[{\"id\": \"n-1\", \"version\": 3}, {\"id\": \"n-2\"}]",
@@ -43,7 +46,7 @@ fn text_that_may_be_an_id_is_never_dropped() {
     for (text, expected) in [
         ("n-1 n-*", &["n-1", "n-*"][..]),
         ("n-1 to n-9", &["n-1", "to n-9"]),
-        ("n-1 – n-9", &["n-1", "-", "n-9"]),
+        ("n-1 – n-9", &["n-1", "- n-9"]),
         ("n-1\n... and 12 more", &["n-1", "... and 12 more"]),
         ("n-1\nid,site\nn-2,north\n,n-3", &["n-1", "n-2", "... n-3"]),
         (
@@ -81,6 +84,9 @@ fn comments_and_other_columns_select_nothing() {
         "id,notes\nn-1,\"hit\nn-3\"\nn-2,",
         "Robots: n-1, n-2",
         "Name\nn-1\nn-2",
+        "n-1\n<# n-3\nn-4 #>\nn-2",
+        "Vehicle,Notes (Q1 2027)\nn-1,n-3 hit it\nn-2,",
+        "Vehicle,Notes\nn-1\nn-2,n-3 hit it",
     ] {
         assert_eq!(split_robot_ids(text), ["n-1", "n-2"], "{text:?}");
     }
@@ -120,6 +126,34 @@ fn text_that_may_only_mention_a_robot_is_reported_whole() {
     ] {
         assert_eq!(split_robot_ids(text), expected, "{text:?}");
     }
+}
+
+#[test]
+fn robot_in_a_note_section_or_unnamed_column_is_reported_and_not_selected() {
+    for text in [
+        "n-1 (n-3 is fine)",
+        "n-1 - n-3 hit it",
+        "n-1 -> n-3",
+        "n-1\tn-3 hit it",
+        "n-1,n-3 collided",
+        "n-1   n-3 hit it",
+        "- id: n-1\n  replaced_by: n-3",
+        "n-1\nKeep:\nn-3",
+        "n-1\n\nDo not revoke\nn-3",
+        "n-1\n[keep]\nn-3",
+        "#1 n-3\nn-1",
+        "Robots,,\nn-1,n-3,n-4",
+        "Robot\t\nn-1\tn-3",
+        "Robots, urgent\nn-1, n-3",
+        "Robot,Robot 2\nn-1,n-3",
+        "Vehicle,Shift 2 partner\nn-1,n-3",
+        "id,note\nn-1,x\n\nwitness,id\nn-3,n-4",
+    ] {
+        let (ids, rows): (Vec<_>, Vec<_>) = split_robot_ids(text).into_iter().partition(|word| RobotId::new(word).is_ok());
+        assert_eq!(ids, ["n-1"], "{text:?}");
+        assert!(rows.concat().contains("n-3"), "{text:?}");
+    }
+    assert_eq!(split_robot_ids("{\"keep\": [\n\"n-3\"\n]}"), [r#"{"keep":["n-3"]} ..."#]);
 }
 
 #[test]

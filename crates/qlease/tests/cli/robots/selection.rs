@@ -123,6 +123,8 @@ fn check_label_spellings(cluster: &TestCluster) {
         "r2: its labels Model=x-2",
     );
     assert_eq!(cluster.list_ids("--status revoked"), "r0 r1");
+    cluster.write_file("ids", "r1 stolen\n");
+    assert_not_applied(cluster, "reinstate --ids-from ids", "r1 stolen: this row");
     cluster.write_file("ids", "r0\n# r1\n");
     apply_change(cluster, "reinstate --ids-from ids");
     assert_eq!(cluster.list_ids("--status revoked"), "r1");
