@@ -1,15 +1,13 @@
 //! Lists the decisions that match a filter, for the command line and the console.
 //!
-//! A quorum read establishes which entries match, and [`LogReader`] authenticates their content.
+//! A quorum read establishes which entries match, and [`crate::log`] authenticates their content.
 
 use std::ops::RangeInclusive;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use qlease_registry::{
-    LogFilter, LogMatches, LogSearch, Query, QueryResult, RulesVersion, SearchRow,
-};
+use qlease_registry::{LogFilter, LogMatches, LogSearch, Query, QueryResult, RulesVersion};
 
-use crate::log::LogReader;
+use crate::read::read_result;
 use crate::{AuditFilter, Client, ClientError, DecisionSummary, SiteDirectory};
 
 /// Most decisions that one step holds in memory.
@@ -25,8 +23,6 @@ pub struct DecisionSearch {
     filter: LogFilter,
     first_sequence: u64,
     next_sequence: u64,
-    /// Under rules version 1 replicas may lack the query, so the client reads every entry.
-    is_indexed: bool,
 }
 
 impl Client {
@@ -49,7 +45,6 @@ impl Client {
         Ok(DecisionSearch {
             client: self.clone(),
             sites: sites.into_iter().collect(),
-            is_indexed: rules_version >= RulesVersion::V2 && filter != LogFilter::default(),
             filter,
             first_sequence: (*sequences.start()).max(1),
             next_sequence: head.sequence.min(*sequences.end()),
@@ -75,7 +70,8 @@ impl DecisionSearch {
                 .sequences
                 .chunk_by(|newer, older| *newer == older + 1);
             let ranges = Vec::from_iter(runs.map(|run| run[run.len() - 1]..=run[0]));
-            let reads = stream::iter(ranges).map(|range| self.read_range(range));
+            let reads = stream::iter(ranges)
+                .map(|range| self.client.describe_decisions(&self.sites, range));
             decisions.extend(
                 reads
                     .buffered(CONCURRENT_READ_COUNT_MAX)
@@ -84,29 +80,20 @@ impl DecisionSearch {
             );
             self.next_sequence = candidates.next_sequence;
         }
-        if let Some(first_omitted) = decisions.get(limit) {
-            self.next_sequence = first_omitted.sequence;
-            decisions.truncate(limit);
-        }
+        decisions.sort_by_key(|decision| std::cmp::Reverse(decision.sequence));
         Ok(decisions)
     }
 
     async fn find_candidates(&self, match_count: usize) -> Result<LogMatches, ClientError> {
-        let mut count = match_count.min(STEP_DECISION_COUNT_MAX);
-        if self.is_indexed {
+        let count = match_count.min(STEP_DECISION_COUNT_MAX);
+        if self.filter != LogFilter::default() {
             let query = Query::LogMatches(LogSearch {
                 filter: self.filter.clone(),
                 first_sequence: self.first_sequence,
                 last_sequence: self.next_sequence,
                 limit: count as u32,
             });
-            return match self.client.run_query(query).await? {
-                QueryResult::LogMatches(matches) => Ok(matches),
-                _ => Err(ClientError::UnexpectedResult),
-            };
-        }
-        if self.filter != LogFilter::default() {
-            count = STEP_DECISION_COUNT_MAX;
+            return read_result!(self.client, query, QueryResult::LogMatches(matches) => matches);
         }
         let sequences =
             Vec::from_iter((self.first_sequence..=self.next_sequence).rev().take(count));
@@ -114,22 +101,5 @@ impl DecisionSearch {
             next_sequence: self.next_sequence - sequences.len() as u64,
             sequences,
         })
-    }
-
-    async fn read_range(
-        &self,
-        sequences: RangeInclusive<u64>,
-    ) -> Result<Vec<DecisionSummary>, ClientError> {
-        let is_match = self.filter.create_predicate();
-        let mut reader = LogReader::new(&self.client, *sequences.start(), *sequences.end());
-        let mut decisions = Vec::new();
-        while let Some(entries) = reader.read_page().await? {
-            let matches = entries
-                .iter()
-                .filter(|entry| is_match(&SearchRow::from(*entry)));
-            decisions.extend(matches.map(|entry| self.sites.describe_log_entry(entry)));
-        }
-        decisions.reverse();
-        Ok(decisions)
     }
 }

@@ -233,9 +233,12 @@ impl Client {
 
     async fn compare_with_log(&self, change: &SignedChange) -> Result<(), AttemptError> {
         let entries = change.list_entries().map(|(entry, _)| entry);
-        let removals = Vec::from_iter(entries.filter(|entry| entry.action.only_removes_trust()));
+        let removals = entries
+            .filter(|entry| entry.action.only_removes_trust())
+            .map(|entry| (&entry.robot_id, &entry.action))
+            .collect();
         let created_at = change.decisions[0].decision.created_at;
-        let cause = match self.find_added_trust(&removals, created_at).await {
+        let cause = match self.find_added_trust(removals, created_at).await {
             // The submission reports a refused key.
             Ok(None) | Err(ClientError::Rejected(_)) => return Ok(()),
             Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),

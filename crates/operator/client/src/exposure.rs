@@ -3,20 +3,17 @@
 //! The result is advisory: a Byzantine gateway can omit or invent contacts.
 
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::time::Duration;
 
-use futures::future::join_all;
 use jiff::Timestamp;
 use qlease_clock::read_wall_time;
-use qlease_config::HostAddress;
 use qlease_core::exposure::{
     AgeRange, CONTACT_REPORT_INTERVAL, ExposureQuery, ExposureResponse, WitnessRecord, merge_ranges,
 };
-use qlease_core::{RobotId, WallTime, codec};
+use qlease_core::{RobotId, WallTime};
 use serde::Serialize;
 
-use crate::site_status::{UNCONFIRMED_KEY_MESSAGE, call_gateway};
+use crate::site_status::UNCONFIRMED_KEY_MESSAGE;
 use crate::{AuditFilter, Client, Explanation, InputError, format_time};
 
 const DEFAULT_PERIOD: Duration = Duration::from_hours(1);
@@ -99,19 +96,19 @@ impl Client {
             self.gateways
                 .iter()
                 .filter(|(site, _)| has_entered_site || own_site.is_none_or(|own| own == *site))
-                .flat_map(|(_, addresses)| addresses),
+                .flat_map(|(_, addresses)| addresses.clone()),
         );
         let mut warnings = Vec::new();
         if gateways.is_empty() || own_site.is_some_and(|site| !self.gateways.contains_key(site)) {
             warnings.push("The configuration lists no gateways for the robot's site.".into());
         }
         let query = ExposureQuery::ListWitnesses(subject.robot.id.clone(), period.to_ages(now));
-        let calls = gateways
-            .iter()
-            .map(|address| self.fetch_witnesses(address, &query));
+        let results = self
+            .call_gateways::<ExposureResponse>(&gateways, &query, self.timeout)
+            .await;
         let mut records = Vec::new();
-        for (address, result) in gateways.iter().zip(join_all(calls).await) {
-            match result {
+        for (address, result) in gateways.iter().zip(results) {
+            match result.and_then(|response| response.ok_or(UNCONFIRMED_KEY_MESSAGE.into())) {
                 Ok(witnesses) => records.extend(witnesses),
                 Err(error) => warnings.push(format!(
                     "The contacts that gateway {address} holds are missing: {error}."
@@ -119,18 +116,6 @@ impl Client {
             }
         }
         create_exposure(now, period, records, warnings)
-    }
-
-    async fn fetch_witnesses(
-        &self,
-        address: &HostAddress,
-        query: &ExposureQuery,
-    ) -> Result<Vec<(RobotId, WitnessRecord)>, Box<dyn Error + Send + Sync>> {
-        let request = codec::encode(query);
-        let call = call_gateway(address, &self.transport.identity, &request);
-        let frame = tokio::time::timeout(self.timeout, call).await??;
-        let response: ExposureResponse = codec::decode(&frame, frame.len())?;
-        Ok(response.ok_or(UNCONFIRMED_KEY_MESSAGE)?)
     }
 }
 

@@ -7,11 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::{Digest, ReplicaId, SiteId};
-use qlease_registry::{
-    GatewayKeyRecord, Query, QueryResult, Request, Response, RulesVersion, SiteSummary,
-};
+use qlease_registry::{GatewayKeyRecord, Query, QueryResult, Request, Response, SiteSummary};
 use serde::Serialize;
 
+use crate::read::read_result;
 use crate::transport::CallEvent;
 use crate::{Client, ClientError, SiteDirectory};
 
@@ -51,9 +50,6 @@ pub struct GatewayKeyView {
 impl Client {
     /// Returns the gateway keys and their use. Needs a quorum.
     pub async fn get_feed_access(&self) -> Result<FeedAccess, ClientError> {
-        if self.get_rules_version().await? < RulesVersion::V2 {
-            return Ok(FeedAccess::default());
-        }
         let ((is_key_required, records), sites, reports) = futures::try_join!(
             self.get_gateway_keys(),
             self.list_sites(),
@@ -70,13 +66,7 @@ impl Client {
     }
 
     async fn get_gateway_keys(&self) -> Result<(bool, Vec<GatewayKeyRecord>), ClientError> {
-        match self.run_query(Query::GatewayKeys).await? {
-            QueryResult::GatewayKeys {
-                is_required,
-                records,
-            } => Ok((is_required, records)),
-            _ => Err(ClientError::UnexpectedResult),
-        }
+        read_result!(self, Query::GatewayKeys, QueryResult::GatewayKeys { is_required, records } => (is_required, records))
     }
 
     async fn collect_subscriptions(&self) -> Result<SubscriptionReports, ClientError> {

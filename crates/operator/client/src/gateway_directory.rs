@@ -4,6 +4,7 @@ use qlease_config::HostAddress;
 use qlease_core::directory::GatewayDirectory;
 use qlease_registry::{Command, Query, QueryResult, RulesVersion};
 
+use crate::read::read_result;
 use crate::{Client, ClientError, EntryResult};
 
 /// A planned change of the published addresses.
@@ -16,15 +17,9 @@ pub struct GatewayPublication {
 }
 
 impl Client {
-    /// Returns the published gateway addresses. Rules version 1 has none.
+    /// Returns the published gateway addresses.
     pub async fn get_gateway_directory(&self) -> Result<GatewayDirectory, ClientError> {
-        if self.get_rules_version().await? < RulesVersion::V2 {
-            return Ok(GatewayDirectory::default());
-        }
-        match self.run_query(Query::GatewayDirectory).await? {
-            QueryResult::GatewayDirectory(directory) => Ok(directory),
-            _ => Err(ClientError::UnexpectedResult),
-        }
+        read_result!(self, Query::GatewayDirectory, QueryResult::GatewayDirectory(value) => value)
     }
 
     /// Plans to publish the gateways of `site`, or else those of the operator's configuration that differ.

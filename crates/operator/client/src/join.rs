@@ -10,7 +10,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_config::{HostAddress, JoinTokenFile};
 use qlease_core::join::JoinSecret;
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{Digest, SiteId};
+use qlease_core::Digest;
 use qlease_registry::{
     Command, EntryError, JoinToken, JoinTokenRecord, Labels, Outcome, Query, QueryResult,
     RulesVersion,
@@ -18,6 +18,7 @@ use qlease_registry::{
 use serde::Serialize;
 
 pub use self::approval::{RobotChoice, WaitingList, WaitingRobot};
+use crate::read::read_result;
 use crate::{Client, ClientError, InputError, SiteDirectory, format_time};
 
 /// The longest lifetime of a token in days.
@@ -163,13 +164,10 @@ impl Client {
 
     /// Returns the tokens of all sites, newest first.
     pub async fn list_join_tokens(&self) -> Result<Vec<TokenView>, ClientError> {
-        let ((), sites) = tokio::try_join!(
-            self.require_rules_version(RulesVersion::V2),
-            self.list_sites()
-        )?;
+        let sites = self.list_sites().await?;
         let site_ids = Vec::from_iter(sites.iter().map(|site| site.id));
         let mut records: Vec<_> = stream::iter(site_ids)
-            .map(|site_id| self.get_token_records(site_id))
+            .map(|site_id| async move { read_result!(self, Query::JoinTokens(site_id), QueryResult::JoinTokens(value) => value) })
             .buffer_unordered(CONCURRENT_QUERY_COUNT_MAX)
             .try_concat()
             .await?;
@@ -186,12 +184,8 @@ impl Client {
         let mut tokens = self.list_join_tokens().await?;
         tokens.retain(|token| token.state == "usable");
         let reads = stream::iter(tokens).map(|token| async {
-            let sequences = token.record.sequence..=token.record.sequence;
-            let mut search = self
-                .search_decisions(&Default::default(), sequences)
-                .await?;
-            let creation = search.read_matches(1).await?.pop();
-            Ok((token, creation.ok_or(ClientError::UnexpectedResult)?.author))
+            let creation = self.read_log_entry(token.record.sequence).await?;
+            Ok((token, creation.get_author_name().into()))
         });
         reads
             .buffered(CONCURRENT_QUERY_COUNT_MAX)
@@ -213,16 +207,6 @@ impl Client {
         // An operator of another site can register a copy of an ID, but only after the original.
         let token = self.list_join_tokens().await?.into_iter().rfind(is_match);
         Ok(token.ok_or(EntryError::UnknownJoinToken)?)
-    }
-
-    async fn get_token_records(
-        &self,
-        site_id: SiteId,
-    ) -> Result<Vec<JoinTokenRecord>, ClientError> {
-        match self.run_query(Query::JoinTokens(site_id)).await? {
-            QueryResult::JoinTokens(records) => Ok(records),
-            _ => Err(ClientError::UnexpectedResult),
-        }
     }
 
     fn derive_secret(&self, salt: [u8; 16]) -> JoinSecret {

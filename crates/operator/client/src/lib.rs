@@ -20,6 +20,7 @@ mod exposure;
 mod feed_access;
 mod gateway_directory;
 mod health;
+mod history;
 mod input;
 pub mod inventory;
 pub mod join;

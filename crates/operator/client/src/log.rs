@@ -3,6 +3,7 @@
 //! One replica supplies a page, and a quorum read of the page's last record authenticates its hash
 //! chain. So the log crosses the network once, and one replica that has it is enough.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -12,7 +13,7 @@ use serde::Serialize;
 
 use crate::change::AppliedEntry;
 use crate::transport::CallEvent;
-use crate::{Client, ClientError, DecisionSummary, EntryResult, UnappliedId};
+use crate::{Client, ClientError, DecisionSummary, EntryResult, SiteDirectory, UnappliedId};
 
 /// Delay before each further replica is asked for a page that has not arrived.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -96,7 +97,16 @@ impl Client {
         last_sequence: u64,
     ) -> Result<Vec<DecisionSummary>, ClientError> {
         let sites = self.get_site_directory().await?;
-        let mut reader = LogReader::new(self, first_sequence, last_sequence);
+        self.describe_decisions(&sites, first_sequence..=last_sequence)
+            .await
+    }
+
+    pub(crate) async fn describe_decisions(
+        &self,
+        sites: &SiteDirectory,
+        sequences: RangeInclusive<u64>,
+    ) -> Result<Vec<DecisionSummary>, ClientError> {
+        let mut reader = LogReader::new(self, *sequences.start(), *sequences.end());
         let mut summaries = Vec::new();
         while let Some(entries) = reader.read_page().await? {
             summaries.extend(entries.iter().map(|entry| sites.describe_log_entry(entry)));

@@ -25,6 +25,7 @@ macro_rules! read_result {
         }
     };
 }
+pub(crate) use read_result;
 
 impl Client {
     /// Returns the cluster's initial state.

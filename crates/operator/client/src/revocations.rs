@@ -1,23 +1,19 @@
 //! Finds the revocations that cover robots: in the state, or for rules version 1 in the audit log.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use qlease_core::RobotId;
 use qlease_registry::limits::PAGE_ROBOT_COUNT_MAX;
 use qlease_registry::{
-    DecisionDigest, Outcome, Query, QueryResult, Revocation, Revocations, RobotAction, RobotRecord,
-    RobotStatus, RulesVersion,
+    Query, QueryResult, Revocation, Revocations, RobotAction, RobotRecord, RobotStatus,
 };
 
-use crate::log::LogReader;
+use crate::read::read_result;
 use crate::{Client, ClientError};
 
 /// Most log entries that one call reads. Each takes two round trips.
 const LOG_READ_COUNT_MAX: usize = 200;
-
-/// The robots whose next older change is in one log entry: each one's index in the result, and the
-/// revocations that newer changes lifted from it.
-type PendingRobots<'a> = BTreeMap<&'a RobotId, (usize, Vec<DecisionDigest>)>;
 
 impl Client {
     /// Returns the revocations that cover each of `robots` at the version in its record.
@@ -29,22 +25,14 @@ impl Client {
             recorded: Vec::new(),
             has_unrecorded: record.status == RobotStatus::Revoked,
         }));
-        if self.get_rules_version().await? >= RulesVersion::V2 {
-            let result_chunks = revocations.chunks_mut(PAGE_ROBOT_COUNT_MAX);
-            for (chunk, results) in robots.chunks(PAGE_ROBOT_COUNT_MAX).zip(result_chunks) {
-                let robot_ids = chunk.iter().map(|(id, _)| id.clone()).collect();
-                let QueryResult::Revocations(page) =
-                    self.run_query(Query::Revocations(robot_ids)).await?
-                else {
-                    return Err(ClientError::UnexpectedResult);
-                };
-                for (((_, record), result), (version, stored)) in
-                    chunk.iter().zip(results).zip(page)
-                {
-                    // This read can lack an unacknowledged revocation that the record includes.
-                    if version == record.version {
-                        *result = stored;
-                    }
+        let result_chunks = revocations.chunks_mut(PAGE_ROBOT_COUNT_MAX);
+        for (chunk, results) in robots.chunks(PAGE_ROBOT_COUNT_MAX).zip(result_chunks) {
+            let query = Query::Revocations(chunk.iter().map(|(id, _)| id.clone()).collect());
+            let page = read_result!(self, query, QueryResult::Revocations(page) => page)?;
+            for (((_, record), result), (version, stored)) in chunk.iter().zip(results).zip(page) {
+                // This read can lack an unacknowledged revocation that the record includes.
+                if version == record.version {
+                    *result = stored;
                 }
             }
         }
@@ -62,71 +50,39 @@ impl Client {
         robots: &[(RobotId, RobotRecord)],
         revocations: &mut [Revocations],
     ) -> Result<(), ClientError> {
-        let mut pending: BTreeMap<u64, PendingRobots<'_>> = BTreeMap::new();
-        for (index, (robot_id, record)) in robots.iter().enumerate() {
-            if revocations[index].has_unrecorded {
-                pending
-                    .entry(record.last_sequence)
-                    .or_default()
-                    .insert(robot_id, (index, Vec::new()));
+        let (mut cursors, mut results) = (Vec::new(), BTreeMap::new());
+        for ((robot_id, record), revocations) in robots.iter().zip(revocations) {
+            if revocations.has_unrecorded {
+                cursors.push((robot_id, record.last_sequence));
+                results.insert(robot_id, (revocations, Vec::new()));
             }
         }
-        for _ in 0..LOG_READ_COUNT_MAX {
-            let Some((sequence, mut entry_robots)) = pending.pop_last() else {
-                break;
-            };
-            let page = LogReader::new(self, sequence, sequence).read_page().await?;
-            let Some(entry) = page.and_then(|mut entries| entries.pop()) else {
-                break;
-            };
-            let revocation = Revocation {
-                sequence,
-                digest: entry.record.digest,
-            };
-            let changes = entry.signed.decision.command.get_robot_changes();
-            for (change, outcome) in changes.iter().zip(&entry.record.outcomes).rev() {
-                let &Outcome::Applied {
-                    mut previous_sequence,
-                    ..
-                } = outcome
-                else {
-                    continue;
-                };
-                let Some((robot_id, (index, mut lifted))) =
-                    entry_robots.remove_entry(&change.robot_id)
-                else {
-                    continue;
-                };
-                let Revocations {
-                    recorded,
-                    has_unrecorded,
-                } = &mut revocations[index];
+        self.walk_histories::<()>(
+            cursors,
+            LOG_READ_COUNT_MAX,
+            |entry, change, mut is_complete| {
+                let (revocations, lifted) = results
+                    .get_mut(&change.robot_id)
+                    .expect("each cursor has a result");
+                let (sequence, digest) = (entry.record.sequence, entry.record.digest);
                 match change.action {
-                    RobotAction::Revoke | RobotAction::Block
-                        if !lifted.contains(&revocation.digest) =>
-                    {
-                        if let Err(insert_index) = recorded.binary_search(&revocation) {
-                            recorded.insert(insert_index, revocation);
+                    RobotAction::Revoke | RobotAction::Block if !lifted.contains(&digest) => {
+                        let revocation = Revocation { sequence, digest };
+                        if let Err(index) = revocations.recorded.binary_search(&revocation) {
+                            revocations.recorded.insert(index, revocation);
                         }
                     }
                     RobotAction::LiftRevocation { digest, .. } => lifted.push(digest),
                     RobotAction::Enrol { .. }
                     | RobotAction::Reinstate { .. }
-                    | RobotAction::Release { .. } => previous_sequence = 0,
+                    | RobotAction::Release { .. } => is_complete = true,
                     _ => {}
                 }
-                if previous_sequence == 0 {
-                    *has_unrecorded = recorded.len() != 1;
-                } else if previous_sequence == sequence {
-                    entry_robots.insert(robot_id, (index, lifted));
-                } else {
-                    pending
-                        .entry(previous_sequence)
-                        .or_default()
-                        .insert(robot_id, (index, lifted));
-                }
-            }
-        }
+                revocations.has_unrecorded = !is_complete || revocations.recorded.len() != 1;
+                ControlFlow::Continue(!is_complete)
+            },
+        )
+        .await?;
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use qlease_core::ReplicaId;
 use qlease_registry::{LimitUsage, Query, QueryResult, Request, Response, RulesVersion};
 
+use crate::read::read_result;
 use crate::transport::CallEvent;
 use crate::{Client, ClientError};
 
@@ -58,10 +59,7 @@ impl Client {
     /// Returns the growth limits whose usage is not zero.
     pub async fn list_limit_usage(&self) -> Result<Vec<LimitUsage>, ClientError> {
         self.require_rules_version(RulesVersion::V2).await?;
-        match self.run_query(Query::LimitUsage).await? {
-            QueryResult::LimitUsage(usage) => Ok(usage),
-            _ => Err(ClientError::UnexpectedResult),
-        }
+        read_result!(self, Query::LimitUsage, QueryResult::LimitUsage(usage) => usage)
     }
 }
 

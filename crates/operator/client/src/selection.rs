@@ -6,7 +6,9 @@ use qlease_core::{Digest, RobotId, ZoneSet};
 use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus};
 use serde::{Deserialize, Serialize};
 
-use crate::input::{AnnotatedIds, EnrolledWords, deserialize_labels, find_digitless_words, split_id_text};
+use crate::input::{
+    AnnotatedIds, EnrolledWords, deserialize_labels, find_digitless_words, split_id_text,
+};
 use crate::{
     Client, ClientError, InputError, RobotView, SiteDirectory, UnappliedCause, UnappliedId,
 };
@@ -117,7 +119,8 @@ impl Client {
             let page = self.get_robot_page(&filter, cursor, limit).await?;
             (page.robots, page.next_cursor)
         } else {
-            let (mut robot_ids, invalid_ids) = self.parse_ids(selector, AnnotatedIds::Select).await?;
+            let (mut robot_ids, invalid_ids) =
+                self.parse_ids(selector, AnnotatedIds::Select).await?;
             if let Some(invalid) = invalid_ids.into_iter().next() {
                 return Err(InputError::InvalidId(invalid.message).into());
             }

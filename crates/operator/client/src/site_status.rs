@@ -4,10 +4,10 @@
 //! another, but the gateway itself is untrusted and can omit or falsify reports.
 
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::iter::Sum;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::HostAddress;
 use qlease_core::status::{
     ReportedMode, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest,
@@ -93,14 +93,6 @@ impl SiteStatus {
         ReportedMode::from_report(self.robots.get(robot), has_grant, self.is_complete())
     }
 
-    /// Counts the robots that have reported, as if all were active.
-    pub fn count_modes(&self) -> ModeCounts {
-        self.robots
-            .keys()
-            .map(|robot| self.get_mode(robot, RobotStatus::Active))
-            .collect()
-    }
-
     /// Returns the report of `robot`, unless it is stale or its successor is overdue and may be on a
     /// gateway that does not answer.
     pub(crate) fn get_current_report(&self, robot: &RobotId) -> Option<&ReportedStatus> {
@@ -123,14 +115,12 @@ impl Client {
         robot: Option<&RobotId>,
         timeout: Duration,
     ) -> SiteStatus {
-        let request = codec::encode(&SiteStatusRequest {
+        let request = SiteStatusRequest {
             robot: robot.cloned(),
-        });
-        let identity = &self.transport.identity;
-        let queries = gateways.iter().map(|address| {
-            tokio::time::timeout(timeout, query_gateway(address, identity, &request))
-        });
-        let results = futures::future::join_all(queries).await;
+        };
+        let results = self
+            .call_gateways::<SiteStatusResponse>(gateways, &request, timeout)
+            .await;
         let mut status = SiteStatus::default();
         for (address, result) in gateways.iter().zip(results) {
             let mut gateway = GatewayStatus {
@@ -139,9 +129,8 @@ impl Client {
                 error: None,
             };
             match result {
-                Err(_) => gateway.error = Some(format!("no response within {timeout:?}")),
-                Ok(Err(error)) => gateway.error = Some(error.to_string()),
-                Ok(Ok(response)) => {
+                Err(error) => gateway.error = Some(error),
+                Ok(response) => {
                     gateway.site_version = response.site_version;
                     gateway.error = response
                         .robots
@@ -154,19 +143,28 @@ impl Client {
         }
         status
     }
+
+    /// Sends `request` to all `gateways` at once, and returns the response or the error of each.
+    pub(crate) async fn call_gateways<T: BorshDeserialize>(
+        &self,
+        gateways: &[HostAddress],
+        request: &impl BorshSerialize,
+        timeout: Duration,
+    ) -> Vec<Result<T, String>> {
+        let request = &codec::encode(request);
+        let calls = gateways.iter().map(|address| async move {
+            let call = call_gateway(address, &self.transport.identity, request);
+            let frame = tokio::time::timeout(timeout, call)
+                .await
+                .map_err(|_| format!("no response within {timeout:?}"))?
+                .map_err(|error| error.to_string())?;
+            codec::decode(&frame, frame.len()).map_err(|error| error.to_string())
+        });
+        futures::future::join_all(calls).await
+    }
 }
 
-async fn query_gateway(
-    address: &HostAddress,
-    identity: &Identity,
-    request: &[u8],
-) -> Result<SiteStatusResponse, Box<dyn Error + Send + Sync>> {
-    let frame = call_gateway(address, identity, request).await?;
-    Ok(codec::decode(&frame, SITE_STATUS_RESPONSE_SIZE_MAX)?)
-}
-
-/// Sends `request` on a new connection, and returns the response.
-pub(crate) async fn call_gateway(
+async fn call_gateway(
     address: &HostAddress,
     identity: &Identity,
     request: &[u8],

@@ -155,7 +155,7 @@ async fn check_status_reports() {
     let revoked = enrolments[0].robot_id.clone();
     client.change_robots(enrolments, "test").await.unwrap();
     wait_for_status(&cluster, &client, None, |status| {
-        status.count_modes().normal == ROBOT_COUNT
+        count_normal_robots(status) == ROBOT_COUNT
     })
     .await;
     check_report_access(&cluster, &client).await;
@@ -186,8 +186,16 @@ async fn check_status_reports() {
     .await;
     cluster.start_nodes(&[GATEWAY]).unwrap();
     wait_for_status(&cluster, &client, None, |status| {
-        status.count_modes().normal == ROBOT_COUNT - 1
+        count_normal_robots(status) == ROBOT_COUNT - 1
     })
     .await;
     check_reports_during_outage(&cluster, &client, directory.path()).await;
+}
+
+fn count_normal_robots(status: &SiteStatus) -> usize {
+    let modes = status
+        .robots
+        .keys()
+        .map(|id| status.get_mode(id, qlease_registry::RobotStatus::Active));
+    qlease_client::ModeCounts::from_iter(modes).normal
 }

@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use qlease_core::{Digest, WallTime};
 use qlease_registry::{
     Decision, DecisionDigest, LogEntry, LogFilter, LogSearch, Query, QueryResult, Revocations,
-    RobotAction, RulesVersion,
+    RobotAction,
 };
 
+use crate::read::read_result;
 use crate::{Client, ClientError};
 
 /// Returns what the decisions of one change have in common. Older changes sort first.
@@ -61,9 +62,6 @@ impl Client {
         sequences: &BTreeSet<u64>,
         created_at: WallTime,
     ) -> Result<BTreeSet<u64>, ClientError> {
-        if self.get_rules_version().await? == RulesVersion::V1 {
-            return Ok(sequences.clone());
-        }
         let (mut matches, mut next_sequence) = (BTreeSet::new(), u64::MAX);
         while let Some(&first_sequence) = sequences.first()
             && let Some(&last_sequence) = sequences.range(..=next_sequence).next_back()
@@ -78,9 +76,7 @@ impl Client {
                 last_sequence,
                 limit: u32::MAX,
             });
-            let QueryResult::LogMatches(page) = self.run_query(query).await? else {
-                return Err(ClientError::UnexpectedResult);
-            };
+            let page = read_result!(self, query, QueryResult::LogMatches(page) => page)?;
             matches.extend(page.sequences);
             next_sequence = page.next_sequence;
         }

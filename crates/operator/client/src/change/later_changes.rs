@@ -1,19 +1,15 @@
 //! Compares a change that is sent again with the decisions that were made since it was signed.
 
 use std::collections::BTreeMap;
-use std::fmt;
+use std::ops::ControlFlow;
 
-use futures::future::try_join_all;
 use qlease_core::{RobotId, WallTime};
 use qlease_registry::{
-    DecisionDigest, LogEntry, Outcome, Revocations, RobotAction, RobotChange, RobotRecord,
-    RobotStatus, SignedDecision,
+    DecisionDigest, Outcome, Revocations, RobotAction, RobotChange, RobotRecord, RobotStatus,
+    SignedDecision,
 };
 
 use crate::{Client, ClientError, UnappliedCause, UnappliedId, format_time};
-
-/// Most audit log entries that are read at once.
-const CONCURRENT_READ_COUNT_MAX: usize = 16;
 
 /// An entry that the decision with `digest` applied at the audit log `sequence`.
 pub(crate) struct AppliedEntry<'a> {
@@ -41,31 +37,6 @@ impl<'a> AppliedEntry<'a> {
             .collect()
     }
 }
-
-/// An applied entry that added trust after a removal was signed.
-pub(super) struct AddedTrust {
-    change: RobotChange,
-    sequence: u64,
-    author: String,
-    created_at: WallTime,
-}
-
-impl fmt::Display for AddedTrust {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "{} applied `{}` to {} at {} (log sequence {})",
-            self.author,
-            self.change.action.get_name(),
-            self.change.robot_id,
-            format_time(self.created_at),
-            self.sequence
-        )
-    }
-}
-
-/// The removal for each robot, by the sequence of the robot's next older change.
-type HistoryCursors<'a> = BTreeMap<u64, BTreeMap<&'a RobotId, &'a RobotAction>>;
 
 impl Client {
     /// Describes those of `entries` whose effect a later decision has reversed.
@@ -105,68 +76,38 @@ impl Client {
         Ok(undone)
     }
 
-    /// Finds an entry that was signed after `created_at` and that one of `removals` would reverse.
-    ///
-    /// Follows the histories of all robots backwards together, so a shared entry is read once.
+    /// Describes an entry that was signed after `created_at` and that one of `removals` would reverse.
     pub(super) async fn find_added_trust(
         &self,
-        removals: &[&RobotChange],
+        removals: BTreeMap<&RobotId, &RobotAction>,
         created_at: WallTime,
-    ) -> Result<Option<AddedTrust>, ClientError> {
-        let robot_ids = Vec::from_iter(removals.iter().map(|removal| removal.robot_id.clone()));
-        let mut cursors = HistoryCursors::new();
-        for (removal, record) in removals.iter().zip(self.get_robots(&robot_ids).await?) {
-            let sequence = record.map_or(0, |record| record.last_sequence);
-            let robots = cursors.entry(sequence).or_default();
-            robots.insert(&removal.robot_id, &removal.action);
-        }
-        loop {
-            cursors.remove(&0);
-            if cursors.is_empty() {
-                return Ok(None);
-            }
-            let newest = cursors.keys().rev().take(CONCURRENT_READ_COUNT_MAX);
-            let reads = Vec::from_iter(newest.map(|sequence| self.read_log_entry(*sequence)));
-            for entry in try_join_all(reads).await? {
-                if let Some(added) = advance_cursors(&mut cursors, &entry, created_at) {
-                    return Ok(Some(added));
-                }
-            }
-        }
-    }
-}
-
-/// Moves the cursors that point at `entry` to older changes, unless `entry` is the added trust.
-fn advance_cursors(
-    cursors: &mut HistoryCursors<'_>,
-    entry: &LogEntry,
-    created_at: WallTime,
-) -> Option<AddedTrust> {
-    let (decision, sequence) = (&entry.signed.decision, entry.record.sequence);
-    let changes = decision.command.get_robot_changes();
-    for (change, outcome) in changes.iter().zip(&entry.record.outcomes).rev() {
-        if let &Outcome::Applied {
-            previous_sequence, ..
-        } = outcome
-            && let Some((robot_id, removal)) =
-                cursors.get_mut(&sequence)?.remove_entry(&change.robot_id)
-        {
-            if !is_reversed_by(&change.action, removal) {
-                let robots = cursors.entry(previous_sequence).or_default();
-                robots.insert(robot_id, removal);
-            } else if decision.created_at > created_at {
-                return Some(AddedTrust {
-                    change: change.clone(),
-                    sequence,
-                    author: entry.get_author_name().into(),
-                    created_at: decision.created_at,
-                });
+    ) -> Result<Option<String>, ClientError> {
+        let robots = self
+            .get_robots_with_ids(removals.keys().copied().cloned().collect())
+            .await?;
+        let cursors = robots
+            .iter()
+            .map(|(id, record)| (id, record.last_sequence))
+            .collect();
+        self.walk_histories(cursors, usize::MAX, |entry, change, _| {
+            if !is_reversed_by(&change.action, removals[&change.robot_id]) {
+                return ControlFlow::Continue(true);
             }
             // An older entry that adds trust names a version (R5), so all before it are older too.
-        }
+            if entry.signed.decision.created_at <= created_at {
+                return ControlFlow::Continue(false);
+            }
+            ControlFlow::Break(format!(
+                "{} applied `{}` to {} at {} (log sequence {})",
+                entry.get_author_name(),
+                change.action.get_name(),
+                change.robot_id,
+                format_time(entry.signed.decision.created_at),
+                entry.record.sequence
+            ))
+        })
+        .await
     }
-    cursors.remove(&sequence);
-    None
 }
 
 /// Returns whether `action` adds trust that `removal` takes away.

@@ -1,10 +1,11 @@
 //! Finds the site and the labels of a retired robot, which only the audit log still has.
 
+use std::ops::ControlFlow;
+
 use qlease_core::{RobotId, SiteId};
-use qlease_registry::{Labels, Outcome, RobotAction, RobotEvent};
+use qlease_registry::{Labels, RobotAction, RobotEvent};
 
 use crate::Client;
-use crate::log::LogReader;
 
 /// The last values before retirement. A field is `None` if its log entry is unavailable.
 #[derive(Default)]
@@ -24,24 +25,15 @@ impl Client {
         history
             .iter()
             .for_each(|event| former.add_older_action(&event.action));
-        let mut next_sequence = history.last().map(|event| event.sequence);
-        while (former.site_id.is_none() || former.labels.is_none())
-            && let Some(sequence) = next_sequence.take()
-            && let Ok(Some(entries)) = LogReader::new(self, sequence, sequence).read_page().await
-            && let Some(entry) = entries.first()
-        {
-            let changes = entry.signed.decision.command.get_robot_changes();
-            for (change, outcome) in changes.iter().zip(&entry.record.outcomes).rev() {
-                if change.robot_id == *robot_id
-                    && let Outcome::Applied {
-                        previous_sequence, ..
-                    } = outcome
-                {
-                    former.add_older_action(&change.action);
-                    next_sequence = Some(*previous_sequence);
-                }
-            }
-        }
+        let is_incomplete =
+            |former: &FormerEnrolment| former.site_id.is_none() || former.labels.is_none();
+        let oldest_event = history.last().filter(|_| is_incomplete(&former));
+        let cursors = Vec::from_iter(oldest_event.map(|event| (robot_id, event.sequence)));
+        let walk = self.walk_histories::<()>(cursors, usize::MAX, |_, change, _| {
+            former.add_older_action(&change.action);
+            ControlFlow::Continue(is_incomplete(&former))
+        });
+        walk.await.ok();
         former
     }
 }

@@ -4,7 +4,8 @@ use super::words::{is_number, is_separator};
 
 const LINE_MARKERS: [&str; 2] = ["#", "//"];
 /// The delimiters of C, PowerShell and HTML comments, and of Markdown's strikethrough.
-const BLOCK_MARKERS: [(&str, &str); 4] = [("/*", "*/"), ("<#", "#>"), ("<!--", "-->"), ("~~", "~~")];
+const BLOCK_MARKERS: [(&str, &str); 4] =
+    [("/*", "*/"), ("<#", "#>"), ("<!--", "-->"), ("~~", "~~")];
 /// These start a comment in some formats, and are a bullet or an empty cell in others.
 const AMBIGUOUS_MARKERS: [&str; 5] = [";", "--", "%", "!", "::"];
 /// A spreadsheet writes these in place of an ID that its formula did not find.
@@ -46,7 +47,8 @@ pub(super) fn remove_block_comments(text: &str) -> String {
         while let Some((before, tail)) = rest.split_once(opening) {
             // Longer runs of tildes are a horizontal rule or a code fence.
             if before.ends_with(|character| !is_separator(character))
-                || opening == closing && (tail.starts_with('~') || tail.starts_with(char::is_whitespace))
+                || opening == closing
+                    && (tail.starts_with('~') || tail.starts_with(char::is_whitespace))
             {
                 output.extend([before, opening]);
                 rest = tail;

@@ -87,7 +87,9 @@ fn find_header(rows: &[StringRecord], delimiter: u8, enrolled: &EnrolledWords) -
         let evidence = match names.iter().filter_map(classify_column_name).min() {
             Some(evidence) if row_index + 1 < rows.len() || !has_id(names) => evidence,
             None if first_id_row == Some(row_index + 1)
-                && rows[row_index + 1..].iter().any(|row| row.len() >= names.len())
+                && rows[row_index + 1..]
+                    .iter()
+                    .any(|row| row.len() >= names.len())
                 && !is_comment(&names[0])
                 && !has_digit(&names[0]) =>
             {
@@ -133,9 +135,12 @@ impl Header {
         }
         // A further header starts a table that may have its IDs in another column.
         let is_header = |row: &StringRecord| {
-            !row.iter().any(|cell| has_digit(cell) || enrolled.resembles_id(cell)) && row.iter().any(|cell| classify_column_name(cell).is_some())
+            !row.iter()
+                .any(|cell| has_digit(cell) || enrolled.resembles_id(cell))
+                && row.iter().any(|cell| classify_column_name(cell).is_some())
         };
-        let (body, other_tables) = body.split_at(body.iter().position(is_header).unwrap_or(body.len()));
+        let (body, other_tables) =
+            body.split_at(body.iter().position(is_header).unwrap_or(body.len()));
         words.extend(other_tables.iter().map(format_ambiguous_row));
         for row in body {
             words.extend(self.find_quoted_rows(row, id_index, enrolled));
@@ -171,7 +176,8 @@ impl Header {
                 || is_number(word) && is_number(first_id)
         };
         let is_commented = is_comment(&self.names[0]) && self.names[0].len() > 1;
-        let is_caption = is_commented || normalize_column_name(&self.names[id_index]).ends_with('s');
+        let is_caption =
+            is_commented || normalize_column_name(&self.names[id_index]).ends_with('s');
         self.names.iter().enumerate().any(|(index, name)| {
             let has_ids = || index != id_index && iter_column(body, index).any(is_id);
             // `address1` is a common column name, and `amr-1` is not.

@@ -42,7 +42,11 @@ pub fn join_id_arguments(arguments: &[String]) -> String {
 }
 
 /// Does [`split_robot_ids`], and takes no word in `enrolled` for prose or a column name.
-pub(crate) fn split_id_text(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) -> Vec<String> {
+pub(crate) fn split_id_text(
+    text: &str,
+    enrolled: &EnrolledWords,
+    annotated_ids: AnnotatedIds,
+) -> Vec<String> {
     if RobotId::new(text).is_ok() {
         return vec![text.into()];
     }
@@ -74,8 +78,13 @@ fn read_json_ids(text: &str) -> Option<Vec<String>> {
         .or(value.get("entries"))
         .unwrap_or(&value);
     let read_id = |item: &Value| Some(item.get("id").unwrap_or(item).as_str()?.to_owned());
-    let ids = items.as_array().and_then(|items| items.iter().map(read_id).collect());
-    ids.or_else(|| text.contains('{').then(|| vec![format!("{:.60} ...", value.to_string())]))
+    let ids = items
+        .as_array()
+        .and_then(|items| items.iter().map(read_id).collect());
+    ids.or_else(|| {
+        text.contains('{')
+            .then(|| vec![format!("{:.60} ...", value.to_string())])
+    })
 }
 
 fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) -> Vec<String> {
@@ -84,9 +93,11 @@ fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) 
     let mut lines = Vec::new();
     for line in text.lines() {
         let (content, comment) = split_comment(line.trim());
-        let is_item_number = comment.split_once(' ').is_some_and(|(marker, _)| is_numbered_reference(marker));
-        let is_certain =
-            content.is_empty() && !is_item_number || comment.trim_start_matches(['#', '/']).starts_with(' ');
+        let is_item_number = comment
+            .split_once(' ')
+            .is_some_and(|(marker, _)| is_numbered_reference(marker));
+        let is_certain = content.is_empty() && !is_item_number
+            || comment.trim_start_matches(['#', '/']).starts_with(' ');
         // A shell may have joined several lines, of which only the first was a comment.
         let is_dropped = is_comment(comment) && is_certain && !is_single_line;
         if !is_dropped && comment.contains(char::is_alphanumeric) {
@@ -108,7 +119,10 @@ fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) 
     // The IDs under a further heading, such as `Keep:`, may be those to leave out.
     let has_id = |line: &str| split_words(line).any(|(_, word)| !enrolled.is_prose(word));
     let is_heading = |line: &str| !has_id(line) && line.contains([':', ']', ' ']);
-    let first_index = list.iter().position(|line| has_id(line)).unwrap_or(list.len());
+    let first_index = list
+        .iter()
+        .position(|line| has_id(line))
+        .unwrap_or(list.len());
     let heading_index = (first_index..list.len()).find(|&index| is_heading(list[index]));
     let (list, other_sections) = list.split_at(heading_index.unwrap_or(list.len()));
     let items = list
@@ -119,7 +133,12 @@ fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) 
     items.chain(other_rows).chain(comments).collect()
 }
 
-fn split_line<'a>(line: &'a str, is_single_line: bool, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) -> Vec<&'a str> {
+fn split_line<'a>(
+    line: &'a str,
+    is_single_line: bool,
+    enrolled: &EnrolledWords,
+    annotated_ids: AnnotatedIds,
+) -> Vec<&'a str> {
     // The last line of a truncated preview, such as "... and 12 more", does not name robot 12.
     if line.starts_with("...") {
         return vec![line];
@@ -154,7 +173,12 @@ fn split_line<'a>(line: &'a str, is_single_line: bool, enrolled: &EnrolledWords,
 }
 
 /// Returns the index of the first of `words` that belongs to a note.
-fn find_note_index(line: &str, words: &[(usize, &str)], is_single_line: bool, enrolled: &EnrolledWords) -> Option<usize> {
+fn find_note_index(
+    line: &str,
+    words: &[(usize, &str)],
+    is_single_line: bool,
+    enrolled: &EnrolledWords,
+) -> Option<usize> {
     words.iter().find(|(_, word)| !enrolled.is_prose(word))?;
     let (mut cell_index, mut previous_end) = (None, 0);
     for (index, &(offset, word)) in words.iter().enumerate() {
@@ -166,7 +190,10 @@ fn find_note_index(line: &str, words: &[(usize, &str)], is_single_line: bool, en
             return Some(index);
         }
         // A comma and a space separate the items of a list, and not the cells of a table.
-        if index > 0 && (separator.contains([',', ';', '|', '\t']) && !separator.contains(", ") || separator.contains("  ")) {
+        if index > 0
+            && (separator.contains([',', ';', '|', '\t']) && !separator.contains(", ")
+                || separator.contains("  "))
+        {
             cell_index = Some(index);
         }
         previous_end = offset + word.len();

@@ -1,17 +1,15 @@
 //! Reads join requests from untrusted gateways, and keeps those that a token's secret authenticates.
 
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::time::Duration;
 
 use qlease_config::HostAddress;
 use qlease_core::join::{JoinQuery, JoinRequest, JoinRequestList, JoinSecret};
-use qlease_core::status::SITE_STATUS_RESPONSE_SIZE_MAX;
-use qlease_core::{Digest, RobotId, codec};
+use qlease_core::{Digest, RobotId};
 
 use super::JoinError;
 use crate::Client;
-use crate::site_status::{UNCONFIRMED_KEY_MESSAGE, call_gateway};
+use crate::site_status::UNCONFIRMED_KEY_MESSAGE;
 
 /// Equals the time for which a gateway serves one connection.
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,14 +29,14 @@ impl Client {
         gateways: &[HostAddress],
         secret: &JoinSecret,
     ) -> Result<VerifiedRequests, JoinError> {
-        let query = codec::encode(&JoinQuery::ListRequests(secret.compute_token_id()));
-        let calls = gateways.iter().map(|address| async {
-            tokio::time::timeout(GATEWAY_TIMEOUT, self.list_requests(address, &query))
-                .await
-                .map_err(|_| format!("no response within {GATEWAY_TIMEOUT:?}"))?
-        });
+        let query = JoinQuery::ListRequests(secret.compute_token_id());
+        let results = self.call_gateways(gateways, &query, GATEWAY_TIMEOUT).await;
         let (mut verified, mut has_answer) = (VerifiedRequests::default(), false);
-        for (address, result) in gateways.iter().zip(futures::future::join_all(calls).await) {
+        for (address, result) in gateways.iter().zip(results) {
+            let result = result.and_then(|response| match response {
+                JoinRequestList::Requests(requests) => Ok(requests),
+                JoinRequestList::Withheld => Err(UNCONFIRMED_KEY_MESSAGE.into()),
+            });
             has_answer |= result.is_ok();
             match result {
                 Ok(requests) => verified.add_requests(address, secret, requests),
@@ -51,18 +49,6 @@ impl Client {
             return Err(JoinError::GatewaysUnavailable(verified.warnings.join("; ")));
         }
         Ok(verified)
-    }
-
-    async fn list_requests(
-        &self,
-        address: &HostAddress,
-        query: &[u8],
-    ) -> Result<Vec<(JoinRequest, u32)>, Box<dyn Error + Send + Sync>> {
-        let frame = call_gateway(address, &self.transport.identity, query).await?;
-        match codec::decode(&frame, SITE_STATUS_RESPONSE_SIZE_MAX)? {
-            JoinRequestList::Requests(requests) => Ok(requests),
-            JoinRequestList::Withheld => Err(UNCONFIRMED_KEY_MESSAGE.into()),
-        }
     }
 }
 

@@ -12,7 +12,6 @@ use qlease_registry::{
 use serde::Serialize;
 
 use super::{ChangePlan, UnappliedCause};
-use crate::log::LogReader;
 use crate::{Client, ClientError, InputError, Selector, format_time};
 
 /// Most revocations that a plan or an error describes. A restore of 1,000,000 robots takes fewer.
@@ -177,11 +176,7 @@ impl Client {
             .take(DESCRIBED_REVOCATION_COUNT_MAX);
         let reads = stream::iter(newest).map(
             |(Revocation { sequence, digest }, robot_count)| async move {
-                let page = LogReader::new(self, sequence, sequence).read_page().await?;
-                let entry = page
-                    .unwrap_or_default()
-                    .pop()
-                    .ok_or(ClientError::LogUnavailable(sequence))?;
+                let entry = self.read_log_entry(sequence).await?;
                 let (person, reason) = split_reason(&entry.signed.decision.reason);
                 Ok(RevocationSummary {
                     digest,

@@ -149,11 +149,16 @@ fn robot_in_a_note_section_or_unnamed_column_is_reported_and_not_selected() {
         "Vehicle,Shift 2 partner\nn-1,n-3",
         "id,note\nn-1,x\n\nwitness,id\nn-3,n-4",
     ] {
-        let (ids, rows): (Vec<_>, Vec<_>) = split_robot_ids(text).into_iter().partition(|word| RobotId::new(word).is_ok());
+        let (ids, rows): (Vec<_>, Vec<_>) = split_robot_ids(text)
+            .into_iter()
+            .partition(|word| RobotId::new(word).is_ok());
         assert_eq!(ids, ["n-1"], "{text:?}");
         assert!(rows.concat().contains("n-3"), "{text:?}");
     }
-    assert_eq!(split_robot_ids("{\"keep\": [\n\"n-3\"\n]}"), [r#"{"keep":["n-3"]} ..."#]);
+    assert_eq!(
+        split_robot_ids("{\"keep\": [\n\"n-3\"\n]}"),
+        [r#"{"keep":["n-3"]} ..."#]
+    );
 }
 
 #[test]

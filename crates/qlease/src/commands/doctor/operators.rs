@@ -1,7 +1,7 @@
 //! Warnings about the operators' keys and tokens.
 
 use qlease_client::{Client, ClientError};
-use qlease_registry::{Configuration, Role, RulesVersion};
+use qlease_registry::{Configuration, Role};
 
 pub fn find_lockout_warning(configuration: &Configuration) -> Option<String> {
     let operators = configuration.operators.values();
@@ -26,9 +26,6 @@ pub async fn list_token_warnings(
     client: &Client,
     is_removed: impl Fn(&str) -> bool,
 ) -> Result<Vec<String>, ClientError> {
-    if client.get_rules_version().await? < RulesVersion::V2 {
-        return Ok(Vec::new());
-    }
     let tokens = client.list_token_authors().await?.into_iter();
     let warnings = tokens.filter(|(_, author)| is_removed(author)).map(|(token, author)| {
         format!(
