@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_config::{HostAddress, JoinTokenFile};
+use qlease_core::Digest;
 use qlease_core::join::JoinSecret;
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::Digest;
 use qlease_registry::{
     Command, EntryError, JoinToken, JoinTokenRecord, Labels, Outcome, Query, QueryResult,
     RulesVersion,

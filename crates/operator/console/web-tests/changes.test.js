@@ -70,6 +70,46 @@ test("mistyped and excluded IDs are named every time, and the others are revoked
   assert.equal((await callApi(`/operations/${id}/submit`, { reason: "block" })).status, 200);
 });
 
+test("pasted comments, notes and other columns select nothing, and doubtful IDs are named", async () => {
+  const selectedIds = page.locator("section", { hasText: "Robots at the time" }).getByRole("link");
+  for (const [text, isNamed] of [
+    ["north-0030\n# north-0031", false],
+    ["Name\tNotes\nnorth-0030\tcollided with north-0031", false],
+    ["Robot, north-0031, north-0032\nnorth-0030, north-0033, north-0034", true],
+    ["Robots\t\t\nnorth-0030\tnorth-0031\tnorth-0032", true],
+    ["north-0030 (north-0031 is fine)", true],
+  ]) {
+    await previewRevocation(text);
+    await waitForText("Revoke 1 robot");
+    assert.deepEqual(await selectedIds.allInnerTexts(), ["north-0030"], text);
+    assert.equal(
+      await page.getByRole("row", { name: /north-0031.*selects no robot/ }).count(),
+      +isNamed,
+      text,
+    );
+  }
+  // A correction pastes the preview again, which must not split the note into IDs.
+  await previewRevocation("north-0030 collided with north-0031\nnorth-0032");
+  await clickButton("Remove north-0032");
+  await waitForText("Removed north-0032.");
+  await confirmChange("Revoke 1 robot");
+  await waitForText("1 not applied, 1 applied");
+  assert.deepEqual(await listStatuses("north-0030", "north-0031"), ["revoked", "active"]);
+});
+
+test("a label with a no-break space is selected, and one in another letter case is named", async () => {
+  await applyChange(["north-0035"], { action: "set_labels", labels: { model: "Tugger\u00a0X" } });
+  await applyChange(["north-0036"], { action: "set_labels", labels: { model: "tugger x" } });
+  await page.goto(cluster.url);
+  await clickLink("Revoke or admit");
+  await page.locator("[name=labels]").fill("model=Tugger X");
+  await clickButton("Preview");
+  await page.getByRole("row", { name: /north-0036.*letter case/ }).waitFor();
+  await confirmChange("Revoke 1 robot");
+  await waitForText("1 not applied, 1 applied");
+  assert.deepEqual(await listStatuses("north-0035", "north-0036"), ["revoked", "active"]);
+});
+
 test("a double click or double tap on Remove removes one robot, and Undo restores it", async () => {
   await previewRevocation("north-0020 north-0021 north-0022 north-0023");
   for (const isTap of [true, false]) {

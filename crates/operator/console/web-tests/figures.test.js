@@ -1,6 +1,8 @@
 // Figures are true, dated or shown as unknown, whichever process fails.
 
 import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { stopProcess } from "./cluster.js";
@@ -60,6 +62,7 @@ test("a stalled connection dims and dates the page, and leaves a gap in the plot
   cluster.child.kill("SIGCONT");
   await waitForText("no samples during the gaps");
   assert.ok((await page.locator(".plot polygon.success").count()) >= 2);
+  assert.equal(await page.locator("main > .stale:has(.plot)").count(), 0);
   // The first answer after the stall can still hold site figures from before it, which stay dimmed.
   await page.locator(".stale").first().waitFor({ state: "detached", timeout: STALE_TIMEOUT_MS });
 });
@@ -121,6 +124,18 @@ test("a feed warning of `qlease status` is a banner", async () => {
   assert.match(warning, /no gateway key is registered for.*west/);
   await page.goto(cluster.url);
   await waitForText(warning);
+});
+
+test("lost data directories are named as the cause of a lost quorum", async () => {
+  const replicas = cluster.replicas.slice(0, 4);
+  cluster.signalNodes(replicas, "SIGKILL");
+  await openRoute("");
+  await waitForText("No quorum");
+  for (const { args } of replicas) {
+    rmSync(join(dirname(args[args.indexOf("--config") + 1]), "data"), { recursive: true });
+  }
+  cluster.startNodes(replicas);
+  await waitForText("4 replicas report an empty or rolled-back data directory");
 });
 
 test("no page raised an exception", () => assert.deepEqual(pageErrors, []));

@@ -129,19 +129,19 @@ fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) 
         .iter()
         .flat_map(|line| split_line(line, is_single_line, enrolled, annotated_ids));
     let other_rows = other_sections.iter().copied().map(format_ambiguous_text);
-    let items = preamble.iter().copied().chain(items).map(String::from);
+    let items = preamble.iter().copied().map(String::from).chain(items);
     items.chain(other_rows).chain(comments).collect()
 }
 
-fn split_line<'a>(
-    line: &'a str,
+fn split_line(
+    line: &str,
     is_single_line: bool,
     enrolled: &EnrolledWords,
     annotated_ids: AnnotatedIds,
-) -> Vec<&'a str> {
+) -> Vec<String> {
     // The last line of a truncated preview, such as "... and 12 more", does not name robot 12.
     if line.starts_with("...") {
-        return vec![line];
+        return vec![line.into()];
     }
     let line = remove_list_markers(line);
     let mut words = Vec::from_iter(split_words(line));
@@ -153,9 +153,9 @@ fn split_line<'a>(
                 .iter()
                 .any(|other| word.eq_ignore_ascii_case(other))
         }),
-        (1, [(_, first), ..]) if *first != "ID" => return vec![first],
+        (1, [(_, first), ..]) if *first != "ID" => return vec![(*first).into()],
         // A shell has joined the rows, so their first columns cannot be found.
-        _ => return vec![line],
+        _ => return vec![line.into()],
     }
     let note_index = find_note_index(line, &words, is_single_line, enrolled);
     // A last word after a comma is a mistyped argument.
@@ -163,13 +163,17 @@ fn split_line<'a>(
         !is_single_line || index + 1 < words.len() || !line[..words[index].0].ends_with(',')
     };
     if annotated_ids == AnnotatedIds::Report && note_index.is_some_and(is_note) {
-        return vec![line];
+        return vec![line.into()];
     }
     let note = note_index.map(|index| match words.split_off(index)[..] {
-        [(_, word)] => word,
-        ref note_words => &line[note_words[0].0..],
+        [(_, word)] if enrolled.is_prose(word) => word.into(),
+        ref note_words => format_ambiguous_text(&line[note_words[0].0..]),
     });
-    words.iter().map(|&(_, word)| word).chain(note).collect()
+    words
+        .iter()
+        .map(|&(_, word)| word.into())
+        .chain(note)
+        .collect()
 }
 
 /// Returns the index of the first of `words` that belongs to a note.
