@@ -62,7 +62,7 @@ pub(crate) struct SignedBatch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotReady {
     /// No version is certified in the current epoch.
-    #[error("no quorum of replicas has attested the site in the current epoch")]
+    #[error("no quorum of replicas has attested the site with the keys of the trust bundle")]
     NoCertificate,
     /// The newest certificate is older than the lease duration.
     #[error("the newest certificate arrived {0:?} ago and has expired")]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use qlease_config::HostAddress;
 use qlease_core::zone_names::{ZONE_TABLE_SIZE_MAX, ZoneDatagram, ZoneTable};
-use qlease_core::{ReplicaId, TrustBundle, codec};
+use qlease_core::{ReplicaId, SiteId, TrustBundle, codec};
 use qlease_net::Identity;
 use qlease_registry::{Request, Response};
 use tokio::sync::watch;
@@ -57,9 +57,16 @@ impl ZoneNames {
         Outcome::Object
     }
 
-    fn set_answer(&self, bundle: &TrustBundle, replica: ReplicaId, answer: Option<ZoneTable>) {
+    fn set_answer(
+        &self,
+        bundle: &TrustBundle,
+        site: SiteId,
+        replica: ReplicaId,
+        answer: Option<ZoneTable>,
+    ) {
         let mut answers = self.answers.lock();
-        answers.remove(&replica);
+        // Any replica may have been replaced since its last answer, and its own task may be in backoff.
+        answers.retain(|id, table| *id != replica && table.verify_signatures(bundle, site).is_ok());
         answers.extend(answer.map(|table| (replica, table)));
         if let Some(table) = combine_answers(&answers, bundle.get_fault_count_max() + 1) {
             *self.served.write() = (codec::encode(&table), table.name_hashes.len());
@@ -132,14 +139,10 @@ impl Fetcher {
             matches!(table.signatures[..], [(signer, _)] if signer == self.replica)
                 && table.verify_signatures(&bundle, site).is_ok()
         };
-        // Any replica may have been replaced since its last answer, and its own task may be in backoff.
-        let previous = {
-            let mut answers = names.answers.lock();
-            answers.retain(|_, table| table.verify_signatures(&bundle, site).is_ok());
-            answers.get(&self.replica).cloned()
-        };
+        let previous = names.answers.lock().get(&self.replica).cloned();
+        let previous = previous.filter(is_valid);
         let mut zone_count = previous.as_ref().map(|table| table.name_hashes.len());
-        names.set_answer(&bundle, self.replica, previous);
+        names.set_answer(&bundle, site, self.replica, previous);
 
         let keys = bundle.get_replica_keys(self.replica)?;
         let endpoint = create_client_endpoint(address, keys, identity);
@@ -155,7 +158,7 @@ impl Fetcher {
                     if Some(table.name_hashes.len()) > zone_count && is_valid(&table) =>
                 {
                     zone_count = Some(table.name_hashes.len());
-                    names.set_answer(&bundle, self.replica, Some(table));
+                    names.set_answer(&bundle, site, self.replica, Some(table));
                 }
                 _ => {
                     return Err("response is not a longer zone table with a valid signature".into());
@@ -174,10 +177,21 @@ impl Fetcher {
 
 #[cfg(test)]
 mod tests {
-    use qlease_core::SiteId;
     use qlease_fixtures::TestCluster;
 
     use super::*;
+
+    #[test]
+    fn answer_of_a_replaced_replica_is_not_served() {
+        let (names, site) = (ZoneNames::default(), SiteId(1));
+        let [old, new] = [1, 2].map(TestCluster::new);
+        for (replica, cluster) in (0..).zip([&old, &new, &new, &new]) {
+            let answer = cluster.sign_zone_table(site, &["dock"], [replica]);
+            names.set_answer(&cluster.bundle, site, ReplicaId(replica), Some(answer));
+        }
+        let table: ZoneTable = codec::decode(&names.served.read().0, ZONE_TABLE_SIZE_MAX).unwrap();
+        assert_eq!(table.verify(&new.bundle, site), Ok(()));
+    }
 
     #[test]
     fn longest_table_with_three_signers_is_served_despite_two_byzantine_replicas() {
