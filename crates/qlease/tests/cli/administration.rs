@@ -1,5 +1,7 @@
 //! Operators, approvals, key rotation, backup and restore.
 
+use qlease_cluster::Node;
+
 use crate::harness::TestCluster;
 
 #[test]
@@ -45,6 +47,23 @@ fn operator_changes_need_the_threshold_but_one_operator_can_revoke() {
     let decisions = cluster.run_for_json("audit list --operator eva");
     assert_eq!(decisions.as_array().unwrap().len(), 1);
     assert_eq!(decisions[0]["entries"][0]["target"], "a");
+}
+
+#[test]
+fn a_proposed_replacement_is_refused_once_it_would_stop_the_cluster() {
+    let cluster = TestCluster::start();
+    cluster
+        .run_command("keygen replica --out-dir new")
+        .assert_success();
+    cluster.wait_until_success(
+        "cluster replace-replica 0 --public-key new/replica.pub --propose proposal",
+    );
+    cluster
+        .nodes
+        .kill_nodes(&[Node::Replica(5), Node::Replica(6)]);
+    cluster
+        .run_command("decision submit proposal")
+        .assert_failure(1, "would stop the cluster");
 }
 
 #[test]
@@ -99,6 +118,10 @@ fn a_restore_keeps_each_revocation_and_refuses_a_removed_administrator() {
     source.run_for_json("operator remove eva --reason lost --yes");
     source.run_for_json("robot revoke r0 --reason stolen --yes");
     source.run_for_json("robot revoke r0 r1 --reason firmware --yes");
+    source.create_operator_files("ben");
+    source
+        .run_for_json("operator add ben --public-key ben/operator.pub --role administrator --yes");
+    source.run_for_json("operator set-threshold 2 --yes");
     source.run_for_json("backup create --out backup");
     let _source_directory = { source }.directory;
 
@@ -112,7 +135,8 @@ fn a_restore_keeps_each_revocation_and_refuses_a_removed_administrator() {
         .assert_failure(1, "qlease operator remove eva");
     assert_eq!(target.list_ids("--status revoked"), "");
     target.run_for_json("operator remove eva --reason lost --yes");
-    target.run_for_json(&restore);
+    let notes = target.run_command(&restore).assert_success().stderr;
+    assert!(notes.contains("set-threshold 2"), "{notes}");
     target
         .run_command("robot reinstate r0 r1 --reason patched --yes")
         .assert_failure(3, "stolen [restored");

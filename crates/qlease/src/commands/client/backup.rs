@@ -83,6 +83,12 @@ async fn restore_backup(
     print_note(format_args!(
         "warning: the backup ends at {backup_time} and lacks any later revocation"
     ));
+    let threshold = backup.get_configuration().approval_threshold;
+    if session.client.get_configuration().await?.approval_threshold < threshold {
+        print_note(format_args!(
+            "warning: this cluster needs fewer approvals than the backup's; run `qlease operator set-threshold {threshold}`"
+        ));
+    }
     arguments.confirmation.require_confirmation(|| {
         format!(
             "Restore {} and {}?",

@@ -70,7 +70,7 @@ pub async fn run_command(command: ClusterCommand, session: &OperatorSession) -> 
 
 /// A new replica votes only after the others have committed its recovery nonce (R6), so they must
 /// form a quorum without it.
-async fn check_quorum_without(
+pub async fn check_quorum_without(
     replica_id: ReplicaId,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {

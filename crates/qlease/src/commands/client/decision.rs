@@ -13,6 +13,7 @@ use qlease_registry::{
 use serde_json::json;
 
 use super::audit::format_decisions;
+use super::cluster::check_quorum_without;
 use super::pending::{discard_pending_decisions, list_pending_decisions, resend_pending_decisions};
 use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
@@ -104,9 +105,22 @@ pub async fn run_command(
             write_proposal(&file, &signed, &configuration, session)
         }
         DecisionCommand::Submit { file } => {
-            let result = session
-                .submit_decision(&read_proposal(&file, session)?)
-                .await;
+            let signed = read_proposal(&file, session)?;
+            // Replicas may have failed since the proposal. Without a quorum, it would commit as soon as one forms.
+            if let Command::Configure {
+                change: ConfigurationChange::ReplaceReplica { replica_id, .. },
+                ..
+            } = signed.decision.command
+                && session
+                    .client
+                    .get_decision_status(signed.compute_digest())
+                    .await?
+                    .state
+                    == DecisionState::NotCommitted
+            {
+                check_quorum_without(replica_id, session).await?;
+            }
+            let result = session.submit_decision(&signed).await;
             // Any holder of the file may have submitted it before.
             result.map_err(|error| match error.downcast::<ClientError>() {
                 Ok(error) => error.assume_earlier_send().into(),

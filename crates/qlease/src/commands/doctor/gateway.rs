@@ -59,6 +59,13 @@ pub async fn check_gateway_address(
     bundle: &TrustBundle,
 ) -> anyhow::Result<()> {
     let addresses = qlease_resolver::resolve_host(gateway.as_str()).await?;
+    // Linux delivers such a request to this host, where a gateway may answer it.
+    anyhow::ensure!(
+        !addresses
+            .iter()
+            .any(|address| address.ip().is_unspecified()),
+        "it is a listen address, expected the address of the gateway's host"
+    );
     let requests = addresses.into_iter().map(|address| {
         let (site, bundle) = (site.to_owned(), bundle.clone());
         let local_ip: IpAddr = if address.is_ipv4() {

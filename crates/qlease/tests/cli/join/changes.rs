@@ -78,6 +78,9 @@ fn wrong_addresses_are_refused_and_can_be_corrected() {
     cluster
         .run_command(&wrong_command)
         .assert_failure(3, "does not serve site north");
+    cluster
+        .run_command(&format!("site set-gateways north 0.0.0.0:{}", first.port()))
+        .assert_failure(3, "it is a listen address");
     let version = agent
         .wait_for_status(|status| status.setup.directory_version > 0)
         .setup

@@ -193,10 +193,20 @@ fn check_unsent_revocation(cluster: &TestCluster) {
     cluster
         .run_command(&format!("decision status {}", digest.as_str().unwrap()))
         .assert_failure(4, "not acknowledged");
+    let file = cluster.directory.path().join(format!(
+        "operator.pending/{}.decision",
+        digest.as_str().unwrap()
+    ));
+    let content = std::fs::read(&file).unwrap();
     cluster.run_for_json("decision resend");
     assert_eq!(cluster.run_for_json("decision pending"), json!([]));
     assert_eq!(cluster.list_ids("--status revoked"), "r0");
     apply_change(cluster, "reinstate r0");
+    // An interruption after the commit leaves the file.
+    std::fs::write(file, content).unwrap();
+    let output = cluster.run_command("decision resend");
+    output.assert_failure(3, "since lifted; the robot is now active");
+    assert!(!output.stdout.contains("trust ends"), "{}", output.stdout);
 
     cluster.nodes.kill_nodes(&replicas);
     for reason in ["first", "second"] {
