@@ -9,9 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use qlease_clock::read_clocks;
-use qlease_consensus::{
-    Block, Claim, CommitCertificate, CommittedBlock, SignedStatement, Statement, ValidatorSet,
-};
+use qlease_consensus::Block;
 use qlease_core::{Digest, ReplicaId, WallTime, codec};
 use qlease_fixtures::{
     TestCluster, create_genesis, create_key, create_robot_command, create_robot_id, create_site,
@@ -217,7 +215,7 @@ impl Cluster {
             author: ReplicaId(1),
             payload: codec::encode(&payload),
         };
-        let committed = self.certify_block(block);
+        let committed = self.keys.certify_block(block);
         self.parent_digest = committed.certificate.block_digest;
         let frame = codec::encode(&PeerMessage::Blocks(vec![committed]));
 
@@ -250,40 +248,6 @@ impl Cluster {
                 compute_parent_digest(self.parent_digest, registry.log_head().log_hash);
         }
         Ok(duration)
-    }
-
-    fn certify_block(&self, block: Block) -> CommittedBlock {
-        let (validators, height, block_digest) = (
-            ValidatorSet::new(&self.keys.bundle),
-            block.height,
-            block.compute_digest(),
-        );
-        let signers = self
-            .keys
-            .bundle
-            .iter_replica_ids()
-            .zip(&self.keys.identity_keys);
-        let signatures = signers
-            .take(self.keys.bundle.get_quorum_size())
-            .map(|(signer, key)| {
-                let statement = Statement {
-                    height,
-                    round: 0,
-                    signer,
-                    claim: Claim::Precommit(Some(block_digest)),
-                };
-                (
-                    signer,
-                    SignedStatement::sign(statement, &validators, key).signature,
-                )
-            });
-        let certificate = CommitCertificate {
-            height,
-            round: 0,
-            block_digest,
-            signatures: signatures.collect(),
-        };
-        CommittedBlock { block, certificate }
     }
 }
 
