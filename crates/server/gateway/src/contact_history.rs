@@ -1,8 +1,9 @@
 //! The contacts that robots have reported (`docs/exposure.md`).
 //!
-//! Each robot with a session has its own quota, so none can evict the reports of another.
+//! Each robot with a session has its own ring buffer, so none can evict the reports of another. Its
+//! first report allocates all of it, so a host that lacks the memory fails at once and not an hour later.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, vec_deque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -10,10 +11,12 @@ use parking_lot::Mutex;
 use qlease_core::exposure::{AgeRange, ContactReport, RobotIdHash, WitnessRecord, merge_ranges};
 use qlease_core::{MonotonicTime, RobotId};
 
-/// The most bytes for one robot: 75 minutes at 2.5 new contacts a second and ten neighbours.
-const HISTORY_SIZE_MAX: usize = 64 << 10;
-/// Covers an [`Interval`], the spare capacity of its queue and the allocator's overhead.
-const INTERVAL_OVERHEAD_SIZE: usize = 2 * size_of::<Interval>() + 16;
+/// 52 KiB for one robot: 73 minutes at 2.5 new contacts a second and ten neighbours.
+const HISTORY_WORD_COUNT: usize = 13 << 10;
+/// The contact count, the two halves of the arrival time, the age and the duration.
+const HEADER_WORD_COUNT: usize = 5;
+/// Marks the contact count of a truncated report.
+const TRUNCATION_BIT: u32 = 1 << 31;
 const RETENTION_DURATION: Duration = Duration::from_hours(8);
 const SWEEP_INTERVAL: Duration = Duration::from_mins(10);
 
@@ -28,18 +31,16 @@ struct Table {
 
 #[derive(Clone, Debug, Default)]
 struct RobotHistory {
-    /// In order of arrival.
-    intervals: VecDeque<Interval>,
-    size: usize,
+    /// The header and the contacts of each report, newest first. The oldest may be incomplete.
+    words: VecDeque<u32>,
     last_report_id: Option<u32>,
     last_arrival_time: MonotonicTime,
 }
 
-/// Its times are ages at `arrival_time`, because they may precede the origin of the gateway's clock.
-#[derive(Clone, Debug)]
-struct Interval {
-    arrival_time: MonotonicTime,
-    report: ContactReport,
+struct StoredReport<'a> {
+    range: AgeRange,
+    is_truncated: bool,
+    contacts: vec_deque::Iter<'a, u32>,
 }
 
 impl ContactHistory {
@@ -52,22 +53,9 @@ impl ContactHistory {
                 .retain(|_, history| now < history.last_arrival_time + RETENTION_DURATION);
         }
         let history = table.robots.entry(robot.clone()).or_default();
-        if history.last_report_id.replace(report.report_id) == Some(report.report_id) {
-            return;
+        if history.last_report_id.replace(report.report_id) != Some(report.report_id) {
+            history.add_report(now, &report);
         }
-        let interval = Interval {
-            arrival_time: now,
-            report,
-        };
-        history.last_arrival_time = now;
-        history.size += interval.get_size();
-        history.intervals.push_back(interval);
-        while history.size > HISTORY_SIZE_MAX
-            && let Some(oldest) = history.intervals.pop_front()
-        {
-            history.size -= oldest.get_size();
-        }
-        history.intervals.shrink_to(2 * history.intervals.len());
     }
 
     /// Describes each of `members` and each robot that has reported, except `subject`. It locks the
@@ -93,12 +81,12 @@ impl ContactHistory {
                 ..WitnessRecord::default()
             };
             if let Some(history) = self.0.lock().robots.get(&robot) {
-                for (range, report) in history.iter_reports(now, period) {
+                for mut report in history.iter_reports(now, period) {
                     if !report.is_truncated {
-                        record.coverage.push(range);
+                        record.coverage.push(report.range);
                     }
-                    if report.contacts.binary_search(&subject_hash).is_ok() {
-                        record.own_reports.push(range);
+                    if report.contacts.any(|hash| *hash == subject_hash.0) {
+                        record.own_reports.push(report.range);
                     }
                 }
             }
@@ -124,9 +112,12 @@ impl ContactHistory {
     ) -> BTreeMap<RobotIdHash, Vec<AgeRange>> {
         let history = self.0.lock().robots.get(robot).cloned().unwrap_or_default();
         let mut ranges = BTreeMap::<_, Vec<_>>::new();
-        for (range, report) in history.iter_reports(now, period) {
-            for &hash in &report.contacts {
-                ranges.entry(hash).or_default().push(range);
+        for report in history.iter_reports(now, period) {
+            for &hash in report.contacts {
+                ranges
+                    .entry(RobotIdHash(hash))
+                    .or_default()
+                    .push(report.range);
             }
         }
         ranges
@@ -134,31 +125,55 @@ impl ContactHistory {
 }
 
 impl RobotHistory {
+    fn add_report(&mut self, now: MonotonicTime, report: &ContactReport) {
+        if self.words.is_empty() {
+            // The kernel allocates a page when it is first written.
+            self.words = std::hint::black_box(vec![1; HISTORY_WORD_COUNT]).into();
+            self.words.clear();
+        }
+        self.last_arrival_time = now;
+        let header: [u32; HEADER_WORD_COUNT] = [
+            report.contacts.len() as u32 | (u32::from(report.is_truncated) * TRUNCATION_BIT),
+            (now.as_micros() >> u32::BITS) as u32,
+            now.as_micros() as u32,
+            report.age_ms,
+            report.duration_ms,
+        ];
+        self.words
+            .truncate(HISTORY_WORD_COUNT.saturating_sub(header.len() + report.contacts.len()));
+        let words = header
+            .into_iter()
+            .chain(report.contacts.iter().map(|hash| hash.0));
+        words.rev().for_each(|word| self.words.push_front(word));
+    }
+
     fn iter_reports(
         &self,
         now: MonotonicTime,
         period: AgeRange,
-    ) -> impl Iterator<Item = (AgeRange, &ContactReport)> {
-        self.intervals
-            .iter()
-            .map(move |interval| (interval.compute_range(now), &interval.report))
-            .filter(move |(range, _)| range.overlaps_range(period))
-    }
-}
-
-impl Interval {
-    fn get_size(&self) -> usize {
-        INTERVAL_OVERHEAD_SIZE + size_of_val(&*self.report.contacts)
-    }
-
-    fn compute_range(&self, now: MonotonicTime) -> AgeRange {
-        let end_age = now.saturating_duration_since(self.arrival_time)
-            + Duration::from_millis(self.report.age_ms.into());
-        let start_age = end_age + Duration::from_millis(self.report.duration_ms.into());
-        AgeRange {
-            end_age_s: end_age.as_secs() as u32,
-            start_age_s: start_age.as_secs() as u32,
-        }
+    ) -> impl Iterator<Item = StoredReport<'_>> {
+        let mut end = 0;
+        let reports = std::iter::from_fn(move || {
+            let mut header = self.words.range(end..).copied();
+            let (count, start) = (header.next()?, end + HEADER_WORD_COUNT);
+            let mut read_word = || header.next().map(u64::from);
+            // Times are ages at the arrival, because they may precede the origin of the gateway's clock.
+            let arrival_time =
+                MonotonicTime::from_micros((read_word()? << u32::BITS) | read_word()?);
+            let end_age =
+                now.saturating_duration_since(arrival_time) + Duration::from_millis(read_word()?);
+            let start_age = end_age + Duration::from_millis(read_word()?);
+            end = start + (count & !TRUNCATION_BIT) as usize;
+            (end <= self.words.len()).then(|| StoredReport {
+                range: AgeRange {
+                    end_age_s: end_age.as_secs() as u32,
+                    start_age_s: start_age.as_secs() as u32,
+                },
+                is_truncated: count & TRUNCATION_BIT != 0,
+                contacts: self.words.range(start..end),
+            })
+        });
+        reports.filter(move |report| report.range.overlaps_range(period))
     }
 }
 
@@ -197,12 +212,7 @@ mod tests {
         let is_covered = |index: usize| witnesses[index].1.coverage[0].contains_range(HOUR);
         assert!(is_covered(0) && !is_covered(1));
         for history in history.0.lock().robots.values() {
-            let reports = history.intervals.iter().map(|interval| &interval.report);
-            let size = history.intervals.capacity() * size_of::<Interval>()
-                + reports
-                    .map(|report| size_of_val(&*report.contacts))
-                    .sum::<usize>();
-            assert!(size <= HISTORY_SIZE_MAX);
+            assert_eq!(history.words.capacity(), HISTORY_WORD_COUNT);
         }
     }
 
