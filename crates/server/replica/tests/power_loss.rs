@@ -32,7 +32,7 @@ fn create_writes(height: u8) -> Vec<Write> {
         };
         writes.push(match rng.random_range(0..200) {
             0 => Write::Clear(table),
-            1..50 => Write::Delete(table, key),
+            1..50 if table != Table::DigestIndex => Write::Delete(table, key),
             50..70 => Write::Put(
                 Table::DigestIndex,
                 rng.random::<[u8; 16]>().into(),
@@ -153,6 +153,32 @@ fn r2_what_a_restart_reads_from_the_page_cache_survives_a_power_loss() {
         let height = check_recovery(&storage, &model, confirmed);
         storage.lose_power(operation_count as u64);
         assert_eq!(check_recovery(&storage, &model, confirmed), height);
+    }
+}
+
+#[test]
+fn small_commits_and_merged_index_runs_survive_a_power_loss_between_durable_checkpoints() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let (mut storage, mut expected) = (MemoryStorage::default(), Records::new());
+    for seed in 0..60 {
+        // The larger commits fill several pages of the first partition.
+        let (key_count, shift) = if seed % 20 == 7 { (700, 8) } else { (20, 0) };
+        let keys = Vec::from_iter(
+            (0..key_count).map(|_| (rng.random::<u128>() >> shift).to_be_bytes().to_vec()),
+        );
+        expected.extend(
+            keys.iter()
+                .map(|key| ((Table::DigestIndex, key.clone()), Vec::new())),
+        );
+        let writes = keys
+            .into_iter()
+            .map(|key| Write::Put(Table::DigestIndex, key, Vec::new()));
+        storage.commit(writes.collect()).unwrap();
+        let copy = storage.copy_contents();
+        copy.lose_power(seed);
+        for storage in [&storage, &copy] {
+            assert!(read_records(storage).unwrap() == expected, "seed {seed}");
+        }
     }
 }
 

@@ -27,7 +27,7 @@ pub(super) struct CommitLog {
     end_offset: u64,
     commit_count: u64,
     audit_end: AuditPosition,
-    /// The bytes that were replayed or appended since the last [`Self::start_segment`].
+    /// The bytes that were replayed or appended since the last durable checkpoint started.
     pending_size: u64,
 }
 
@@ -112,9 +112,12 @@ impl CommitLog {
     pub(super) fn start_segment(
         &mut self,
         directory: &dyn Directory,
+        is_checkpoint_durable: bool,
     ) -> Result<LogPosition, StorageError> {
         self.create_next_segment(directory)?;
-        self.pending_size = 0;
+        if is_checkpoint_durable {
+            self.pending_size = 0;
+        }
         Ok(LogPosition {
             segment_index: self.segment.index,
             commit_count: self.commit_count,

@@ -3,14 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use qlease_core::codec;
 use redb::{BackendError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle, TypeName};
 
 use super::commit_log::LogPosition;
+use super::digest_index::{self, IndexView};
 use super::directory::Directory;
 use super::disk::StorageOptions;
-use super::leveled_index::{self, IndexView, MergeCursors};
 use super::verified_file::{PAGE_BYTES, VerifiedFile};
 use super::write_buffer::{TableChanges, WriteBuffer};
 use super::{StorageError, StorageFile, Table, View, Visitor};
@@ -19,12 +19,14 @@ pub(super) const DATABASE_FILE_NAME: &str = "state.redb";
 pub(super) const CHECKSUM_FILE_NAME: &str = "state.checksums";
 
 /// Size of redb's page cache. The registry keeps the state in memory, so the cache only has to
-/// hold the inner pages of the trees and the first level of the digest index.
-const CACHE_BYTES: usize = 16 << 20;
+/// hold the inner pages of the trees and the recent keys of the digest index.
+const CACHE_BYTES: usize = 4 << 20;
 
 /// A larger file has held data, and is never discarded. redb creates a database of 72 KiB.
 const NEW_DATABASE_SIZE_MAX: u64 = 128 << 10;
 
+/// Holds the [`LogPosition`] of the first commit that the tables lack.
+///
 /// Releases 0.1 and 0.2 kept [`Table::Local`] under this name. They would ignore the logs, so they
 /// must fail to open the table. Their error message has the name of the value's type.
 const CHECKPOINT_TABLE: TableDefinition<'static, (), FormatMarker> = TableDefinition::new("local");
@@ -38,14 +40,6 @@ pub(super) struct DatabaseView(Arc<[TableView]>);
 enum TableView {
     Tree(redb::ReadOnlyTable<&'static [u8], &'static [u8]>),
     Index(IndexView),
-}
-
-/// The only record of [`CHECKPOINT_TABLE`].
-#[derive(BorshSerialize, BorshDeserialize)]
-struct CheckpointRecord {
-    /// The start of the commits that the tables lack.
-    position: LogPosition,
-    merge_cursors: MergeCursors,
 }
 
 impl Database {
@@ -67,54 +61,53 @@ impl Database {
         let database = open_database(file.map_err(StorageError::with_path(&checksum_path))?)
             .map_err(wrap_error)?;
 
-        let transaction = begin_write(&database).map_err(wrap_error)?;
-        let record = match read_checkpoint_record(&transaction).map_err(wrap_error)? {
-            Some(record) => record,
-            None => CheckpointRecord {
-                position: create_logs()?,
-                merge_cursors: MergeCursors::default(),
-            },
-        };
+        let transaction = begin_write(&database, true).map_err(wrap_error)?;
+        let position = read_position(&transaction).map_err(wrap_error)?;
+        let position = position.map_or_else(create_logs, Ok)?;
         create_tables(&transaction).map_err(wrap_error)?;
         // Also syncs a checkpoint that a killed process left in the page cache.
-        commit_checkpoint(transaction, &record).map_err(wrap_error)?;
-        Ok((Self(database), record.position))
+        commit_position(transaction, position).map_err(wrap_error)?;
+        Ok((Self(database), position))
     }
 
-    /// Durably applies `buffer`, which holds the commits from the last checkpoint to `position`.
+    /// Applies `buffer`, which holds the commits from the last checkpoint to `position`. A crash
+    /// returns to the last checkpoint that `is_durable`.
     pub(super) fn write_checkpoint(
         &self,
         buffer: &WriteBuffer,
         position: LogPosition,
+        is_durable: bool,
         options: StorageOptions,
     ) -> Result<(), StorageError> {
         let write_tables = || {
             for (table, changes) in Table::ALL.into_iter().zip(&buffer.0) {
-                if let Some(definition) = get_definition(table) {
-                    self.write_tree(definition, changes, options.transaction_bytes)?;
+                match get_definition(table) {
+                    Some(tree) => self.write_tree(tree, changes, options.transaction_bytes)?,
+                    None => self.write_index(changes, options)?,
                 }
             }
-            let transaction = begin_write(&self.0)?;
-            let previous = read_checkpoint_record(&transaction)?;
-            let mut merge_cursors = previous
-                .map(|record| record.merge_cursors)
-                .unwrap_or_default();
-            let changes = &buffer.0[Table::DigestIndex as usize];
-            leveled_index::apply_changes(
-                &transaction,
-                changes,
-                &mut merge_cursors,
-                options.first_index_level_size,
-            )?;
-            commit_checkpoint(
-                transaction,
-                &CheckpointRecord {
-                    position,
-                    merge_cursors,
-                },
-            )
+            commit_position(begin_write(&self.0, is_durable)?, position)
         };
         write_tables().map_err(wrap_error)
+    }
+
+    fn write_index(
+        &self,
+        changes: &TableChanges,
+        options: StorageOptions,
+    ) -> Result<(), redb::Error> {
+        let (mut transaction, mut byte_count) = (begin_write(&self.0, false)?, 0);
+        digest_index::apply_changes(&transaction, changes)?;
+        while let Some(size) =
+            digest_index::move_partition(&transaction, options.recent_digest_count)?
+        {
+            byte_count += size;
+            if byte_count >= options.transaction_bytes {
+                transaction.commit()?;
+                (transaction, byte_count) = (begin_write(&self.0, false)?, 0);
+            }
+        }
+        Ok(transaction.commit()?)
     }
 
     /// Applies `changes` in transactions of about `transaction_bytes`, which become durable together
@@ -127,8 +120,7 @@ impl Database {
     ) -> Result<(), redb::Error> {
         let (mut records, mut must_clear) = (changes.records.iter(), changes.is_cleared);
         while must_clear || records.len() > 0 {
-            let mut transaction = self.0.begin_write()?;
-            transaction.set_durability(redb::Durability::None)?;
+            let transaction = begin_write(&self.0, false)?;
             if std::mem::take(&mut must_clear) {
                 transaction.delete_table(definition)?;
             }
@@ -232,18 +224,22 @@ fn open_verified_file(file: &Arc<VerifiedFile>) -> Result<redb::Database, redb::
     Ok(database)
 }
 
-fn begin_write(database: &redb::Database) -> Result<redb::WriteTransaction, redb::Error> {
+fn begin_write(
+    database: &redb::Database,
+    is_durable: bool,
+) -> Result<redb::WriteTransaction, redb::Error> {
     let mut transaction = database.begin_write()?;
     // Quick repair keeps the restart time after a crash independent of the database's size. It
     // implies two-phase commit, which redb recommends when an attacker chooses the written data.
-    transaction.set_quick_repair(true);
+    transaction.set_quick_repair(is_durable);
+    if !is_durable {
+        transaction.set_durability(redb::Durability::None)?;
+    }
     Ok(transaction)
 }
 
-/// Also renames the local table of an earlier release, which has no checkpoint record.
-fn read_checkpoint_record(
-    transaction: &redb::WriteTransaction,
-) -> Result<Option<CheckpointRecord>, redb::Error> {
+/// Also renames the local table of an earlier release, which has no position.
+fn read_position(transaction: &redb::WriteTransaction) -> Result<Option<LogPosition>, redb::Error> {
     if !transaction
         .list_tables()?
         .any(|table| table.name() == LOCAL_TABLE.name())
@@ -252,31 +248,32 @@ fn read_checkpoint_record(
         transaction.rename_table(transaction.open_table(released_table)?, LOCAL_TABLE)?;
     }
     let table = transaction.open_table(CHECKPOINT_TABLE)?;
-    let record = table
-        .get(())?
-        .map(|value| codec::decode(value.value(), usize::MAX));
-    record
-        .transpose()
-        .map_err(|error| redb::Error::Corrupted(format!("checkpoint record: {error}")))
+    let record = table.get(())?;
+    // Development builds of version 0.3.0 stored further fields after the position.
+    let position = record.map(|value| {
+        let mut body = value
+            .value()
+            .strip_prefix(&[codec::FORMAT_VERSION])
+            .unwrap_or_default();
+        LogPosition::deserialize(&mut body)
+    });
+    Ok(position.transpose()?)
 }
 
 fn create_tables(transaction: &redb::WriteTransaction) -> Result<(), redb::Error> {
     for definition in Table::ALL.into_iter().filter_map(get_definition) {
         transaction.open_table(definition)?;
     }
-    for definition in leveled_index::LEVELS {
-        transaction.open_table(definition)?;
-    }
-    Ok(())
+    digest_index::apply_changes(transaction, &TableChanges::default())
 }
 
-fn commit_checkpoint(
+fn commit_position(
     transaction: redb::WriteTransaction,
-    record: &CheckpointRecord,
+    position: LogPosition,
 ) -> Result<(), redb::Error> {
     transaction
         .open_table(CHECKPOINT_TABLE)?
-        .insert((), &*codec::encode(record))?;
+        .insert((), &*codec::encode(&position))?;
     Ok(transaction.commit()?)
 }
 
@@ -284,7 +281,7 @@ type TreeDefinition<'a> = TableDefinition<'a, &'static [u8], &'static [u8]>;
 
 const LOCAL_TABLE: TreeDefinition<'static> = TableDefinition::new("local-2");
 
-/// Returns `None` for the table that [`leveled_index`] stores.
+/// Returns `None` for the table that [`digest_index`] stores.
 fn get_definition(table: Table) -> Option<TreeDefinition<'static>> {
     Some(TableDefinition::new(match table {
         Table::State => "state",

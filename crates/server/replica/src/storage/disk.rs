@@ -1,20 +1,21 @@
 //! Storage in a data directory: the logs that make a commit durable, and the checkpoints behind them.
 //!
 //! A commit appends its audit entries to the audit log, and then its other writes to the commit log.
-//! They stay in a write buffer, through which views read. When a commit segment is full, another
-//! thread writes the buffer to the database and then removes the segment. A start replays the rest.
+//! They stay in a write buffer, through which views read. In a checkpoint another thread writes the
+//! buffer to the database. A durable one then removes the commit segments. A start replays the rest.
 
 use std::io;
 use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread;
 
 use super::audit_log::{AUDIT_SEGMENTS, AuditReader, AuditWriter, ResolvingView};
 use super::commit_log::{COMMIT_SEGMENTS, CommitLog, remove_covered_segments};
 use super::database::{CHECKSUM_FILE_NAME, DATABASE_FILE_NAME, Database, DatabaseView};
 use super::directory::{Directory, LockedDirectory, list_file_names};
 use super::read_only::ReadOnlyDirectory;
+use super::task_queue::TaskQueue;
 use super::vote_log::{VOTE_LOG_FILE_NAME, VoteLog};
 use super::write_buffer::{BufferedView, WriteBuffer};
 use super::{
@@ -24,14 +25,17 @@ use super::{
 /// The sizes of the files, and who writes checkpoints.
 #[derive(Clone, Copy)]
 pub(super) struct StorageOptions {
-    /// A checkpoint starts after this many bytes of commits. If the previous one still runs at twice
-    /// as many, the commit waits for it, which bounds memory and replay.
+    /// A durable checkpoint starts after this many bytes of commits. If the previous checkpoint still
+    /// runs after two intervals, the commit waits for it, which bounds memory and replay.
     pub(super) checkpoint_interval_bytes: u64,
+    /// After this many commits a checkpoint frees their memory. It is not durable, because that
+    /// writes the state of redb's allocator, which grows with the database.
+    pub(super) checkpoint_interval_commits: u64,
     pub(super) audit_segment_bytes: u64,
     /// The changed pages of one database transaction.
     pub(super) transaction_bytes: usize,
-    /// The keys in the first level of [`Table::DigestIndex`].
-    pub(super) first_index_level_size: u64,
+    /// The keys of [`Table::DigestIndex`] that are not yet in a run.
+    pub(super) recent_digest_count: u64,
     /// Without a thread, which is deterministic, a checkpoint runs when a commit waits for it.
     pub(super) has_checkpoint_thread: bool,
 }
@@ -39,9 +43,11 @@ pub(super) struct StorageOptions {
 const DEFAULT_OPTIONS: StorageOptions = StorageOptions {
     // About 50,000 decisions of a burst, or 2,500 blocks of one decision.
     checkpoint_interval_bytes: 32 << 20,
+    // 1.7 MB of commit certificates.
+    checkpoint_interval_commits: 128,
     audit_segment_bytes: 1 << 30,
-    transaction_bytes: 2 << 20,
-    first_index_level_size: 1 << 18,
+    transaction_bytes: 1 << 20,
+    recent_digest_count: 1 << 15,
     has_checkpoint_thread: true,
 };
 
@@ -54,19 +60,16 @@ pub struct DiskStorage {
     audit_reader: Arc<AuditReader>,
     /// The commits after those of `checkpoint_buffer`. A commit copies it if a view still has it.
     buffer: Arc<WriteBuffer>,
+    buffered_commit_count: u64,
     /// The commits that `checkpoint` writes.
     checkpoint_buffer: Arc<WriteBuffer>,
-    checkpoint: Option<Checkpoint>,
+    checkpoint: TaskQueue,
+    /// The first checkpoint is durable, so that the next start does not replay the same commits.
+    has_checkpoint: bool,
     database_view: DatabaseView,
     database: Arc<Database>,
     /// Dropped last, because it holds the lock.
     directory: Arc<dyn Directory>,
-}
-
-/// An unfinished checkpoint. Its result is the view after it.
-enum Checkpoint {
-    Running(JoinHandle<Result<DatabaseView, StorageError>>),
-    Deferred(Box<dyn FnOnce() -> Result<DatabaseView, StorageError> + Send>),
 }
 
 impl DiskStorage {
@@ -140,7 +143,9 @@ impl DiskStorage {
             commit_log,
             buffer: view.buffer,
             checkpoint_buffer: Arc::default(),
-            checkpoint: None,
+            buffered_commit_count: 0,
+            checkpoint: TaskQueue::default(),
+            has_checkpoint: false,
             database_view: view.base,
             database: Arc::new(database),
             directory,
@@ -148,36 +153,41 @@ impl DiskStorage {
     }
 
     fn advance_checkpoints(&mut self) -> Result<(), StorageError> {
-        let interval_count =
-            self.commit_log.get_pending_size() / self.options.checkpoint_interval_bytes;
-        if let Some(checkpoint) = self
-            .checkpoint
-            .take_if(|checkpoint| interval_count >= 2 || checkpoint.is_finished())
-        {
-            self.database_view = checkpoint.wait_for_result()?;
+        let options = self.options;
+        self.buffered_commit_count += 1;
+        let byte_interval_count =
+            self.commit_log.get_pending_size() / options.checkpoint_interval_bytes;
+        let interval_count = byte_interval_count
+            .max(self.buffered_commit_count / options.checkpoint_interval_commits);
+        if !self.checkpoint.is_empty() && (interval_count >= 2 || self.checkpoint.is_finished()) {
+            self.checkpoint.wait_for_tasks()?;
+            self.database_view = self.database.open_view()?;
             let buffer = mem::take(&mut self.checkpoint_buffer);
             if self.options.has_checkpoint_thread {
                 // Freeing several hundred thousand records would delay the next block.
                 thread::spawn(|| drop(buffer));
             }
         }
-        if interval_count == 0 || self.checkpoint.is_some() {
+        if interval_count == 0 || !self.checkpoint.is_empty() {
             return Ok(());
         }
-        let position = self.commit_log.start_segment(&*self.directory)?;
+        let is_durable = !mem::replace(&mut self.has_checkpoint, true) || byte_interval_count > 0;
+        let position = self
+            .commit_log
+            .start_segment(&*self.directory, is_durable)?;
+        self.buffered_commit_count = 0;
         self.checkpoint_buffer = mem::take(&mut self.buffer);
         let (database, directory) = (self.database.clone(), self.directory.clone());
-        let (buffer, options) = (self.checkpoint_buffer.clone(), self.options);
+        let buffer = self.checkpoint_buffer.clone();
         let write_checkpoint = move || {
-            database.write_checkpoint(&buffer, position, options)?;
-            remove_covered_segments(&*directory, position)?;
-            database.open_view()
+            database.write_checkpoint(&buffer, position, is_durable, options)?;
+            if is_durable {
+                remove_covered_segments(&*directory, position)?;
+            }
+            Ok(())
         };
-        self.checkpoint = Some(if options.has_checkpoint_thread {
-            Checkpoint::Running(thread::spawn(write_checkpoint))
-        } else {
-            Checkpoint::Deferred(Box::new(write_checkpoint))
-        });
+        self.checkpoint
+            .push_task(options.has_checkpoint_thread, write_checkpoint);
         Ok(())
     }
 }
@@ -215,31 +225,5 @@ impl Storage for DiskStorage {
 
     fn read_vote_log(&self) -> Result<VoteRecords, StorageError> {
         self.vote_log.read_records()
-    }
-}
-
-impl Drop for DiskStorage {
-    /// Waits for the checkpoint thread, which shares the directory's lock.
-    fn drop(&mut self) {
-        if let Some(Checkpoint::Running(thread)) = self.checkpoint.take()
-            && let Ok(Err(error)) = thread.join()
-        {
-            tracing::error!(%error, "the last checkpoint failed; the next start repeats it");
-        }
-    }
-}
-
-impl Checkpoint {
-    fn is_finished(&self) -> bool {
-        matches!(self, Self::Running(thread) if thread.is_finished())
-    }
-
-    fn wait_for_result(self) -> Result<DatabaseView, StorageError> {
-        match self {
-            Self::Running(thread) => thread
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
-            Self::Deferred(write_checkpoint) => write_checkpoint(),
-        }
     }
 }

@@ -9,12 +9,13 @@ use super::disk::StorageOptions;
 use super::simulated_disk::SimulatedDisk;
 use super::{DiskStorage, Storage, StorageError, View, VoteRecords, Write};
 
-/// A short run has several segments, checkpoints and index levels.
+/// A short run has several segments, checkpoints and index runs.
 const OPTIONS: StorageOptions = StorageOptions {
     checkpoint_interval_bytes: 48 << 10,
+    checkpoint_interval_commits: 2,
     audit_segment_bytes: 16 << 10,
     transaction_bytes: 32 << 10,
-    first_index_level_size: 2,
+    recent_digest_count: 4,
     has_checkpoint_thread: false,
 };
 

@@ -6,15 +6,16 @@
 mod audit_log;
 mod commit_log;
 mod database;
+mod digest_index;
 mod directory;
 mod disk;
 mod file;
 mod frame;
-mod leveled_index;
 mod memory;
 mod read_only;
 mod segment;
 mod simulated_disk;
+mod task_queue;
 mod verified_file;
 mod vote_log;
 mod write_buffer;
@@ -79,6 +80,7 @@ pub enum Table {
     /// The record of each decision from rules version 3 on, by sequence. Equal on all replicas.
     Results,
     /// Finds a record of [`Self::Results`] by its digest. Keys have 16 bytes, and values are empty.
+    /// It does not support [`Write::Delete`].
     DigestIndex,
 }
 
