@@ -18,6 +18,10 @@ mod throughput;
 
 use clap::Parser;
 
+/// The allocator of `qlease`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {

@@ -17,6 +17,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use qlease_monitoring::LogArguments;
 
+/// glibc's allocator took a fifth of a replica's ledger thread (`journal/block-cost.md`).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(name = "qlease", version, about)]
 struct Cli {

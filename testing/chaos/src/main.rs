@@ -22,6 +22,10 @@ use qlease_sim::{RunArguments, SimCommand};
 use crate::replica::ReplicaArguments;
 use crate::runner::ChaosExtension;
 
+/// The allocator of `qlease`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(name = "qlease-chaos", version, about)]
 struct Cli {
