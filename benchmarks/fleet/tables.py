@@ -71,19 +71,24 @@ def format_cell(values: list[float], limit: float) -> str:
 
 def format_table(table: dict[str, Any], reports: dict[str, list[Report]]) -> str:
     """Each row of `table` has a text, a case, and a report key if `table` has no `columns`."""
-    headings = table.get("columns", ["Measured"])
-    lines = [
-        ["What", "Case", *(text for heading in headings for text in (heading, "Target"))],
-        ["---", "---", *["--:"] * 2 * len(headings)],
+    rows = table["rows"]
+    columns = [
+        ["What", "---", *(row[0] for row in rows)],
+        ["Case", "---", *(f"`{row[1]}`" for row in rows)],
     ]
-    for text, name, *row_keys in table["rows"]:
-        cells, limits = [text, f"`{name}`"], resolve_case(name).limits
-        for key in row_keys or table["columns"].values():
-            limit = limits.get(key, math.inf)
+    for heading, column_key in table.get("columns", {"Measured": None}).items():
+        cells, targets = [], []
+        for _, name, *row_keys in rows:
+            key = column_key or row_keys[0]
+            limit = resolve_case(name).limits.get(key, math.inf)
             cells.append(format_cell([get_figure(report, key) for report in reports[name]], limit))
-            cells.append(format_number(limit) if limit < math.inf else "")
-        lines.append(cells)
-    return "\n".join(f"| {' | '.join(cells)} |" for cells in lines)
+            targets.append(format_number(limit) if limit < math.inf else "")
+        if len(set(targets)) > 1:
+            columns += [[heading, "--:", *cells], ["Target", "--:", *targets]]
+        else:
+            suffix = f" (target {targets[0]})" if targets[0] else ""
+            columns.append([heading + suffix, "--:", *cells])
+    return "\n".join(f"| {' | '.join(line)} |" for line in zip(*columns, strict=True))
 
 
 def describe_runs(reports: dict[str, list[Report]], seeds: list[int]) -> str:
