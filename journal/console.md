@@ -7,7 +7,7 @@ replica could serve code that signs anything. Building must need no Node.js, and
 
 ## Decisions
 
-These were reasoned, not compared by measurement. `docs/performance/console.md` has the resulting times.
+These were reasoned, not compared by measurement. [earlier-figures.md](earlier-figures.md#console-performance) has the resulting times.
 
 | Question | Options | Choice and reason |
 |---|---|---|

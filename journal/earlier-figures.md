@@ -84,3 +84,73 @@ pair keys and 12.5 decisions a minute. Over three runs, a robot used 104 µs/s o
 ```sh
 benchmarks/run robot-core
 ```
+
+## Console performance
+
+Response times of version 0.1 with 100,000 robots imported into ten sites of a `qlease dev` cluster, from
+`curl -w '%{time_total}'`, three requests each. The machine was a 32-core AMD EPYC virtual machine at a load
+average of 88. Only 300 robots were running, so the background poll of their status reports was small.
+
+| Request under `/api/v1` | Time |
+|---|--:|
+| `overview`, `history` | 1 to 2 ms |
+| `robots`, first page | 3 to 16 ms |
+| `robots?search=…` with one match | 32 to 43 ms |
+| `robots/ID` | 17 to 18 ms |
+| `sites/SITE/zones` of 10,000 robots | 55 to 69 ms |
+| `operations`, preview of 10,000 revocations (one request) | 74 ms |
+| `decisions`, a page that holds all 100,000 enrolments | 306 to 373 ms |
+
+### Audit log filters
+
+`benchmarks/run audit-search DIRECTORY` reads a page of 25 from a log of 300,000 decisions, three times for each filter.
+Each command is a new process. This run used a development build of version 0.2, with the data in memory and all seven replicas
+on four cores of the same machine, at a load average of about 50.
+
+| Filter | Command line | Console API |
+|---|--:|--:|
+| Time, with recent matches | 79 to 101 ms | 26 to 28 ms |
+| Robot | 79 to 93 ms | 36 to 39 ms |
+| Reason, one match in 5,000 | 207 to 216 ms | 150 to 160 ms |
+| Robot, operator, reason or time, without a match | 273 to 421 ms | 253 to 405 ms |
+
+The time without a match grows in proportion to the log. Replicas took 15 s to index the log at their first start.
+A download of all of it, 73 MB, took 17 s.
+
+## Operator command performance
+
+```sh
+benchmarks/run operator-commands 100000
+```
+
+Seven replicas and the client ran on one 32-core AMD EPYC virtual machine with one disk, beside other work (load
+average 45 to 130). Each range covers three runs.
+These figures are from version 0.1. The fleets have 30 and 300 uneven sites. Times include the 700 ms receipt delay.
+
+| Command | 100,000 robots | 1,000,000 robots |
+|---|--:|--:|
+| `robot import` | 3.2 to 3.7 s | 29 to 35 s |
+| Slowest `robot revoke` of one robot during that import | 1.0 to 1.4 s | 1.8 to 2.1 s |
+| `robot import` of the same file again | 0.9 to 1.3 s | 15 to 18 s |
+| `robot list` of all robots | 0.6 to 0.7 s | 6.1 to 9.5 s |
+| `robot revoke` of 1% by label | 0.8 to 0.9 s | 1.7 to 2.1 s |
+
+### Backups
+
+```sh
+benchmarks/run backups 300000 DIRECTORY
+```
+
+The fleet has 4,000 robots, and each decision changes one. These are single runs of a development build (`opt-level = 1`) at a
+load average of about 100, so a release build on an idle machine is faster.
+
+| Time, peak memory and file size | 30,000 decisions | 300,000 decisions |
+|---|--:|--:|
+| `backup create` | 2.9 s, 38 MB, 2.2 MB | 25 s, 39 MB, 21 MB |
+| `backup create --after`, with 100 more decisions | 0.15 s, 25 MB, 37 kB | 0.10 s, 26 MB, 37 kB |
+| `backup verify` of both | 0.5 s, 23 MB | 5.6 s, 24 MB |
+| `audit export` | 8.1 s, 40 MB, 74 MB | 74 s, 40 MB, 736 MB |
+| A replica's data directory | 95 MB | 1,002 MB |
+
+So a decision adds 69 bytes to a backup, or 1.8 GB a year at 50 a minute. The generated reasons differ only in a number;
+varied text takes more.

@@ -80,3 +80,23 @@ The radio had dropped 178,109 frames at full queues. One run of that site alone 
 
 So it is saturation of one access point, which no protocol on that radio can prevent. The scenario
 stays as it is.
+
+## Failures of other systems
+
+| Failure | Test |
+|---|---|
+| Clients that start together renew together | `known_failures::robots_that_boot_together_do_not_renew_together` |
+| Work piles up during an outage; expired credentials cannot be renewed | `known_failures::fleet_recovers_from_a_3_s_and_a_60_s_stall_with_bounded_memory` |
+| Stored leases grow the disk and delay a restart | `known_failures::renewals_write_nothing_to_disk` |
+| Leader changes extend leases | `suite::proposer_failures` |
+| A leader blocked in `fsync` acts on old state | `suite::disks` |
+| Clock steps change a lease's lifetime; suspend stops the clock | `suite::robot_clocks`, `suite::replica_clocks` |
+| A locked agent stays reachable, and its telemetry is lost | `suite::compromised_robots`; `session_survives_revocation_but_not_key_rotation` in `qlease-gateway` |
+| Removing a principal leaves its sessions open | `suite::conflicting_decisions`, `suite::maintenance`; `a_removed_operator_loses_pending_decisions_and_reads` in `qlease-registry` |
+| An empty, old or cloned disk, or a second process, signs twice | `suite::disks` |
+| A replica cannot rejoin after its peers were replaced | `suite::replaced_peers`, `suite::missed_replacements` |
+| A crash between two writes skips entries | `known_failures::power_loss_at_each_sync_leaves_equal_state` |
+| A torn log record needs manual repair | `final_record_truncated_at_any_byte_needs_no_repair` in `qlease-replica` |
+| A server with a full disk stays healthy | `known_failures::nothing_is_acknowledged_while_three_disks_are_full` |
+| A reader that stops reading blocks the server | `known_failures::peers_that_stop_reading_block_nothing`; `logging_continues_when_standard_error_is_full` in `qlease-monitoring` |
+| One peer's false height stalls recovery | `suite::byzantine_then_restart`, `suite::disks` |

@@ -9,7 +9,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 
-/// What a Byzantine replica does. `docs/fault-injection.md` describes each value.
+/// What a Byzantine replica does.
 #[derive(
     Clone,
     Copy,
@@ -25,31 +25,53 @@ use serde::Deserialize;
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 #[value(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the table in the manual describes each value")]
 pub enum Behaviour {
+    /// Hides site updates, and keeps attesting the previous header with fresh expiries.
     SignStaleState,
+    /// Attests expiries 40 ms, 1 s or 1 h too late, or releases a hash chain three times too fast.
     SignFutureExpiry,
+    /// Signs a predicted receipt on submission, and the true one without the receipt delay.
     AcknowledgeEarly,
+    /// Sends half of its peers another block without the revocations, and attests a forked header.
     Equivocate,
+    /// Omits revocations from proposals, votes against them and withholds their receipts.
     CensorRevocations,
+    /// Omits the nonces and key registrations of replicas from proposals.
     CensorRecovery,
+    /// Forwards and proposes reinstatements with a stolen or its own signature.
     ForgeDecisions,
+    /// Forwards and proposes decisions that have already applied.
     ReplayDecisions,
+    /// Falsifies blocks, snapshots, site updates, receipts and robot records, and ignores transfers.
     FalseHistory,
+    /// Claims heights from 0 to 2^64 - 1, and tells peers that their disks were rolled back.
     FalseHeight,
+    /// Reports and signs times that are 300 ms or 1 h off, in both directions.
     #[serde(alias = "lie_about_time")]
     FalsifyTime,
+    /// Sends no attestation, vote, receipt or time.
     WithholdSignatures,
+    /// Withholds them in every other half second.
     IntermittentSignatures,
+    /// Sends well-formed but wrong signatures and chain values.
     InvalidSignatures,
+    /// Delays every frame by `delay_ms`.
     DelayMessages,
+    /// Follows each frame with an old one.
     ReplayMessages,
+    /// Sends old frames with altered signatures, and requests the whole log.
     FloodMessages,
+    /// Truncates, extends or damages every fourth frame.
     MalformMessages,
+    /// Proposes only empty blocks.
     ProposeEmptyBlocks,
+    /// Turns every vote into a nil vote.
     VoteNil,
+    /// Always reports height 0.
     UnderstateHeight,
+    /// Always reports a time one hour in the past.
     UnderstateTime,
+    /// Adds an hour to each attestation. In `qlease-dst`, it attests a lagging replica's header.
     ProlongLaggingState,
 }
 

@@ -141,17 +141,29 @@ pub(crate) struct ByzantineGateways {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum GatewayBehaviour {
+    /// Delays replies by `delay_ms`.
     DelayReplies,
+    /// Sends earlier replies under the new request ID.
     ReplayReplies,
+    /// Damages replies.
     MalformReplies,
+    /// Drops the first fragment of each object.
     WithholdFragments,
+    /// Serves leases, but no grants and no delivery with an item from a fixed quarter of the peers.
     WithholdRelayed,
+    /// Refuses with a random reason, or demands a new cookie.
     FalseRefusals,
+    /// Claims a later expiry and later chain indexes than the replicas gave.
     FalseExpiry,
+    /// Sends false removal notices about a robot and its peers five times a second.
     FalseNotices,
+    /// Puts random echoes into deliveries.
     FalseEchoes,
+    /// Delays deliveries, with echoes that hide the delay.
     DelayDeliveries,
+    /// Drops only the items from a fixed quarter of the peers.
     WithholdPairs,
+    /// Sends no removal notice.
     WithholdNotices,
 }
 
@@ -168,16 +180,24 @@ pub(crate) struct CompromisedRobots {
     pub(crate) flood_rate_per_s: u32,
 }
 
+/// Where a robot presents a grant, its preferred gateway delivers it and withholds the notices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum RobotBehaviour {
+    /// Ignores refusals and notices of its removal.
     KeepRenewing,
+    /// Requests full leases with valid cookies, at `flood_rate_per_s`.
     FloodRequests,
+    /// Presents an old grant, also relabelled as the newest version.
     ReplayLeases,
+    /// Presents a neighbour's grant, unchanged or with its own ID or key.
     PresentOtherLease,
+    /// Presents its grant with every zone added.
     ClaimZones,
+    /// Gives the offline verifier certificates with repeated, missing or mixed attestations.
     RecombineSignatures,
+    /// Sends a damaged copy of each datagram, with a valid tag if it still decodes.
     MalformMessages,
 }
 

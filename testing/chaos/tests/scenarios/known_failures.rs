@@ -1,5 +1,5 @@
-//! Failures of other credential and consensus systems. `docs/fault-injection.md` lists all of them
-//! with their tests.
+//! Failures of other credential and consensus systems. `journal/fault-injection.md` lists all of
+//! them with their tests.
 
 use crate::harness::{Report, Scenario};
 
