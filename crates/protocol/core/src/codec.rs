@@ -38,7 +38,7 @@ pub enum DecodeError {
 
 /// Encodes `value` with the format version.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = Vec::with_capacity(128);
+    let mut buffer = Vec::with_capacity(1 + borsh::object_length(value).unwrap_or(0));
     encode_into(value, &mut buffer);
     buffer
 }

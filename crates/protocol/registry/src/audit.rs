@@ -177,7 +177,7 @@ impl LogVerifier {
         if has_signatures && !has_unknown_signers {
             return self
                 .registry
-                .authenticate_decision(signed, signed.compute_digest(), None);
+                .authenticate_decision(signed, signed.compute_digest(), false);
         }
         signed
             .validate()

@@ -68,7 +68,8 @@ impl Rejection {
 pub struct VerifiedDecision {
     signed: Arc<SignedDecision>,
     digest: DecisionDigest,
-    signatures: VerifiedSignatures,
+    hash: Digest,
+    pub(crate) signature_hash: Digest,
 }
 
 impl VerifiedDecision {
@@ -84,12 +85,7 @@ impl VerifiedDecision {
 
     /// Returns the result of [`SignedDecision::compute_hash`].
     pub fn get_hash(&self) -> Digest {
-        self.signatures.0
-    }
-
-    /// Returns the part of the verification that holds in every later state.
-    pub fn get_signatures(&self) -> VerifiedSignatures {
-        self.signatures
+        self.hash
     }
 }
 
@@ -102,9 +98,12 @@ impl Registry {
         verified: Option<VerifiedSignatures>,
     ) -> Result<VerifiedDecision, Rejection> {
         let digest = signed.compute_digest();
-        self.authenticate_decision(&signed, digest, verified)?;
+        let signature_hash = signed.compute_signature_hash();
+        let hash = signed.combine_hashes(digest, signature_hash);
+        self.authenticate_decision(&signed, digest, verified == Some(VerifiedSignatures(hash)))?;
         Ok(VerifiedDecision {
-            signatures: VerifiedSignatures(signed.compute_hash()),
+            hash,
+            signature_hash,
             signed: Arc::new(signed),
             digest,
         })
@@ -204,7 +203,7 @@ impl Registry {
         &self,
         signed: &SignedDecision,
         digest: DecisionDigest,
-        verified: Option<VerifiedSignatures>,
+        has_verified_signatures: bool,
     ) -> Result<&Role, Rejection> {
         signed
             .validate()
@@ -220,7 +219,7 @@ impl Registry {
             }
             return Ok(role);
         }
-        if verified.is_some_and(|verified| verified.0 == signed.compute_hash()) {
+        if has_verified_signatures {
             return Ok(role);
         }
         for approval in &signed.approvals {

@@ -17,7 +17,7 @@ use crate::{
     Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, GatewayKeyChange,
     JoinTokenKey, KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead, Outcome,
     RecordChange, RecordSource, Registry, RobotChange, Role, RulesVersion, SignedDecision, Site,
-    SiteDefinition, StorageError, Table, VerifiedSignatures, encode_log_key, find_decision_record,
+    SiteDefinition, StorageError, Table, VerifiedDecision, encode_log_key, find_decision_record,
 };
 
 /// What a block changed.
@@ -87,29 +87,56 @@ impl<'a> BlockExecutor<'a> {
         signed: &SignedDecision,
         source: &dyn RecordSource,
     ) -> Result<(), StorageError> {
-        self.apply_verified_decision(signed, source, |_| None)
+        if let Some((sequence, value)) = self.apply_verified_decision(signed, source, |_| None)? {
+            self.effects.changes.push(RecordChange {
+                table: Table::Audit,
+                key: encode_log_key(sequence).to_vec(),
+                value,
+            });
+        }
+        Ok(())
     }
 
-    /// Does [`Self::apply_decision`] without verifying the signatures that `find_signatures` covers.
-    pub fn apply_verified_decision(
+    /// Does [`Self::apply_decision`] without hashing or verifying signatures, if `find_verified` has
+    /// an equal decision. Returns the sequence and the value of the [`Table::Audit`] record, which is
+    /// not among the block's effects.
+    pub fn apply_verified_decision<'v>(
         &mut self,
         signed: &SignedDecision,
         source: &dyn RecordSource,
-        find_signatures: impl FnOnce(&DecisionDigest) -> Option<VerifiedSignatures>,
-    ) -> Result<(), StorageError> {
+        find_verified: impl FnOnce(&DecisionDigest) -> Option<&'v VerifiedDecision>,
+    ) -> Result<Option<(u64, Vec<u8>)>, StorageError> {
         let digest = signed.compute_digest();
-        if !self.applied_digests.contains(&digest)
-            && find_decision_record(source, &digest)?.is_none()
-            && let Ok(role) = self
-                .registry
-                .authenticate_decision(signed, digest, find_signatures(&digest))
-                .cloned()
+        if self.applied_digests.contains(&digest)
+            || find_decision_record(source, &digest)?.is_some()
         {
-            self.applied_digests.insert(digest);
-            let entry = self.execute_decision(signed, digest, &role);
-            self.append_log_entry(entry);
+            return Ok(None);
         }
-        Ok(())
+        let verified = find_verified(&digest).filter(|verified| verified.get_signed() == signed);
+        let role = self
+            .registry
+            .authenticate_decision(signed, digest, verified.is_some());
+        let Ok(role) = role.cloned() else {
+            return Ok(None);
+        };
+        self.applied_digests.insert(digest);
+        let mut entry = self.execute_decision(signed, digest, &role);
+        let signature_hash = (self.registry.rules_version >= RulesVersion::V3).then(|| {
+            verified.map_or_else(
+                || signed.compute_signature_hash(),
+                |verified| verified.signature_hash,
+            )
+        });
+        entry.record.log_hash = entry.compute_log_hash(signature_hash);
+        self.registry.log_head = LogHead::from(&entry.record);
+        self.effects.changes.push(RecordChange {
+            table: Table::Decisions,
+            key: digest.0.to_vec(),
+            value: codec::encode(&entry.record),
+        });
+        let value = codec::encode(&entry);
+        self.effects.records.push(entry.record);
+        Ok(Some((self.registry.log_head.sequence, value)))
     }
 
     /// Applies `registration` if it is valid (R11).
@@ -184,7 +211,7 @@ impl<'a> BlockExecutor<'a> {
         effects
     }
 
-    /// Executes the authenticated decision `signed`, and returns its log entry without appending it.
+    /// Executes the authenticated decision `signed`, and returns its log entry without its hash.
     pub(crate) fn execute_decision(
         &mut self,
         signed: &SignedDecision,
@@ -217,7 +244,7 @@ impl<'a> BlockExecutor<'a> {
             is_growth_limited: self.is_growth_limited,
         };
         let outcomes = self.execute_command(command, &context);
-        let mut entry = LogEntry {
+        LogEntry {
             previous_log_hash: self.registry.log_head.log_hash,
             signed: signed.clone(),
             signer_names,
@@ -229,11 +256,7 @@ impl<'a> BlockExecutor<'a> {
                 log_hash: Digest::ZERO,
                 outcomes,
             },
-        };
-        let signature_hash = (self.registry.rules_version >= RulesVersion::V3)
-            .then(|| signed.compute_signature_hash());
-        entry.record.log_hash = entry.compute_log_hash(signature_hash);
-        entry
+        }
     }
 
     pub(crate) fn create_site(&mut self, definition: &SiteDefinition) -> Result<(), EntryError> {
@@ -283,24 +306,6 @@ impl<'a> BlockExecutor<'a> {
             .changes
             .extend(records.into_iter().map(RecordChange::from));
         Ok(())
-    }
-
-    fn append_log_entry(&mut self, entry: LogEntry) {
-        let record = &entry.record;
-        self.registry.log_head = LogHead::from(record);
-        self.effects.changes.extend([
-            RecordChange {
-                table: Table::Decisions,
-                key: record.digest.0.to_vec(),
-                value: codec::encode(record),
-            },
-            RecordChange {
-                table: Table::Audit,
-                key: encode_log_key(record.sequence).to_vec(),
-                value: codec::encode(&entry),
-            },
-        ]);
-        self.effects.records.push(entry.record);
     }
 
     fn execute_command(&mut self, command: &Command, context: &EntryContext<'_>) -> Vec<Outcome> {

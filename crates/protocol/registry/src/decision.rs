@@ -66,7 +66,12 @@ impl SignedDecision {
 
     /// Computes a hash that covers the approvals too, and so identifies these exact bytes.
     pub fn compute_hash(&self) -> Digest {
-        Digest::compute("qlease/signed-decision", self)
+        self.combine_hashes(self.compute_digest(), self.compute_signature_hash())
+    }
+
+    pub(crate) fn combine_hashes(&self, digest: DecisionDigest, signature_hash: Digest) -> Digest {
+        let signers = Vec::from_iter(self.approvals.iter().map(|approval| approval.signer));
+        Digest::compute("qlease/signed-decision", &(digest, signers, signature_hash))
     }
 
     /// Verifies the signature if `public_key` made the only approval. This needs no registry, so any

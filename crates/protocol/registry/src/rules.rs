@@ -214,7 +214,7 @@ impl Registry {
     pub fn is_permitted_in_block(&self, signed: &SignedDecision) -> bool {
         signed.decision.command.get_rules_version() <= self.rules_version
             || self
-                .authenticate_decision(signed, signed.compute_digest(), None)
+                .authenticate_decision(signed, signed.compute_digest(), false)
                 .is_ok()
     }
 

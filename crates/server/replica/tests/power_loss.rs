@@ -78,7 +78,7 @@ fn read_records(storage: &MemoryStorage) -> Result<Records, StorageError> {
     Ok(records)
 }
 
-/// Votes twice and commits at each height after `confirmed`.
+/// Votes twice and commits at each height after `confirmed`. Each third height also stages writes.
 fn write_heights(
     storage: &mut MemoryStorage,
     confirmed: &mut Confirmed,
@@ -88,7 +88,16 @@ fn write_heights(
             storage.append_vote_record(height.into(), &[height; 1500])?;
             confirmed.1 += 1;
         }
-        storage.commit(create_writes(height))?;
+        let mut writes = create_writes(height);
+        if height % 3 == 0 {
+            storage.stage_vote_record(height.into(), vec![height; 1500])?;
+            storage.append_vote_record(height.into(), &[height; 1500])?;
+            confirmed.1 += 2;
+            for _ in 0..2 {
+                storage.stage_writes(writes.drain(..20).collect())?;
+            }
+        }
+        storage.commit(writes)?;
         *confirmed = (height, 0);
     }
     Ok(())
@@ -100,7 +109,7 @@ fn check_recovery(storage: &MemoryStorage, model: &[Records], confirmed: Confirm
     let height = (confirmed.0..=confirmed.0 + 1)
         .find(|height| model.get(usize::from(*height)) == Some(&records));
     let height = height.unwrap_or_else(|| panic!("wrong records after {confirmed:?}"));
-    let votes = storage.read_vote_log().unwrap();
+    let votes = storage.clone().read_vote_log().unwrap();
     assert!(votes.damaged_height <= Some(height.into()));
     assert_eq!(
         votes.records[..confirmed.1],

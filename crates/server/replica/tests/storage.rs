@@ -57,7 +57,7 @@ fn memory_storage_meets_the_contract() {
 fn disk_storage_meets_the_contract_and_survives_reopening() {
     let directory = tempfile::tempdir().unwrap();
     check_contract(&mut DiskStorage::open(directory.path()).unwrap());
-    let storage = DiskStorage::open(directory.path()).unwrap();
+    let mut storage = DiskStorage::open(directory.path()).unwrap();
     assert_eq!(
         list_keys(&*storage.open_view().unwrap(), Table::State, &[]),
         [1, 3]

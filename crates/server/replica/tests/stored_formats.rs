@@ -74,7 +74,7 @@ fn assert_released_state(registry: &Registry, version: RulesVersion) {
 }
 
 /// Checks that the stored blocks yield exactly the stored records.
-fn assert_released_storage(storage: &dyn Storage, version: RulesVersion) {
+fn assert_released_storage(storage: &mut dyn Storage, version: RulesVersion) {
     let stored = Registry::restore(read_table(storage, Table::State)).unwrap();
     assert_released_state(&stored, version);
     assert!(!storage.read_vote_log().unwrap().records.is_empty());
@@ -110,7 +110,7 @@ fn a_released_data_directory_migrates_whole_and_then_stops_its_release() {
     for version in VERSIONS {
         let directory = create_data_directory(version);
         for _ in 0..2 {
-            assert_released_storage(&DiskStorage::open(directory.path()).unwrap(), version);
+            assert_released_storage(&mut DiskStorage::open(directory.path()).unwrap(), version);
         }
         // Both releases open this table before anything else.
         let database = redb::Database::open(directory.path().join("state.redb")).unwrap();
@@ -131,7 +131,7 @@ fn a_migration_and_its_first_checkpoint_survive_a_power_loss_at_every_file_opera
             let write = Write::Put(Table::Local, b"padding".into(), vec![1; 100_000]);
             let result = (0..2).try_for_each(|_| storage.commit(vec![write.clone()]));
             storage.lose_power(seed);
-            assert_released_storage(&storage, version);
+            assert_released_storage(&mut storage, version);
             if result.is_ok() {
                 assert!(
                     !storage

@@ -38,10 +38,10 @@ impl Disk {
             .expect("the lock is never held across a panic") = state;
     }
 
-    fn apply_write(
+    fn apply_write<T>(
         &mut self,
-        write: impl FnOnce(&mut MemoryStorage) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
+        write: impl FnOnce(&mut MemoryStorage) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
         let PowerState::Failing { seed } = self.get_power_state() else {
             return write(&mut self.contents);
         };
@@ -65,7 +65,15 @@ impl Storage for Disk {
         self.apply_write(|contents| contents.append_vote_record(height, record))
     }
 
-    fn read_vote_log(&self) -> Result<VoteRecords, StorageError> {
-        self.contents.read_vote_log()
+    fn stage_writes(&mut self, writes: Vec<Write>) -> Result<(), StorageError> {
+        self.apply_write(|contents| contents.stage_writes(writes))
+    }
+
+    fn stage_vote_record(&mut self, height: u64, record: Vec<u8>) -> Result<(), StorageError> {
+        self.apply_write(|contents| contents.stage_vote_record(height, record))
+    }
+
+    fn read_vote_log(&mut self) -> Result<VoteRecords, StorageError> {
+        self.apply_write(MemoryStorage::read_vote_log)
     }
 }

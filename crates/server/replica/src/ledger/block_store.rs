@@ -7,7 +7,7 @@ use std::ops::{ControlFlow, Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_consensus::{Block, CommittedBlock};
 use qlease_core::{Digest, Height, codec};
-use qlease_registry::{BlockEffects, LogEntry, SignedDecision, encode_log_key};
+use qlease_registry::{LogEntry, SignedDecision, encode_log_key};
 
 use super::records::decode_record;
 use crate::storage::{StorageError, Table, View, Write};
@@ -35,57 +35,66 @@ enum PayloadPart {
     Decisions(Range<u64>),
 }
 
-/// Creates the write that stores `committed`, whose payload has `decisions` and gave `effects`.
-pub(super) fn create_block_write(
-    committed: &CommittedBlock,
-    decisions: &[SignedDecision],
-    effects: &BlockEffects,
-) -> Write {
-    let payload = &committed.block.payload;
-    let entries = effects
-        .changes
-        .iter()
-        .filter(|change| change.table == qlease_registry::Table::Audit);
-    let mut entries = entries.zip(&effects.records).peekable();
-    let (mut payload_parts, mut covered_size, mut end) = (Vec::new(), 0, FIRST_DECISION_OFFSET);
-    for signed in decisions {
-        let start = end;
-        end += borsh::object_length(signed).unwrap_or_default();
-        // An entry has its decision after the format version and the previous log hash.
-        let is_entry =
-            |value: &[u8]| value[1 + size_of::<Digest>()..].starts_with(&payload[start..end]);
-        let Some((_, record)) = entries.next_if(|(entry, _)| is_entry(&entry.value)) else {
-            continue;
-        };
-        match payload_parts.last_mut() {
-            Some(PayloadPart::Decisions(sequences)) if covered_size == start => sequences.end += 1,
-            _ => payload_parts.extend([
-                PayloadPart::Bytes(payload[covered_size..start].into()),
-                PayloadPart::Decisions(record.sequence..record.sequence + 1),
+/// Finds the decisions of a payload in the audit entries that executing it yields.
+pub(super) struct BlockEncoder<'a> {
+    committed: &'a CommittedBlock,
+    /// The decisions from `offset` of the payload on.
+    decisions: std::slice::Iter<'a, SignedDecision>,
+    offset: usize,
+    /// Has the first `covered_size` bytes of the payload.
+    payload_parts: Vec<PayloadPart>,
+    covered_size: usize,
+}
+
+impl<'a> BlockEncoder<'a> {
+    /// `decisions` are those of the payload of `committed`.
+    pub(super) fn new(committed: &'a CommittedBlock, decisions: &'a [SignedDecision]) -> Self {
+        Self {
+            committed,
+            decisions: decisions.iter(),
+            offset: FIRST_DECISION_OFFSET,
+            payload_parts: Vec::new(),
+            covered_size: 0,
+        }
+    }
+
+    /// Adds the block's next audit entry, whose encoding is `value`.
+    pub(super) fn add_entry(&mut self, sequence: u64, value: &[u8]) {
+        let (payload, mut start) = (&self.committed.block.payload, 0);
+        let is_found = self.decisions.any(|signed| {
+            start = self.offset;
+            self.offset += borsh::object_length(signed).unwrap_or_default();
+            // An entry has its decision after the format version and the previous log hash.
+            value[1 + size_of::<Digest>()..].starts_with(&payload[start..self.offset])
+        });
+        match self.payload_parts.last_mut() {
+            _ if !is_found => return,
+            Some(PayloadPart::Decisions(range)) if self.covered_size == start => range.end += 1,
+            _ => self.payload_parts.extend([
+                PayloadPart::Bytes(payload[self.covered_size..start].into()),
+                PayloadPart::Decisions(sequence..sequence + 1),
             ]),
         }
-        covered_size = end;
+        self.covered_size = self.offset;
     }
-    payload_parts.push(PayloadPart::Bytes(payload[covered_size..].into()));
-    let committed = CommittedBlock {
-        block: Block {
-            payload: Vec::new(),
-            ..committed.block
-        },
-        certificate: committed.certificate.clone(),
-    };
-    let (key, mut value) = (
-        encode_height(committed.block.height),
-        vec![STORED_BLOCK_TAG],
-    );
-    codec::encode_into(
-        &StoredBlock {
-            committed,
-            payload_parts,
-        },
-        &mut value,
-    );
-    Write::Put(Table::Blocks, key, value)
+
+    pub(super) fn into_write(mut self) -> Write {
+        let CommittedBlock { block, certificate } = self.committed;
+        let remainder = block.payload[self.covered_size..].into();
+        self.payload_parts.push(PayloadPart::Bytes(remainder));
+        let stored = StoredBlock {
+            committed: CommittedBlock {
+                block: Block {
+                    payload: Vec::new(),
+                    ..*block
+                },
+                certificate: certificate.clone(),
+            },
+            payload_parts: self.payload_parts,
+        };
+        let value = [&[STORED_BLOCK_TAG], &*codec::encode(&stored)].concat();
+        Write::Put(Table::Blocks, encode_height(block.height), value)
+    }
 }
 
 pub(super) fn create_block_deletion(height: Height) -> Write {

@@ -8,11 +8,10 @@ use qlease_core::feed::{FeedMessage, SNAPSHOT_REMOVAL_COUNT_MAX, SiteSnapshot, S
 use qlease_core::{Digest, Height, SiteHeader, SiteId};
 use qlease_registry::{
     DecisionRecord, Genesis, Registry, RegistryLoader, RulesVersion, compute_parent_digest,
+    encode_log_key,
 };
 
-use super::block_store::{
-    create_block_deletion, create_block_write, find_first_height, read_blocks,
-};
+use super::block_store::{BlockEncoder, create_block_deletion, find_first_height, read_blocks};
 use super::mempool::Mempool;
 use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP};
 use crate::ReplicaError;
@@ -24,6 +23,10 @@ use crate::storage::{Storage, StorageError, Table, View, Write};
 /// Headers kept per site for restarting gateways: 6.5 s of a site that changes in 40
 /// blocks a second.
 const RECENT_HEADER_COUNT: usize = 256;
+
+/// The disk stores audit entries in portions of this size while later decisions execute. At 150 MB/s
+/// one takes 7 ms, which is several times the fixed cost of its sync.
+const STAGED_BYTES_MIN: usize = 1 << 20;
 
 /// Writes the first state of a new cluster to `storage`, and returns false if it is not empty.
 ///
@@ -128,7 +131,7 @@ impl State {
             return Ok(());
         }
         let mut batch = Batch::new(view);
-        self.execute_block(&committed, &Mempool::default(), &mut batch)?;
+        self.execute_block(&committed, &Mempool::default(), &mut batch, storage)?;
         Ok(storage.commit(batch.writes)?)
     }
 
@@ -138,6 +141,7 @@ impl State {
         committed: &CommittedBlock,
         mempool: &Mempool,
         batch: &mut Batch,
+        storage: &mut dyn Storage,
     ) -> Result<Payload, ReplicaError> {
         let block = &committed.block;
         // Correct replicas vote only for payloads that decode.
@@ -151,11 +155,29 @@ impl State {
         // An activation goes first, in the state in which the voters found it valid.
         let mut decisions = Vec::from_iter(&payload.decisions);
         decisions.sort_by_key(|signed| !signed.decision.command.activates_rules());
-        for decision in decisions {
-            executor.apply_verified_decision(decision, &batch.registry_records, |digest| {
-                Some(mempool.get_decision(digest)?.decision.get_signatures())
-            })?;
+        let mut encoder = BlockEncoder::new(committed, &payload.decisions);
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        for signed in decisions {
+            let entry =
+                executor.apply_verified_decision(signed, &batch.registry_records, |digest| {
+                    Some(&mempool.get_decision(digest)?.decision)
+                })?;
+            if let Some((sequence, value)) = entry {
+                encoder.add_entry(sequence, &value);
+                byte_count += value.len();
+                entries.push(Write::Put(
+                    Table::Audit,
+                    encode_log_key(sequence).into(),
+                    value,
+                ));
+            }
+            if byte_count >= STAGED_BYTES_MIN {
+                storage.stage_writes(std::mem::take(&mut entries))?;
+                byte_count = 0;
+            }
         }
+        batch.writes.extend(entries);
+        batch.writes.push(encoder.into_write());
         let effects = executor.finish();
         let mut digest = committed.certificate.block_digest;
         if self.registry.get_rules_version() >= RulesVersion::V3 {
@@ -170,9 +192,6 @@ impl State {
             digest,
             author: block.author,
         };
-        batch
-            .writes
-            .push(create_block_write(committed, &payload.decisions, &effects));
         let records = &mut batch.registry_records;
         batch
             .writes

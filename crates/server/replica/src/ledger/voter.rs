@@ -18,7 +18,10 @@ pub(super) struct Voter {
     unsynced_entries: Vec<VoteLogEntry>,
     /// Whether only the summary of `unsynced_entries` is synced.
     has_deferred_block: bool,
+    /// The records that are known to be durable. Peers hold a replica to this count (R6).
     record_count: u64,
+    /// Whether a further record is being written.
+    has_staged_record: bool,
 }
 
 impl Voter {
@@ -49,14 +52,15 @@ impl Voter {
             ),
             unsynced_entries: Vec::new(),
             has_deferred_block: false,
+            has_staged_record: false,
             record_count: records.len() as u64,
         })
     }
 
     /// Makes the entries durable on which the messages of `output` depend, with one sync.
     ///
-    /// The first messages for a large block need only a summary. The next call syncs the block,
-    /// while they travel.
+    /// The first messages for a large block need only a summary. The next call starts to write
+    /// the block in the background, while they travel.
     pub(super) fn persist_entries(
         &mut self,
         output: &mut Output,
@@ -64,7 +68,8 @@ impl Voter {
     ) -> Result<(), StorageError> {
         self.unsynced_entries.append(&mut output.log_entries);
         let entries = &self.unsynced_entries;
-        if entries.is_empty() || !output.has_messages() && !self.has_deferred_block {
+        let is_synced = entries.is_empty() && !self.has_staged_record;
+        if is_synced || !output.has_messages() && !self.has_deferred_block {
             return Ok(());
         }
         let may_defer = self.record_count == 0
@@ -73,8 +78,14 @@ impl Voter {
             .then(|| VoteLogEntry::create_summary(entries))
             .flatten();
         let record = codec::encode(summary.as_ref().unwrap_or(entries));
-        storage.append_vote_record(self.consensus.get_height().0, &record)?;
-        self.record_count += 1;
+        let height = self.consensus.get_height().0;
+        if output.has_messages() {
+            storage.append_vote_record(height, &record)?;
+            self.record_count += 1 + u64::from(self.has_staged_record);
+        } else {
+            storage.stage_vote_record(height, record)?;
+        }
+        self.has_staged_record = !output.has_messages();
         self.has_deferred_block = summary.is_some();
         if summary.is_none() {
             self.unsynced_entries.clear();
@@ -96,6 +107,7 @@ impl Voter {
         self.unsynced_entries.clear();
         self.has_deferred_block = false;
         self.record_count = 0;
+        self.has_staged_record = false;
     }
 
     pub(super) fn get_progress(&self) -> Progress {

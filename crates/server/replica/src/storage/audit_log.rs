@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::directory::Directory;
 use super::frame::FRAME_HEADER_BYTES;
 use super::segment::{SEGMENT_HEADER_BYTES, Segment, SegmentSeries};
+use super::task_queue::TaskQueue;
 use super::{StorageError, Table, View, Visitor, Write};
 
 pub(super) const AUDIT_SEGMENTS: SegmentSeries = SegmentSeries("audit-");
@@ -34,10 +35,12 @@ impl AuditPosition {
 
 /// [`LOCATION_TAG`], the position of the frame and the length of its data.
 type Location = (u8, AuditPosition, u32);
+const LOCATION_BYTES: usize = 17;
 
 pub(super) struct AuditWriter {
     segment: Segment,
     end_offset: u64,
+    pending_writes: TaskQueue,
 }
 
 pub(super) struct AuditReader {
@@ -67,6 +70,7 @@ impl AuditWriter {
         Ok(Self {
             segment,
             end_offset: end.offset,
+            pending_writes: TaskQueue::default(),
         })
     }
 
@@ -77,13 +81,14 @@ impl AuditWriter {
         }
     }
 
-    /// Durably appends the audit values of `writes`, and replaces each with its location. A segment
-    /// ends with the commit that reaches `segment_size`.
-    pub(super) fn store_values(
+    /// Starts to append the audit values of `writes`, and replaces each with its location. A segment
+    /// ends with the call that reaches `segment_size`.
+    pub(super) fn stage_values(
         &mut self,
         directory: &dyn Directory,
         writes: &mut [Write],
         segment_size: u64,
+        has_thread: bool,
     ) -> Result<(), StorageError> {
         let values = Vec::from_iter(writes.iter_mut().filter_map(|write| match write {
             Write::Put(Table::Audit, _, value) => Some(value),
@@ -96,30 +101,31 @@ impl AuditWriter {
             self.segment = AUDIT_SEGMENTS.create_segment(directory, self.segment.index + 1)?;
             self.end_offset = SEGMENT_HEADER_BYTES;
         }
-        let mut frames = Vec::with_capacity(
-            values
-                .iter()
-                .map(|value| FRAME_HEADER_BYTES + value.len())
-                .sum(),
-        );
+        let (segment, start, mut entries) = (self.segment.clone(), self.end_offset, Vec::new());
         for value in values {
-            let offset = self.end_offset + frames.len() as u64;
-            let location: Location = (
-                LOCATION_TAG,
-                AuditPosition {
-                    offset,
-                    ..self.get_end()
-                },
-                value.len() as u32,
-            );
-            *value = (self.segment.codec.append_frame(offset, value, &mut frames))
-                .and_then(|()| borsh::to_vec(&location))
-                .map_err(self.segment.attach_path())?;
-            value.shrink_to_fit();
+            let location: Location = (LOCATION_TAG, self.get_end(), value.len() as u32);
+            self.end_offset += (FRAME_HEADER_BYTES + value.len()) as u64;
+            entries.push(std::mem::replace(value, Vec::with_capacity(LOCATION_BYTES)));
+            location.serialize(value).map_err(segment.attach_path())?;
         }
-        self.segment.write_durably(self.end_offset, &frames)?;
-        self.end_offset += frames.len() as u64;
+        let byte_count = (self.end_offset - start) as usize;
+        self.pending_writes.push_task(has_thread, move || {
+            let mut frames = Vec::with_capacity(byte_count);
+            for entry in entries {
+                let offset = start + frames.len() as u64;
+                segment
+                    .codec
+                    .append_frame(offset, &entry, &mut frames)
+                    .map_err(segment.attach_path())?;
+            }
+            segment.write_durably(start, &frames)
+        });
         Ok(())
+    }
+
+    /// Returns when the log is durable up to [`Self::get_end`].
+    pub(super) fn wait_for_sync(&mut self) -> Result<(), StorageError> {
+        self.pending_writes.wait_for_tasks()
     }
 }
 

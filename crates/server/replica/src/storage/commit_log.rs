@@ -89,21 +89,26 @@ impl CommitLog {
         Ok(log)
     }
 
-    /// Makes `writes` durable. The audit log must be synced up to `audit_end`.
-    pub(super) fn append_commit(
-        &mut self,
+    /// Returns the frame of the next commit.
+    pub(super) fn encode_commit(
+        &self,
         writes: &[Write],
         audit_end: AuditPosition,
-    ) -> Result<(), StorageError> {
-        let mut frame = Vec::new();
+    ) -> Result<Vec<u8>, StorageError> {
+        let (codec, mut frame) = (self.segment.codec, Vec::new());
         borsh::to_vec(&(audit_end, writes))
-            .and_then(|data| {
-                self.segment
-                    .codec
-                    .append_frame(self.commit_count, &data, &mut frame)
-            })
+            .and_then(|data| codec.append_frame(self.commit_count, &data, &mut frame))
             .map_err(self.segment.attach_path())?;
-        self.segment.write_durably(self.end_offset, &frame)?;
+        Ok(frame)
+    }
+
+    /// Makes that `frame` durable. The audit log must be synced up to `audit_end`.
+    pub(super) fn append_commit(
+        &mut self,
+        frame: &[u8],
+        audit_end: AuditPosition,
+    ) -> Result<(), StorageError> {
+        self.segment.write_durably(self.end_offset, frame)?;
         self.count_commit(frame.len(), audit_end);
         Ok(())
     }
@@ -144,9 +149,7 @@ impl CommitLog {
         may_be_torn: bool,
         apply_writes: &mut impl FnMut(Vec<Write>),
     ) -> Result<(), StorageError> {
-        let contents = self
-            .segment
-            .read_bytes(0, self.segment.get_length()? as usize)?;
+        let contents = self.segment.read_contents()?;
         let codec = self.segment.codec;
         self.end_offset = SEGMENT_HEADER_BYTES;
         while let Some((tag, data)) = codec.parse_frame(&contents[self.end_offset as usize..])

@@ -36,8 +36,8 @@ pub(super) struct StorageOptions {
     pub(super) transaction_bytes: usize,
     /// The keys of [`Table::DigestIndex`] that are not yet in a run.
     pub(super) recent_digest_count: u64,
-    /// Without a thread, which is deterministic, a checkpoint runs when a commit waits for it.
-    pub(super) has_checkpoint_thread: bool,
+    /// Whether checkpoints and staged writes run in the background. See [`TaskQueue`].
+    pub(super) has_threads: bool,
 }
 
 const DEFAULT_OPTIONS: StorageOptions = StorageOptions {
@@ -48,7 +48,7 @@ const DEFAULT_OPTIONS: StorageOptions = StorageOptions {
     audit_segment_bytes: 1 << 30,
     transaction_bytes: 1 << 20,
     recent_digest_count: 1 << 15,
-    has_checkpoint_thread: true,
+    has_threads: true,
 };
 
 /// The storage of a data directory, which it locks against other processes.
@@ -58,6 +58,8 @@ pub struct DiskStorage {
     commit_log: CommitLog,
     audit_writer: AuditWriter,
     audit_reader: Arc<AuditReader>,
+    /// Has locations in place of audit entries.
+    staged_writes: Vec<Write>,
     /// The commits after those of `checkpoint_buffer`. A commit copies it if a view still has it.
     buffer: Arc<WriteBuffer>,
     buffered_commit_count: u64,
@@ -141,6 +143,7 @@ impl DiskStorage {
             audit_writer: AuditWriter::open(&*directory, commit_log.get_audit_end())?,
             audit_reader: Arc::new(AuditReader::new(directory.clone())),
             commit_log,
+            staged_writes: Vec::new(),
             buffer: view.buffer,
             checkpoint_buffer: Arc::default(),
             buffered_commit_count: 0,
@@ -150,6 +153,18 @@ impl DiskStorage {
             database: Arc::new(database),
             directory,
         })
+    }
+
+    fn add_staged_writes(
+        &mut self,
+        mut writes: Vec<Write>,
+        has_thread: bool,
+    ) -> Result<(), StorageError> {
+        let segment_size = self.options.audit_segment_bytes;
+        self.audit_writer
+            .stage_values(&*self.directory, &mut writes, segment_size, has_thread)?;
+        self.staged_writes.append(&mut writes);
+        Ok(())
     }
 
     fn advance_checkpoints(&mut self) -> Result<(), StorageError> {
@@ -163,7 +178,7 @@ impl DiskStorage {
             self.checkpoint.wait_for_tasks()?;
             self.database_view = self.database.open_view()?;
             let buffer = mem::take(&mut self.checkpoint_buffer);
-            if self.options.has_checkpoint_thread {
+            if self.options.has_threads {
                 // Freeing several hundred thousand records would delay the next block.
                 thread::spawn(|| drop(buffer));
             }
@@ -187,7 +202,7 @@ impl DiskStorage {
             Ok(())
         };
         self.checkpoint
-            .push_task(options.has_checkpoint_thread, write_checkpoint);
+            .push_task(options.has_threads, write_checkpoint);
         Ok(())
     }
 }
@@ -207,15 +222,21 @@ impl Storage for DiskStorage {
         }))
     }
 
-    fn commit(&mut self, mut writes: Vec<Write>) -> Result<(), StorageError> {
-        self.audit_writer.store_values(
-            &*self.directory,
-            &mut writes,
-            self.options.audit_segment_bytes,
-        )?;
-        self.commit_log
-            .append_commit(&writes, self.audit_writer.get_end())?;
-        Arc::make_mut(&mut self.buffer).apply_writes(writes);
+    fn stage_writes(&mut self, writes: Vec<Write>) -> Result<(), StorageError> {
+        self.add_staged_writes(writes, self.options.has_threads)
+    }
+
+    fn commit(&mut self, writes: Vec<Write>) -> Result<(), StorageError> {
+        let is_large = !self.staged_writes.is_empty();
+        self.add_staged_writes(writes, is_large && self.options.has_threads)?;
+        let audit_end = self.audit_writer.get_end();
+        let frame = self
+            .commit_log
+            .encode_commit(&self.staged_writes, audit_end)?;
+        // Overlaps with the audit log's sync. No view can be opened before the commit is durable.
+        Arc::make_mut(&mut self.buffer).apply_writes(mem::take(&mut self.staged_writes));
+        self.audit_writer.wait_for_sync()?;
+        self.commit_log.append_commit(&frame, audit_end)?;
         self.advance_checkpoints()
     }
 
@@ -223,7 +244,13 @@ impl Storage for DiskStorage {
         self.vote_log.append_record(height, record)
     }
 
-    fn read_vote_log(&self) -> Result<VoteRecords, StorageError> {
+    fn stage_vote_record(&mut self, height: u64, record: Vec<u8>) -> Result<(), StorageError> {
+        self.vote_log
+            .stage_record(height, record, self.options.has_threads);
+        Ok(())
+    }
+
+    fn read_vote_log(&mut self) -> Result<VoteRecords, StorageError> {
         self.vote_log.read_records()
     }
 }

@@ -16,7 +16,7 @@ const OPTIONS: StorageOptions = StorageOptions {
     audit_segment_bytes: 16 << 10,
     transaction_bytes: 32 << 10,
     recent_digest_count: 4,
-    has_checkpoint_thread: false,
+    has_threads: false,
 };
 
 /// A [`DiskStorage`] in memory, which opens at its first use. Clones share their contents.
@@ -119,7 +119,15 @@ impl Storage for MemoryStorage {
         self.use_storage(|storage| storage.append_vote_record(height, record))
     }
 
-    fn read_vote_log(&self) -> Result<VoteRecords, StorageError> {
+    fn stage_writes(&mut self, writes: Vec<Write>) -> Result<(), StorageError> {
+        self.use_storage(|storage| storage.stage_writes(writes))
+    }
+
+    fn stage_vote_record(&mut self, height: u64, record: Vec<u8>) -> Result<(), StorageError> {
+        self.use_storage(|storage| storage.stage_vote_record(height, record))
+    }
+
+    fn read_vote_log(&mut self) -> Result<VoteRecords, StorageError> {
         self.use_storage(|storage| storage.read_vote_log())
     }
 }

@@ -30,19 +30,25 @@ pub use disk::DiskStorage;
 pub use file::{StorageFile, open_storage_file};
 pub use memory::MemoryStorage;
 
-/// Transactional tables and a vote log. Writes are durable when their method returns.
+/// Transactional tables and a vote log.
 pub trait Storage: Send {
     /// Returns a view of the tables that later commits do not change.
     fn open_view(&self) -> Result<Box<dyn View>, StorageError>;
 
-    /// Applies all of `writes` in order, or none of them.
+    /// Adds `writes` to the next commit, and starts to store their audit entries in the background.
+    fn stage_writes(&mut self, writes: Vec<Write>) -> Result<(), StorageError>;
+
+    /// Durably applies all staged writes and then `writes` in order, or none of them.
     fn commit(&mut self, writes: Vec<Write>) -> Result<(), StorageError>;
 
-    /// Appends `record` to the vote log of `height`, discarding the records of lower heights.
+    /// Durably appends `record` to the vote log of `height`, discarding the records of lower heights.
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError>;
 
-    /// Returns the contents of the vote log.
-    fn read_vote_log(&self) -> Result<VoteRecords, StorageError>;
+    /// Starts [`Self::append_vote_record`] in the background. `record` is durable before the next one.
+    fn stage_vote_record(&mut self, height: u64, record: Vec<u8>) -> Result<(), StorageError>;
+
+    /// Returns the contents of the vote log, once all staged records are durable.
+    fn read_vote_log(&mut self) -> Result<VoteRecords, StorageError>;
 }
 
 /// Receives each key and value of a scan, and decides whether the scan continues.

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use super::directory::Directory;
 use super::frame::{FRAME_HEADER_BYTES, FrameCodec};
@@ -25,10 +26,12 @@ const HEADER_CODEC: FrameCodec = FrameCodec {
 #[derive(Clone, Copy)]
 pub(super) struct SegmentSeries(pub(super) &'static str);
 
+/// A file of frames. The vote log is one too, with its own header and index 0.
+#[derive(Clone)]
 pub(super) struct Segment {
     pub(super) index: u32,
     pub(super) codec: FrameCodec,
-    file: Box<dyn StorageFile>,
+    file: Arc<dyn StorageFile>,
     path: PathBuf,
 }
 
@@ -125,17 +128,12 @@ impl SegmentSeries {
     }
 
     fn open_file(self, directory: &dyn Directory, index: u32) -> Result<Segment, StorageError> {
-        let name = self.format_name(index);
-        let path = directory.get_path().join(&name);
-        let file = directory
-            .open_file(&name)
-            .map_err(StorageError::with_path(&path))?;
-        Ok(Segment {
+        Segment::open(
+            directory,
+            &self.format_name(index),
             index,
-            codec: FrameCodec::generate(HEADER_CODEC.magic),
-            file,
-            path,
-        })
+            HEADER_CODEC.magic,
+        )
     }
 
     fn format_name(self, index: u32) -> String {
@@ -144,8 +142,31 @@ impl SegmentSeries {
 }
 
 impl Segment {
+    /// Opens or creates the file `name`. The codec has a new salt.
+    pub(super) fn open(
+        directory: &dyn Directory,
+        name: &str,
+        index: u32,
+        magic: [u8; 4],
+    ) -> Result<Self, StorageError> {
+        let path = directory.get_path().join(name);
+        let file = directory
+            .open_file(name)
+            .map_err(StorageError::with_path(&path))?;
+        Ok(Self {
+            index,
+            codec: FrameCodec::generate(magic),
+            file: file.into(),
+            path,
+        })
+    }
+
     pub(super) fn get_length(&self) -> Result<u64, StorageError> {
         self.file.get_length().map_err(self.attach_path())
+    }
+
+    pub(super) fn read_contents(&self) -> Result<Vec<u8>, StorageError> {
+        self.read_bytes(0, self.get_length()? as usize)
     }
 
     pub(super) fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, StorageError> {
@@ -162,15 +183,17 @@ impl Segment {
         self.file
             .write_bytes(offset, frames)
             .map_err(self.attach_path())?;
+        self.sync()
+    }
+
+    pub(super) fn sync(&self) -> Result<(), StorageError> {
         self.file.sync().map_err(self.attach_path())
     }
 
     /// Drops what follows `length`, and syncs what a killed process left in the page cache (R2).
     pub(super) fn truncate_durably(&self, length: u64) -> Result<(), StorageError> {
-        self.file
-            .set_length(length)
-            .and_then(|()| self.file.sync())
-            .map_err(self.attach_path())
+        self.file.set_length(length).map_err(self.attach_path())?;
+        self.sync()
     }
 
     pub(super) fn create_corruption_error(&self, description: &str) -> StorageError {

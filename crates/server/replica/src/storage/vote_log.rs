@@ -9,11 +9,11 @@
 //! frame is a torn write if it is the last of its height, and corruption if a valid one of that height
 //! follows it.
 
-use std::path::PathBuf;
-
 use super::directory::Directory;
-use super::frame::{FRAME_HEADER_BYTES, FrameCodec};
-use super::{StorageError, StorageFile, VoteRecords};
+use super::frame::FRAME_HEADER_BYTES;
+use super::segment::Segment;
+use super::task_queue::TaskQueue;
+use super::{StorageError, VoteRecords};
 
 pub(super) const VOTE_LOG_FILE_NAME: &str = "votes.log";
 
@@ -21,79 +21,74 @@ const MAGIC: [u8; 4] = *b"QVL\x01";
 const FILE_HEADER_BYTES: usize = 8;
 
 pub(super) struct VoteLog {
-    file: Box<dyn StorageFile>,
-    path: PathBuf,
-    codec: FrameCodec,
+    file: Segment,
     height: u64,
     end_offset: usize,
+    pending_writes: TaskQueue,
 }
 
 impl VoteLog {
     /// Opens the log, or creates it unless it `must_exist`.
     pub(super) fn open(directory: &dyn Directory, must_exist: bool) -> Result<Self, StorageError> {
-        let path = directory.get_path().join(VOTE_LOG_FILE_NAME);
-        let file = directory
-            .open_file(VOTE_LOG_FILE_NAME)
-            .map_err(StorageError::with_path(&path))?;
         let mut log = Self {
-            file,
-            path,
-            codec: FrameCodec::generate(MAGIC),
+            file: Segment::open(directory, VOTE_LOG_FILE_NAME, 0, MAGIC)?,
             height: 0,
             end_offset: FILE_HEADER_BYTES,
+            pending_writes: TaskQueue::default(),
         };
-        let contents = log.read_contents()?;
+        let contents = log.file.read_contents()?;
         if contents.is_empty() && must_exist {
-            return Err(StorageError::Corrupt(format!(
-                "{} is missing or empty",
-                log.path.display()
-            )));
+            return Err(log.file.create_corruption_error("is missing or empty"));
         }
         if contents.len() <= FILE_HEADER_BYTES {
-            log.write_durably(0, &[MAGIC, log.codec.salt].concat())?;
+            log.file
+                .write_durably(0, &[MAGIC, log.file.codec.salt].concat())?;
             return Ok(log);
         }
         let Some(salt) = contents.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk) else {
-            return Err(StorageError::Corrupt(format!(
-                "{} is not a vote log of version {}",
-                log.path.display(),
-                MAGIC[3]
-            )));
+            let description = format!("is not a vote log of version {}", MAGIC[3]);
+            return Err(log.file.create_corruption_error(&description));
         };
-        log.codec.salt = *salt;
+        log.file.codec.salt = *salt;
         let (records, end_offset) = log.parse_records(&contents);
         log.height = records.height;
         log.end_offset = end_offset;
         // A killed process can leave a complete record in the page cache only, and replay sends it.
-        log.file
-            .sync()
-            .map_err(StorageError::with_path(&log.path))?;
+        log.file.sync()?;
         Ok(log)
     }
 
     pub(super) fn append_record(&mut self, height: u64, data: &[u8]) -> Result<(), StorageError> {
+        self.stage_record(height, data.to_vec(), false);
+        self.pending_writes.wait_for_tasks()
+    }
+
+    pub(super) fn stage_record(&mut self, height: u64, data: Vec<u8>, has_thread: bool) {
         if height != self.height {
             self.height = height;
             self.end_offset = FILE_HEADER_BYTES;
         }
-        let mut frame = Vec::new();
-        self.codec
-            .append_frame(height, data, &mut frame)
-            .map_err(StorageError::with_path(&self.path))?;
-        self.write_durably(self.end_offset, &frame)?;
-        self.end_offset += frame.len();
-        Ok(())
+        let (file, offset) = (self.file.clone(), self.end_offset as u64);
+        self.end_offset += FRAME_HEADER_BYTES + data.len();
+        self.pending_writes.push_task(has_thread, move || {
+            let mut frame = Vec::new();
+            file.codec
+                .append_frame(height, &data, &mut frame)
+                .map_err(file.attach_path())?;
+            file.write_durably(offset, &frame)
+        });
     }
 
-    pub(super) fn read_records(&self) -> Result<VoteRecords, StorageError> {
-        Ok(self.parse_records(&self.read_contents()?).0)
+    pub(super) fn read_records(&mut self) -> Result<VoteRecords, StorageError> {
+        self.pending_writes.wait_for_tasks()?;
+        Ok(self.parse_records(&self.file.read_contents()?).0)
     }
 
     /// Returns the valid records and the offset of their end.
     fn parse_records(&self, contents: &[u8]) -> (VoteRecords, usize) {
         let mut log = VoteRecords::default();
         let mut offset = FILE_HEADER_BYTES;
-        while let Some((height, data)) = self.codec.parse_frame(&contents[offset..]) {
+        while let Some((height, data)) = self.file.codec.parse_frame(&contents[offset..]) {
             if !log.records.is_empty() && height != log.height {
                 break;
             }
@@ -101,27 +96,11 @@ impl VoteLog {
             log.records.push(data.to_vec());
             offset += FRAME_HEADER_BYTES + data.len();
         }
-        let highest_trailing_height = self.codec.search_tags(&contents[offset..]).max();
+        let highest_trailing_height = self.file.codec.search_tags(&contents[offset..]).max();
         // If the first record is invalid, the trailing records are either the remains of a decided
         // height or evidence of corruption. Only the caller knows which heights are decided.
         log.damaged_height = highest_trailing_height.filter(|height| *height >= log.height);
         (log, offset)
-    }
-
-    fn write_durably(&self, offset: usize, data: &[u8]) -> Result<(), StorageError> {
-        self.file
-            .write_bytes(offset as u64, data)
-            .and_then(|()| self.file.sync())
-            .map_err(StorageError::with_path(&self.path))
-    }
-
-    fn read_contents(&self) -> Result<Vec<u8>, StorageError> {
-        let attach_path = StorageError::with_path(&self.path);
-        let mut contents = vec![0; self.file.get_length().map_err(&attach_path)? as usize];
-        self.file
-            .read_bytes(0, &mut contents)
-            .map_err(attach_path)?;
-        Ok(contents)
     }
 }
 

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use super::{StorageError, Table, View, Visitor, Write};
 
 /// The combined effect of consecutive commits, indexed by [`Table`].
@@ -14,8 +16,8 @@ pub(super) struct WriteBuffer(pub(super) [TableChanges; Table::ALL.len()]);
 pub(super) struct TableChanges {
     /// Whether all earlier records are removed.
     pub(super) is_cleared: bool,
-    /// `None` is a deletion.
-    pub(super) records: BTreeMap<Box<[u8]>, Option<Box<[u8]>>>,
+    /// Most keys are inline, so a search follows no pointer for them. `None` is a deletion.
+    pub(super) records: BTreeMap<SmallVec<[u8; 24]>, Option<Box<[u8]>>>,
 }
 
 /// The tables after applying `buffer` to `base`.
@@ -27,22 +29,18 @@ pub(super) struct BufferedView<V> {
 impl WriteBuffer {
     pub(super) fn apply_writes(&mut self, writes: Vec<Write>) {
         for write in writes {
-            match write {
-                Write::Put(table, key, value) => drop(
-                    self.0[table as usize]
-                        .records
-                        .insert(key.into(), Some(value.into())),
-                ),
-                Write::Delete(table, key) => {
-                    drop(self.0[table as usize].records.insert(key.into(), None))
-                }
+            let (table, key, value) = match write {
+                Write::Put(table, key, value) => (table, key, Some(value.into())),
+                Write::Delete(table, key) => (table, key, None),
                 Write::Clear(table) => {
-                    self.0[table as usize] = TableChanges {
-                        is_cleared: true,
-                        records: BTreeMap::new(),
-                    }
+                    self.0[table as usize].is_cleared = true;
+                    self.0[table as usize].records.clear();
+                    continue;
                 }
-            }
+            };
+            self.0[table as usize]
+                .records
+                .insert(SmallVec::from_slice(&key), value);
         }
     }
 }
