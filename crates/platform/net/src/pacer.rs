@@ -1,8 +1,9 @@
-//! Limits how much of a large frame is in flight (`journal/slow-links.md`).
+//! Limits how much bulk data is in flight (`journal/slow-links.md`).
 //!
 //! TCP's usual congestion control fills the queue of a slow link, and so delays the votes and
 //! attestations of every other connection on it.
 
+use std::collections::VecDeque;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep};
 /// The smallest window in segments. With fewer, the receiver delays its acknowledgements.
 const SEGMENT_COUNT_MIN: usize = 4;
 
-/// After this long without a large frame, any queue is due to other traffic.
+/// After this long without a paced write, any queue is due to other traffic.
 const IDLE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -25,15 +26,18 @@ pub(crate) struct Pacer {
     /// The shortest round trip since the last idle period. A transfer does not yield to a queue
     /// that existed before it, which would starve it.
     base_round_trip: Duration,
-    /// The time and the acknowledged bytes of the last sample.
-    last_sample: Option<(MonotonicTime, u64)>,
+    idle_at: MonotonicTime,
+    /// The time and the socket's state before each unacknowledged write.
+    writes: VecDeque<(MonotonicTime, SocketState)>,
 }
 
+#[derive(Clone, Copy, Debug)]
 struct SocketState {
     round_trip: Duration,
     segment_size: usize,
+    written_size: u64,
     acknowledged_size: u64,
-    /// Bytes that are written and not acknowledged.
+    /// Written bytes that the peer has not acknowledged, even selectively.
     outstanding_size: usize,
 }
 
@@ -44,35 +48,35 @@ impl Pacer {
             start_time: Instant::now(),
             window: DelayWindow::default(),
             base_round_trip: Duration::ZERO,
-            last_sample: None,
+            idle_at: MonotonicTime::ZERO,
+            writes: VecDeque::new(),
         }
     }
 
     /// Waits until the socket holds less than one window.
     pub(crate) async fn wait_for_window(&mut self) {
-        while let Some(state) = read_socket_state(self.socket) {
-            self.update_window(MonotonicTime::ZERO + self.start_time.elapsed(), &state);
-            if state.outstanding_size
-                < self
-                    .window
-                    .get_size()
-                    .max(SEGMENT_COUNT_MIN * state.segment_size)
-            {
-                return;
-            }
+        while let Some(state) = read_socket_state(self.socket)
+            && !self.admit_write(MonotonicTime::ZERO + self.start_time.elapsed(), state)
+        {
             sleep((state.round_trip / 16).max(Duration::from_micros(500))).await;
         }
     }
 
-    /// Takes one sample in each round trip.
-    fn update_window(&mut self, now: MonotonicTime, state: &SocketState) {
+    fn admit_write(&mut self, now: MonotonicTime, state: SocketState) -> bool {
         let round_trip = state.round_trip;
-        match self.last_sample {
-            Some((time, _)) if now <= time + round_trip => return,
-            Some((time, acknowledged_size)) if now < time + round_trip + IDLE_DURATION => {
-                let fraction = round_trip.div_duration_f64(now.saturating_duration_since(time));
-                let flight_size = (state.acknowledged_size - acknowledged_size) as f64 * fraction;
-                self.base_round_trip = self.base_round_trip.min(round_trip);
+        if now >= std::mem::replace(&mut self.idle_at, now + round_trip + IDLE_DURATION) {
+            (self.window, self.base_round_trip) = (DelayWindow::default(), round_trip);
+        }
+        self.base_round_trip = self.base_round_trip.min(round_trip);
+        let acknowledged_count = self
+            .writes
+            .partition_point(|(_, before)| before.written_size < state.acknowledged_size);
+        if let Some((written_at, before)) = self.writes.drain(..acknowledged_count).next_back() {
+            let delivered_size = state.acknowledged_size - before.acknowledged_size;
+            let duration = now.saturating_duration_since(written_at).max(round_trip);
+            // A sender that used less than half of its window measures its own rate, not the link's.
+            if 2 * delivered_size >= self.window.get_size() as u64 {
+                let flight_size = delivered_size as f64 * round_trip.div_duration_f64(duration);
                 self.window.record_sample(
                     now,
                     flight_size as usize,
@@ -80,9 +84,11 @@ impl Pacer {
                     self.base_round_trip,
                 );
             }
-            _ => (self.window, self.base_round_trip) = (DelayWindow::default(), round_trip),
         }
-        self.last_sample = Some((now, state.acknowledged_size));
+        let size_min = SEGMENT_COUNT_MIN * state.segment_size;
+        let is_admitted = state.outstanding_size < self.window.get_size().max(size_min);
+        self.writes.extend(is_admitted.then_some((now, state)));
+        is_admitted
     }
 }
 
@@ -107,14 +113,16 @@ fn read_socket_state(socket: RawFd) -> Option<SocketState> {
         )
     };
     let segment_size = info.tcpi_snd_mss as usize;
-    let segment_count = info.tcpi_unacked.saturating_sub(info.tcpi_sacked) as usize;
-    (result == 0 && info.tcpi_state != TCP_CLOSE && info.tcpi_bytes_acked > 0).then(|| {
-        SocketState {
-            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
-            segment_size,
-            acknowledged_size: info.tcpi_bytes_acked,
-            outstanding_size: segment_count * segment_size + info.tcpi_notsent_bytes as usize,
-        }
+    let written_size = info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans)
+        + u64::from(info.tcpi_notsent_bytes);
+    let unacknowledged_size = written_size.saturating_sub(info.tcpi_bytes_acked) as usize;
+    (result == 0 && info.tcpi_state != TCP_CLOSE && info.tcpi_bytes_sent > 0).then(|| SocketState {
+        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        segment_size,
+        written_size: info.tcpi_bytes_acked + unacknowledged_size as u64,
+        acknowledged_size: info.tcpi_bytes_acked,
+        outstanding_size: unacknowledged_size
+            .saturating_sub(info.tcpi_sacked as usize * segment_size),
     })
 }
 
