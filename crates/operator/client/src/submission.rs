@@ -200,9 +200,22 @@ impl Submission {
         self.stage.schedule.poll_timeout(self.deadline)
     }
 
-    /// Counts the timeout from `start_time`, if that is later than its current start.
+    /// Counts the timeout from `start_time`, if that is later than its current start. The decision was
+    /// queued until then, so the silence of a replica is no reason to ask it for the receipt.
     pub fn restart_timeout(&mut self, start_time: MonotonicTime) {
-        self.deadline = self.deadline.max(start_time + self.timeout);
+        if start_time + self.timeout > self.deadline {
+            self.deadline = start_time + self.timeout;
+            let Stage {
+                deliveries,
+                schedule,
+                ..
+            } = &mut self.stage;
+            for (&replica_id, delivery) in deliveries {
+                if matches!(delivery, Delivery::Probed | Delivery::Sent) {
+                    schedule.set_send_time(replica_id, start_time + RESEND_INTERVAL);
+                }
+            }
+        }
     }
 
     /// Ends the submission if its deadline has passed.

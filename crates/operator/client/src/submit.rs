@@ -1,7 +1,7 @@
 //! Signs decisions, and drives each [`Submission`] over the transport.
 
 use std::mem;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use futures::stream::{self, StreamExt};
@@ -11,8 +11,9 @@ use qlease_registry::{
     Acknowledgement, Command, DECISION_ENTRY_COUNT_MAX, DECISION_SIZE_MAX, Decision,
     DecisionDigest, JoinTokenKey, RobotChange, RulesVersion, SignedDecision,
 };
+use tokio::sync::SemaphorePermit;
 
-use crate::transport::{ChannelEvent, Lane, WindowPermit};
+use crate::transport::{ChannelEvent, Lane};
 use crate::{
     Client, ClientError, DecisionFailure, Progress, Submission, SubmissionEvent, SubmissionResult,
 };
@@ -107,17 +108,16 @@ impl Client {
     ///
     /// `Ok` means that the outcomes are final; check each of them. A timeout is
     /// [`ClientError::OutcomeUnknown`], or [`ClientError::NotSent`] if this call reached no replica.
+    /// It restarts whenever a decision that this client submitted earlier commits.
     pub async fn submit_decision(
         &self,
         signed: &SignedDecision,
     ) -> Result<Acknowledgement, ClientError> {
-        self.submit_with_progress(signed, &AtomicU64::new(0), None)
-            .await
+        self.submit_with_progress(signed, None).await
     }
 
     /// Submits `decisions` concurrently, and calls `on_progress` with the index of a decision.
     ///
-    /// The decisions wait for each other on a slow link, so each acknowledgement restarts the timeout.
     /// After a timeout, only decisions that remove trust are still submitted. The others would add
     /// to the backlog of a cluster that is already behind.
     pub async fn submit_decisions(
@@ -126,18 +126,13 @@ impl Client {
         on_progress: impl Fn(usize, Progress) + Sync,
     ) -> Vec<Result<Acknowledgement, ClientError>> {
         let (on_progress, has_timed_out) = (&on_progress, &AtomicBool::new(false));
-        let acknowledged_at_us = &AtomicU64::new(0);
         let submissions = stream::iter(0..decisions.len()).map(|index| async move {
             let signed = &decisions[index];
             if has_timed_out.load(Ordering::Relaxed) && !signed.decision.command.removes_trust() {
                 return Err(ClientError::NotSubmitted);
             }
             let result = self
-                .submit_with_progress(
-                    signed,
-                    acknowledged_at_us,
-                    Some(&|progress| on_progress(index, progress)),
-                )
+                .submit_with_progress(signed, Some(&|progress| on_progress(index, progress)))
                 .await;
             if matches!(
                 result,
@@ -158,15 +153,15 @@ impl Client {
         &self,
         digest: DecisionDigest,
     ) -> Result<Acknowledgement, ClientError> {
-        let create_submission = |bundle| {
-            Submission::from_digest(self.transport.read_time(), digest, bundle, self.timeout)
-        };
+        let start_time = self.transport.read_time();
+        let create_submission =
+            |bundle| Submission::from_digest(start_time, digest, bundle, self.timeout);
         self.run_submission(
             digest,
             Lane::General,
             None,
             create_submission,
-            &AtomicU64::new(0),
+            start_time,
             None,
         )
         .await
@@ -175,7 +170,6 @@ impl Client {
     async fn submit_with_progress(
         &self,
         signed: &SignedDecision,
-        acknowledged_at_us: &AtomicU64,
         on_progress: Option<&(dyn Fn(Progress) + Sync)>,
     ) -> Result<Acknowledgement, ClientError> {
         signed.validate()?;
@@ -201,10 +195,10 @@ impl Client {
         } else {
             Lane::General
         };
-        let size = signed.compute_backlog_size();
-        let Some((permit, start_time)) = self
+        let (size, start_time) = (signed.compute_backlog_size(), self.transport.read_time());
+        let Some(permit) = self
             .transport
-            .acquire_window(lane, size, self.timeout)
+            .acquire_window(lane, size, start_time, self.timeout)
             .await
         else {
             let replica_ids = self.get_trust_bundle().iter_replica_ids();
@@ -230,7 +224,7 @@ impl Client {
                 lane,
                 Some(permit),
                 create_submission,
-                acknowledged_at_us,
+                start_time,
                 on_progress,
             )
             .await;
@@ -244,9 +238,9 @@ impl Client {
         &self,
         digest: DecisionDigest,
         lane: Lane,
-        mut permit: Option<WindowPermit>,
+        mut permit: Option<SemaphorePermit<'_>>,
         create_submission: impl FnOnce(Arc<TrustBundle>) -> Submission,
-        acknowledged_at_us: &AtomicU64,
+        start_time: MonotonicTime,
         on_progress: Option<&(dyn Fn(Progress) + Sync)>,
     ) -> Result<Acknowledgement, ClientError> {
         let mut channel =
@@ -262,8 +256,11 @@ impl Client {
                         channel.start_request();
                     }
                     SubmissionEvent::Progress(progress) => {
-                        if let Some(permit) = permit.take_if(|_| progress == Progress::Committed) {
-                            permit.record_commit(now);
+                        if permit
+                            .take_if(|_| progress == Progress::Committed)
+                            .is_some()
+                        {
+                            self.transport.window.record_commit(start_time, now);
                         }
                         if let Some(on_progress) = on_progress {
                             on_progress(progress);
@@ -273,14 +270,15 @@ impl Client {
                 }
             }
             while let Some((replica_id, request)) = submission.poll_transmit(now) {
-                channel.send_request(replica_id, &request);
+                let is_sent = channel.send_request(replica_id, &request);
+                submission.handle_send_result(now, replica_id, is_sent);
             }
             let event = channel.receive_event(submission.poll_timeout()).await;
             now = self.transport.read_time();
             match event {
                 ChannelEvent::Timeout => {
                     submission
-                        .restart_timeout(MonotonicTime(acknowledged_at_us.load(Ordering::Relaxed)));
+                        .restart_timeout(self.transport.window.find_progress_time(start_time));
                     submission.handle_timeout(now)
                 }
                 ChannelEvent::EpochChanged => {
@@ -289,9 +287,6 @@ impl Client {
                 ChannelEvent::Connected(replica_id) => {
                     submission.handle_connection(now, replica_id)
                 }
-                ChannelEvent::SendResult(replica_id, is_sent) => {
-                    submission.handle_send_result(now, replica_id, is_sent)
-                }
                 ChannelEvent::Response(replica_id, response) => {
                     submission.handle_response(now, replica_id, *response)
                 }
@@ -299,10 +294,7 @@ impl Client {
         };
         let describe_timeout = || channel.describe_timeout(self.timeout);
         match result {
-            SubmissionResult::Acknowledged(acknowledgement) => {
-                acknowledged_at_us.fetch_max(now.as_micros(), Ordering::Relaxed);
-                Ok(acknowledgement)
-            }
+            SubmissionResult::Acknowledged(acknowledgement) => Ok(acknowledgement),
             SubmissionResult::Refused(rejection) => Err(ClientError::Rejected(rejection)),
             SubmissionResult::NotSent => Err(ClientError::NotSent {
                 digest,

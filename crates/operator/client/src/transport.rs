@@ -22,7 +22,6 @@ pub(crate) use self::channel::{ChannelEvent, sanitize_text};
 use self::connection::ReplicaConnection;
 pub(crate) use self::epoch::fetch_epoch_changes;
 use self::window::SendWindow;
-pub(crate) use self::window::WindowPermit;
 use crate::ClientOptions;
 
 /// One connection to each replica, with one window.
@@ -39,7 +38,7 @@ pub(crate) enum Lane {
 pub(crate) struct Transport {
     /// By replica and then by [`Lane`].
     connections: Vec<[Arc<ReplicaConnection>; 2]>,
-    windows: [Arc<SendWindow>; 2],
+    pub(crate) window: SendWindow,
     pub(crate) identity: Identity,
     pub(crate) trust_bundle: watch::Sender<Arc<TrustBundle>>,
     /// Notified when a key or a response suggests that there is a newer epoch.
@@ -58,14 +57,20 @@ impl Transport {
         let identity = Identity::new(&options.signing_key)?;
         let addresses = options.replica_addresses.iter();
         let transport = Arc::new(Self {
-            connections: addresses
-                .map(|address| {
+            connections: (0..)
+                .zip(addresses)
+                .map(|(index, address)| {
                     std::array::from_fn(|_| {
-                        ReplicaConnection::spawn(address.to_string(), identity.clone(), tasks)
+                        ReplicaConnection::spawn(
+                            ReplicaId(index),
+                            address.to_string(),
+                            identity.clone(),
+                            tasks,
+                        )
                     })
                 })
                 .collect(),
-            windows: Default::default(),
+            window: SendWindow::new(),
             identity,
             trust_bundle: watch::Sender::new(Arc::new(options.trust_bundle.clone())),
             epoch_hint: Arc::default(),
@@ -76,9 +81,6 @@ impl Transport {
             Arc::clone(&transport),
             options.newest_bundle_file.clone(),
         ));
-        for lane in [Lane::General, Lane::Urgent] {
-            tasks.spawn(Arc::clone(&transport).admit_decisions(lane));
-        }
         Ok(transport)
     }
 

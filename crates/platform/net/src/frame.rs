@@ -18,7 +18,7 @@ const PREFIX_BYTES: usize = size_of::<u32>();
 const BUFFER_BYTES: usize = 16 * 1024;
 
 /// A frame of this many bytes is bulk data, such as an import or a site snapshot, and is paced.
-pub(crate) const BULK_FRAME_SIZE_MIN: usize = 128 << 10;
+pub const BULK_FRAME_SIZE_MIN: usize = 128 << 10;
 
 pub(crate) fn split_stream(
     stream: TlsStream<TcpStream>,

@@ -23,7 +23,7 @@ mod tls;
 pub use accept::accept_sockets;
 pub use connection::{Connection, Endpoint, Protocol, ServerKey, connect};
 pub use error::{NetError, SendError};
-pub use frame::{FrameReader, FrameWriter};
+pub use frame::{BULK_FRAME_SIZE_MIN, FrameReader, FrameWriter};
 pub use link::{Link, LinkConfig, LinkEvent};
 pub use listener::Listener;
 pub use queue::FrameSender;

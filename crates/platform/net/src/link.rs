@@ -40,6 +40,8 @@ pub enum LinkEvent {
         peer_key: PublicKey,
         /// The address that the endpoint resolved to.
         peer_address: SocketAddr,
+        /// The send queue of this connection alone.
+        sender: FrameSender,
     },
     /// A frame arrived.
     Frame(Bytes),
@@ -77,16 +79,11 @@ impl Link {
 
     /// Queues `frame` on the current connection; see [`FrameSender::try_send`].
     pub fn try_send(&self, frame: Bytes) -> Result<(), SendError> {
-        self.get_sender()?.try_send(frame)
-    }
-
-    /// Waits for space on the current connection; see [`FrameSender::send`].
-    pub async fn send(&self, frame: Bytes) -> Result<(), SendError> {
-        self.get_sender()?.send(frame).await
-    }
-
-    fn get_sender(&self) -> Result<FrameSender, SendError> {
-        self.sender.borrow().clone().ok_or(SendError::Closed)
+        self.sender
+            .borrow()
+            .as_ref()
+            .ok_or(SendError::Closed)?
+            .try_send(frame)
     }
 }
 
@@ -131,11 +128,12 @@ impl<T: Clone> LinkTask<T> {
         let peer_address = connection.get_peer_address();
         let (mut reader, writer) = connection.split(self.config.max_frame_bytes);
         let _close_guard = writer.aborted.clone().drop_guard();
-        self.current_sender
-            .send_replace(Some(writer.spawn_queue(self.config.max_queue_bytes)));
+        let sender = writer.spawn_queue(self.config.max_queue_bytes);
+        self.current_sender.send_replace(Some(sender.clone()));
         let mut event = LinkEvent::Connected {
             peer_key,
             peer_address,
+            sender,
         };
         while self.emit_event(event).await {
             match reader.read_frame().await {

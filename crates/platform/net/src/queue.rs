@@ -9,14 +9,13 @@ use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::BULK_FRAME_SIZE_MIN;
 use crate::{FrameWriter, NetError, SendError};
 
 /// Bytes charged per frame in addition to its length: the approximate size of a queue entry.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
 
-/// A frame with its share of `free_bytes`, and of `bulk_slot` if it took that.
-type Entry = (Bytes, OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
+/// A frame with its share of `free_bytes`.
+type Entry = (Bytes, OwnedSemaphorePermit);
 
 impl FrameWriter {
     /// Moves the writer into a task that sends queued frames in batches.
@@ -31,7 +30,6 @@ impl FrameWriter {
         let sender = FrameSender {
             entries,
             free_bytes: Arc::new(Semaphore::new(capacity)),
-            bulk_slot: Arc::new(Semaphore::new(1)),
             max_charge_bytes: capacity.div_ceil(2),
             aborted: aborted.clone(),
         };
@@ -51,7 +49,7 @@ impl FrameWriter {
         mut self,
         mut entries: mpsc::UnboundedReceiver<Entry>,
     ) -> Result<(), NetError> {
-        while let Some((frame, _permit, _slot)) = entries.recv().await {
+        while let Some((frame, _permit)) = entries.recv().await {
             self.buffer_frame(&frame).await?;
             if entries.is_empty() {
                 self.flush().await?;
@@ -67,7 +65,6 @@ pub struct FrameSender {
     /// Bounded by `free_bytes`: every entry holds a permit.
     entries: mpsc::UnboundedSender<Entry>,
     free_bytes: Arc<Semaphore>,
-    bulk_slot: Arc<Semaphore>,
     max_charge_bytes: usize,
     aborted: CancellationToken,
 }
@@ -84,34 +81,16 @@ impl FrameSender {
             return Err(SendError::QueueFull);
         };
         self.entries
-            .send((frame, permit, None))
+            .send((frame, permit))
             .map_err(|_| SendError::Closed)
     }
 
-    /// Waits for space, then queues `frame`. Cancel safe.
-    ///
-    /// It queues one bulk frame at a time, so a small frame waits for at most one of those.
-    /// While this call waits for space, the queue counts as full for [`Self::try_send`].
-    pub async fn send(&self, frame: Bytes) -> Result<(), SendError> {
-        let acquire = async {
-            let mut slot = None;
-            if frame.len() >= BULK_FRAME_SIZE_MIN {
-                slot = self.bulk_slot.clone().acquire_owned().await.ok();
-            }
-            (
-                self.free_bytes
-                    .clone()
-                    .acquire_many_owned(self.compute_charge(&frame))
-                    .await,
-                slot,
-            )
-        };
-        let Some((Ok(permit), slot)) = self.aborted.run_until_cancelled(acquire).await else {
-            return Err(SendError::Closed);
-        };
-        self.entries
-            .send((frame, permit, slot))
-            .map_err(|_| SendError::Closed)
+    /// Waits until the queue is less than half full, or closed. A frame of any size then fits, unless
+    /// another sender is faster. Meanwhile the queue counts as full for [`Self::try_send`].
+    pub async fn wait_for_space(&self) {
+        let charge = u32::try_from(self.max_charge_bytes + 1).unwrap_or(u32::MAX);
+        let acquisition = self.free_bytes.acquire_many(charge);
+        self.aborted.run_until_cancelled(acquisition).await;
     }
 
     /// Discards the queued frames, and makes the reader return [`NetError::Aborted`].

@@ -76,6 +76,8 @@ impl Call<'_> {
         while now < self.deadline {
             while let Some(replica_id) = self.schedule.poll_transmit(now) {
                 self.channel.send_request(replica_id, &self.request);
+                self.schedule
+                    .complete_send(now, replica_id, RESEND_INTERVAL);
             }
             let event = self
                 .channel
@@ -89,10 +91,6 @@ impl Call<'_> {
                     return Ok(CallEvent::EpochChanged);
                 }
                 ChannelEvent::Connected(replica_id) => self.schedule.set_send_time(replica_id, now),
-                ChannelEvent::SendResult(replica_id, _) => {
-                    self.schedule
-                        .complete_send(now, replica_id, RESEND_INTERVAL)
-                }
                 ChannelEvent::Response(replica_id, response) => {
                     self.schedule.handle_response(now, replica_id, &response);
                     let send_time = self.schedule.get_last_send_time(replica_id);

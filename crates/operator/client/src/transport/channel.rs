@@ -2,34 +2,41 @@
 //!
 //! Replicas are served independently, so a slow or flooding one never delays the others.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream, SelectAll, StreamExt};
-use qlease_core::{Epoch, MonotonicTime, PublicKey, ReplicaId, TrustBundle, codec};
+use qlease_core::{Epoch, MonotonicTime, ReplicaId, TrustBundle, codec};
 use qlease_registry::{ClientRequest, Request, Response};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::sleep_until;
 
-use super::connection::{ConnectionState, KeyedResponse, ReplicaConnection};
 use super::{Lane, Transport};
 use crate::TimeoutDetails;
 
 /// Most characters of a replica's text that an error message quotes.
 const QUOTED_CHARACTER_COUNT_MAX: usize = 200;
+/// Unread events of one kind per request and replica. A correct replica sends at most two responses
+/// for each attempt; further ones are dropped and requested again.
+const EVENT_COUNT_MAX: usize = 4;
 
+#[derive(Debug)]
 pub(crate) enum ChannelEvent {
     /// The time that the caller gave has come.
     Timeout,
-    /// The channel restarted with a newer trust bundle, and dropped the sends in progress.
+    /// The channel restarted with a newer trust bundle, and dropped its unsent requests.
     EpochChanged,
     Connected(ReplicaId),
-    /// A send has ended, and whether the request was written to an authenticated connection.
-    SendResult(ReplicaId, bool),
     Response(ReplicaId, Box<Response>),
+}
+
+/// What the connections report to one channel.
+#[derive(Debug, Default)]
+pub(super) struct EventQueue {
+    events: Mutex<VecDeque<ChannelEvent>>,
+    event_queued: Notify,
 }
 
 /// Dropping the channel releases its request ID.
@@ -43,8 +50,7 @@ pub(crate) struct RequestChannel<'a> {
     /// The bundle that authenticated all responses since the last [`ChannelEvent::EpochChanged`].
     pub(crate) trust_bundle: Arc<TrustBundle>,
     bundle_updates: watch::Receiver<Arc<TrustBundle>>,
-    frame_senders: BTreeMap<ReplicaId, watch::Sender<Bytes>>,
-    events: SelectAll<BoxStream<'static, ChannelEvent>>,
+    events: Arc<EventQueue>,
     /// The addressed replicas, each with a description of its last response.
     last_responses: BTreeMap<ReplicaId, String>,
 }
@@ -68,8 +74,7 @@ impl Transport {
             last_request: None,
             trust_bundle,
             bundle_updates,
-            frame_senders: BTreeMap::new(),
-            events: SelectAll::new(),
+            events: Arc::default(),
             last_responses: replica_ids
                 .into_iter()
                 .map(|id| (id, String::new()))
@@ -81,21 +86,26 @@ impl Transport {
 }
 
 impl RequestChannel<'_> {
-    /// Takes a new request ID, and drops the sends and responses of the previous one.
+    /// Takes a new request ID, and drops the unsent requests and the responses of the previous one.
     pub(crate) fn start_request(&mut self) {
-        self.request_id = self
+        let request_id = self
             .transport
             .next_request_id
             .fetch_add(1, Ordering::Relaxed);
-        self.last_request = None;
-        for description in self.last_responses.values_mut() {
+        (self.last_request, self.events) = Default::default();
+        for (&replica_id, description) in &mut self.last_responses {
             *description = "no response".into();
+            let identity_key = &self.trust_bundle.replicas[usize::from(replica_id.0)].identity_key;
+            let expected_key = (!self.accepts_any_key).then(|| identity_key.clone());
+            let connection = self.transport.get_connection(replica_id, self.lane);
+            connection.unregister_request(self.request_id);
+            connection.register_request(request_id, expected_key, Arc::clone(&self.events));
         }
-        self.start_exchanges();
+        self.request_id = request_id;
     }
 
-    /// Starts sending `request`. The previous send to `replica_id` must have ended.
-    pub(crate) fn send_request(&mut self, replica_id: ReplicaId, request: &Arc<Request>) {
+    /// Queues `request`, or returns false without an authenticated connection to `replica_id`.
+    pub(crate) fn send_request(&mut self, replica_id: ReplicaId, request: &Arc<Request>) -> bool {
         self.last_request
             .take_if(|(last, _)| !Arc::ptr_eq(last, request));
         let (_, frame) = self.last_request.get_or_insert_with(|| {
@@ -105,20 +115,26 @@ impl RequestChannel<'_> {
             };
             (Arc::clone(request), codec::encode(&message).into())
         });
-        self.frame_senders[&replica_id].send_replace(frame.clone());
+        let connection = self.transport.get_connection(replica_id, self.lane);
+        let is_queued = connection.queue_frame(self.request_id, frame.clone());
+        if !is_queued && connection.get_peer_key().is_ok() {
+            self.transport.epoch_hint.notify_one();
+        }
+        is_queued
     }
 
     pub(crate) async fn receive_event(&mut self, wake_time: MonotonicTime) -> ChannelEvent {
-        let wake_instant = self.transport.to_instant(wake_time);
+        if self.transport.read_time() >= wake_time {
+            return ChannelEvent::Timeout;
+        }
         tokio::select! {
             biased;
-            () = sleep_until(wake_instant) => ChannelEvent::Timeout,
             Ok(()) = self.bundle_updates.changed() => {
                 self.trust_bundle = Arc::clone(&self.bundle_updates.borrow_and_update());
-                self.start_exchanges();
+                self.start_request();
                 ChannelEvent::EpochChanged
             }
-            Some(event) = self.events.next() => {
+            event = self.events.pop_event() => {
                 if let ChannelEvent::Response(replica_id, response) = &event {
                     if get_response_epoch(response) > Some(self.trust_bundle.epoch) {
                         self.transport.epoch_hint.notify_one();
@@ -127,18 +143,19 @@ impl RequestChannel<'_> {
                 }
                 event
             }
+            () = sleep_until(self.transport.to_instant(wake_time)) => ChannelEvent::Timeout,
         }
     }
 
     /// Describes the connection error or the last response of an addressed replica.
     pub(crate) fn describe_replica(&self, replica_id: ReplicaId) -> String {
         let index = usize::from(replica_id.0);
-        match &*self.transport.get_connection(replica_id, self.lane).state.borrow() {
-            ConnectionState::Disconnected(cause) => cause.clone(),
-            ConnectionState::Connected(key) if *key != self.trust_bundle.replicas[index].identity_key => {
+        match self.transport.get_connection(replica_id, self.lane).get_peer_key() {
+            Err(cause) => cause,
+            Ok(key) if key != self.trust_bundle.replicas[index].identity_key => {
                 "identity key differs from the trust bundle; check replica_addresses and trust_bundle_file".into()
             }
-            ConnectionState::Connected(_) => self.last_responses[&replica_id].clone(),
+            Ok(_) => self.last_responses[&replica_id].clone(),
         }
     }
 
@@ -155,94 +172,44 @@ impl RequestChannel<'_> {
             replicas_by_state,
         }
     }
-
-    fn start_exchanges(&mut self) {
-        self.events.clear();
-        for &replica_id in self.last_responses.keys() {
-            let index = usize::from(replica_id.0);
-            let connection = Arc::clone(self.transport.get_connection(replica_id, self.lane));
-            let identity_key = &self.trust_bundle.replicas[index].identity_key;
-            let (frame_sender, frames) = watch::channel(Bytes::new());
-            self.frame_senders.insert(replica_id, frame_sender);
-            let exchange = Exchange {
-                replica_id,
-                expected_key: (!self.accepts_any_key).then(|| identity_key.clone()),
-                request_id: self.request_id,
-                frames,
-                responses: connection.register_request(self.request_id),
-                state: connection.state.subscribe(),
-                connection,
-                epoch_hint: Arc::clone(&self.transport.epoch_hint),
-            };
-            let events = stream::unfold(exchange, |mut exchange| async move {
-                Some((exchange.receive_event().await, exchange))
-            });
-            self.events.push(events.boxed());
-        }
-    }
 }
 
-/// The part of a channel that concerns one replica.
-struct Exchange {
-    replica_id: ReplicaId,
-    expected_key: Option<PublicKey>,
-    request_id: u64,
-    frames: watch::Receiver<Bytes>,
-    connection: Arc<ReplicaConnection>,
-    responses: mpsc::Receiver<KeyedResponse>,
-    state: watch::Receiver<ConnectionState>,
-    epoch_hint: Arc<Notify>,
-}
-
-impl Exchange {
-    async fn receive_event(&mut self) -> ChannelEvent {
-        loop {
-            tokio::select! {
-                biased;
-                Ok(()) = self.frames.changed() => {
-                    return ChannelEvent::SendResult(self.replica_id, self.send_frame().await);
-                }
-                Ok(()) = self.state.changed() => {
-                    if matches!(*self.state.borrow_and_update(), ConnectionState::Connected(_)) {
-                        return ChannelEvent::Connected(self.replica_id);
-                    }
-                }
-                Some((peer_key, response)) = self.responses.recv() => {
-                    if self.accepts_key(&peer_key) {
-                        return ChannelEvent::Response(self.replica_id, Box::new(response));
-                    }
-                }
-            }
-        }
-    }
-
-    async fn send_frame(&mut self) -> bool {
-        let frame = self.frames.borrow_and_update().clone();
-        let state = self.state.borrow().clone();
-        match state {
-            ConnectionState::Connected(peer_key) if self.accepts_key(&peer_key) => {
-                // After an unreported change, the caller repeats its request on the new connection.
-                !self.state.has_changed().unwrap_or(false)
-                    && self.connection.link.send(frame).await.is_ok()
-            }
-            ConnectionState::Connected(_) => {
-                self.epoch_hint.notify_one();
-                false
-            }
-            ConnectionState::Disconnected(_) => false,
-        }
-    }
-
-    fn accepts_key(&self, peer_key: &PublicKey) -> bool {
-        self.expected_key
-            .as_ref()
-            .is_none_or(|expected_key| expected_key == peer_key)
-    }
-}
-
-impl Drop for Exchange {
+impl Drop for RequestChannel<'_> {
     fn drop(&mut self) {
-        self.connection.unregister_request(self.request_id);
+        for &replica_id in self.last_responses.keys() {
+            let connection = self.transport.get_connection(replica_id, self.lane);
+            connection.unregister_request(self.request_id);
+        }
+    }
+}
+
+impl EventQueue {
+    pub(super) fn push_event(&self, event: ChannelEvent) {
+        use ChannelEvent::{Connected, Response};
+        let mut events = self.lock_events();
+        let similar_events = events.iter().filter(|queued| match (queued, &event) {
+            (Connected(left), Connected(right)) | (Response(left, _), Response(right, _)) => {
+                left == right
+            }
+            _ => false,
+        });
+        if similar_events.count() < EVENT_COUNT_MAX {
+            events.push_back(event);
+            self.event_queued.notify_one();
+        }
+    }
+
+    async fn pop_event(&self) -> ChannelEvent {
+        loop {
+            if let Some(event) = self.lock_events().pop_front() {
+                return event;
+            }
+            self.event_queued.notified().await;
+        }
+    }
+
+    fn lock_events(&self) -> MutexGuard<'_, VecDeque<ChannelEvent>> {
+        self.events.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -1,97 +1,165 @@
 //! The connection to one replica, shared by all requests.
 //!
 //! The link accepts any server key, because the replica may have been replaced since the client's
-//! epoch (R11). Each response carries the key that sent it, and [`super::call`] checks it.
+//! epoch (R11). Each request names the key with which it exchanges frames.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use qlease_core::{PublicKey, codec};
-use qlease_net::{Endpoint, Identity, Link, LinkConfig, LinkEvent, Protocol, ServerKey};
-use qlease_registry::{ClientResponse, REQUEST_SIZE_MAX, RESPONSE_SIZE_MAX, Response};
-use tokio::sync::{mpsc, watch};
+use bytes::Bytes;
+use qlease_core::{PublicKey, ReplicaId, codec};
+use qlease_net::{
+    BULK_FRAME_SIZE_MIN, Endpoint, FrameSender, Identity, Link, LinkConfig, LinkEvent, Protocol,
+    ServerKey,
+};
+use qlease_registry::{ClientResponse, RESPONSE_SIZE_MAX};
+use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
-/// Capacity of the send queue in bytes. Further requests wait in their callers.
-const SEND_QUEUE_SIZE_MAX: usize = 2 * REQUEST_SIZE_MAX;
+use super::channel::{ChannelEvent, EventQueue};
+
+/// Capacity of the link's queue in bytes. Further frames wait in [`ConnectionState::outbox`].
+const SEND_QUEUE_SIZE: usize = 2 * BULK_FRAME_SIZE_MIN;
 /// Undecoded frames per replica. It bounds what a flooding replica can make the client hold.
 const EVENT_QUEUE_LENGTH: usize = 8;
-/// Unread responses per request and replica. A correct replica sends at most two for each attempt;
-/// further ones are dropped and requested again.
-const RESPONSE_QUEUE_LENGTH: usize = 4;
-
-/// A response with the key that authenticated its connection.
-pub(crate) type KeyedResponse = (PublicKey, Response);
-
-#[derive(Clone, Debug)]
-pub(crate) enum ConnectionState {
-    /// The server proved possession of this key.
-    Connected(PublicKey),
-    /// There is no connection, for this cause.
-    Disconnected(String),
-}
 
 #[derive(Debug)]
 pub(crate) struct ReplicaConnection {
+    replica_id: ReplicaId,
     pub(crate) address: String,
-    pub(crate) link: Link,
-    pub(crate) state: watch::Sender<ConnectionState>,
-    receivers: Mutex<HashMap<u64, mpsc::Sender<KeyedResponse>>>,
+    state: Mutex<ConnectionState>,
+    frame_queued: Notify,
+}
+
+#[derive(Debug)]
+struct ConnectionState {
+    /// The key that the server proved and the queue to it, or why there is no connection.
+    peer: Result<(PublicKey, FrameSender), String>,
+    requests: BTreeMap<u64, Registration>,
+    /// Unsent frames by [`Registration::is_bulk`], request ID and frame index. Every replica thus
+    /// receives a backlog in the same order, and a small request waits for at most one bulk frame.
+    outbox: BTreeMap<(bool, u64, u64), Bytes>,
+}
+
+#[derive(Debug)]
+struct Registration {
+    /// `None` accepts any key.
+    expected_key: Option<PublicKey>,
+    events: Arc<EventQueue>,
+    is_bulk: bool,
+    frame_count: u64,
 }
 
 impl ReplicaConnection {
-    pub(crate) fn spawn(address: String, identity: Identity, tasks: &mut JoinSet<()>) -> Arc<Self> {
+    pub(super) fn spawn(
+        replica_id: ReplicaId,
+        address: String,
+        identity: Identity,
+        tasks: &mut JoinSet<()>,
+    ) -> Arc<Self> {
         let endpoint = Endpoint {
             address: address.clone(),
             protocol: Protocol::Client,
             server_key: ServerKey::Unverified,
             identity: Some(identity),
         };
-        let config = LinkConfig {
-            endpoint,
-            max_frame_bytes: RESPONSE_SIZE_MAX,
-            max_queue_bytes: SEND_QUEUE_SIZE_MAX,
+        let state = ConnectionState {
+            peer: Err("connection attempt in progress".into()),
+            requests: BTreeMap::new(),
+            outbox: BTreeMap::new(),
         };
-        let (event_sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let connection = Arc::new(Self {
-            state: watch::Sender::new(ConnectionState::Disconnected(
-                "connection attempt in progress".into(),
-            )),
+            replica_id,
             address,
-            link: Link::spawn(config, (), event_sender),
-            receivers: Mutex::default(),
+            state: state.into(),
+            frame_queued: Notify::new(),
         });
-        tasks.spawn(Arc::clone(&connection).dispatch_events(events));
+        tasks.spawn(Arc::clone(&connection).run_link(endpoint));
+        tasks.spawn(Arc::clone(&connection).drain_outbox());
         connection
     }
 
-    pub(crate) fn register_request(&self, request_id: u64) -> mpsc::Receiver<KeyedResponse> {
-        let (sender, receiver) = mpsc::channel(RESPONSE_QUEUE_LENGTH);
-        self.lock_receivers().insert(request_id, sender);
-        receiver
+    /// Returns the key that the server proved, or why there is no connection.
+    pub(super) fn get_peer_key(&self) -> Result<PublicKey, String> {
+        self.lock_state().peer.clone().map(|(key, _)| key)
     }
 
-    pub(crate) fn unregister_request(&self, request_id: u64) {
-        self.lock_receivers().remove(&request_id);
+    pub(super) fn register_request(
+        &self,
+        request_id: u64,
+        expected_key: Option<PublicKey>,
+        events: Arc<EventQueue>,
+    ) {
+        let registration = Registration {
+            expected_key,
+            events,
+            is_bulk: false,
+            frame_count: 0,
+        };
+        self.lock_state().requests.insert(request_id, registration);
     }
 
-    async fn dispatch_events(self: Arc<Self>, mut events: mpsc::Receiver<((), LinkEvent)>) {
+    /// Also discards the unsent frames of the request.
+    pub(super) fn unregister_request(&self, request_id: u64) {
+        let mut state = self.lock_state();
+        state.requests.remove(&request_id);
+        for is_bulk in [false, true] {
+            let range = (is_bulk, request_id, 0)..=(is_bulk, request_id, u64::MAX);
+            state.outbox.extract_if(range, |_, _| true).for_each(drop);
+        }
+    }
+
+    /// Queues `frame`, or returns false without a connection to the key that the request expects.
+    pub(super) fn queue_frame(&self, request_id: u64, frame: Bytes) -> bool {
+        let state = &mut *self.lock_state();
+        if let Ok((peer_key, _)) = &state.peer
+            && let Some(request) = state.requests.get_mut(&request_id)
+            && request.accepts_key(peer_key)
+        {
+            request.is_bulk |= frame.len() >= BULK_FRAME_SIZE_MIN;
+            request.frame_count += 1;
+            state
+                .outbox
+                .insert((request.is_bulk, request_id, request.frame_count), frame);
+            self.frame_queued.notify_one();
+            return true;
+        }
+        false
+    }
+
+    async fn drain_outbox(self: Arc<Self>) {
+        loop {
+            match self.send_next_frame() {
+                Some(sender) => sender.wait_for_space().await,
+                None => self.frame_queued.notified().await,
+            }
+        }
+    }
+
+    fn send_next_frame(&self) -> Option<FrameSender> {
+        let state = &mut *self.lock_state();
+        let (_, sender) = state.peer.as_ref().ok()?;
+        // Requests are repeated on the next connection.
+        sender.try_send(state.outbox.pop_first()?.1).ok()?;
+        Some(sender.clone())
+    }
+
+    async fn run_link(self: Arc<Self>, endpoint: Endpoint) {
+        let config = LinkConfig {
+            endpoint,
+            max_frame_bytes: RESPONSE_SIZE_MAX,
+            max_queue_bytes: SEND_QUEUE_SIZE,
+        };
+        let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let _link = Link::spawn(config, (), event_sender);
         while let Some(((), event)) = events.recv().await {
             match event {
-                LinkEvent::Connected { peer_key, .. } => {
-                    self.state
-                        .send_replace(ConnectionState::Connected(peer_key));
-                }
-                LinkEvent::Disconnected(error) => {
-                    self.state
-                        .send_replace(ConnectionState::Disconnected(error.to_string()));
-                }
+                LinkEvent::Connected {
+                    peer_key, sender, ..
+                } => self.set_peer(Ok((peer_key, sender))),
+                LinkEvent::Disconnected(error) => self.set_peer(Err(error.to_string())),
                 LinkEvent::Frame(frame) => match codec::decode(&frame, RESPONSE_SIZE_MAX) {
-                    Ok(response) => {
-                        for response in ClientResponse::split_batch(response) {
-                            self.dispatch_response(response);
-                        }
-                    }
+                    Ok(response) => self.dispatch_response(response),
                     Err(error) => {
                         tracing::debug!(address = self.address, %error, "invalid response")
                     }
@@ -100,18 +168,37 @@ impl ReplicaConnection {
         }
     }
 
-    fn dispatch_response(&self, ClientResponse { id, response }: ClientResponse) {
-        if let ConnectionState::Connected(peer_key) = &*self.state.borrow()
-            && let Some(sender) = self.lock_receivers().get(&id)
-            && sender.try_send((peer_key.clone(), response)).is_err()
-        {
-            tracing::debug!(address = self.address, id, "response queue is full");
+    fn set_peer(&self, peer: Result<(PublicKey, FrameSender), String>) {
+        let mut state = self.lock_state();
+        state.outbox.clear();
+        state.peer = peer;
+        for request in state.requests.values().filter(|_| state.peer.is_ok()) {
+            request
+                .events
+                .push_event(ChannelEvent::Connected(self.replica_id));
         }
     }
 
-    fn lock_receivers(&self) -> MutexGuard<'_, HashMap<u64, mpsc::Sender<KeyedResponse>>> {
-        self.receivers
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
+    fn dispatch_response(&self, response: ClientResponse) {
+        for ClientResponse { id, response } in response.split_batch() {
+            let state = self.lock_state();
+            if let Ok((peer_key, _)) = &state.peer
+                && let Some(request) = state.requests.get(&id)
+                && request.accepts_key(peer_key)
+            {
+                let event = ChannelEvent::Response(self.replica_id, Box::new(response));
+                request.events.push_event(event);
+            }
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, ConnectionState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Registration {
+    fn accepts_key(&self, peer_key: &PublicKey) -> bool {
+        self.expected_key.as_ref().is_none_or(|key| key == peer_key)
     }
 }

@@ -1,128 +1,96 @@
-//! Holds decisions back while more are uncommitted than the cluster can commit soon.
+//! Limits the uncommitted decisions of a client, and tells each how long it has only been queued.
 //!
-//! All replicas thus receive the same decisions, and an overload waits in the client's memory, where
-//! it needs no retries and does not count against the deadline of R8.
+//! Replicas apply backpressure through TCP, so the window only has to fit their mempools.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use qlease_core::MonotonicTime;
-use qlease_registry::{BACKLOG_SIZE_MAX, BacklogEntry, BacklogWindow};
-use tokio::sync::{Notify, oneshot};
+use qlease_registry::BACKLOG_SIZE_MAX;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout_at;
 
 use super::{Lane, Transport};
 
-#[derive(Debug, Default)]
-pub(super) struct SendWindow {
-    state: Mutex<WindowState>,
-    state_changed: Notify,
-}
+/// The most commits that are remembered. It exceeds the decisions of a window.
+const COMMIT_COUNT_MAX: usize = 1 << 14;
 
-#[derive(Debug, Default)]
-struct WindowState {
-    backlog: BacklogWindow,
-    committed_at: MonotonicTime,
-    /// The size of each waiting decision, in order of arrival.
-    waiters: VecDeque<(usize, oneshot::Sender<WindowPermit>)>,
-}
-
-/// A decision's share of a window. Dropping it frees the share.
 #[derive(Debug)]
-pub(crate) struct WindowPermit {
-    window: Arc<SendWindow>,
-    entry: BacklogEntry,
-    committed_at: Option<MonotonicTime>,
+pub(crate) struct SendWindow {
+    /// By [`Lane`].
+    free_bytes: [Semaphore; 2],
+    /// The start and commit times of recent decisions. Both ascend.
+    commits: Mutex<VecDeque<(MonotonicTime, MonotonicTime)>>,
 }
 
 impl Transport {
-    /// Waits until the window of `lane` admits `size` bytes, or nothing has committed for `timeout`.
-    /// Also returns the time from which the decision's timeout counts.
+    /// Waits until the window of `lane` admits `size` bytes, or `timeout` has passed since the
+    /// [`SendWindow::find_progress_time`] of `start_time`.
     pub(crate) async fn acquire_window(
         &self,
         lane: Lane,
         size: usize,
+        start_time: MonotonicTime,
         timeout: Duration,
-    ) -> Option<(WindowPermit, MonotonicTime)> {
-        let window = &self.windows[lane as usize];
-        let mut start_time = self.read_time();
-        let (sender, mut admission) = oneshot::channel();
-        window.lock_state().waiters.push_back((size, sender));
-        window.state_changed.notify_one();
+    ) -> Option<SemaphorePermit<'_>> {
+        let free_bytes = &self.window.free_bytes[lane as usize];
+        let mut acquisition = std::pin::pin!(free_bytes.acquire_many(size as u32));
+        let get_deadline = || self.window.find_progress_time(start_time) + timeout;
         loop {
-            let result = timeout_at(self.to_instant(start_time + timeout), &mut admission).await;
-            let committed_at = window.lock_state().committed_at;
-            match result {
-                Ok(permit) => return Some((permit.ok()?, start_time.max(committed_at))),
-                Err(_) if committed_at <= start_time => return None,
-                Err(_) => start_time = committed_at,
-            }
-        }
-    }
-
-    /// Admits the waiting decisions of `lane`, and never completes. If each admitted the next instead,
-    /// the latency of a task switch would limit the rate.
-    pub(super) async fn admit_decisions(self: Arc<Self>, lane: Lane) {
-        let window = &self.windows[lane as usize];
-        loop {
-            let (mut admitted, mut wake_time) = (Vec::new(), None);
-            {
-                let (now, state) = (self.read_time(), &mut *window.lock_state());
-                while !state.waiters.is_empty() && state.backlog.get_size() < BACKLOG_SIZE_MAX {
-                    let admission_time = state.backlog.get_admission_time();
-                    let Some((size, sender)) =
-                        state.waiters.pop_front_if(|_| admission_time <= now)
-                    else {
-                        wake_time = Some(admission_time);
-                        break;
-                    };
-                    admitted.push((sender, state.backlog.add_entry(now, size)));
-                }
-            }
-            for (sender, entry) in admitted {
-                let permit = WindowPermit {
-                    window: window.clone(),
-                    entry,
-                    committed_at: None,
-                };
-                // The permit of a decision that has timed out is dropped.
-                sender.send(permit).ok();
-            }
-            let change = window.state_changed.notified();
-            match wake_time {
-                Some(time) => timeout_at(self.to_instant(time), change)
-                    .await
-                    .unwrap_or_default(),
-                None => change.await,
+            match timeout_at(self.to_instant(get_deadline()), &mut acquisition).await {
+                Ok(permit) => return permit.ok(),
+                Err(_) if get_deadline() <= self.read_time() => return None,
+                Err(_) => {}
             }
         }
     }
 }
 
 impl SendWindow {
-    fn lock_state(&self) -> MutexGuard<'_, WindowState> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl WindowPermit {
-    /// Frees the share of a decision that was committed by `now`.
-    pub(crate) fn record_commit(mut self, now: MonotonicTime) {
-        self.committed_at = Some(now);
-    }
-}
-
-impl Drop for WindowPermit {
-    fn drop(&mut self) {
-        let mut state = self.window.lock_state();
-        match self.committed_at {
-            Some(now) => {
-                state.backlog.commit_entry(now, self.entry);
-                state.committed_at = now;
-            }
-            None => state.backlog.cancel_entry(self.entry),
+    pub(super) fn new() -> Self {
+        Self {
+            free_bytes: std::array::from_fn(|_| Semaphore::new(BACKLOG_SIZE_MAX)),
+            commits: Mutex::default(),
         }
-        self.window.state_changed.notify_one();
+    }
+
+    /// Records that the decision that was submitted at `start_time` has committed by `now`.
+    pub(crate) fn record_commit(&self, start_time: MonotonicTime, now: MonotonicTime) {
+        let mut commits = self.commits.lock().unwrap_or_else(PoisonError::into_inner);
+        let earlier_count = commits.partition_point(|(time, _)| *time < start_time);
+        commits.truncate(earlier_count);
+        if commits.len() == COMMIT_COUNT_MAX {
+            commits.pop_front();
+        }
+        commits.push_back((start_time, now));
+    }
+
+    /// Returns the later of `start_time` and the last commit of a decision that was submitted before it.
+    /// Timeouts count from there, so an overload costs only waiting.
+    pub(crate) fn find_progress_time(&self, start_time: MonotonicTime) -> MonotonicTime {
+        let commits = self.commits.lock().unwrap_or_else(PoisonError::into_inner);
+        let earlier_count = commits.partition_point(|(time, _)| *time < start_time);
+        let last_commit = commits.range(..earlier_count).next_back();
+        last_commit.map_or(start_time, |(_, time)| start_time.max(*time))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_commits_of_earlier_decisions_extend_a_timeout() {
+        let (window, to_time) = (SendWindow::new(), MonotonicTime::from_millis);
+        for (start_ms, commit_ms) in [(10, 100), (30, 200), (20, 300), (50, 400)] {
+            window.record_commit(to_time(start_ms), to_time(commit_ms));
+        }
+        for (start_ms, expected_ms) in [(5, 5), (15, 100), (40, 300), (60, 400), (500, 500)] {
+            assert_eq!(
+                window.find_progress_time(to_time(start_ms)),
+                to_time(expected_ms)
+            );
+        }
     }
 }
