@@ -44,7 +44,7 @@ mod validation;
 
 pub use audit::{AuditError, LogEntry, LogVerifier, compute_parent_digest};
 pub use authorization::{Rejection, VerifiedDecision};
-pub use backlog::{BACKLOG_SIZE_MAX, BacklogEntry, BacklogWindow, ROBOT_CHANGE_SIZE};
+pub use backlog::{BACKLOG_SIZE_MAX, ROBOT_CHANGE_SIZE};
 pub use block::{BlockEffects, BlockExecutor};
 pub use command::{Command, ConfigurationChange, RobotAction, RobotChange, SiteDefinition};
 pub use configuration::Configuration;

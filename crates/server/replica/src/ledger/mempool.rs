@@ -1,16 +1,17 @@
 //! Verified decisions and key registrations that wait for a block (R8).
 
+mod backlog;
 mod holders;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
 use qlease_registry::{
-    BACKLOG_SIZE_MAX, BacklogEntry, BacklogWindow, DECISION_SIZE_MAX, DecisionDigest,
-    DecisionRecord, KeyRegistration, Outcome, Registry, Rejection, RulesVersion, SignedDecision,
-    VerifiedDecision, VerifiedSignatures,
+    BACKLOG_SIZE_MAX, DECISION_SIZE_MAX, DecisionDigest, DecisionRecord, KeyRegistration, Outcome,
+    Registry, Rejection, RulesVersion, SignedDecision, VerifiedDecision, VerifiedSignatures,
 };
 
+use self::backlog::{BacklogEntry, BacklogWindow};
 use self::holders::{EarlyNames, PeerProgress};
 use super::block_space::{BlockSpace, Demand, Priority, QueueId};
 use super::deadlines::DeadlineTracker;

@@ -77,8 +77,12 @@ impl Mempool {
                 progress.newest_received_at = progress.newest_received_at.max(pending.received_at);
                 progress.reported_at = now;
             }
-            if pending.available_at.is_none() && pending.is_held_by_quorum() {
-                (pending.available_at, queue.released_at) = (Some(now), now);
+            if pending.is_held_by_quorum() {
+                let backlog = self.backlogs.entry(pending.demand.queue).or_default();
+                backlog.record_replication(&mut pending.backlog_entry);
+                if pending.available_at.is_none() {
+                    (pending.available_at, queue.released_at) = (Some(now), now);
+                }
             }
         }
         has_fetched

@@ -1,0 +1,187 @@
+//! Limits uncommitted decisions to what the cluster can commit well within the deadline of R8.
+//!
+//! A replica stops reading an author's removals while their window is full (`journal/backpressure.md`).
+
+use std::time::Duration;
+
+use qlease_core::MonotonicTime;
+
+/// The largest window in bytes while decisions commit: one full block in progress, and the next.
+/// Small blocks commit quickly, so their samples overestimate the rate of full ones.
+const MEASURED_SIZE_MAX: usize = 9 << 20;
+
+/// The initial and smallest window in bytes. The slowest supported link carries it in 1.7 s.
+const BACKLOG_SIZE_MIN: usize = 1 << 20;
+
+/// The time from arrival to commit under overload: half of the deadline of R8.
+const BACKLOG_DURATION: Duration = Duration::from_millis(1500);
+
+/// A faster commit does not show a rate that the cluster can sustain, because blocks are paced.
+const SAMPLE_DURATION_MIN: Duration = Duration::from_millis(250);
+
+/// R8: after this long without a commit the window opens, so that every blocked removal reaches the
+/// replicas and stops its site.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A stalled window opens by [`BACKLOG_SIZE_MIN`] at this interval, so one failed round admits little.
+const OPENING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The uncommitted decisions of one source.
+#[derive(Debug, Default)]
+pub(super) struct BacklogWindow {
+    size: usize,
+    /// The part of `size` that a quorum of replicas holds.
+    replicated_size: usize,
+    /// The time from arrival to commit of the last decision.
+    last_wait: Duration,
+    committed_size: u64,
+    /// What commits in [`BACKLOG_DURATION`], according to the last commit.
+    measured_limit: usize,
+    /// The time of the last timely commit, or of the first arrival after it left the window empty.
+    progressed_at: MonotonicTime,
+}
+
+/// One decision in a [`BacklogWindow`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BacklogEntry {
+    size: usize,
+    is_replicated: bool,
+    added_at: MonotonicTime,
+    previous_committed_size: u64,
+}
+
+impl BacklogWindow {
+    /// Returns the total size of the entries in bytes.
+    pub(super) fn get_size(&self) -> usize {
+        self.size
+    }
+
+    /// Returns from when the window admits another decision, unless a commit comes first.
+    pub(super) fn get_admission_time(&self) -> MonotonicTime {
+        // Until decisions wait long, commits show only the offered rate, and that a block late.
+        let is_growing = self.last_wait < BACKLOG_DURATION / 2;
+        let limit_min = BACKLOG_SIZE_MIN + 2 * self.replicated_size * usize::from(is_growing);
+        let limit = self.measured_limit.max(limit_min).min(MEASURED_SIZE_MAX);
+        self.size
+            .checked_sub(limit)
+            .map_or(MonotonicTime::ZERO, |excess| {
+                self.progressed_at
+                    + STALL_TIMEOUT
+                    + OPENING_INTERVAL * (excess / BACKLOG_SIZE_MIN) as u32
+            })
+    }
+
+    /// Adds a decision of `size` bytes, whether or not the window admits it.
+    pub(super) fn add_entry(&mut self, now: MonotonicTime, size: usize) -> BacklogEntry {
+        if self.size == 0 {
+            if now >= self.progressed_at + STALL_TIMEOUT {
+                (self.measured_limit, self.last_wait) = Default::default();
+            }
+            self.progressed_at = now;
+        }
+        self.size += size;
+        BacklogEntry {
+            size,
+            is_replicated: false,
+            added_at: now,
+            previous_committed_size: self.committed_size,
+        }
+    }
+
+    /// Records that a quorum holds `entry`.
+    pub(super) fn record_replication(&mut self, entry: &mut BacklogEntry) {
+        if !std::mem::replace(&mut entry.is_replicated, true) {
+            self.replicated_size += entry.size;
+        }
+    }
+
+    /// Removes a committed `entry`, and measures the commit rate while it waited.
+    pub(super) fn commit_entry(&mut self, now: MonotonicTime, entry: BacklogEntry) {
+        self.cancel_entry(entry);
+        self.committed_size += entry.size as u64;
+        let duration = now.saturating_duration_since(entry.added_at);
+        let factor = BACKLOG_DURATION.div_duration_f64(duration.max(SAMPLE_DURATION_MIN));
+        let sample_size = self.committed_size - entry.previous_committed_size;
+        self.measured_limit = (sample_size as f64 * factor) as usize;
+        // R8: a trickle of overdue commits must not keep later removals from their deadline.
+        if duration < 2 * BACKLOG_DURATION || self.measured_limit >= BACKLOG_SIZE_MIN {
+            self.progressed_at = now;
+        }
+    }
+
+    /// Removes an `entry` that did not commit.
+    pub(super) fn cancel_entry(&mut self, entry: BacklogEntry) {
+        self.size -= entry.size;
+        self.replicated_size -= entry.size * usize::from(entry.is_replicated);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use qlease_registry::BACKLOG_SIZE_MAX;
+
+    use super::*;
+
+    const DECISION_SIZE: usize = 2650;
+
+    #[test]
+    fn r8_slow_blocks_and_a_failed_round_make_no_decision_overdue() {
+        let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
+        let mut now = MonotonicTime::from_millis(5000);
+        for block_index in 0..20 {
+            let decision_count = entries.len().min(1920);
+            let stall_ms = if block_index == 10 { 900 } else { 0 };
+            for _ in 0..100 + decision_count / 4 + stall_ms {
+                while window.get_admission_time() <= now && window.get_size() < BACKLOG_SIZE_MAX {
+                    let mut entry = window.add_entry(now, DECISION_SIZE);
+                    window.record_replication(&mut entry);
+                    entries.push_back(entry);
+                }
+                now += Duration::from_millis(1);
+            }
+            assert!(entries.len() < 3 * 1920, "block {block_index}");
+            for entry in entries.drain(..decision_count) {
+                assert!(
+                    now < entry.added_at + 2 * BACKLOG_DURATION,
+                    "block {block_index}"
+                );
+                window.commit_entry(now, entry);
+            }
+        }
+    }
+
+    #[test]
+    fn r8_trickle_of_commits_does_not_keep_the_window_closed() {
+        let (mut window, mut now) = (BacklogWindow::default(), MonotonicTime::ZERO);
+        let entries = Vec::from_iter((0..500).map(|_| window.add_entry(now, DECISION_SIZE)));
+        for (entry, expected) in entries.into_iter().zip([false, false, false, false, true]) {
+            now += Duration::from_millis(800);
+            window.commit_entry(now, entry);
+            assert_eq!(window.get_admission_time() <= now, expected, "{now:?}");
+        }
+    }
+
+    #[test]
+    fn unlimited_demand_fills_every_block_and_waits_at_most_two_seconds() {
+        for block_decision_count in [50, 400, 1200, 1920] {
+            let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
+            let mut now = MonotonicTime::from_millis(5000);
+            for block_index in 0..100 {
+                while window.get_admission_time() <= now {
+                    entries.push_back(window.add_entry(now, DECISION_SIZE));
+                }
+                now += Duration::from_millis(250);
+                assert!(block_index < 2 || entries.len() >= block_decision_count);
+                for entry in entries.drain(..block_decision_count.min(entries.len())) {
+                    assert!(
+                        now <= entry.added_at + Duration::from_secs(2),
+                        "{entry:?} at {now:?}"
+                    );
+                    window.commit_entry(now, entry);
+                }
+            }
+        }
+    }
+}
