@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -257,6 +258,11 @@ impl Connection {
             Protocol::Client => 0,
             _ => frame::BULK_FRAME_SIZE_MIN,
         };
+        if let Err(error) =
+            grow_receive_buffer(self.stream.get_ref().0, max_frame_bytes.saturating_mul(2))
+        {
+            tracing::debug!(%error, "cannot grow the receive buffer");
+        }
         frame::split_stream(self.stream, max_frame_bytes, paced_size_min)
     }
 }
@@ -279,6 +285,29 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
             .with_time(KEEPALIVE_INTERVAL)
             .with_interval(KEEPALIVE_INTERVAL),
     )
+}
+
+/// Makes room for `size` bytes, within `tcp_rmem`. On a connection that was idle, the kernel's own
+/// tuning takes up to a second to follow a burst. `SO_RCVBUF` would disable that tuning and is often
+/// capped at 208 KiB, whereas Linux grows the buffer to fit any low-water mark.
+#[allow(
+    unsafe_code,
+    reason = "neither socket2, rustix nor nix wraps SO_RCVLOWAT"
+)]
+fn grow_receive_buffer(socket: &TcpStream, size: usize) -> nix::Result<()> {
+    for mark in [libc::c_int::try_from(size).unwrap_or(libc::c_int::MAX), 1] {
+        // SAFETY: the kernel reads only `mark`, and does not keep the pointer.
+        nix::errno::Errno::result(unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                (&raw const mark).cast(),
+                size_of_val(&mark) as libc::socklen_t,
+            )
+        })?;
+    }
+    Ok(())
 }
 
 /// Returns the first of `candidates` that accepts a connection. Attempts overlap, so an address that
