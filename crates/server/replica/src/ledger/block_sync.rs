@@ -36,6 +36,9 @@ const UPLOAD_WAIT_MAX: Duration = Duration::from_secs(1);
 /// How long a peer that has not answered is left out.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Below [`REQUEST_TIMEOUT`], so that a correct peer's repetition is answered.
+const REPETITION_INTERVAL: Duration = Duration::from_millis(250);
+
 /// How long the next block must be unobtainable before the replica asks for a snapshot.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
 
@@ -51,6 +54,8 @@ pub(super) struct BlockSync {
     /// The time of each peer's unanswered request.
     requests: BTreeMap<ReplicaId, MonotonicTime>,
     stage: Stage,
+    /// The last request of each peer that was answered, and from when it may repeat an earlier one.
+    answered_requests: BTreeMap<ReplicaId, ((Height, u8), MonotonicTime)>,
 }
 
 /// What is needed for the next block.
@@ -245,40 +250,51 @@ impl BlockSync {
     pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
         self.behind_since.map(|_| self.next_request_at)
     }
-}
 
-/// Creates the response with the blocks from `first_height`, unless that block is missing.
-pub(super) fn create_response(
-    context: &Context,
-    first_height: Height,
-) -> Result<Option<PeerMessage>, ReplicaError> {
-    let blocks = read_blocks(&*context.storage.open_view()?, first_height)?;
-    let has_first_block = blocks
-        .first()
-        .is_some_and(|first| first.block.height == first_height);
-    Ok(has_first_block.then_some(PeerMessage::Blocks(blocks)))
-}
-
-/// Creates the response with the block at `height`, without the `known` decisions or else without any.
-pub(super) fn create_compact_response(
-    context: &Context,
-    height: Height,
-    known: Vec<Digest>,
-) -> Result<Option<PeerMessage>, ReplicaError> {
-    let Some(PeerMessage::Blocks(mut blocks)) = create_response(context, height)? else {
-        return Ok(None);
-    };
-    blocks.truncate(1);
-    let (CommittedBlock { block, certificate }, known) = (&blocks[0], BTreeSet::from_iter(known));
-    let is_known = |hash: &Digest| known.is_empty() || known.contains(hash);
-    if block.payload.len() > INLINE_SIZE_MAX
-        && let Some(compact) =
-            CompactBlock::new(block, |signed| Some(signed.compute_hash()).filter(is_known))
-    {
-        return Ok(Some(PeerMessage::CompactBlock(
-            certificate.clone(),
-            compact,
-        )));
+    /// Answers a request for the blocks from `height`. With `known`, the response has one block without
+    /// those decisions, or without any if `known` is empty.
+    ///
+    /// A correct peer asks for ever later blocks, and for ever more of each. Other requests are
+    /// repetitions, of which one is answered in each [`REPETITION_INTERVAL`].
+    pub(super) fn create_response(
+        &mut self,
+        context: &Context,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        height: Height,
+        known: Option<Vec<Digest>>,
+    ) -> Result<Option<PeerMessage>, ReplicaError> {
+        let request = (
+            height,
+            known
+                .as_ref()
+                .map_or(2, |known| u8::from(!known.is_empty())),
+        );
+        let (last_request, repetition_time) = self.answered_requests.entry(peer).or_default();
+        if request <= *last_request {
+            if now < *repetition_time {
+                return Ok(None);
+            }
+            *repetition_time = now + REPETITION_INTERVAL;
+        }
+        *last_request = request;
+        let mut blocks = read_blocks(&*context.storage.open_view()?, height)?;
+        let Some(first) = blocks.first().filter(|first| first.block.height == height) else {
+            return Ok(None);
+        };
+        if let Some(known) = known.map(BTreeSet::from_iter) {
+            let is_known = |hash: &Digest| known.is_empty() || known.contains(hash);
+            if let Some(compact) = CompactBlock::new(&first.block, |signed| {
+                Some(signed.compute_hash()).filter(is_known)
+            }) && first.block.payload.len() > INLINE_SIZE_MAX
+            {
+                return Ok(Some(PeerMessage::CompactBlock(
+                    first.certificate.clone(),
+                    compact,
+                )));
+            }
+            blocks.truncate(1);
+        }
+        Ok(Some(PeerMessage::Blocks(blocks)))
     }
-    Ok(Some(PeerMessage::Blocks(blocks)))
 }

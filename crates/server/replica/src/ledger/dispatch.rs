@@ -7,7 +7,7 @@ use super::availability::send_holdings;
 use super::clients::{RequestOutcome, RequestScope};
 use super::evidence::Violation;
 use super::sessions::SessionChange;
-use super::{Ledger, block_sync, decision_transfer, proposal_transfer};
+use super::{Ledger, decision_transfer, proposal_transfer};
 use crate::ReplicaError;
 use crate::event::{LedgerEvent, Requester};
 use crate::input::LedgerInput;
@@ -127,12 +127,24 @@ impl Ledger {
                     .handle_announcement(&self.context, &self.mempool, now, peer, digests)?
             }
             PeerMessage::GetBlocks { first_height } => {
-                let response = block_sync::create_response(&self.context, first_height)?;
+                let response = self.block_sync.create_response(
+                    &self.context,
+                    now,
+                    peer,
+                    first_height,
+                    None,
+                )?;
                 self.send_peer_response(now, peer, response);
             }
             PeerMessage::Blocks(blocks) => self.handle_blocks(now, peer, blocks)?,
             PeerMessage::GetCompactBlock { height, known } => {
-                let response = block_sync::create_compact_response(&self.context, height, known)?;
+                let response = self.block_sync.create_response(
+                    &self.context,
+                    now,
+                    peer,
+                    height,
+                    Some(known),
+                )?;
                 self.send_peer_response(now, peer, response);
             }
             PeerMessage::CompactBlock(certificate, compact) => {
