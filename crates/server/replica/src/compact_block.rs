@@ -127,8 +127,10 @@ impl CompactBlock {
             }
             payload.decisions.insert(index.into(), signed.clone());
         }
+        let mut bytes = Vec::with_capacity(payload_size);
+        codec::encode_into(&payload, &mut bytes);
         let block = Block {
-            payload: codec::encode(&payload),
+            payload: bytes,
             ..self.partial_block
         };
         (block.compute_digest() == block_digest)

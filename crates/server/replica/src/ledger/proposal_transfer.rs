@@ -42,13 +42,16 @@ impl ProposalTransfer {
             self.last_proposal = Some((message.clone(), rules_version));
         }
         let mut inline_size = 0;
-        let message = compact_message(message, rules_version, |name| {
-            mempool.find_decision(name).is_some_and(|pending| {
-                let is_inline = !pending.is_held_by_quorum()
-                    && inline_size + pending.demand.size <= INLINE_SIZE_MAX;
-                inline_size += usize::from(is_inline) * pending.demand.size;
-                !is_inline
-            })
+        let message = compact_message(message, |signed| {
+            let pending = mempool.get_decision(&signed.compute_digest())?;
+            let is_inline = !pending.is_held_by_quorum()
+                && inline_size + pending.demand.size <= INLINE_SIZE_MAX;
+            inline_size += usize::from(is_inline) * pending.demand.size;
+            match &pending.decision {
+                _ if is_inline => None,
+                held if rules_version < RulesVersion::V3 => Some(held.get_digest()),
+                held => (held.get_signed() == signed).then(|| held.get_hash()),
+            }
         });
         context.outbox.send_frame(
             recipients.into_iter().map(LinkId::Replica),
@@ -68,8 +71,15 @@ impl ProposalTransfer {
             return None;
         };
         let known = BTreeSet::from_iter(known);
-        (proposal.statement.claim.get_block_digest() == Some(block_digest))
-            .then(|| compact_message(message.clone(), *rules_version, |name| known.contains(name)))
+        let compute_name = match *rules_version {
+            version if version < RulesVersion::V3 => SignedDecision::compute_digest,
+            _ => SignedDecision::compute_hash,
+        };
+        (proposal.statement.claim.get_block_digest() == Some(block_digest)).then(|| {
+            compact_message(message.clone(), |signed| {
+                Some(compute_name(signed)).filter(|name| known.contains(name))
+            })
+        })
     }
 
     /// Queues `compact` for [`Self::expand_proposals`].
@@ -177,18 +187,11 @@ pub(super) fn list_large_decisions(response: &PeerMessage) -> Vec<SignedDecision
 
 fn compact_message(
     message: Message,
-    rules_version: RulesVersion,
-    mut can_omit: impl FnMut(&Digest) -> bool,
+    find_name: impl FnMut(&SignedDecision) -> Option<Digest>,
 ) -> PeerMessage {
-    let compute_name = match rules_version {
-        version if version < RulesVersion::V3 => SignedDecision::compute_digest,
-        _ => SignedDecision::compute_hash,
-    };
     if let Message::Proposal { proposal, block } = &message
         && block.payload.len() > INLINE_SIZE_MAX
-        && let Some(block) = CompactBlock::new(block, |signed| {
-            Some(compute_name(signed)).filter(&mut can_omit)
-        })
+        && let Some(block) = CompactBlock::new(block, find_name)
     {
         let proposal = proposal.clone();
         return PeerMessage::CompactProposal(CompactProposal { proposal, block });
