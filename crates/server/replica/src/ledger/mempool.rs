@@ -156,13 +156,16 @@ impl Mempool {
 
     /// Lists the authors whose further removals should stay unread for now.
     pub(super) fn list_paused_authors(&self, now: MonotonicTime) -> BTreeSet<Digest> {
-        let removal_queues = self
-            .queues
-            .keys()
-            .filter(|id| id.priority == Priority::RemovesTrust);
-        removal_queues
-            .filter(|id| now < self.backlogs[id].get_admission_time())
-            .map(|id| id.author)
+        let is_paused = |id: &QueueId, queue: &Queue| {
+            let oldest = queue.digests.values().next();
+            id.priority == Priority::RemovesTrust
+                && oldest.is_some_and(|digest| {
+                    !self.backlogs[id].has_room(now, &self.decisions[digest].backlog_entry)
+                })
+        };
+        self.queues
+            .iter()
+            .filter_map(|(id, queue)| is_paused(id, queue).then_some(id.author))
             .collect()
     }
 

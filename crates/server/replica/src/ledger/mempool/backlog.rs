@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use qlease_core::MonotonicTime;
 
+use crate::event::REVOCATION_DEADLINE;
+
 /// The largest window in bytes while decisions commit: one full block in progress, and the next.
-/// Small blocks commit quickly, so their samples overestimate the rate of full ones.
-const MEASURED_SIZE_MAX: usize = 9 << 20;
+const MEASURED_SIZE_MAX: usize = 19 << 20;
 
 /// The initial and smallest window in bytes. The slowest supported link carries it in 1.7 s.
 const BACKLOG_SIZE_MIN: usize = 1 << 20;
 
-/// The time from arrival to commit under overload: half of the deadline of R8.
-const BACKLOG_DURATION: Duration = Duration::from_millis(1500);
+/// Under overload, a decision waits this long plus three times the latency of an idle cluster. Another
+/// author's decision waits for at most the same blocks.
+const QUEUEING_DURATION: Duration = Duration::from_millis(600);
 
 /// A faster commit does not show a rate that the cluster can sustain, because blocks are paced.
 const SAMPLE_DURATION_MIN: Duration = Duration::from_millis(250);
@@ -32,17 +34,19 @@ pub(super) struct BacklogWindow {
     size: usize,
     /// The part of `size` that a quorum of replicas holds.
     replicated_size: usize,
-    /// The time from arrival to commit of the last decision.
-    last_wait: Duration,
+    /// The time from arrival to commit that the window aims at. `None` until the first commit of a burst.
+    target_wait: Option<Duration>,
     committed_size: u64,
-    /// What commits in [`BACKLOG_DURATION`], according to the last commit.
+    /// What commits in `target_wait`, according to the oldest decision of the last block.
     measured_limit: usize,
+    measured_at: MonotonicTime,
+    oldest_committed: BacklogEntry,
     /// The time of the last timely commit, or of the first arrival after it left the window empty.
     progressed_at: MonotonicTime,
 }
 
 /// One decision in a [`BacklogWindow`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct BacklogEntry {
     size: usize,
     is_replicated: bool,
@@ -56,26 +60,24 @@ impl BacklogWindow {
         self.size
     }
 
-    /// Returns from when the window admits another decision, unless a commit comes first.
-    pub(super) fn get_admission_time(&self) -> MonotonicTime {
+    /// Returns whether the window admits another decision, if its oldest entry is `oldest`.
+    pub(super) fn has_room(&self, now: MonotonicTime, oldest: &BacklogEntry) -> bool {
         // Until decisions wait long, commits show only the offered rate, and that a block late.
-        let is_growing = self.last_wait < BACKLOG_DURATION / 2;
+        let is_growing =
+            now < oldest.added_at + self.target_wait.unwrap_or(QUEUEING_DURATION) * 2 / 3;
         let limit_min = BACKLOG_SIZE_MIN + 2 * self.replicated_size * usize::from(is_growing);
         let limit = self.measured_limit.max(limit_min).min(MEASURED_SIZE_MAX);
-        self.size
-            .checked_sub(limit)
-            .map_or(MonotonicTime::ZERO, |excess| {
-                self.progressed_at
-                    + STALL_TIMEOUT
-                    + OPENING_INTERVAL * (excess / BACKLOG_SIZE_MIN) as u32
-            })
+        self.size.checked_sub(limit).is_none_or(|excess| {
+            let step_count = (excess / BACKLOG_SIZE_MIN) as u32;
+            now >= self.progressed_at + STALL_TIMEOUT + OPENING_INTERVAL * step_count
+        })
     }
 
     /// Adds a decision of `size` bytes, whether or not the window admits it.
     pub(super) fn add_entry(&mut self, now: MonotonicTime, size: usize) -> BacklogEntry {
         if self.size == 0 {
             if now >= self.progressed_at + STALL_TIMEOUT {
-                (self.measured_limit, self.last_wait) = Default::default();
+                (self.measured_limit, self.target_wait) = Default::default();
             }
             self.progressed_at = now;
         }
@@ -99,12 +101,18 @@ impl BacklogWindow {
     pub(super) fn commit_entry(&mut self, now: MonotonicTime, entry: BacklogEntry) {
         self.cancel_entry(entry);
         self.committed_size += entry.size as u64;
+        if std::mem::replace(&mut self.measured_at, now) != now {
+            self.oldest_committed = entry;
+        }
+        let entry = self.oldest_committed;
         let duration = now.saturating_duration_since(entry.added_at);
-        let factor = BACKLOG_DURATION.div_duration_f64(duration.max(SAMPLE_DURATION_MIN));
+        let target_wait = self.target_wait.get_or_insert(REVOCATION_DEADLINE / 2);
+        *target_wait = (QUEUEING_DURATION + 3 * duration).min(*target_wait);
+        let factor = target_wait.div_duration_f64(duration.max(SAMPLE_DURATION_MIN));
         let sample_size = self.committed_size - entry.previous_committed_size;
         self.measured_limit = (sample_size as f64 * factor) as usize;
         // R8: a trickle of overdue commits must not keep later removals from their deadline.
-        if duration < 2 * BACKLOG_DURATION || self.measured_limit >= BACKLOG_SIZE_MIN {
+        if duration < REVOCATION_DEADLINE || self.measured_limit >= BACKLOG_SIZE_MIN {
             self.progressed_at = now;
         }
     }
@@ -131,20 +139,24 @@ mod tests {
         let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
         let mut now = MonotonicTime::from_millis(5000);
         for block_index in 0..20 {
-            let decision_count = entries.len().min(1920);
+            let decision_count = entries.len().min(3840);
             let stall_ms = if block_index == 10 { 900 } else { 0 };
             for _ in 0..100 + decision_count / 4 + stall_ms {
-                while window.get_admission_time() <= now && window.get_size() < BACKLOG_SIZE_MAX {
+                while entries
+                    .front()
+                    .is_none_or(|oldest| window.has_room(now, oldest))
+                    && window.get_size() < BACKLOG_SIZE_MAX
+                {
                     let mut entry = window.add_entry(now, DECISION_SIZE);
                     window.record_replication(&mut entry);
                     entries.push_back(entry);
                 }
                 now += Duration::from_millis(1);
             }
-            assert!(entries.len() < 3 * 1920, "block {block_index}");
+            assert!(entries.len() < 3 * 3840, "block {block_index}");
             for entry in entries.drain(..decision_count) {
                 assert!(
-                    now < entry.added_at + 2 * BACKLOG_DURATION,
+                    now < entry.added_at + REVOCATION_DEADLINE,
                     "block {block_index}"
                 );
                 window.commit_entry(now, entry);
@@ -159,7 +171,7 @@ mod tests {
         for (entry, expected) in entries.into_iter().zip([false, false, false, false, true]) {
             now += Duration::from_millis(800);
             window.commit_entry(now, entry);
-            assert_eq!(window.get_admission_time() <= now, expected, "{now:?}");
+            assert_eq!(window.has_room(now, &entry), expected, "{now:?}");
         }
     }
 
@@ -169,7 +181,10 @@ mod tests {
             let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
             let mut now = MonotonicTime::from_millis(5000);
             for block_index in 0..100 {
-                while window.get_admission_time() <= now {
+                while entries
+                    .front()
+                    .is_none_or(|oldest| window.has_room(now, oldest))
+                {
                     entries.push_back(window.add_entry(now, DECISION_SIZE));
                 }
                 now += Duration::from_millis(250);
