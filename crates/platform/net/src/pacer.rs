@@ -141,6 +141,46 @@ mod tests {
 
     use super::*;
 
+    /// Returns the largest backlog in milliseconds of a sender of 13 MB/s. The link has a round trip of
+    /// 40 ms, which is 60 ms for a fifth of the time.
+    fn simulate_backlog_ms(segment_size: usize) -> u64 {
+        const FRAME_SIZE: u64 = 2650;
+        let (mut pacer, mut written_sizes) = (Pacer::new(-1), vec![0; 60]);
+        let (mut written_size, mut acknowledged_size, mut backlog_ms) = (0, 0, 0);
+        for time_ms in 0..5000 {
+            let round_trip_ms = if time_ms % 500 < 400 { 40 } else { 60 };
+            acknowledged_size =
+                written_sizes[written_sizes.len() - round_trip_ms].max(acknowledged_size);
+            while written_size < 5 * FRAME_SIZE * time_ms {
+                let state = SocketState {
+                    round_trip: Duration::from_millis(round_trip_ms as u64),
+                    segment_size,
+                    written_size,
+                    acknowledged_size,
+                    outstanding_size: (written_size - acknowledged_size) as usize,
+                };
+                if !pacer.admit_write(MonotonicTime::from_millis(time_ms), state) {
+                    break;
+                }
+                written_size += FRAME_SIZE;
+            }
+            written_sizes.push(written_size);
+            backlog_ms = backlog_ms.max(time_ms - written_size / (5 * FRAME_SIZE));
+        }
+        backlog_ms
+    }
+
+    #[test]
+    fn window_opens_within_five_round_trips_and_survives_jitter() {
+        for segment_size in [1448, 8948, 59_948] {
+            let backlog_ms = simulate_backlog_ms(segment_size);
+            assert!(
+                backlog_ms < 200,
+                "{backlog_ms} ms with segments of {segment_size} bytes"
+            );
+        }
+    }
+
     #[tokio::test]
     async fn wait_ends_when_the_connection_is_reset() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -18,6 +18,9 @@ const BACKLOG_SIZE_MIN: usize = 1 << 20;
 /// author's decision waits for at most the same blocks.
 const QUEUEING_DURATION: Duration = Duration::from_millis(600);
 
+/// A decision can wait for one window and share its block with the next, all within the deadline of R8.
+const TARGET_WAIT_MAX: Duration = Duration::from_millis(1250);
+
 /// A faster commit does not show a rate that the cluster can sustain, because blocks are paced.
 const SAMPLE_DURATION_MIN: Duration = Duration::from_millis(250);
 
@@ -36,6 +39,8 @@ pub(super) struct BacklogWindow {
     replicated_size: usize,
     /// The time from arrival to commit that the window aims at. `None` until the first commit of a burst.
     target_wait: Option<Duration>,
+    /// Whether a decision of the current burst has waited long.
+    is_saturated: bool,
     committed_size: u64,
     /// What commits in `target_wait`, according to the oldest decision of the last block.
     measured_limit: usize,
@@ -63,8 +68,7 @@ impl BacklogWindow {
     /// Returns whether the window admits another decision, if its oldest entry is `oldest`.
     pub(super) fn has_room(&self, now: MonotonicTime, oldest: &BacklogEntry) -> bool {
         // Until decisions wait long, commits show only the offered rate, and that a block late.
-        let is_growing =
-            now < oldest.added_at + self.target_wait.unwrap_or(QUEUEING_DURATION) * 2 / 3;
+        let is_growing = !self.is_saturated && !self.is_wait_long(now, oldest);
         let limit_min = BACKLOG_SIZE_MIN + 2 * self.replicated_size * usize::from(is_growing);
         let limit = self.measured_limit.max(limit_min).min(MEASURED_SIZE_MAX);
         self.size.checked_sub(limit).is_none_or(|excess| {
@@ -73,11 +77,15 @@ impl BacklogWindow {
         })
     }
 
+    fn is_wait_long(&self, now: MonotonicTime, entry: &BacklogEntry) -> bool {
+        now >= entry.added_at + self.target_wait.unwrap_or(QUEUEING_DURATION) * 2 / 3
+    }
+
     /// Adds a decision of `size` bytes, whether or not the window admits it.
     pub(super) fn add_entry(&mut self, now: MonotonicTime, size: usize) -> BacklogEntry {
         if self.size == 0 {
             if now >= self.progressed_at + STALL_TIMEOUT {
-                (self.measured_limit, self.target_wait) = Default::default();
+                (self.measured_limit, self.target_wait, self.is_saturated) = Default::default();
             }
             self.progressed_at = now;
         }
@@ -106,11 +114,13 @@ impl BacklogWindow {
         }
         let entry = self.oldest_committed;
         let duration = now.saturating_duration_since(entry.added_at);
-        let target_wait = self.target_wait.get_or_insert(REVOCATION_DEADLINE / 2);
+        let target_wait = self.target_wait.get_or_insert(TARGET_WAIT_MAX);
         *target_wait = (QUEUEING_DURATION + 3 * duration).min(*target_wait);
         let factor = target_wait.div_duration_f64(duration.max(SAMPLE_DURATION_MIN));
         let sample_size = self.committed_size - entry.previous_committed_size;
         self.measured_limit = (sample_size as f64 * factor) as usize;
+        self.is_saturated &= self.measured_limit >= BACKLOG_SIZE_MIN;
+        self.is_saturated |= self.is_wait_long(now, &entry);
         // R8: a trickle of overdue commits must not keep later removals from their deadline.
         if duration < REVOCATION_DEADLINE || self.measured_limit >= BACKLOG_SIZE_MIN {
             self.progressed_at = now;
