@@ -127,10 +127,8 @@ impl CompactBlock {
             }
             payload.decisions.insert(index.into(), signed.clone());
         }
-        let mut bytes = Vec::with_capacity(payload_size);
-        codec::encode_into(&payload, &mut bytes);
         let block = Block {
-            payload: bytes,
+            payload: codec::encode(&payload),
             ..self.partial_block
         };
         (block.compute_digest() == block_digest)

@@ -1,6 +1,6 @@
 //! Routes each input of the ledger to the parts that it concerns.
 
-use qlease_core::{Digest, MonotonicTime, ReplicaId};
+use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
 use qlease_registry::{Request, SignedDecision, VerifiedSignatures};
 
 use super::availability::send_holdings;
@@ -127,25 +127,11 @@ impl Ledger {
                     .handle_announcement(&self.context, &self.mempool, now, peer, digests)?
             }
             PeerMessage::GetBlocks { first_height } => {
-                let response = self.block_sync.create_response(
-                    &self.context,
-                    now,
-                    peer,
-                    first_height,
-                    None,
-                )?;
-                self.send_peer_response(now, peer, response);
+                self.send_blocks(now, peer, first_height, None)?
             }
             PeerMessage::Blocks(blocks) => self.handle_blocks(now, peer, blocks)?,
             PeerMessage::GetCompactBlock { height, known } => {
-                let response = self.block_sync.create_response(
-                    &self.context,
-                    now,
-                    peer,
-                    height,
-                    Some(known),
-                )?;
-                self.send_peer_response(now, peer, response);
+                self.send_blocks(now, peer, height, Some(known))?
             }
             PeerMessage::CompactBlock(certificate, compact) => {
                 self.handle_compact_block(now, peer, certificate, compact)?
@@ -210,6 +196,20 @@ impl Ledger {
             // It announces the next decisions that the peer lacks.
             self.send_heartbeat(now, [peer]);
         }
+    }
+
+    fn send_blocks(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        height: Height,
+        known: Option<Vec<Digest>>,
+    ) -> Result<(), ReplicaError> {
+        let response = self
+            .block_sync
+            .create_response(&self.context, now, peer, height, known)?;
+        self.send_peer_response(now, peer, response);
+        Ok(())
     }
 
     fn send_peer_response(
