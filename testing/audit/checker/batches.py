@@ -1,5 +1,6 @@
 """Changes of several robots: the report of each ID, selective reinstatement and join tokens."""
 
+import math
 from collections import Counter, defaultdict
 
 from audit.checker.model import REQUIRED_STATUSES, Model
@@ -87,7 +88,23 @@ def check_reinstatements(model: Model, report: Report) -> None:
     # Each command has its own reason, and the digest of any of its decisions lifts them all.
     reasons = {record["digest"]: record["reason"] for record in model.log}
     command_digests: dict[str, set[str]] = defaultdict(set)
+    lifts = [
+        batch
+        for batch in sorted(model.batches.values(), key=lambda batch: -batch.end_us)
+        if "revoked_by" in batch.request and batch.response["code"] in DECIDED_EXIT_CODES
+    ]
+
+    def check_ended_lifts(time_us: float) -> None:
+        """After a lift, its revocation covers only the robots that the command named as failed."""
+        while lifts and lifts[-1].end_us < time_us:
+            lift = lifts.pop()
+            digests = command_digests[reasons.get(lift.request["revoked_by"], "")]
+            remaining = {robot for robot in revocations if revocations[robot] & digests}
+            is_complete = remaining <= get_named_ids(lift)
+            report.check_condition("lift_is_complete", is_complete, (remaining, lift))
+
     for record, batch in get_logged_batches(model):
+        check_ended_lifts(batch.start_us)
         action, entries = batch.request["action"], get_applied_entries(record)
         lifted = batch.request.get("revoked_by")
         command_digests[record["reason"]].add(record["digest"])
@@ -97,11 +114,13 @@ def check_reinstatements(model: Model, report: Report) -> None:
             digests = revocations[entry["target"]]
             if lifted:
                 expected = "reinstate" if digests <= lifted_digests else "lift_revocation"
-                is_correct = bool(digests & lifted_digests) and entry["action"] == expected
+                removed = digests & lifted_digests
+                if expected == "lift_revocation":
+                    removed = {digest for digest in removed if f" {digest};" in entry["details"]}
+                is_correct = bool(removed) and entry["action"] == expected
                 report.check_condition("lifts_one_revocation", is_correct, (digests, entry, batch))
                 report.add_count(f"selective_{expected}_count")
-                matching = sorted(digests & lifted_digests)
-                digests.difference_update(matching if expected == "reinstate" else matching[:1])
+                digests -= removed
             elif action == "revoke":
                 digests.add(record["digest"])
             elif action == "reinstate":
@@ -115,6 +134,7 @@ def check_reinstatements(model: Model, report: Report) -> None:
             is_named = still_revoked - failed == noted
             is_correct = is_named and not (listed and (batch.response["code"] != 0) != bool(failed))
             report.check_condition("id_applied_or_named", is_correct, (still_revoked, batch))
+    check_ended_lifts(math.inf)
     for read in model.history["batch_read"] + model.history["final_batch_read"]:
         for robot in read.response["output"] or []:
             is_correct = statuses.get((robot["id"], robot["version"])) == robot["status"]

@@ -110,6 +110,8 @@ class Example:
         self.lift.response["output"]["still_revoked"] = [{"id": "y"}]
         self.lift.response["stderr"] = "note: y: robot stays revoked\n"
         self.lift_entries = self.log[-1]["entries"]
+        self.lift_entries[0]["details"] = ""
+        self.lift_entries[1]["details"] = f"revocation {request['revoked_by']}; the robot stays"
 
     def _add_approvals(self) -> None:
         """Of three waiting robots, only `holder` both has the token and is approved."""
@@ -266,6 +268,9 @@ DEFECTS: list[tuple[str, Callable[[Example], object]]] = [
     ("id_applied_or_named", lambda run: run.lift.response.update(code=3)),
     ("lifts_one_revocation", lambda run: run.lift_entries[1].update(action="reinstate")),
     ("lifts_one_revocation", lambda run: run.lift.request.update(revoked_by="other")),
+    ("lifts_one_revocation", lambda run: run.lift_entries[1].update(details="revocation other;")),
+    ("lift_is_complete", lambda run: run.lift_entries.pop(0)),
+    ("lift_is_complete", lambda run: run.log.pop(7)),
     ("status_matches_revocations", lambda run: run.batch_robots[0].update(status="active")),
     ("token_limits_hold", lambda run: run.token_creation.request.update(count=0)),
     ("token_limits_hold", lambda run: run.token_revocation.request.update(token="first")),
@@ -337,6 +342,18 @@ def test_rejected_entry_must_be_named_on_standard_error(stderr: str) -> None:
     response["output"]["entries"].append({"id": "other", "action": "enrol", "result": "rejected"})
     response["output"]["not_applied"], response["stderr"] = [], stderr
     assert ("id_applied_or_named" in example.run_checks().violations) == (not stderr)
+
+
+@pytest.mark.parametrize("lifts_both", [False, True])
+def test_lift_must_cover_both_decisions_of_a_revocation(lifts_both: bool) -> None:
+    example = Example()
+    first = example.log[5]
+    example.log.insert(6, {**first, "digest": "second", "entries": [first["entries"][1]]})
+    if lifts_both:
+        example.lift_entries.append({**example.lift_entries[1], "details": "revocation second;"})
+    violations = example.run_checks().violations
+    assert "lifts_one_revocation" not in violations
+    assert ("lift_is_complete" in violations) != lifts_both
 
 
 def test_correct_history_with_little_work_fails() -> None:
