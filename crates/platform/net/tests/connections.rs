@@ -171,3 +171,36 @@ async fn connection_flood_does_not_abort_the_handshake_of_another_host() {
         result = flood_streams[0].read_u8() => assert!(result.is_err()),
     }
 }
+
+#[tokio::test]
+async fn proxy_can_neither_read_nor_alter_a_frame() {
+    const FRAME: &[u8] = b"revoke the robot amr-17";
+    for mask in [0, 1] {
+        let (mut listener, mut endpoint) = start_server().await;
+        let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut upstream = TcpStream::connect(&endpoint.address).await.unwrap();
+        endpoint.address = proxy.local_addr().unwrap().to_string();
+        let client = tokio::spawn(async move { connect(&endpoint).await.unwrap() });
+        let (mut downstream, _) = proxy.accept().await.unwrap();
+        let server = tokio::select! {
+            server = listener.accept() => server,
+            result = tokio::io::copy_bidirectional(&mut downstream, &mut upstream) => {
+                panic!("the handshake ended with {result:?}")
+            }
+        };
+        let (_reader, mut writer) = client.await.unwrap().split(0);
+        writer.write_frame(FRAME).await.unwrap();
+        let mut header = [0; 5];
+        downstream.read_exact(&mut header).await.unwrap();
+        let mut record = vec![0; u16::from_be_bytes([header[3], header[4]]).into()];
+        downstream.read_exact(&mut record).await.unwrap();
+        assert!(record.windows(FRAME.len()).all(|window| window != FRAME));
+
+        record[FRAME.len() / 2] ^= mask;
+        upstream.write_all(&header).await.unwrap();
+        upstream.write_all(&record).await.unwrap();
+        let (mut reader, _writer) = server.split(FRAME_SIZE_MAX);
+        let received = reader.read_frame().await.ok();
+        assert_eq!(received.as_deref(), (mask == 0).then_some(FRAME));
+    }
+}
