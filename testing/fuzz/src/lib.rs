@@ -5,6 +5,14 @@ mod archive;
 mod console;
 mod cores;
 mod join;
+mod ledger;
+#[allow(
+    dead_code,
+    unreachable_pub,
+    reason = "the replica uses and exports the rest"
+)]
+#[path = "../../../crates/server/replica/src/link.rs"]
+mod link;
 mod proposal;
 mod registry;
 mod segment;
@@ -14,6 +22,7 @@ mod vote_log;
 mod wire;
 
 use qlease_dst::Node;
+use qlease_replica::message;
 
 /// A property of arbitrary bytes.
 pub struct Target {
@@ -26,7 +35,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -84,8 +93,13 @@ pub const TARGETS: [Target; 14] = [
     },
     Target {
         name: "transfer",
-        check_input: transfer::check_message,
+        check_input: transfer::check_edits,
         create_samples: transfer::create_samples,
+    },
+    Target {
+        name: "flow-control",
+        check_input: ledger::flow_control::check_steps,
+        create_samples: ledger::flow_control::create_samples,
     },
     Target {
         name: "gateway",

@@ -93,3 +93,8 @@ fn no_message_stops_a_transfer() {
 fn altered_join_token_request_or_directory_is_refused() {
     check_mutations("join", 5000);
 }
+
+#[test]
+fn flow_control_delivers_correct_responses_and_never_spins() {
+    check_mutations("flow-control", 1000);
+}
