@@ -350,11 +350,44 @@ second site, whose p99 was 281 ms. In virtual time, with 400 robots, 300 decisio
 
 So loss alone, our first guess, is not enough in the model. A queue on the shared links, with the generator's lag added, is the better guess. The run recorded no link counters.
 
+The gateway now keeps the closed epoch's offers for one lease duration, only to prove grants. With three rotations beside 240 decisions a
+minute, degraded time fell from 2.4% to 0, in one run each. That confirms the cause of the distrust. The slowdowns on thin uplinks remain.
+
+## Why P5 failed
+
+Three runs of the first 16 s of that load on ten hosts reproduced the miss at be7880b. The links were the same, replicas had two cores
+and uncapped disks, and two of them were Byzantine throughout. Gateways logged every feed message with the age of their newest lease.
+
+| Run | p99 from 0 to 10 s, ms | From 10 to 16 s | Generator late, % |
+|--:|--:|--:|--:|
+| 1 | **438** | 169 | 1.0, 0.4 |
+| 2 | 229 | **408** | 2.9, 1.5 |
+| 3 | 266 | 172 | 0.6, 0.3 |
+
+**The capped links drop packets behind a queue of about 50 ms,** which is 8 kB of a replica's 1.33 Mbit/s. An idle site's chain values
+were hardly ever more than 50 ms late, but 8 to 21% of them were lost in the worst half seconds. Every lease needed all five correct feeds,
+and so waited for the slowest recovery. Our earlier models had long queues, which is why they showed nothing.
+
+| Source of bursts | Evidence |
+|---|---|
+| Gateways fetch the operators' keys over new TLS connections when a 30 s cache has expired. One poll by the console makes all twelve do that at once. | Each run lost packets 30 s after its first fetch. A local packet log shows twelve new connections to one replica in 100 ms, with up to 6 kB each. |
+| Robots ask for signed time when they boot, and again 4 to 8 s later if that was slow. | All traced gateways fetched it between 1 and 6 s, the period of the earlier miss. Each answer has 2.5 kB. |
+| Two sites change at about the same time. | Four attestations with parity have 13 kB. |
+
+Two mechanisms prolonged each loss. After three failed repairs, which the enrolment's snapshots caused, attestations stayed on TCP for a
+minute, where they waited behind retransmissions. A repair then requested a second copy of what TCP was already retransmitting.
+
+Network namespaces with kernel TCP and such links gave the largest site a p99 of 295 ms with a queue of 50 ms, and 181 and 190 ms with
+one of 1 s. Those runs had no neighbours. Four runs on busy cores measured only the generator's lag.
+
+## A gap in the checker
+
+`lifts_one_revocation` guessed which decision an entry had lifted, and never asked whether all were gone. It now reads the digest from the
+entry, and `lift_is_complete` requires that a lifted revocation covers only robots that the command named as failed. Neither finds a violation
+in the history of seed 9501, which has 49 such lifts. Each of the 52 checks has a test that makes it fail.
+
 ## Not done
 
 - There are five runs on separate machines. None had an old disk, a replacement or a clock fault.
 - Nothing shows how many unsynced writes each power loss dropped.
 - The changes for separate machines add or tighten checks. A second model has read only 7fdaeec and 635d59b.
-
-The gateway now keeps the closed epoch's offers for one lease duration, only to prove grants. With three rotations beside 240 decisions a
-minute, degraded time fell from 2.4% to 0, in one run each. That confirms the cause of the distrust. The slowdowns on thin uplinks remain.
