@@ -13,10 +13,11 @@ use qlease_consensus::Block;
 use qlease_core::{Digest, ReplicaId, WallTime, codec};
 use qlease_fixtures::{
     TestCluster, create_genesis, create_key, create_robot_command, create_robot_id, create_site,
-    create_site_enrolment, sign_command,
+    create_site_enrolment,
 };
 use qlease_registry::{
-    Command, Genesis, MemoryRecords, Registry, RobotAction, RulesVersion, compute_parent_digest,
+    Command, Decision, Genesis, MemoryRecords, Registry, RobotAction, RulesVersion,
+    compute_parent_digest,
 };
 use qlease_replica::keys::MemoryKeyStore;
 use qlease_replica::message::{Payload, PeerMessage};
@@ -190,19 +191,19 @@ impl Cluster {
             self.registry.log_head().sequence,
         );
         let (bundle, key) = (&self.keys.bundle, create_key(1));
+        let author = key.get_public_key().compute_fingerprint();
         let decisions = commands
             .into_par_iter()
             .enumerate()
             .map(|(index, command)| {
-                let mut decision = sign_command(
-                    bundle,
-                    &key,
-                    first_index + index as u64,
-                    WallTime(0),
+                let decision = Decision {
+                    cluster_id: bundle.cluster,
+                    request_id: u128::from(first_index + index as u64).to_le_bytes(),
+                    created_at: WallTime(0),
+                    author,
+                    reason: format!("Lidar fault near the dock, ticket {index}"),
                     command,
-                )
-                .decision;
-                decision.reason = format!("Lidar fault near the dock, ticket {index}");
+                };
                 decision.sign(&key)
             });
         let payload = Payload {
