@@ -1,6 +1,6 @@
 //! Cuts the power at every file operation of a sequence of votes, commits and checkpoints.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use qlease_replica::storage::{MemoryStorage, Storage, StorageError, Table, Write};
@@ -74,6 +74,13 @@ fn read_records(storage: &MemoryStorage) -> Result<Records, StorageError> {
         for key in (0..20).map(|byte| vec![byte; 16]) {
             assert_eq!(view.get(table, &key)?.as_ref(), records.get(&(table, key)));
         }
+    }
+    let index_keys = records
+        .keys()
+        .filter(|(table, _)| *table == Table::DigestIndex);
+    let prefixes = BTreeSet::from_iter(index_keys.map(|(_, key)| *key.first_chunk().unwrap()));
+    for prefix in (0..20).map(|byte| [byte; 8]).chain(prefixes.clone()) {
+        assert_eq!(view.has_digest_prefix(prefix)?, prefixes.contains(&prefix));
     }
     Ok(records)
 }

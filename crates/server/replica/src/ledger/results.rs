@@ -41,7 +41,10 @@ pub(super) fn add_result_writes(
 
 /// Returns the encoded record of the decision with `digest`.
 pub(super) fn find_result(view: &dyn View, digest: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-    let prefix = &digest[..DIGEST_PREFIX_BYTES];
+    let prefix = match digest.first_chunk::<DIGEST_PREFIX_BYTES>() {
+        Some(prefix) if view.has_digest_prefix(*prefix)? => prefix,
+        _ => return view.get(Table::Decisions, digest),
+    };
     let mut record_keys = Vec::new();
     view.scan(Table::DigestIndex, prefix, &mut |index_key, _| {
         let Some(key) = index_key.strip_prefix(prefix) else {

@@ -170,6 +170,10 @@ impl<V: View> View for ResolvingView<V> {
         }
     }
 
+    fn has_digest_prefix(&self, prefix: [u8; 8]) -> Result<bool, StorageError> {
+        self.tables.has_digest_prefix(prefix)
+    }
+
     fn scan(
         &self,
         table: Table,

@@ -35,12 +35,13 @@ pub(super) struct Database(redb::Database);
 
 /// The tables of one read transaction.
 #[derive(Clone)]
-pub(super) struct DatabaseView(Arc<[TableView]>);
-
-enum TableView {
-    Tree(redb::ReadOnlyTable<&'static [u8], &'static [u8]>),
-    Index(IndexView),
+pub(super) struct DatabaseView {
+    /// By [`Table`]. `None` stands for `index`.
+    trees: Arc<[Option<TreeView>]>,
+    index: Arc<IndexView>,
 }
+
+type TreeView = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
 
 impl Database {
     /// Opens the database, and returns the position of its checkpoint. If it has none, because it is
@@ -80,7 +81,7 @@ impl Database {
         options: StorageOptions,
     ) -> Result<(), StorageError> {
         let write_tables = || {
-            for (table, changes) in Table::ALL.into_iter().zip(&buffer.0) {
+            for (table, changes) in Table::ALL.into_iter().zip(&buffer.tables) {
                 match get_definition(table) {
                     Some(tree) => self.write_tree(tree, changes, options.transaction_bytes)?,
                     None => self.write_index(changes, options)?,
@@ -142,27 +143,27 @@ impl Database {
 
     pub(super) fn open_view(&self) -> Result<DatabaseView, StorageError> {
         let transaction = self.0.begin_read().map_err(wrap_error)?;
-        let tables = Table::ALL
-            .into_iter()
-            .map(|table| match get_definition(table) {
-                Some(definition) => Ok(TableView::Tree(transaction.open_table(definition)?)),
-                None => IndexView::open(&transaction).map(TableView::Index),
-            });
-        Ok(DatabaseView(
-            tables.collect::<Result<_, _>>().map_err(wrap_error)?,
-        ))
+        let open_tree = |table| get_definition(table).map(|tree| transaction.open_table(tree));
+        let trees = Table::ALL.map(|table| open_tree(table).transpose());
+        Ok(DatabaseView {
+            trees: Result::from_iter(trees).map_err(wrap_error)?,
+            index: IndexView::open(&transaction).map_err(wrap_error)?.into(),
+        })
     }
 }
 
 impl View for DatabaseView {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(match &self.0[table as usize] {
-            TableView::Tree(tree) => tree
-                .get(key)
-                .map_err(wrap_error)?
-                .map(|value| value.value().to_vec()),
-            TableView::Index(index) => index.contains_key(key).map_err(wrap_error)?.then(Vec::new),
-        })
+        let Some(tree) = &self.trees[table as usize] else {
+            let has_key = self.index.has_prefix(key).map_err(wrap_error)?;
+            return Ok(has_key.then(Vec::new));
+        };
+        let value = tree.get(key).map_err(wrap_error)?;
+        Ok(value.map(|value| value.value().to_vec()))
+    }
+
+    fn has_digest_prefix(&self, prefix: [u8; 8]) -> Result<bool, StorageError> {
+        self.index.has_prefix(&prefix).map_err(wrap_error)
     }
 
     fn scan(
@@ -171,11 +172,8 @@ impl View for DatabaseView {
         first_key: &[u8],
         visitor: &mut Visitor<'_>,
     ) -> Result<(), StorageError> {
-        let tree = match &self.0[table as usize] {
-            TableView::Tree(tree) => tree,
-            TableView::Index(index) => {
-                return index.scan_keys(first_key, visitor).map_err(wrap_error);
-            }
+        let Some(tree) = &self.trees[table as usize] else {
+            return self.index.scan_keys(first_key, visitor).map_err(wrap_error);
         };
         for record in tree.range(first_key..).map_err(wrap_error)? {
             let (key, value) = record.map_err(wrap_error)?;

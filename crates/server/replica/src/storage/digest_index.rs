@@ -3,9 +3,9 @@
 //! One B-tree would rewrite a page for each key. Here only recent keys are in a tree. When it is full,
 //! the keys of one *partition*, which share their first bits, move to a sorted *run* of full pages. A
 //! partition's runs merge like the bits of a binary counter, so twice the history adds 8 bytes of
-//! writes for a key, and half a page to a look-up. See `journal/block-log.md`.
+//! writes for a key. Bloom filters let most look-ups skip the runs. See `journal/block-log.md`.
 
-use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use redb::{ReadableTable, ReadableTableMetadata, TableDefinition};
 
@@ -20,12 +20,17 @@ const TREES: [TableDefinition<'static, u128, ()>; 4] = [
     TableDefinition::new("digests-3"),
 ];
 const RUNS: TableDefinition<'static, ChunkKey, &[u8]> = TableDefinition::new("digest-runs");
+/// The Bloom filter of each run, by partition and level. It has one byte for each key.
+const FILTERS: TableDefinition<'static, (u8, u8), &[u8]> = TableDefinition::new("digest-filters");
 /// How many times [`move_partition`] has moved keys.
 const MOVE_COUNT: TableDefinition<'static, (), u64> = TableDefinition::new("digest-moves");
 
 const PARTITION_COUNT: u64 = 64;
+const PARTITION_SHIFT: u32 = u128::BITS - PARTITION_COUNT.ilog2();
 /// A chunk of a run has as many keys as fit a page.
 const CHUNK_KEY_COUNT: usize = 252;
+/// Runs from this level on have no filter, which limits the filters to about 32 MB.
+const FILTERED_LEVEL_COUNT: u8 = 9;
 
 /// The partition, the level of the run, and the chunk's last key.
 type ChunkKey = (u8, u8, u128);
@@ -34,7 +39,16 @@ pub(super) struct IndexView {
     /// The trees that have keys.
     trees: Vec<redb::ReadOnlyTable<u128, ()>>,
     runs: redb::ReadOnlyTable<ChunkKey, &'static [u8]>,
+    filters: redb::ReadOnlyTable<(u8, u8), &'static [u8]>,
     move_count: u64,
+    /// The runs of each partition, loaded at their first use.
+    partitions: Vec<OnceLock<Vec<Run>>>,
+}
+
+#[derive(Clone)]
+struct Run {
+    level: u8,
+    filter: Option<Box<[u8]>>,
 }
 
 /// Applies `changes`, and creates missing tables.
@@ -44,9 +58,11 @@ pub(super) fn apply_changes(
 ) -> Result<(), redb::Error> {
     if changes.is_cleared {
         transaction.delete_table(RUNS)?;
+        transaction.delete_table(FILTERS)?;
         transaction.delete_table(MOVE_COUNT)?;
     }
     transaction.open_table(RUNS)?;
+    transaction.open_table(FILTERS)?;
     transaction.open_table(MOVE_COUNT)?;
     for definition in TREES {
         if changes.is_cleared {
@@ -78,8 +94,9 @@ pub(super) fn move_partition(
     let partition = (move_count % PARTITION_COUNT) as u8;
     let level = compute_counter(partition, move_count + 1).trailing_zeros() as u8;
 
-    let mut keys = Vec::new();
-    tree.retain_in(get_key_range(partition), |key, ()| {
+    let (mut keys, first_key) = (Vec::new(), u128::from(partition) << PARTITION_SHIFT);
+    let last_key = first_key | !(u128::MAX << PARTITION_SHIFT);
+    tree.retain_in(first_key..=last_key, |key, ()| {
         keys.push(key.to_be_bytes());
         false
     })?;
@@ -93,6 +110,15 @@ pub(super) fn move_partition(
     for chunk in keys.chunks(CHUNK_KEY_COUNT) {
         let last_key = u128::from_be_bytes(chunk[chunk.len() - 1]);
         runs.insert((partition, level, last_key), chunk.as_flattened())?;
+    }
+    if level < FILTERED_LEVEL_COUNT {
+        let mut filter = vec![0; keys.len() + 1];
+        for key in &keys {
+            locate_filter_bits(u128::from_be_bytes(*key), filter.len())
+                .for_each(|(index, mask)| filter[index] |= mask);
+        }
+        let mut filters = transaction.open_table(FILTERS)?;
+        filters.insert((partition, level), &*filter)?;
     }
     Ok(Some(size_of_val(&*keys)))
 }
@@ -110,12 +136,19 @@ impl IndexView {
         Ok(Self {
             trees,
             runs: transaction.open_table(RUNS)?,
+            filters: transaction.open_table(FILTERS)?,
+            partitions: vec![OnceLock::new(); PARTITION_COUNT as usize],
             move_count: move_count.get(())?.map_or(0, |count| count.value()),
         })
     }
 
-    pub(super) fn contains_key(&self, key: &[u8]) -> Result<bool, redb::Error> {
-        Ok(self.find_next_key(decode_key(key))? == Some(decode_key(key)))
+    /// Returns whether a key starts with `prefix`, which has 1 to 16 bytes.
+    pub(super) fn has_prefix(&self, prefix: &[u8]) -> Result<bool, redb::Error> {
+        let (start, mask) = (
+            decode_key(prefix),
+            !decode_key(&[u8::MAX; 16][..prefix.len()]),
+        );
+        Ok(self.find_first_key(start, start | mask)?.is_some())
     }
 
     pub(super) fn scan_keys(
@@ -125,7 +158,7 @@ impl IndexView {
     ) -> Result<(), redb::Error> {
         let mut start = Some(decode_key(first_key));
         while let Some(first_key) = start
-            && let Some(key) = self.find_next_key(first_key)?
+            && let Some(key) = self.find_first_key(first_key, u128::MAX)?
             && visitor(&key.to_be_bytes(), &[]).is_continue()
         {
             start = key.checked_add(1);
@@ -133,33 +166,68 @@ impl IndexView {
         Ok(())
     }
 
-    /// Returns the lowest key from `start` on.
-    fn find_next_key(&self, start: u128) -> Result<Option<u128>, redb::Error> {
+    /// Returns the lowest key in `start..=end`.
+    fn find_first_key(&self, start: u128, end: u128) -> Result<Option<u128>, redb::Error> {
         let mut candidates = Vec::new();
         for tree in &self.trees {
-            let record = tree.range(start..)?.next().transpose()?;
+            let record = tree.range(start..=end)?.next().transpose()?;
             candidates.extend(record.map(|(key, _)| key.value()));
         }
-        let first_partition = (start >> (u128::BITS - PARTITION_COUNT.ilog2())) as u8;
-        for partition in first_partition..PARTITION_COUNT as u8 {
-            let counter = compute_counter(partition, self.move_count);
-            let changed_bits = counter ^ compute_counter(partition, 0);
-            let levels = (0..).take_while(|level| changed_bits >> level > 0);
-            for level in levels.filter(|level| (counter >> level) & 1 == 1) {
-                let range = (partition, level, start)..=(partition, level, u128::MAX);
-                if let Some((_, chunk)) = self.runs.range(range)?.next().transpose()? {
+        let has_one_digest = (start ^ end) >> u64::BITS == 0;
+        let is_excluded = |filter: &[u8]| {
+            has_one_digest
+                && locate_filter_bits(start, filter.len())
+                    .any(|(index, mask)| filter[index] & mask == 0)
+        };
+        for partition in get_partition(start)..=get_partition(end) {
+            for Run { level, filter } in self.load_runs(partition)? {
+                let range = (partition, *level, start)..=(partition, *level, u128::MAX);
+                if !filter.as_deref().is_some_and(is_excluded)
+                    && let Some((_, chunk)) = self.runs.range(range)?.next().transpose()?
+                {
                     let keys = chunk.value().as_chunks().0;
                     let index = keys.partition_point(|key| u128::from_be_bytes(*key) < start);
                     candidates.push(u128::from_be_bytes(keys[index]));
                 }
             }
-            let range = get_key_range(partition);
-            if candidates.iter().any(|key| range.contains(key)) {
+            if candidates
+                .iter()
+                .any(|key| get_partition(*key) == partition)
+            {
                 break;
             }
         }
-        Ok(candidates.into_iter().min())
+        Ok(candidates.into_iter().min().filter(|key| *key <= end))
     }
+
+    fn load_runs(&self, partition: u8) -> Result<&[Run], redb::Error> {
+        let cell = &self.partitions[usize::from(partition)];
+        if let Some(runs) = cell.get() {
+            return Ok(runs);
+        }
+        let (counter, mut runs) = (compute_counter(partition, self.move_count), Vec::new());
+        let changed_bits = counter ^ compute_counter(partition, 0);
+        let levels = (0..).take_while(|level| changed_bits >> level > 0);
+        for level in levels.filter(|level| (counter >> level) & 1 == 1) {
+            let filter = self.filters.get((partition, level))?;
+            let filter = filter.map(|filter| filter.value().into());
+            runs.push(Run { level, filter });
+        }
+        Ok(cell.get_or_init(|| runs))
+    }
+}
+
+/// Yields the index and the mask of each bit for the digest in `key`, which is a hash already.
+fn locate_filter_bits(key: u128, filter_size: usize) -> impl Iterator<Item = (usize, u8)> {
+    let digest = (key >> u64::BITS) as u64;
+    (0..4).map(move |index| {
+        let bits = digest.rotate_right(16 * index);
+        (((bits / 8) % filter_size as u64) as usize, 1 << (bits % 8))
+    })
+}
+
+fn get_partition(key: u128) -> u8 {
+    (key >> PARTITION_SHIFT) as u8
 }
 
 /// Counts the moves of `partition`. It has a run at the level of each bit that a move has set. Each
@@ -167,12 +235,6 @@ impl IndexView {
 fn compute_counter(partition: u8, move_count: u64) -> u64 {
     let start = u64::from(partition);
     start + move_count.saturating_sub(start).div_ceil(PARTITION_COUNT)
-}
-
-fn get_key_range(partition: u8) -> RangeInclusive<u128> {
-    let size = u128::MAX / u128::from(PARTITION_COUNT) + 1;
-    let first_key = u128::from(partition) * size;
-    first_key..=first_key + (size - 1)
 }
 
 /// Pads a shorter `key` with zeros.

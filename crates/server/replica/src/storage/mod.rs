@@ -59,6 +59,10 @@ pub trait View: Send {
     /// Returns the value of `key` in `table`.
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError>;
 
+    /// Returns whether a key of [`Table::DigestIndex`] starts with `prefix`. Unlike a scan, it rarely
+    /// reads from the disk if none does.
+    fn has_digest_prefix(&self, prefix: [u8; 8]) -> Result<bool, StorageError>;
+
     /// Visits the records of `table` in ascending key order, starting at `first_key` inclusive.
     fn scan(
         &self,

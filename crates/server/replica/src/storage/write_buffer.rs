@@ -1,6 +1,6 @@
 //! The commits that no checkpoint covers yet, in memory, and views through them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
@@ -8,9 +8,14 @@ use smallvec::SmallVec;
 
 use super::{StorageError, Table, View, Visitor, Write};
 
-/// The combined effect of consecutive commits, indexed by [`Table`].
+/// The combined effect of consecutive commits.
 #[derive(Clone, Default)]
-pub(super) struct WriteBuffer(pub(super) [TableChanges; Table::ALL.len()]);
+pub(super) struct WriteBuffer {
+    /// Indexed by [`Table`].
+    pub(super) tables: [TableChanges; Table::ALL.len()],
+    /// The prefixes of the buffered keys of [`Table::DigestIndex`].
+    digest_prefixes: HashSet<[u8; 8]>,
+}
 
 #[derive(Clone, Default)]
 pub(super) struct TableChanges {
@@ -33,12 +38,18 @@ impl WriteBuffer {
                 Write::Put(table, key, value) => (table, key, Some(value.into())),
                 Write::Delete(table, key) => (table, key, None),
                 Write::Clear(table) => {
-                    self.0[table as usize].is_cleared = true;
-                    self.0[table as usize].records.clear();
+                    self.tables[table as usize].is_cleared = true;
+                    self.tables[table as usize].records.clear();
+                    if table == Table::DigestIndex {
+                        self.digest_prefixes.clear();
+                    }
                     continue;
                 }
             };
-            self.0[table as usize]
+            if table == Table::DigestIndex {
+                self.digest_prefixes.extend(key.first_chunk());
+            }
+            self.tables[table as usize]
                 .records
                 .insert(SmallVec::from_slice(&key), value);
         }
@@ -47,12 +58,18 @@ impl WriteBuffer {
 
 impl<V: View> View for BufferedView<V> {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        let changes = &self.buffer.0[table as usize];
+        let changes = &self.buffer.tables[table as usize];
         match changes.records.get(key) {
             Some(value) => Ok(value.as_deref().map(Vec::from)),
             None if changes.is_cleared => Ok(None),
             None => self.base.get(table, key),
         }
+    }
+
+    fn has_digest_prefix(&self, prefix: [u8; 8]) -> Result<bool, StorageError> {
+        let is_cleared = self.buffer.tables[Table::DigestIndex as usize].is_cleared;
+        Ok(self.buffer.digest_prefixes.contains(&prefix)
+            || !is_cleared && self.base.has_digest_prefix(prefix)?)
     }
 
     fn scan(
@@ -61,7 +78,7 @@ impl<V: View> View for BufferedView<V> {
         first_key: &[u8],
         visitor: &mut Visitor<'_>,
     ) -> Result<(), StorageError> {
-        let changes = &self.buffer.0[table as usize];
+        let changes = &self.buffer.tables[table as usize];
         let range = (Bound::Included(first_key), Bound::Unbounded);
         let mut buffered = changes.records.range::<[u8], _>(range).peekable();
         let mut visit_record = |key: &[u8], value: Option<&[u8]>| {
