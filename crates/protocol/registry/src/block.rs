@@ -87,25 +87,24 @@ impl<'a> BlockExecutor<'a> {
         signed: &SignedDecision,
         source: &dyn RecordSource,
     ) -> Result<(), StorageError> {
-        if let Some((sequence, value)) = self.apply_verified_decision(signed, source, |_| None)? {
+        if let Some(entry) = self.apply_verified_decision(signed, source, |_| None)? {
             self.effects.changes.push(RecordChange {
                 table: Table::Audit,
-                key: encode_log_key(sequence).to_vec(),
-                value,
+                key: encode_log_key(entry.record.sequence).to_vec(),
+                value: codec::encode(&entry),
             });
         }
         Ok(())
     }
 
     /// Does [`Self::apply_decision`] without hashing or verifying signatures, if `find_verified` has
-    /// an equal decision. Returns the sequence and the value of the [`Table::Audit`] record, which is
-    /// not among the block's effects.
+    /// an equal decision. Returns the entry for [`Table::Audit`], which is not among the block's effects.
     pub fn apply_verified_decision<'v>(
         &mut self,
         signed: &SignedDecision,
         source: &dyn RecordSource,
         find_verified: impl FnOnce(&DecisionDigest) -> Option<&'v VerifiedDecision>,
-    ) -> Result<Option<(u64, Vec<u8>)>, StorageError> {
+    ) -> Result<Option<LogEntry>, StorageError> {
         let digest = signed.compute_digest();
         if self.applied_digests.contains(&digest)
             || find_decision_record(source, &digest)?.is_some()
@@ -134,9 +133,8 @@ impl<'a> BlockExecutor<'a> {
             key: digest.0.to_vec(),
             value: codec::encode(&entry.record),
         });
-        let value = codec::encode(&entry);
-        self.effects.records.push(entry.record);
-        Ok(Some((self.registry.log_head.sequence, value)))
+        self.effects.records.push(entry.record.clone());
+        Ok(Some(entry))
     }
 
     /// Applies `registration` if it is valid (R11).

@@ -18,7 +18,7 @@ use super::mempool::{Mempool, Source};
 use super::peers::Peers;
 use super::phase::Phase;
 use super::records::RegistryRecords;
-use super::search_index::{IndexedRecords, SearchIndex};
+use super::search_index::IndexedRecords;
 use crate::ReplicaError;
 use crate::event::{LedgerEvent, Requester};
 
@@ -49,27 +49,9 @@ pub(super) struct RequestScope<'a> {
 #[derive(Default)]
 pub(super) struct Clients {
     next_removed_author_at: MonotonicTime,
-    search_index: SearchIndex,
 }
 
 impl Clients {
-    pub(super) fn advance_search_index(
-        &mut self,
-        context: &mut Context,
-        phase: &Phase,
-        now: MonotonicTime,
-    ) -> Result<(), ReplicaError> {
-        let registry = phase.get_registry().filter(|_| context.disk.has_audit_log);
-        let head_sequence = registry.map_or(0, |registry| registry.log_head().sequence);
-        Ok(self
-            .search_index
-            .advance_index(&mut *context.storage, head_sequence, now)?)
-    }
-
-    pub(super) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        self.search_index.poll_timeout()
-    }
-
     pub(super) fn handle_request(
         &mut self,
         scope: &mut RequestScope,
@@ -164,8 +146,8 @@ impl Clients {
             return Ok(create_stateless_response());
         };
         if let Query::LogMatches(search) = query {
-            self.advance_search_index(scope.context, scope.phase, now)?;
-            let indexed_count = self.search_index.get_last_sequence();
+            scope.context.advance_search_index(scope.phase, now)?;
+            let indexed_count = scope.context.search_index.get_last_sequence();
             if indexed_count < search.last_sequence {
                 return Ok(Response::Unavailable(format!(
                     "search index has {indexed_count} of {} decisions so far",
@@ -174,7 +156,7 @@ impl Clients {
             }
         }
         let records = IndexedRecords {
-            index: &self.search_index,
+            index: &scope.context.search_index,
             records: RegistryRecords::new(scope.context.storage.open_view()?),
         };
         Ok(registry.answer_query(&requester.client.key_hash, query, &records)?)

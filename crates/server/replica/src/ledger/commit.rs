@@ -51,7 +51,7 @@ pub(super) fn store_batch(
             (batch.decisions.len(), batch.versions.len());
         let Payload {
             decisions, nonces, ..
-        } = state.execute_block(&committed, mempool, &mut batch, &mut *context.storage)?;
+        } = state.execute_block(&committed, mempool, &mut batch, context)?;
         mempool.record_block(
             &state.registry,
             decisions,

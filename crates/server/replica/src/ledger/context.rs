@@ -8,18 +8,21 @@ use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
 use super::evidence::EvidenceLog;
+use super::phase::Phase;
 use super::records::{DISK_STATUS, DiskStatus};
+use super::search_index::SearchIndex;
 use super::transfer::{IncomingTransfers, Subject};
 use crate::event::{CommittedHeader, LedgerEvent};
 use crate::link::{LinkId, Outbox, encode_frame};
 use crate::message::{PeerMessage, TransferId};
 use crate::metrics::Metrics;
-use crate::storage::Storage;
+use crate::storage::{Storage, StorageError};
 use crate::{ReplicaError, ReplicaOptions};
 
 pub(super) struct Context {
     pub(super) options: ReplicaOptions,
     pub(super) storage: Box<dyn Storage>,
+    pub(super) search_index: SearchIndex,
     pub(super) disk: DiskStatus,
     pub(super) rng: ChaCha20Rng,
     pub(super) outbox: Outbox,
@@ -46,6 +49,7 @@ impl Context {
                 first_id,
             ),
             options,
+            search_index: SearchIndex::load(&*storage.open_view()?)?,
             storage,
             disk,
             outbox: Outbox::default(),
@@ -59,6 +63,17 @@ impl Context {
         Ok(self
             .storage
             .commit(vec![DISK_STATUS.create_write(&self.disk)])?)
+    }
+
+    pub(super) fn advance_search_index(
+        &mut self,
+        phase: &Phase,
+        now: MonotonicTime,
+    ) -> Result<(), StorageError> {
+        let registry = phase.get_registry().filter(|_| self.disk.has_audit_log);
+        let head_sequence = registry.map_or(0, |registry| registry.log_head().sequence);
+        self.search_index
+            .advance_index(&mut *self.storage, head_sequence, now)
     }
 
     pub(super) fn list_peer_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {

@@ -165,8 +165,7 @@ impl Ledger {
     /// Does one step of the work that is due. A step syncs at most one vote record or one block.
     pub(crate) fn advance(&mut self, now: MonotonicTime) -> Result<(), ReplicaError> {
         self.has_immediate_work = false;
-        self.clients
-            .advance_search_index(&mut self.context, &self.phase, now)?;
+        self.context.advance_search_index(&self.phase, now)?;
         if self.phase.has_log() {
             self.recovery.handle_durable_height(self.phase.get_height());
         }
@@ -241,7 +240,7 @@ impl Ledger {
             log.and(self.block_sync.poll_timeout()),
             log.and(self.snapshot_server.poll_timeout()),
             self.snapshot_installer.poll_timeout(),
-            self.clients.poll_timeout(),
+            self.context.search_index.poll_timeout(),
             self.epoch_sync.poll_timeout(),
             self.decision_fetcher.poll_timeout(),
             self.bulk.poll_timeout(),

@@ -28,6 +28,8 @@ pub(super) const SNAPSHOT_NONCE: RecordKey = RecordKey(Table::Chain, b"download/
 pub(super) const STATE_CHUNKS: RecordKey = RecordKey(Table::Chain, b"download/chunk/");
 /// Each installed chunk of an unfinished download of the audit log.
 pub(super) const AUDIT_CHUNKS: RecordKey = RecordKey(Table::Local, b"download/chunk/");
+/// The last sequence of the search index's newest segment.
+pub(super) const SEARCH_INDEX_END: RecordKey = RecordKey(Table::Local, b"search/1/end");
 
 /// Which parts of the stored data are complete. An empty disk has the default value, so only an
 /// explicit initialization can start a cluster (R6).

@@ -1,7 +1,7 @@
 //! A compact copy of the audit log's searchable fields, so that a search reads no signatures.
 //!
 //! The index is local and derived from the log, whose entries never change. So it stays valid across
-//! a snapshot, and a replica without one builds it in the background. Only the newest
+//! a snapshot. Commits extend it, and an index that is behind catches up in steps. Only the newest
 //! rows are in memory. See `journal/audit-search.md`.
 
 use std::ops::ControlFlow;
@@ -10,13 +10,11 @@ use std::time::Duration;
 use qlease_core::{MonotonicTime, codec};
 use qlease_registry::{LogEntry, RecordSource, SearchRow, encode_log_key};
 
-use super::records::{RegistryRecords, decode_record};
+use super::records::{RegistryRecords, SEARCH_INDEX_END, decode_record};
 use crate::storage::{Storage, StorageError, Table, View, Write};
 
 /// A segment's key ends with its last sequence. The number is the version of the format.
 const SEGMENT_PREFIX: &[u8] = b"search/1/segment/";
-/// The last sequence of the newest segment.
-const STORED_SEQUENCE_KEY: &[u8] = b"search/1/end";
 /// A segment ends with the row that reaches this size in bytes, so it usually fits a 64 KiB page.
 const SEGMENT_SIZE: usize = 60 << 10;
 /// The bytes of the log that one step reads, which takes a few milliseconds.
@@ -26,8 +24,8 @@ const STEP_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct SearchIndex {
-    /// The last sequence that is in a segment, once it has been read from storage.
-    stored_sequence: Option<u64>,
+    /// The last sequence that is in a segment.
+    stored_sequence: u64,
     /// The rows after `stored_sequence`.
     open_rows: Vec<SearchRow>,
     open_size: usize,
@@ -41,6 +39,32 @@ pub(super) struct IndexedRecords<'a> {
 }
 
 impl SearchIndex {
+    pub(super) fn load(view: &dyn View) -> Result<Self, StorageError> {
+        Ok(Self {
+            stored_sequence: SEARCH_INDEX_END.read_value(view)?.unwrap_or(0),
+            ..Self::default()
+        })
+    }
+
+    /// Indexes `entry` if its `sequence` is the next. The result must be committed before a search.
+    pub(super) fn add_entry(&mut self, sequence: u64, entry: &LogEntry) -> Vec<Write> {
+        if sequence != self.get_last_sequence() + 1 {
+            return Vec::new();
+        }
+        let row = SearchRow::from(entry);
+        self.open_size += row.compute_size();
+        self.open_rows.push(row);
+        if self.open_size < SEGMENT_SIZE {
+            return Vec::new();
+        }
+        let segment = codec::encode(&(sequence, std::mem::take(&mut self.open_rows)));
+        (self.stored_sequence, self.open_size) = (sequence, 0);
+        vec![
+            Write::Put(Table::Local, encode_segment_key(sequence), segment),
+            SEARCH_INDEX_END.create_write(&sequence),
+        ]
+    }
+
     /// Indexes the next entries up to `head_sequence`, which is 0 while the audit log is incomplete.
     pub(super) fn advance_index(
         &mut self,
@@ -53,25 +77,19 @@ impl SearchIndex {
             return Ok(());
         }
         let view = storage.open_view()?;
-        if self.stored_sequence.is_none() {
-            let value = view.get(Table::Local, STORED_SEQUENCE_KEY)?;
-            self.stored_sequence = Some(value.as_deref().map_or(Ok(0), decode_record)?);
-        }
-        let mut read_size = 0;
+        let (mut read_size, mut writes) = (0, Vec::new());
         while self.get_last_sequence() < head_sequence
             && read_size < STEP_READ_SIZE
-            && self.open_size < SEGMENT_SIZE
+            && writes.is_empty()
             && let Some(value) =
                 view.get(Table::Audit, &encode_log_key(self.get_last_sequence() + 1))?
         {
-            let row = SearchRow::from(&decode_record::<LogEntry>(&value)?);
             read_size += value.len();
-            self.open_size += row.compute_size();
-            self.open_rows.push(row);
+            writes = self.add_entry(self.get_last_sequence() + 1, &decode_record(&value)?);
         }
         drop(view);
-        if self.open_size >= SEGMENT_SIZE {
-            self.store_segment(storage)?;
+        if !writes.is_empty() {
+            storage.commit(writes)?;
         }
         self.next_step_time =
             (self.get_last_sequence() < head_sequence).then(|| now + STEP_INTERVAL);
@@ -83,25 +101,7 @@ impl SearchIndex {
     }
 
     pub(super) fn get_last_sequence(&self) -> u64 {
-        self.stored_sequence.unwrap_or(0) + self.open_rows.len() as u64
-    }
-
-    fn store_segment(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        let sequence = self.get_last_sequence();
-        let segment = codec::encode(&(sequence, &self.open_rows));
-        storage.commit(vec![
-            Write::Put(Table::Local, encode_segment_key(sequence), segment),
-            Write::Put(
-                Table::Local,
-                STORED_SEQUENCE_KEY.to_vec(),
-                codec::encode(&sequence),
-            ),
-        ])?;
-        *self = Self {
-            stored_sequence: Some(sequence),
-            ..Self::default()
-        };
-        Ok(())
+        self.stored_sequence + self.open_rows.len() as u64
     }
 
     fn read_rows(
@@ -109,7 +109,7 @@ impl SearchIndex {
         view: &dyn View,
         last_sequence: u64,
     ) -> Result<Vec<SearchRow>, StorageError> {
-        let stored_sequence = self.stored_sequence.unwrap_or(0);
+        let stored_sequence = self.stored_sequence;
         if last_sequence > stored_sequence {
             let rows = self
                 .open_rows
@@ -206,7 +206,7 @@ mod tests {
         let expected_rows = store_log(&mut storage);
         let mut indexed_counts = Vec::new();
         for _ in 0..4 {
-            let mut index = SearchIndex::default();
+            let mut index = SearchIndex::load(&*storage.open_view().unwrap()).unwrap();
             index
                 .advance_index(&mut storage, ENTRY_COUNT, MonotonicTime::ZERO)
                 .unwrap();

@@ -10,7 +10,7 @@ use crate::storage::VoteRecords;
 /// Loads the stored state, which must belong to the configured cluster.
 pub(super) fn load_state(context: &mut Context) -> Result<State, ReplicaError> {
     let mut state = State::load(&*context.storage.open_view()?)?;
-    state.complete_activation(&mut *context.storage)?;
+    state.complete_activation(context)?;
     let actual = state.registry.get_trust_bundle().cluster;
     let expected = context.options.trust_bundle.cluster;
     if actual != expected {

@@ -5,13 +5,14 @@ use std::ops::ControlFlow;
 
 use qlease_consensus::{CommittedBlock, Tip, ValidatorSet};
 use qlease_core::feed::{FeedMessage, SNAPSHOT_REMOVAL_COUNT_MAX, SiteSnapshot, SiteUpdate};
-use qlease_core::{Digest, Height, SiteHeader, SiteId};
+use qlease_core::{Digest, Height, SiteHeader, SiteId, codec};
 use qlease_registry::{
     DecisionRecord, Genesis, Registry, RegistryLoader, RulesVersion, compute_parent_digest,
     encode_log_key,
 };
 
 use super::block_store::{BlockEncoder, create_block_deletion, find_first_height, read_blocks};
+use super::context::Context;
 use super::mempool::Mempool;
 use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP};
 use crate::ReplicaError;
@@ -115,9 +116,9 @@ impl State {
     /// Executes the last block again if a build without its rules version applied it as empty.
     pub(super) fn complete_activation(
         &mut self,
-        storage: &mut dyn Storage,
+        context: &mut Context,
     ) -> Result<(), ReplicaError> {
-        let view = storage.open_view()?;
+        let view = context.storage.open_view()?;
         let Some(committed) = read_blocks(&*view, self.tip.height)?.into_iter().next() else {
             return Ok(());
         };
@@ -131,8 +132,8 @@ impl State {
             return Ok(());
         }
         let mut batch = Batch::new(view);
-        self.execute_block(&committed, &Mempool::default(), &mut batch, storage)?;
-        Ok(storage.commit(batch.writes)?)
+        self.execute_block(&committed, &Mempool::default(), &mut batch, context)?;
+        Ok(context.storage.commit(batch.writes)?)
     }
 
     /// Executes a verified block that follows the tip, and returns its payload.
@@ -141,7 +142,7 @@ impl State {
         committed: &CommittedBlock,
         mempool: &Mempool,
         batch: &mut Batch,
-        storage: &mut dyn Storage,
+        context: &mut Context,
     ) -> Result<Payload, ReplicaError> {
         let block = &committed.block;
         // Correct replicas vote only for payloads that decode.
@@ -162,7 +163,11 @@ impl State {
                 executor.apply_verified_decision(signed, &batch.registry_records, |digest| {
                     Some(&mempool.get_decision(digest)?.decision)
                 })?;
-            if let Some((sequence, value)) = entry {
+            if let Some(entry) = entry {
+                let (sequence, value) = (entry.record.sequence, codec::encode(&entry));
+                batch
+                    .writes
+                    .extend(context.search_index.add_entry(sequence, &entry));
                 encoder.add_entry(sequence, &value);
                 byte_count += value.len();
                 entries.push(Write::Put(
@@ -172,7 +177,7 @@ impl State {
                 ));
             }
             if byte_count >= STAGED_BYTES_MIN {
-                storage.stage_writes(std::mem::take(&mut entries))?;
+                context.storage.stage_writes(std::mem::take(&mut entries))?;
                 byte_count = 0;
             }
         }
