@@ -138,15 +138,18 @@ impl SiteState {
         if !self.uses_fallback {
             return current;
         }
-        // A robot uses only the first addresses, so a long list must leave room.
-        let mut gateways = Vec::from_iter(current.iter().take(GATEWAY_COUNT_MAX / 2).cloned());
-        if site == self.get_site(config) {
-            add_missing_gateways(&mut gateways, &self.previous_gateways);
+        let lists = [
+            Some(&current),
+            (site == self.get_site(config)).then_some(&self.previous_gateways),
+            (site == config.site).then_some(&config.gateways),
+        ];
+        // A robot uses only the first addresses, so the lists take turns.
+        let mut gateways = Vec::new();
+        for index in 0..GATEWAY_COUNT_MAX {
+            for list in lists.iter().flatten() {
+                add_missing_gateways(&mut gateways, list.get(index..=index).unwrap_or_default());
+            }
         }
-        if site == config.site {
-            add_missing_gateways(&mut gateways, &config.gateways);
-        }
-        add_missing_gateways(&mut gateways, &current);
         gateways
     }
 
@@ -169,6 +172,47 @@ fn add_missing_gateways(gateways: &mut Vec<HostAddress>, additions: &[HostAddres
     for gateway in additions {
         if !gateways.contains(gateway) {
             gateways.push(gateway.clone());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn last_working_and_configured_gateways_outlast_a_series_of_wrong_directories() {
+        let config = AgentConfig {
+            robot_id: "amr".parse().unwrap(),
+            site: "north".into(),
+            gateways: vec!["configured:1".parse().unwrap()],
+            listen_address: ([0, 0, 0, 0], 0).into(),
+            socket_path: Default::default(),
+            trust_bundle_file: Default::default(),
+            state_directory: Default::default(),
+            observe_only: false,
+            robot: Default::default(),
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let mut state = SiteState::load(directory.path(), ClusterId(Default::default()));
+        for (host, port_count) in [
+            ("configured", 1),
+            ("working", 1),
+            ("wrong", 8),
+            ("wrong-again", 8),
+        ] {
+            let mut directory = GatewayDirectory::default();
+            let addresses = (1..=port_count).map(|port| format!("{host}:{port}"));
+            directory.sites.insert("north".into(), addresses.collect());
+            state.set_directory(&config, directory);
+            state.uses_fallback &= host.starts_with("wrong");
+        }
+        let gateways = state.apply_to_config(&config).gateways;
+        for expected in ["working:1", "configured:1", "wrong-again:1"] {
+            assert!(
+                gateways[..GATEWAY_COUNT_MAX].contains(&expected.parse().unwrap()),
+                "{expected} in {gateways:?}"
+            );
         }
     }
 }
