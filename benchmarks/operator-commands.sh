@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times bulk operator commands against seven local replicas, and checks each result.
+# Times bulk operator commands and console requests against seven local replicas, and checks each command's result.
 # Usage: operator-commands.sh PATH_OF_QLEASE ROBOT_COUNT
 set -euo pipefail
 
@@ -10,7 +10,7 @@ work_directory=$(mktemp -d)
 cd "$work_directory"
 "$qlease" dev --data-dir cluster --robots 10 >dev.log 2>&1 &
 dev_pid=$!
-trap 'kill $dev_pid; wait; rm -rf "$work_directory"' EXIT
+trap 'kill $dev_pid ${console_pid:-}; wait; rm -rf "$work_directory"' EXIT
 export QLEASE_CONFIG=$PWD/cluster/operator.toml
 until [[ -f $QLEASE_CONFIG ]]; do kill -0 $dev_pid; sleep 0.2; done
 
@@ -37,10 +37,11 @@ count_written_bytes() {
 time_revocations() {
   local TIMEFORMAT=%1R
   while [[ -f robots.csv && ! -f imported ]]; do
-    time "$qlease" robot revoke probe --block-unknown --reason test --yes &>/dev/null
+    time "$qlease" robot revoke probe --reason test --yes &>/dev/null
   done
 }
 
+"$qlease" robot enrol probe --site site-0 --key-hash "$(printf f%063d 0)" --yes &>/dev/null
 time_revocations 2>revocations.log &
 time_command ".report.applied_count == $robot_count" robot import robots.csv --yes
 touch imported
@@ -50,6 +51,25 @@ echo "$(($(count_written_bytes) / 1000000)) MB: written by replica 0"
 time_command ".unchanged_count == $robot_count" robot import robots.csv
 time_command "length == $robot_count" robot list --search amr-
 time_command ".applied_count == $robot_count / 100" robot revoke --label batch=0 --reason test --yes
+time_command ".reinstated_count == $robot_count / 100" robot reinstate --label batch=0 --reason test --yes
+time_command ".applied_count == 1" robot revoke spare --block-unknown --reason test --yes
 time_command ".robot_count >= $robot_count" backup create --out backup.archive
 time_command ".robot_count >= $robot_count" backup verify backup.archive
 du -h backup.archive
+
+"$qlease" console --port 0 --token-file token >console.log &
+console_pid=$!
+until api_url=$(grep -o 'http://[^/]*' console.log)/api/v1; do kill -0 $console_pid; sleep 0.2; done
+# The console answers this once it has read all robots.
+TIMEFORMAT='%1R s: start of the console'
+time curl -sf -o /dev/null --retry 600 --retry-delay 1 -H "Authorization: Bearer $(<token)" "$api_url/sites/site-0/zones"
+time_request() {
+  for _ in 1 2 3; do
+    curl -sSf -o /dev/null -w "%{time_total} s: $1\n" -H "Authorization: Bearer $(<token)" "${@:2}" "$api_url/$1"
+  done
+}
+robot_id=$(tail -n 1 robots.csv | cut -d , -f 1)
+for path in overview robots "robots?search=$robot_id" "robots/$robot_id" sites/site-0/zones decisions; do
+  time_request "$path"
+done
+time_request operations --json '{"selector": {"site": "site-0"}, "change": {"action": "revoke"}}'

@@ -86,10 +86,16 @@ impl Client {
         &self,
         robot_ids: &[RobotId],
     ) -> Result<Vec<Option<RobotRecord>>, ClientError> {
-        let mut records = Vec::with_capacity(robot_ids.len());
-        for chunk in robot_ids.chunks(PAGE_ROBOT_COUNT_MAX) {
-            let query = Query::Robots(chunk.to_vec());
-            records.extend(read_result!(self, query, QueryResult::Robots(page) => page)?);
+        // Replicas look up IDs several times faster in order, because neighbours share tree nodes.
+        let mut records = vec![None; robot_ids.len()];
+        let mut lookups = Vec::from_iter(robot_ids.iter().zip(&mut records));
+        lookups.sort_by_key(|(robot_id, _)| *robot_id);
+        for chunk in lookups.chunks_mut(PAGE_ROBOT_COUNT_MAX) {
+            let query = Query::Robots(chunk.iter().map(|(id, _)| (*id).clone()).collect());
+            let page = read_result!(self, query, QueryResult::Robots(page) => page)?;
+            for ((_, result), record) in chunk.iter_mut().zip(page) {
+                **result = record;
+            }
         }
         Ok(records)
     }

@@ -110,10 +110,13 @@ impl Client {
         lookup: Lookup,
         candidates: &mut Candidates,
     ) -> Result<(), ClientError> {
-        if self
-            .read_candidates("", None, lookup, candidates)
-            .await?
-            .is_none()
+        // An unknown ID that is accepted gets no suggestions, so only its other spellings matter.
+        let needs_suggestions = !lookup.accepts_unknown_ids;
+        if needs_suggestions
+            && self
+                .read_candidates("", None, lookup, candidates)
+                .await?
+                .is_none()
         {
             return Ok(());
         }
@@ -136,7 +139,7 @@ impl Client {
         }
         // One mistyped character leaves one half of an ID intact.
         for key in keys.into_iter().take(SEPARATE_SEARCH_COUNT_MAX) {
-            if !candidates.contains_key(key) {
+            if needs_suggestions && !candidates.contains_key(key) {
                 let (first_half, second_half) = key.split_at(key.len() / 2);
                 self.read_candidates(second_half, None, lookup, candidates)
                     .await?;
