@@ -45,6 +45,8 @@ tests:
       - { series: 'qlease_replica_attesting{job="qlease-replica", instance="1 to 6"}', values: _ 6 }
       - { series: 'up{job="qlease-gateway", instance="a", site="north"}', values: 0 0 }
       - { series: 'qlease_gateway_certificate_expiry_timestamp_seconds{instance="b", site="north"}', values: _ 9999 }
+      # The sample from before the start shows that the site has robots.
+      - { series: 'qlease_gateway_grants{instance="b", site="north"}', values: 1 1 }
     promql_expr_test:
       - { expr: *firing, eval_time: 30s, exp_samples: [] }
       - { expr: *firing, eval_time: 1m, exp_samples: [] }

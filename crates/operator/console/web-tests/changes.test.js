@@ -19,6 +19,7 @@ import {
 } from "./fixture.js";
 
 const REVOKE = { action: "revoke" };
+const DOUBLE_TAP_DURATION_MS = 490;
 
 const createIds = (site, count) =>
   Array.from({ length: count }, (_, index) => `${site}-${String(index).padStart(4, "0")}`);
@@ -89,7 +90,7 @@ test("pasted comments, notes and other columns select nothing, and doubtful IDs 
     );
   }
   // A correction pastes the preview again, which must not split the note into IDs.
-  await previewRevocation("north-0030 collided with north-0031\nnorth-0032");
+  await previewRevocation("north-0030 (north-0031 is fine)\nnorth-0032");
   await clickButton("Remove north-0032");
   await waitForText("Removed north-0032.");
   await confirmChange("Revoke 1 robot");
@@ -115,12 +116,15 @@ test("a double click or double tap on Remove removes one robot, and Undo restore
   for (const isTap of [true, false]) {
     const button = page.getByRole("button", { name: "Remove north-0020" });
     await button.hover();
+    const startTimeMs = performance.now();
     await page.mouse.down();
     await page.mouse.up();
     // A double click may be as slow as the system's settings allow, but the browser then counts its clicks.
     if (!isTap) await button.waitFor({ state: "detached" });
     await page.mouse.down({ clickCount: isTap ? 1 : 2 });
     await page.mouse.up({ clickCount: isTap ? 1 : 2 });
+    await page.waitForFunction(() => globalThis.document.querySelector(".undo"));
+    assert.ok(performance.now() - startTimeMs >= DOUBLE_TAP_DURATION_MS, "rows moved during a double tap");
     await page.getByRole("button", { name: "Revoke 3 robots" }).click({ trial: true });
     await waitForText("Removed north-0020.");
     await saveScreenshot("undo");

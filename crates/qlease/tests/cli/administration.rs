@@ -138,7 +138,7 @@ fn a_restore_keeps_each_revocation_and_refuses_a_removed_administrator() {
     let notes = target.run_command(&restore).assert_success().stderr;
     assert!(notes.contains("set-threshold 2"), "{notes}");
     target
-        .run_command("robot reinstate r0 r1 --reason patched --yes")
+        .run_command("robot reinstate r0 --reason patched --yes")
         .assert_failure(3, "stolen [restored");
     assert_eq!(target.list_ids("--status revoked"), "r0 r1");
 }

@@ -113,6 +113,10 @@ fn text_that_may_only_mention_a_robot_is_reported_whole() {
             &["Reporter Suspect", "n-1 n-3"],
         ),
         ("Vehicle,Shift 2\nn-1,n-3", &["Vehicle Shift 2", "n-1 n-3"]),
+        (
+            "- id: n-1\n  replaced_by: n-3",
+            &["n-1", "replaced_by:", "... n-3"],
+        ),
         ("row,id\n1,n-1\n#2,n-3", &["n-1", "#2 n-3"]),
         ("id,notes\nn-1,\"bent\nn-2,lost", &["n-2,lost", "n-1"]),
         (
@@ -139,7 +143,6 @@ fn robot_in_a_note_section_or_unnamed_column_is_reported_and_not_selected() {
         "n-1\tn-3 hit it",
         "n-1,n-3 collided",
         "n-1   n-3 hit it",
-        "- id: n-1\n  replaced_by: n-3",
         "n-1\nKeep:\nn-3",
         "n-1\n\nDo not revoke\nn-3",
         "n-1\n[keep]\nn-3",
@@ -152,7 +155,7 @@ fn robot_in_a_note_section_or_unnamed_column_is_reported_and_not_selected() {
     ] {
         let (ids, rows): (Vec<_>, Vec<_>) = split_robot_ids(text)
             .into_iter()
-            .partition(|word| word.starts_with("n-") && RobotId::new(word).is_ok());
+            .partition(|word| RobotId::new(word).is_ok());
         assert_eq!(ids, ["n-1"], "{text:?}");
         assert!(rows.concat().contains("n-3"), "{text:?}");
     }

@@ -87,7 +87,7 @@ fn generate_change(rng: &mut ChaCha8Rng, registry: &Registry) -> RobotChange {
         .map_or(0, |record| record.version);
     let key_hash = Digest(rng.random());
     let site_id = SiteId::from_name(["north", "south"].choose(rng).unwrap());
-    let zones = create_zones([&[0][..], &[1], &[0, 1]].choose(rng).unwrap());
+    let zones = create_zones([&[0][..], &[1], &[0, 1], &[0, 2]].choose(rng).unwrap());
     let labels = format!("firmware={}", rng.random::<u8>()).parse().unwrap();
     let revocations = registry.get_revocations(&robot_id).recorded;
     let digest = revocations
@@ -132,6 +132,19 @@ fn generate_change(rng: &mut ChaCha8Rng, registry: &Registry) -> RobotChange {
         _ => RobotAction::Reinstate { expected_version },
     };
     RobotChange { robot_id, action }
+}
+
+/// A retirement succeeds only while the site is empty.
+fn generate_site_command(rng: &mut ChaCha8Rng) -> Command {
+    let site_id = SiteId::from_name("south");
+    match rng.random_range(0..8) {
+        0 => Command::RetireSite(site_id),
+        1 => Command::AddZones {
+            site_id,
+            zone_names: vec![format!("zone-{}", rng.random::<u8>())],
+        },
+        _ => Command::CreateSite(create_site("south", ["bay", "ramp"])),
+    }
 }
 
 /// Reads the revocations as `robot reinstate` does, by code that a restore does not use.
@@ -191,6 +204,7 @@ async fn any_history_gives_every_robot_the_same_record_after_a_backup_and_restor
                     ConfigurationChange::ActivateRules(RulesVersion::LATEST),
                 );
             }
+            apply_command(&source, generate_site_command(&mut rng), "");
             let changes = (0..rng.random_range(1..6))
                 .map(|_| generate_change(&mut rng, &source.lock_state().registry));
             apply_command(

@@ -236,6 +236,10 @@ fn r8_other_uploads_do_not_make_a_bulk_decision_stop_a_site() {
             }
             cluster.run_millis(100);
             assert_eq!(cluster.get_status(0).overdue_sites, [], "step {step}");
+            // Refused uploads defer no fetch at all.
+            if crashed.is_empty() && step == 20 {
+                assert_eq!(cluster.get_status(0).pending_decision_count, 0);
+            }
         }
         assert!(cluster.get_status(0).pending_decision_count <= 1);
     }
