@@ -31,17 +31,6 @@ enum AttemptError {
 }
 
 impl Client {
-    /// Signs and submits `changes` once. See [`Self::submit_change`].
-    pub async fn apply_changes(
-        &self,
-        changes: Vec<RobotChange>,
-        reason: &str,
-        on_progress: impl Fn(&SignedDecision, Progress) + Sync,
-    ) -> ChangeReport {
-        let mut change = self.sign_change(self.plan_entries(changes).await, reason);
-        self.submit_change(&mut change, on_progress).await
-    }
-
     /// Signs `plan`, and writes each decision that only removes trust to the pending directory. A
     /// storage error appears in the report and does not hold the decision back.
     pub fn sign_change(&self, mut plan: ChangePlan, reason: &str) -> SignedChange {

@@ -4,7 +4,7 @@ use qlease_client::Selector;
 use qlease_client::inventory::{ExistingRobots, ImportPlan, plan_import};
 
 use crate::csv::parse_text;
-use crate::mock_cluster::MockCluster;
+use crate::mock_cluster::{MockCluster, apply_changes};
 
 /// Plans and applies `rows`.
 async fn import_rows(
@@ -21,10 +21,7 @@ async fn import_rows(
         &cluster.client.get_site_directory().await.unwrap(),
         existing_robots,
     );
-    let report = cluster
-        .client
-        .apply_changes(plan.changes.clone(), "", |_, _| ())
-        .await;
+    let report = apply_changes(&cluster.client, plan.changes.clone()).await;
     assert_eq!(report.applied_count, plan.changes.len());
     plan
 }

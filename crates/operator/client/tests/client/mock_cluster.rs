@@ -294,3 +294,11 @@ impl ClusterState {
             .collect()
     }
 }
+
+pub(crate) async fn apply_changes(
+    client: &Client,
+    changes: Vec<qlease_registry::RobotChange>,
+) -> qlease_client::ChangeReport {
+    let mut change = client.sign_change(client.plan_entries(changes).await, "");
+    client.submit_change(&mut change, |_, _| ()).await
+}

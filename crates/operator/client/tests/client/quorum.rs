@@ -183,7 +183,7 @@ async fn r5_a_reinstatement_fails_if_the_robot_was_revoked_again_after_the_previ
         .unwrap();
     cluster.revoke_robot("a").await;
     let changes = preview.changes;
-    let report = cluster.client.apply_changes(changes, "", |_, _| ()).await;
+    let report = apply_changes(&cluster.client, changes).await;
     assert!(matches!(
         report.entries[0].result,
         EntryResult::Rejected { .. }

@@ -3,7 +3,7 @@
 use qlease_client::{RobotOperation, Selector, format_time};
 use qlease_clock::read_wall_time;
 
-use crate::mock_cluster::{MockCluster, hash_key};
+use crate::mock_cluster::{MockCluster, apply_changes, hash_key};
 
 #[tokio::test]
 async fn p3_every_change_that_can_remove_trust_is_effective_after_the_revocation_bound() {
@@ -55,7 +55,7 @@ async fn p3_every_change_that_can_remove_trust_is_effective_after_the_revocation
         let plan = client.plan_change(&selector, &operation, Default::default());
         let changes = plan.await.unwrap().changes;
         let earliest_time = format_time(read_wall_time() + revocation_bound);
-        let report = client.apply_changes(changes, "", |_, _| ()).await;
+        let report = apply_changes(client, changes).await;
         assert_eq!(report.applied_count, 1, "{operation:?}");
         assert_eq!(
             report.effective_at.map(|time| time >= earliest_time),

@@ -128,39 +128,13 @@ pub async fn change_robots(
     command: ChangeCommand,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    let options = PlanOptions {
-        block_unknown_ids: matches!(
-            command,
-            ChangeCommand::Revoke {
-                block_unknown_ids: true,
-                ..
-            }
-        ),
-        lift_all_revocations: matches!(
-            command,
-            ChangeCommand::Reinstate {
-                lift_all_revocations: true,
-                ..
-            }
-        ),
-    };
-    let (
-        verb,
-        operation,
-        TargetArguments {
-            decision,
-            dry_run,
-            selector,
-        },
-    ) = command.into_parts()?;
-    let (client, selector) = (&session.client, selector.into_selector()?);
-    if dry_run {
-        return print_plan(
-            &client
-                .plan_verified_change(&selector, &operation, options)
-                .await?,
-            session,
-        );
+    let mut options = PlanOptions::default();
+    let (operation, targets) = command.into_parts(&mut options)?;
+    let (decision, selector) = (targets.decision, targets.selector.into_selector()?);
+    let client = &session.client;
+    if targets.dry_run {
+        let plan = client.plan_verified_change(&selector, &operation, options);
+        return print_plan(&plan.await?, session);
     }
     let plan = client.plan_change(&selector, &operation, options).await?;
     print_notes("revocation to lift", &plan.revocations);
@@ -182,7 +156,7 @@ pub async fn change_robots(
         decision.confirmation.require_confirmation(|| {
             print_selection_notes(&plan.corrected_ids, &plan.not_applied);
             print_still_revoked(&plan.still_revoked);
-            format_plan(&plan, verb) + "?"
+            format_plan(&plan, get_verb(&operation)) + "?"
         })?;
     }
     let mut change = session.client.sign_change(plan, decision.get_reason());
@@ -230,86 +204,78 @@ fn parse_label_key(text: &str) -> Result<String, qlease_registry::LabelError> {
     Labels::from_pairs([(text, "value")]).map(|_| text.trim().into())
 }
 
+/// Returns the start of the confirmation question.
+fn get_verb(operation: &RobotOperation) -> &'static str {
+    match operation {
+        RobotOperation::Admit { .. } => "Admit",
+        RobotOperation::RemoveZones { .. } => "Remove the zones from",
+        RobotOperation::Revoke => "Revoke",
+        RobotOperation::Reinstate => "Reinstate",
+        RobotOperation::Move { .. } => "Move",
+        RobotOperation::Retire => "Permanently retire",
+        RobotOperation::Release => "Release the IDs of",
+        RobotOperation::UpdateLabels { .. } => "Change the labels of",
+        RobotOperation::SetLabels { .. } => "Replace the labels of",
+        RobotOperation::RotateKey { .. } => "Replace the key of",
+    }
+}
+
 impl ChangeCommand {
-    /// Returns the verb of the confirmation question, the operation and its targets.
-    fn into_parts(self) -> anyhow::Result<(&'static str, RobotOperation, TargetArguments)> {
+    fn into_parts(
+        self,
+        options: &mut PlanOptions,
+    ) -> anyhow::Result<(RobotOperation, TargetArguments)> {
         Ok(match self {
             Self::Admit {
-                added_zones,
+                added_zones: zones,
                 targets,
-            } => (
-                "Admit",
-                RobotOperation::Admit { zones: added_zones },
-                targets,
-            ),
+            } => (RobotOperation::Admit { zones }, targets),
             Self::RemoveZones {
-                removed_zones,
+                removed_zones: zones,
                 targets,
-            } => (
-                "Remove the zones from",
-                RobotOperation::RemoveZones {
-                    zones: removed_zones,
-                },
+            } => (RobotOperation::RemoveZones { zones }, targets),
+            Self::Revoke {
+                block_unknown_ids,
                 targets,
-            ),
-            Self::Revoke { targets, .. } => ("Revoke", RobotOperation::Revoke, targets),
-            Self::Reinstate { targets, .. } => ("Reinstate", RobotOperation::Reinstate, targets),
+            } => {
+                options.block_unknown_ids = block_unknown_ids;
+                (RobotOperation::Revoke, targets)
+            }
+            Self::Reinstate {
+                lift_all_revocations,
+                targets,
+            } => {
+                options.lift_all_revocations = lift_all_revocations;
+                (RobotOperation::Reinstate, targets)
+            }
             Self::Move {
-                new_site,
-                new_zones,
+                new_site: site,
+                new_zones: zones,
                 targets,
-            } => (
-                "Move",
-                RobotOperation::Move {
-                    site: new_site,
-                    zones: new_zones,
-                },
-                targets,
-            ),
-            Self::Retire(targets) => ("Permanently retire", RobotOperation::Retire, targets),
-            Self::Release(targets) => ("Release the IDs of", RobotOperation::Release, targets),
+            } => (RobotOperation::Move { site, zones }, targets),
+            Self::Retire(targets) => (RobotOperation::Retire, targets),
+            Self::Release(targets) => (RobotOperation::Release, targets),
             Self::Label {
                 new_labels,
-                removed_keys,
-                clear: false,
+                removed_keys: remove,
+                clear,
                 targets,
-            } => (
-                "Change the labels of",
-                RobotOperation::UpdateLabels {
-                    labels: merge_labels(&new_labels)?,
-                    remove: removed_keys,
-                },
-                targets,
-            ),
-            Self::Label {
-                new_labels,
-                targets,
-                ..
-            } => (
-                "Replace the labels of",
-                RobotOperation::SetLabels {
-                    labels: merge_labels(&new_labels)?,
-                },
-                targets,
-            ),
+            } => match merge_labels(&new_labels)? {
+                labels if clear => (RobotOperation::SetLabels { labels }, targets),
+                labels => (RobotOperation::UpdateLabels { labels, remove }, targets),
+            },
             Self::RotateKey {
                 id,
                 key_hash,
                 decision,
             } => {
-                let selector = SelectorArguments {
-                    ids: vec![id.to_string()],
-                    ..SelectorArguments::default()
+                let mut targets = TargetArguments {
+                    decision,
+                    dry_run: false,
+                    selector: SelectorArguments::default(),
                 };
-                (
-                    "Replace the key of",
-                    RobotOperation::RotateKey { key_hash },
-                    TargetArguments {
-                        decision,
-                        dry_run: false,
-                        selector,
-                    },
-                )
+                targets.selector.ids.push(id.to_string());
+                (RobotOperation::RotateKey { key_hash }, targets)
             }
         })
     }
