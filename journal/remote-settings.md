@@ -14,7 +14,8 @@ address as soon as it had verified the new directory, and it learns directories 
 | Try old addresses only without a lease | Recovers, but every robot first slows for about 4 s. |
 | Keep old addresses until a new one reports the robot's grant, and also return to them without a lease (chosen) | The robot keeps its lease through eight wrong addresses and a restart. |
 
-The old addresses follow the first four new ones, because eight wrong ones would otherwise fill the list.
+New, previous and configured addresses take turns, because eight wrong ones would otherwise fill the list. A first version
+put the old ones after four new ones, and a second wrong list then displaced the configured ones.
 
 A delayed decision could restore old addresses too. A precondition on the addresses themselves fails after a change and its
 reversal, and one on the directory's version makes different sites conflict. So each site records the version that last set it,
@@ -29,7 +30,8 @@ These were checked by reading, except where a test is named.
 | A robot's site | Agent | It moves only after a lease in the new site, and searches all sites and its configured one without a lease (`agent_follows_routine_changes_without_a_restart`). |
 | A robot's key, zones or revocation | Agent | Lookups, epoch changes and renewal requests need no grant. |
 | A retired site | Agent | The configured addresses apply again when the directory lacks the site. |
-| Replica keys | Agent, gateway | Feeds do not pin identity keys, and epoch changes need no access. |
+| Replica keys | Agent, gateway | Feeds do not pin identity keys, and epoch changes need no access. The command refuses a replacement that would leave no quorum, also from a proposal file (`a_proposed_replacement_is_refused_once_it_would_stop_the_cluster`). |
+| Zone names; rules version | Agent, gateway | Neither selects an address or a key. A zone table is verified again in each epoch. Timing is fixed at genesis. |
 | A withdrawn or required gateway key | Gateway | The subscription stays open, and starts when a key is added. A withdrawn key is final by design, and needs a new one on that host. |
 | Published addresses | Gateway | Only robot counts use them. Replica addresses are local configuration. |
 | A datagram route or standby | Replica | Requests always use TCP, and silence ends the route. |
@@ -37,7 +39,7 @@ These were checked by reading, except where a test is named.
 ## Stale NAT entries
 
 The same kind of fault without a setting: retries from one port keep a router's wrong entry alive. The agent now changes
-the port of its renewals after 3 s of `gateway_unreachable`, and that of its lookups after any unanswered one. A gateway
+the port of its renewals after 3 s of `gateway_unreachable` or 20 s of refusals, and that of its lookups after any unanswered one. A gateway
 changes a feed's UDP port after 15 s. Pausing until the entry expires would take 30 s or more.
 
 ## Retiring a site
