@@ -90,6 +90,7 @@ fn find_header(rows: &[StringRecord], delimiter: u8, enrolled: &EnrolledWords) -
                 && rows[row_index + 1..]
                     .iter()
                     .any(|row| row.len() >= names.len())
+                && names.iter().skip(1).any(|name| !name.is_empty())
                 && !is_comment(&names[0])
                 && !has_digit(&names[0]) =>
             {

@@ -45,6 +45,7 @@ fn lists_tables_and_exports_give_the_same_ids() {
 fn text_that_may_be_an_id_is_never_dropped() {
     for (text, expected) in [
         ("n-1 n-*", &["n-1", "n-*"][..]),
+        ("Hi,\nn-1, n-2", &["Hi", "n-1", "n-2"]),
         ("n-1 to n-9", &["n-1", "to n-9"]),
         ("n-1 – n-9", &["n-1", "- n-9"]),
         ("n-1\n... and 12 more", &["n-1", "... and 12 more"]),
