@@ -36,6 +36,35 @@ These ran unchanged against a cluster and agents of 251384f.
 
 Both releases had the version 0.1.0, so a package manager could not order them. The new one is 0.2.0.
 
+## From 0.2 to 0.3 through the playbook
+
+Agents of 0.2 and 0.3 distrust each other, so the order became replicas, one gateway, all agents, the other gateways. CI checks that
+order with one build only. `testing/upgrade/run-playbook` checks it with the packages of 5bb1a37 and be7880b, on 20 systemd containers
+of one loaded machine. The old playbook creates the fleet, and 12 robots meet a new neighbour every second.
+
+| Seconds from the start | Event |
+|--:|---|
+| 17 to 71 | The seven replicas restart, about 9 s apart. |
+| 84 | The first gateway restarts. |
+| 109 | The 12 agents restart within 20 ms. Robots are slowed in four samples, the last after 0.36 s. |
+| 117 | The second gateway restarts. |
+
+No other of the 1,185 samples had a slowed robot. All 164 decisions were acknowledged and kept, rules version 3 became active, and the
+old backup verified. The playbook needed no fix. It schedules the restart on the robots' wall clocks, so their skew adds to the slowdown.
+
+## Programs of 0.2
+
+These ran unchanged against agents of be7880b: the 11 tests of `test_bindings.py` and `test_lift.py` of 5bb1a37, with its C and Python
+examples; a socket client that calls each documented method; and its `embedded_robot.rs`, compiled against the new crates. All passed
+with the new libraries, and again with the old C library and wheel.
+
+The Rust core's API differs in two ways that can stop a program from compiling.
+
+- `Event::LeaseWithdrawn` breaks an exhaustive `match`. It stays: without it, a program that waits for events would keep full speed
+  until its cached deadline, about 2.5 s after the robot has learnt of its revocation.
+- The types and errors of the direct peer protocol are gone. No user document named them, and restoring them would add code that
+  nothing runs. The changelog had listed only one of them; a comparison of all public items found the rest.
+
 ## Not tested
 
-Separate machines, a lossy radio during the upgrade, the old wheel against a new agent, and an upgrade from 6a42b68.
+Separate machines, a lossy radio during the upgrade, several sites with old agents, and an upgrade from 6a42b68.
