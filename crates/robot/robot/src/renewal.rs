@@ -152,6 +152,10 @@ impl RenewalClient {
             self.start_transfer(now, Query::Time { nonce });
         }
         if self.get_lease_due_time() <= now {
+            self.channel.primary_index = self
+                .channel
+                .traffic
+                .select_renewal_gateway(self.channel.primary_index);
             self.start_transfer(now, Query::Lease(self.verifier.create_query()));
         }
         for transfer in &mut self.transfers {

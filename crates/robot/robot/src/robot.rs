@@ -193,11 +193,13 @@ impl Robot {
         }
         let message = GatewayMessage::decode(datagram)?;
         if let GatewayMessage::Cookie(reply) = &message {
-            self.sessions.handle_cookie(channel, source, reply);
+            self.sessions
+                .handle_cookie(now.monotonic, channel, source, reply);
             self.update_open_gateways();
         }
         if let Some(change) = self.renewal.handle_reply(now, &mut self.outbox, message)? {
             self.apply_lease_change(now.monotonic, change);
+            self.update_open_gateways();
         }
         Ok(())
     }

@@ -23,6 +23,8 @@ pub(crate) struct SessionClient {
     robot_key: RobotKey,
     /// The earliest [`LinkSession::due_time`], or earlier.
     timeout: MonotonicTime,
+    /// When the robot last repeated a request to a peer. One that crosses the peer's own gets no answer.
+    pub(crate) retransmitted_at: MonotonicTime,
 }
 
 /// The session state of one [`GatewayLink`].
@@ -44,6 +46,8 @@ pub(crate) struct LinkSession {
     /// The earliest time of the next hello, whatever the gateway sends.
     retry_time: MonotonicTime,
     due_time: MonotonicTime,
+    /// When the oldest request to a peer since the gateway's latest datagram times out.
+    answer_deadline: Option<MonotonicTime>,
 }
 
 impl SessionClient {
@@ -52,6 +56,7 @@ impl SessionClient {
             robot_id,
             robot_key,
             timeout: now,
+            retransmitted_at: MonotonicTime::ZERO,
         }
     }
 
@@ -114,14 +119,27 @@ impl SessionClient {
                 session.unanswered_request_count = 0;
             }
             HandshakeReply::Welcome { .. } => {}
-            HandshakeReply::UnknownSession { .. } => session.discard_key(),
+            HandshakeReply::UnknownSession { .. } => channel.close_session(now, index),
         }
         self.update_timeout(channel);
+    }
+
+    /// Handles an authentic datagram. It shows that the radio works, so each other gateway through which
+    /// a request has timed out must confirm its session.
+    pub(crate) fn check_silence(&mut self, channel: &mut Channel) {
+        for GatewayLink { session, .. } in &mut channel.links {
+            let is_overdue = |deadline: &mut MonotonicTime| *deadline <= self.retransmitted_at;
+            if session.answer_deadline.take_if(is_overdue).is_some() {
+                (session.is_confirmed, session.due_time) = (false, session.retry_time);
+                self.timeout = self.timeout.min(session.due_time);
+            }
+        }
     }
 
     /// Stores a cookie. A gateway that rejects the previous one has probably restarted.
     pub(crate) fn handle_cookie(
         &mut self,
+        now: MonotonicTime,
         channel: &mut Channel,
         source: SocketAddr,
         reply: &CookieReply,
@@ -132,7 +150,7 @@ impl SessionClient {
         let link = &mut channel.links[index];
         let previous = core::mem::replace(&mut link.cookie, reply.cookie);
         if !reply.is_request_served && ![reply.cookie, Cookie::default()].contains(&previous) {
-            link.session.discard_key();
+            channel.close_session(now, index);
             self.update_timeout(channel);
         }
     }
@@ -170,6 +188,15 @@ impl LinkSession {
         self.key.is_some()
     }
 
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    /// Notes a request to a peer, whose answer the gateway should deliver by `deadline`.
+    pub(crate) fn expect_answer(&mut self, deadline: MonotonicTime) {
+        self.answer_deadline.get_or_insert(deadline);
+    }
+
     pub(crate) fn has_request_id(&self, request_id: u32) -> bool {
         self.key
             .as_ref()
@@ -182,6 +209,7 @@ impl LinkSession {
             .key
             .as_ref()
             .is_some_and(|key| key.verify_datagram(datagram));
+        self.answer_deadline.take_if(|_| is_authentic);
         if is_authentic && !core::mem::replace(&mut self.is_confirmed, true) {
             self.unconfirmed_keep_alive_count = 0;
             self.due_time = self.due_time.max(self.retry_time + KEEP_ALIVE_INTERVAL);
@@ -207,10 +235,19 @@ impl LinkSession {
     fn needs_hello(&self) -> bool {
         self.key.is_none() || self.unconfirmed_keep_alive_count > SESSION_SILENCE_COUNT
     }
+}
 
-    fn discard_key(&mut self) {
-        (self.key, self.is_confirmed) = (None, false);
-        self.due_time = self.retry_time;
+impl Channel {
+    /// Discards the key for `gateway`. After a restart the whole site does that at once, so a robot
+    /// that has another gateway delays its hello.
+    fn close_session(&mut self, now: MonotonicTime, gateway: usize) {
+        let session = &mut self.links[gateway].session;
+        (session.key, session.is_confirmed) = (None, false);
+        let mut due_time = session.retry_time;
+        if self.links.iter().any(|link| link.session.is_confirmed) {
+            due_time = due_time.max(now + self.sample_delay(KEEP_ALIVE_INTERVAL / 2));
+        }
+        self.links[gateway].session.due_time = due_time;
     }
 }
 

@@ -66,6 +66,11 @@ impl PeerSet {
         sources.len() > 0 && sources.all(|source| source.own_removal.is_some())
     }
 
+    /// Returns whether `gateway` claims that this robot has no grant, and so forwards nothing for it.
+    pub(crate) fn has_own_notice(&self, gateway: usize) -> bool {
+        self.notice_sources[gateway].own_removal.is_some()
+    }
+
     pub(super) fn handle_notice(
         &mut self,
         context: &mut PeerContext<'_>,
@@ -73,6 +78,8 @@ impl PeerSet {
         robot_id: &RobotId,
         site_version: SiteVersion,
     ) {
+        // A suspended gateway may still confirm the notice of another, which ends the requests through it.
+        let has_own_notice = (0..self.notice_sources.len()).any(|index| self.has_own_notice(index));
         let source = &mut self.notice_sources[gateway];
         // A revoked robot gets its own notice in reply to every batch, whatever else was lost.
         if *robot_id != self.identity.robot_id {
@@ -94,11 +101,12 @@ impl PeerSet {
         };
         if *robot_id == self.identity.robot_id {
             let evidence = create_evidence(Some(self.own_grant.held_since));
-            if source.own_removal.is_none() && source.review_notice(context.now, notice, evidence) {
+            if source.own_removal.is_none()
+                && (source.review_notice(context.now, notice, evidence) || has_own_notice)
+            {
                 source.own_removal = Some(notice);
-                // Every gateway answers the renewal with its own notice.
-                self.needs_renewal = true;
                 if self.is_lease_withdrawn() {
+                    self.needs_renewal = true;
                     context.view.set_valid_until(MonotonicTime::ZERO);
                     context.outbox.push_event(Event::LeaseWithdrawn);
                 }
@@ -106,16 +114,28 @@ impl PeerSet {
         } else if let Some(neighbour) = self.neighbours.find_neighbour_mut(robot_id)
             && neighbour.mailboxes[gateway].notice.is_none()
             && let evidence = create_evidence(neighbour.get_grant(&self.cache).get_proven_version())
-            && (evidence.granted_since.is_none()
+            && let is_credible = (evidence.granted_since.is_none()
                 || source.review_notice(context.now, notice, evidence))
             && context.now >= source.suspended_until
+            && (is_credible || neighbour.has_notice())
         {
-            if neighbour.get_zones(&self.cache, context.now).is_ok() {
+            let was_trusted = neighbour.get_zones(&self.cache, context.now).is_ok();
+            if was_trusted {
                 context.push_event(neighbour, PeerEventKind::GrantRemoved);
             }
             neighbour.mailboxes[gateway].notice = Some(notice);
             neighbour.retract_proofs(gateway);
-            neighbour.request = RequestState::READY;
+            // As after a timeout, a proof through another gateway then counts as a miss of this one.
+            neighbour.request = if was_trusted && neighbour.proof_deadline <= context.now {
+                RequestState::Pending {
+                    gateway,
+                    late_gateway: None,
+                    timeout_count: 0,
+                    timeout: context.now,
+                }
+            } else {
+                RequestState::READY
+            };
             neighbour.schedule_batches(context, &self.cache, &mut self.timers);
         }
     }

@@ -11,7 +11,7 @@ use super::request::RequestState;
 use super::set::{PeerContext, PeerSet};
 use super::table::NeighbourTable;
 use super::{KEY_PROOF_LIFETIME, PeerError, PeerEventKind};
-use crate::traffic::policy::{ANSWER_INTERVAL, EXCHANGE_INTERVAL};
+use crate::traffic::policy::{ANSWER_INTERVAL, EXCHANGE_INTERVAL, REFRESH_AGE};
 
 /// Peers without a contact or a verified proof for which one gateway can make the robot keep state,
 /// at about 2 KiB each.
@@ -77,17 +77,24 @@ impl PeerSet {
         if mailbox.notice.is_some() || stamp.get_time() <= mailbox.proof_time {
             return Err(PeerError::StaleProof);
         }
+        // A peer gains no weight by sending more often than a correct one.
+        let is_spaced = mailbox.proof_time + REFRESH_AGE.minimum <= stamp.get_time();
         let is_paired = key == AnswerKey::Paired || neighbour.adopt_candidate(cache, gateway);
         self.statistics.key_exchange_count += u64::from(is_paired && key == AnswerKey::Candidate);
-        // A pending request records its own outcome.
-        if proof.kind == ProofKind::Retransmission
-            && neighbour.contact.is_some()
-            && matches!(neighbour.request, RequestState::Idle { .. })
-        {
-            context.traffic.record_peer_retransmission(now, gateway);
+        match (proof.kind, neighbour.request) {
+            // A gateway can make proofs under a candidate key.
+            _ if !is_paired || neighbour.contact.is_none() => {}
+            (ProofKind::Request | ProofKind::Refresh, _) if is_spaced => {
+                context.traffic.record_peer_choice(gateway)
+            }
+            // A pending request records its own outcome.
+            (ProofKind::Retransmission, RequestState::Idle { .. }) => {
+                context.traffic.record_peer_retransmission(now, gateway)
+            }
+            _ => {}
         }
         let mut result = Ok(());
-        if neighbour.needs_answer(proof.kind) {
+        if neighbour.needs_answer(proof.kind, gateway) {
             let mailbox = &mut neighbour.mailboxes[gateway];
             result = mailbox.charge_reply(now, ANSWER_INTERVAL);
             mailbox.due_answer = mailbox.due_answer.or(result.is_ok().then_some(key));

@@ -68,12 +68,25 @@ impl Neighbour {
                 )
             }
         };
+        let mut gateway = self.select_gateway(context, late_gateway)?;
+        // One timeout is more probably a lost frame than a second faulty gateway.
+        if context.traffic.is_suspected(gateway)
+            && !matches!(
+                self.request,
+                RequestState::Pending {
+                    timeout_count: 1..,
+                    ..
+                }
+            )
+        {
+            gateway = self.select_gateway(context, None)?;
+        }
         Some(PlannedRequest {
             due_at: match self.get_pair_key(cache) {
                 Some(_) => due_at,
                 None => due_at.max(context.traffic.get_exchange_time()),
             },
-            gateway: self.select_gateway(context, late_gateway)?,
+            gateway,
             late_gateway,
         })
     }
@@ -85,9 +98,7 @@ impl Neighbour {
         previous: Option<usize>,
     ) -> Option<usize> {
         let is_usable = |gateway: usize| self.mailboxes[gateway].notice.is_none();
-        context
-            .traffic
-            .select_gateway(context.now, previous, is_usable)
+        context.traffic.select_gateway(previous, is_usable)
     }
 
     /// Starts the timeout of `request`, and returns the kind of its proof.
@@ -108,11 +119,11 @@ impl Neighbour {
                 late_gateway.or(request.late_gateway),
             ),
         };
-        // An exchange is large and takes twice as long. A notice is probably true, so it gets one fast retry.
-        let skipped_count = match (is_exchange, self.has_notice()) {
-            (_, true) => REQUEST_TIMEOUT.backoff_threshold - 1,
-            (true, false) => REQUEST_TIMEOUT.backoff_threshold + 2,
-            (false, false) => 0,
+        // An exchange is large and takes twice as long. A notice is probably true.
+        let skipped_count = if is_exchange || self.has_notice() {
+            REQUEST_TIMEOUT.backoff_threshold + 2
+        } else {
+            0
         };
         let duration = context
             .traffic
@@ -147,12 +158,14 @@ impl Neighbour {
         }
     }
 
-    /// Returns whether a proof of `kind` needs an answer. Two first requests that cross
-    /// answer each other.
-    pub(super) fn needs_answer(&self, kind: ProofKind) -> bool {
+    /// Returns whether a proof of `kind` from `gateway` needs an answer. Two requests that cross
+    /// before their first timeout answer each other.
+    pub(super) fn needs_answer(&self, kind: ProofKind, gateway: usize) -> bool {
         match kind {
             ProofKind::Answer | ProofKind::Refresh => false,
-            ProofKind::Retransmission => true,
+            ProofKind::Retransmission => {
+                !matches!(self.request, RequestState::Pending { gateway: own, timeout_count: 0, .. } if own == gateway)
+            }
             ProofKind::Request => !matches!(
                 self.request,
                 RequestState::Pending {

@@ -51,7 +51,7 @@ pub(crate) struct PeerSet {
     pub(super) notice_sources: Vec<NoticeSource>,
     pub(super) nonces: IssuedNonces,
     pub(super) last_message_sequence: u64,
-    /// Whether a gateway has just reported the robot's own removal.
+    /// Whether the last gateway has just reported the robot's own removal.
     pub(crate) needs_renewal: bool,
     pub(super) rng: ChaCha20Rng,
     pub(super) statistics: PeerStatistics,

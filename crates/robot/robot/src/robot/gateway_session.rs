@@ -10,18 +10,26 @@ use qlease_core::session::{
 use qlease_core::{ClockReading, MonotonicTime};
 
 use super::Robot;
+use crate::traffic::GatewayIndexes;
+use crate::transfer::Channel;
 use crate::{DatagramError, TrafficClass};
 
 impl Robot {
-    /// Tells traffic control which gateways have a session.
+    /// Tells traffic control which gateways forward the robot's items. One that has not confirmed its
+    /// session is used only if no other has, as in a roaming gap.
     pub(super) fn update_open_gateways(&mut self) {
-        let channel = &mut self.renewal.channel;
-        let links = &channel.links;
-        let mut gateways = Vec::from_iter(0..links.len());
-        gateways.retain(|&index| links[index].session.is_open());
-        gateways.sort_by_key(|&index| links[index].address);
-        channel.traffic.set_open_gateways(gateways);
-        self.peers.restart_timers();
+        let Channel { links, traffic, .. } = &mut self.renewal.channel;
+        let has_confirmed = links.iter().any(|link| link.session.is_confirmed());
+        let mut gateways = GatewayIndexes::from_iter((0..links.len()).filter(|&index| {
+            let session = &links[index].session;
+            session.is_open()
+                && session.is_confirmed() == has_confirmed
+                && !self.peers.has_own_notice(index)
+        }));
+        gateways.sort_unstable_by_key(|&index| links[index].address);
+        if traffic.set_open_gateways(gateways) {
+            self.peers.restart_timers();
+        }
     }
 
     pub(super) fn send_batches(&mut self, now: MonotonicTime) {
@@ -35,6 +43,16 @@ impl Robot {
                 .take_early_report(now, &self.view, &mut self.renewal);
             let channel = &mut self.renewal.channel;
             let spacing = channel.traffic.compute_batch_spacing(outbound.gateway);
+            let has_kind = |kind| outbound.items.iter().any(|item| get_kind(item) == kind);
+            if has_kind(ProofKind::Retransmission) {
+                self.sessions.retransmitted_at = now;
+            }
+            if has_kind(ProofKind::Request) || has_kind(ProofKind::Retransmission) {
+                let timeout = channel.traffic.compute_request_timeout(outbound.gateway, 0);
+                channel.links[outbound.gateway]
+                    .session
+                    .expect_answer(now + timeout);
+            }
             while !outbound.items.is_empty() {
                 let items = take_datagram_items(&mut outbound.items);
                 let class = classify_items(&items);
@@ -67,6 +85,8 @@ impl Robot {
                 link.has_address(source) && link.session.authenticate_datagram(datagram)
             })
             .ok_or(DatagramError::UnknownSession)?;
+        self.sessions.check_silence(&mut self.renewal.channel);
+        self.update_open_gateways();
         match decode_unverified_reply(datagram)? {
             SessionReply::Confirmation => {}
             SessionReply::ContactsStored(id) => self.contact_log.handle_acknowledgement(id),
@@ -78,7 +98,6 @@ impl Robot {
     fn handle_delivery(&mut self, clocks: ClockReading, gateway: usize, delivery: Delivery) {
         let now = clocks.monotonic;
         let traffic = &mut self.renewal.channel.traffic;
-        traffic.record_delivery(now, gateway);
         if let Some(round_trip) = delivery.echo.and_then(|echo| echo.compute_age(now)) {
             traffic.record_round_trip(gateway, round_trip);
         }
@@ -104,6 +123,7 @@ impl Robot {
         if core::mem::take(&mut self.peers.needs_renewal) {
             self.renewal.request_renewal(now);
         }
+        self.update_open_gateways();
         self.send_batches(now);
     }
 }
@@ -119,9 +139,19 @@ fn take_datagram_items(items: &mut Vec<BatchItem>) -> Vec<BatchItem> {
     core::mem::replace(items, remainder)
 }
 
+/// A step of a key exchange counts as a request.
+fn get_kind(item: &BatchItem) -> ProofKind {
+    match item.content {
+        BatchContent::Proof(proof) => proof.kind,
+        _ => ProofKind::Request,
+    }
+}
+
 fn classify_items(items: &[BatchItem]) -> TrafficClass {
-    let is_refresh = |item: &BatchItem| matches!(item.content, BatchContent::Proof(proof) if proof.kind == ProofKind::Refresh);
-    if items.iter().all(is_refresh) {
+    if items
+        .iter()
+        .all(|item| get_kind(item) == ProofKind::Refresh)
+    {
         TrafficClass::ExpiringProof
     } else {
         TrafficClass::NewContact

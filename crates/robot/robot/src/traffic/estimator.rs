@@ -1,32 +1,15 @@
-//! What a robot has observed of each gateway: its round trip, its share of misses and its silence.
+//! What a robot has observed of each gateway: its round trip and its share of key proofs.
 
 use core::time::Duration;
 
-use qlease_core::MonotonicTime;
-
-use super::policy::{
-    IDLE_ROUND_TRIP_MAX, MISS_SHARE_GAIN, MISS_SHARE_MARGIN, REQUEST_TIMEOUT, ROUND_TRIP_SMOOTHING,
-};
+use super::policy::{IDLE_ROUND_TRIP_MAX, REQUEST_TIMEOUT, ROUND_TRIP_SMOOTHING};
 use super::{ROUND_TRIP_RATIO_MAX, TrafficControl};
-
-/// How suitable a gateway is for refreshes and first requests, best first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Availability {
-    Available,
-    /// Another gateway delivered while this one was silent. That ends with its next delivery.
-    Silent,
-    /// It has recently had more misses than another.
-    Avoided,
-}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct GatewayEstimate {
     round_trip: Option<Duration>,
-    /// The share of recent requests for which this gateway was late or silent and another delivered.
-    miss_share: f32,
-    pub(super) avoided_until: MonotonicTime,
-    pub(super) delivered_at: MonotonicTime,
-    pub(super) is_silent: bool,
+    /// The share of the contacts' recent refreshes and first requests that this gateway delivered.
+    pub(super) proof_share: f32,
 }
 
 impl GatewayEstimate {
@@ -38,24 +21,6 @@ impl GatewayEstimate {
         self.round_trip =
             Some((previous * (ROUND_TRIP_SMOOTHING - 1) + sample) / ROUND_TRIP_SMOOTHING);
     }
-
-    pub(super) fn record_outcome(&mut self, is_miss: bool) {
-        self.miss_share += MISS_SHARE_GAIN * (f32::from(is_miss) - self.miss_share);
-    }
-
-    pub(super) fn get_availability(&self, now: MonotonicTime) -> Availability {
-        if now < self.avoided_until {
-            Availability::Avoided
-        } else if self.is_silent {
-            Availability::Silent
-        } else {
-            Availability::Available
-        }
-    }
-
-    pub(super) fn has_more_misses(&self, other: &Self) -> bool {
-        self.miss_share > other.miss_share + MISS_SHARE_MARGIN
-    }
 }
 
 impl TrafficControl {
@@ -66,20 +31,26 @@ impl TrafficControl {
     }
 
     /// Returns the smoothed round trip to `gateway`. All gateways are behind the same radio queue, so
-    /// one that is much slower than another, or has more misses too, cannot make the robot wait for it.
+    /// one that is much slower than another cannot make the robot wait for it.
     pub(super) fn get_round_trip(&self, gateway: usize) -> Duration {
-        let get_estimate =
-            |estimate: &GatewayEstimate| estimate.round_trip.unwrap_or(IDLE_ROUND_TRIP_MAX);
-        self.estimates
-            .iter()
-            .map(|other| {
-                let ratio_max = if self.estimates[gateway].has_more_misses(other) {
-                    1
-                } else {
-                    ROUND_TRIP_RATIO_MAX
-                };
-                get_estimate(other) * ratio_max
-            })
-            .fold(get_estimate(&self.estimates[gateway]), Ord::min)
+        let get_estimate = |index: usize| {
+            self.estimates[index]
+                .round_trip
+                .unwrap_or(IDLE_ROUND_TRIP_MAX)
+        };
+        let ratio_max = if self.suspected_gateway == Some(gateway) {
+            1
+        } else {
+            ROUND_TRIP_RATIO_MAX
+        };
+        self.iter_references(gateway)
+            .map(|other| get_estimate(other) * ratio_max)
+            .fold(get_estimate(gateway), Ord::min)
+    }
+
+    /// Iterates over `gateway` and the gateways whose round trips limit its timers. The estimate of a
+    /// silent one is outdated.
+    pub(super) fn iter_references(&self, gateway: usize) -> impl Iterator<Item = usize> {
+        self.open_gateways.iter().copied().chain([gateway])
     }
 }

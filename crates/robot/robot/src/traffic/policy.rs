@@ -31,17 +31,11 @@ pub(super) const IDLE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
 pub(super) const ROUND_TRIP_SMOOTHING: u32 = 4;
 /// A gateway's round trip counts for at most this multiple of any other's, and of its latest sample.
 pub(super) const ROUND_TRIP_RATIO_MAX: u32 = 4;
-/// The weight of a new outcome in the share of misses.
-pub(super) const MISS_SHARE_GAIN: f32 = 1.0 / 12.0;
-/// The lead in misses that causes a failover. Three consecutive misses reach it.
-pub(super) const MISS_SHARE_MARGIN: f32 = 0.2;
-/// How long a robot avoids a gateway after that.
-pub(super) const FAILOVER_DURATION: Duration = Duration::from_secs(60);
+/// The weight of a contact's proof in the choice of gateway. Ten contacts outweigh a miss in 2 s.
+pub(super) const PROOF_SHARE_GAIN: f32 = 1.0 / 64.0;
 /// Misses count only this long after a robot's first answer, because its neighbours have been
 /// retransmitting while it was off.
 pub(super) const STARTUP_DURATION: Duration = Duration::from_millis(1500);
-/// A gateway has probably stopped if another delivers after it has been silent for this long.
-pub(super) const SILENCE_DURATION: Duration = Duration::from_millis(300);
 
 // Key proofs.
 

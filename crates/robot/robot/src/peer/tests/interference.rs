@@ -12,7 +12,7 @@ fn create_site_with_impostor(faulty_gateway: usize) -> Site {
     site.robots[2] = create_robot(1, create_key(900), site.now);
     site.renew_lease(2);
     let traffic = &mut site.robots[2].renewal.channel.traffic;
-    traffic.set_open_gateways(vec![faulty_gateway]);
+    traffic.set_open_gateways(vec![faulty_gateway].into());
     site.filter = Box::new(move |message| {
         if message.gateway == faulty_gateway && message.receiver == 1 {
             message.receiver = 2;

@@ -104,8 +104,9 @@ fn refuted_or_unconfirmed_notice_suspends_its_gateway_for_ten_minutes() {
 fn robot_slows_once_every_gateway_reports_its_removal() {
     let mut site = Site::with_trusted_pair(2);
     site.deliver_notice(0, 1, 1, 1);
-    assert!(site.has_lease(1) && site.robots[1].peers.needs_renewal);
+    assert!(site.has_lease(1) && site.robots[1].peers.has_own_notice(0));
     site.deliver_notice(1, 1, 1, 1);
+    assert!(site.robots[1].peers.needs_renewal);
     assert!(
         std::iter::from_fn(|| site.robots[1].poll_event())
             .any(|event| event == Event::LeaseWithdrawn)

@@ -272,9 +272,6 @@ impl Site {
             context
                 .traffic
                 .record_round_trip(message.gateway, self.link_delay);
-            context
-                .traffic
-                .record_delivery(context.now, message.gateway);
             peers.handle_item(&mut context, message.gateway, message.item);
         }
     }
@@ -392,6 +389,6 @@ pub(super) fn create_robot(index: usize, key: RobotKey, now: ClockReading) -> Ro
             .traffic
             .record_round_trip(gateway, LINK_DELAY)
     });
-    renewal.channel.traffic.set_open_gateways(vec![0, 1]);
+    renewal.channel.traffic.set_open_gateways(vec![0, 1].into());
     robot
 }
