@@ -156,17 +156,32 @@ impl Mempool {
 
     /// Lists the authors whose further removals should stay unread for now.
     pub(super) fn list_paused_authors(&self, now: MonotonicTime) -> BTreeSet<Digest> {
-        let is_paused = |id: &QueueId, queue: &Queue| {
-            let oldest = queue.digests.values().next();
-            id.priority == Priority::RemovesTrust
-                && oldest.is_some_and(|digest| {
-                    !self.backlogs[id].has_room(now, &self.decisions[digest].backlog_entry)
-                })
-        };
-        self.queues
-            .iter()
-            .filter_map(|(id, queue)| is_paused(id, queue).then_some(id.author))
+        self.iter_backlogs()
+            .filter(|(id, backlog, oldest)| {
+                id.priority == Priority::RemovesTrust && !backlog.has_room(now, oldest)
+            })
+            .map(|(id, ..)| id.author)
             .collect()
+    }
+
+    /// Iterates over the small decisions that lack a quorum only because the reports are in transit.
+    pub(super) fn iter_streaming_decisions(
+        &self,
+        now: MonotonicTime,
+    ) -> impl Iterator<Item = &PendingDecision> {
+        self.iter_backlogs()
+            .filter(move |(_, backlog, oldest)| backlog.is_streaming(now, oldest))
+            .flat_map(|(id, ..)| self.queues[id].digests.values())
+            .map(|digest| &self.decisions[digest])
+            .filter(|pending| pending.available_at.is_none() && !pending.demand.is_large)
+    }
+
+    /// Iterates over each queue's window and oldest entry.
+    fn iter_backlogs(&self) -> impl Iterator<Item = (&QueueId, &BacklogWindow, &BacklogEntry)> {
+        self.queues.iter().filter_map(|(id, queue)| {
+            let oldest = &self.decisions[queue.digests.values().next()?];
+            Some((id, &self.backlogs[id], &oldest.backlog_entry))
+        })
     }
 
     /// Adds `registration` if it is valid. One whose key is already pending is not verified again.

@@ -56,10 +56,13 @@ impl Application for PayloadSource<'_> {
     }
 
     fn build_payload(&mut self) -> Vec<u8> {
+        // A client can make this prediction fail, so it applies only to the first round.
+        let streaming = self.mempool.iter_streaming_decisions(self.now);
+        let candidates = self
+            .iter_candidates()
+            .chain(streaming.filter(|_| !self.is_delayed));
         codec::encode(&Payload {
-            decisions: self
-                .mempool
-                .select_decisions(self.height, self.iter_candidates()),
+            decisions: self.mempool.select_decisions(self.height, candidates),
             key_registrations: self
                 .mempool
                 .key_registrations

@@ -44,7 +44,8 @@ impl ProposalTransfer {
         let mut inline_size = 0;
         let message = compact_message(message, |signed| {
             let pending = mempool.get_decision(&signed.compute_digest())?;
-            let is_inline = !pending.is_held_by_quorum()
+            let is_inline = pending.available_at.is_some()
+                && !pending.is_held_by_quorum()
                 && inline_size + pending.demand.size <= INLINE_SIZE_MAX;
             inline_size += usize::from(is_inline) * pending.demand.size;
             match &pending.decision {

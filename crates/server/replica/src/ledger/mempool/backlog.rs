@@ -68,13 +68,24 @@ impl BacklogWindow {
     /// Returns whether the window admits another decision, if its oldest entry is `oldest`.
     pub(super) fn has_room(&self, now: MonotonicTime, oldest: &BacklogEntry) -> bool {
         // Until decisions wait long, commits show only the offered rate, and that a block late.
-        let is_growing = !self.is_saturated && !self.is_wait_long(now, oldest);
-        let limit_min = BACKLOG_SIZE_MIN + 2 * self.replicated_size * usize::from(is_growing);
+        let limit_min = BACKLOG_SIZE_MIN
+            + 2 * self.replicated_size * usize::from(self.is_keeping_up(now, oldest));
         let limit = self.measured_limit.max(limit_min).min(MEASURED_SIZE_MAX);
         self.size.checked_sub(limit).is_none_or(|excess| {
             let step_count = (excess / BACKLOG_SIZE_MIN) as u32;
             now >= self.progressed_at + STALL_TIMEOUT + OPENING_INTERVAL * step_count
         })
+    }
+
+    /// Returns whether the peers probably hold all entries already, because they have reported or
+    /// committed as much in a short time.
+    pub(super) fn is_streaming(&self, now: MonotonicTime, oldest: &BacklogEntry) -> bool {
+        self.is_keeping_up(now, oldest)
+            && self.size <= 2 * self.replicated_size + self.measured_limit / 6
+    }
+
+    fn is_keeping_up(&self, now: MonotonicTime, oldest: &BacklogEntry) -> bool {
+        !self.is_saturated && !self.is_wait_long(now, oldest)
     }
 
     fn is_wait_long(&self, now: MonotonicTime, entry: &BacklogEntry) -> bool {
