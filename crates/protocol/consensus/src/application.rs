@@ -9,6 +9,12 @@ pub trait Application {
     /// Returns whether anything waits to be committed. An idle cluster signs and sends nothing.
     fn has_pending_work(&self) -> bool;
 
+    /// Returns how much later than this replica a correct one may finish the previous block. Step
+    /// timeouts are that much longer.
+    fn estimate_commit_spread(&self) -> std::time::Duration {
+        Default::default()
+    }
+
     /// Builds a valid payload of at most [`PAYLOAD_SIZE_MAX`](crate::PAYLOAD_SIZE_MAX).
     ///
     /// This is also called without pending work, to finish a height that other replicas started.

@@ -269,10 +269,13 @@ impl Instance {
 
         let growth_count =
             (round + 1).saturating_sub(parameters.validators.get_fault_count_max().max(1) as u32);
+        let (mut timeouts, spread) = (parameters.timeouts, application.estimate_commit_spread());
+        timeouts.propose += spread;
+        timeouts.vote += spread;
         loop {
             self.host
                 .timers
-                .start_scheduled(now, &self.host.parameters.timeouts, growth_count);
+                .start_scheduled(now, &timeouts, growth_count);
             match self
                 .host
                 .timers

@@ -30,6 +30,9 @@ const OBJECTION_INTERVAL: Duration = Duration::from_secs(8);
 /// How long a bulk decision yields to revocations, so that a flood of those cannot starve it.
 const BULK_EXCLUSION_MAX: Duration = Duration::from_secs(15);
 
+/// How much longer than a fast replica a slow one may need for a full block and the decisions behind it.
+const FULL_BLOCK_SPREAD: Duration = Duration::from_millis(400);
+
 /// The mempool as consensus sees it during one step.
 pub(super) struct PayloadSource<'a> {
     pub(super) now: MonotonicTime,
@@ -53,6 +56,10 @@ impl Application for PayloadSource<'_> {
     fn has_pending_work(&self) -> bool {
         let replica_entry_count = self.mempool.key_registrations.len() + self.nonces.len();
         !self.is_paced && (replica_entry_count > 0 || self.iter_candidates().next().is_some())
+    }
+
+    fn estimate_commit_spread(&self) -> Duration {
+        FULL_BLOCK_SPREAD.mul_f64(self.mempool.block_space.compute_utilization())
     }
 
     fn build_payload(&mut self) -> Vec<u8> {
