@@ -116,6 +116,15 @@ pub fn read_blocks(
     view: &dyn View,
     first_height: Height,
 ) -> Result<Vec<CommittedBlock>, StorageError> {
+    read_blocks_up_to(view, first_height, SYNC_RESPONSE_BYTES)
+}
+
+/// Does [`read_blocks`], and ends with the block that reaches `size_min` bytes.
+pub(super) fn read_blocks_up_to(
+    view: &dyn View,
+    first_height: Height,
+    size_min: usize,
+) -> Result<Vec<CommittedBlock>, StorageError> {
     let mut blocks = Vec::new();
     let mut byte_count = 0;
     view.scan(
@@ -129,7 +138,7 @@ pub fn read_blocks(
                 .and_then(|block| borsh::object_length(block).ok());
             blocks.push(result);
             byte_count += size.unwrap_or(SYNC_RESPONSE_BYTES);
-            if byte_count < SYNC_RESPONSE_BYTES {
+            if byte_count < size_min {
                 ControlFlow::Continue(())
             } else {
                 ControlFlow::Break(())

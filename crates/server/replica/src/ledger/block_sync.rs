@@ -13,7 +13,7 @@ use qlease_consensus::{CommitCertificate, CommittedBlock};
 use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
 use qlease_registry::RulesVersion;
 
-use super::block_store::{SYNC_RESPONSE_BYTES, read_blocks};
+use super::block_store::{SYNC_RESPONSE_BYTES, read_blocks_up_to};
 use super::context::Context;
 use super::mempool::Mempool;
 use super::peers::Peers;
@@ -278,7 +278,12 @@ impl BlockSync {
             *repetition_time = now + REPETITION_INTERVAL;
         }
         *last_request = request;
-        let mut blocks = read_blocks(&*context.storage.open_view()?, height)?;
+        let size = if known.is_some() {
+            0
+        } else {
+            SYNC_RESPONSE_BYTES
+        };
+        let blocks = read_blocks_up_to(&*context.storage.open_view()?, height, size)?;
         let Some(first) = blocks.first().filter(|first| first.block.height == height) else {
             return Ok(None);
         };
@@ -293,8 +298,8 @@ impl BlockSync {
                     compact,
                 )));
             }
-            blocks.truncate(1);
         }
+        last_request.0.0 += blocks.len() as u64 - 1;
         Ok(Some(PeerMessage::Blocks(blocks)))
     }
 }
