@@ -62,8 +62,7 @@ pub(super) struct PendingRegistration {
 
 #[derive(Debug, Default)]
 struct Queue {
-    /// By arrival index.
-    digests: BTreeMap<u64, DecisionDigest>,
+    arrival_indexes: BTreeSet<u64>,
     peer_progress: BTreeMap<ReplicaId, PeerProgress>,
     /// When a decision last became available for proposals.
     released_at: MonotonicTime,
@@ -71,8 +70,10 @@ struct Queue {
 
 #[derive(Debug, Default)]
 pub(super) struct Mempool {
-    decisions: HashMap<DecisionDigest, PendingDecision>,
-    digests_by_hash: HashMap<Digest, DecisionDigest>,
+    /// By arrival index.
+    decisions: BTreeMap<u64, PendingDecision>,
+    /// By each decision's digest and by its hash.
+    arrival_indexes: HashMap<Digest, u64>,
     early_names: BTreeMap<ReplicaId, EarlyNames>,
     /// Outlives the queues, because a block can empty one in the middle of a burst. Only operators
     /// get an entry.
@@ -116,14 +117,14 @@ impl Mempool {
         }
         let decision = registry.verify_decision(signed, verified)?;
         let digest = decision.get_digest();
-        if self.decisions.contains_key(&digest) {
+        if self.arrival_indexes.contains_key(&digest) {
             return Ok(true);
         }
         *class_size += demand.size;
         self.arrival_count += 1;
         self.bulk_arrival_count += u64::from(demand.is_bulk());
         let queue = self.queues.entry(demand.queue).or_default();
-        queue.digests.insert(self.arrival_count, digest);
+        queue.arrival_indexes.insert(self.arrival_count);
         if demand.queue.priority == Priority::RemovesTrust {
             self.deadlines
                 .add_decision(now, self.arrival_count, decision.clone(), registry);
@@ -148,8 +149,9 @@ impl Mempool {
             arrival_index: self.arrival_count,
             requesters: VecDeque::new(),
         };
-        self.decisions.insert(digest, pending);
-        self.digests_by_hash.insert(hash, digest);
+        self.decisions.insert(self.arrival_count, pending);
+        self.arrival_indexes
+            .extend([hash, digest].map(|name| (name, self.arrival_count)));
         self.add_early_holders(now, [hash, digest]);
         Ok(true)
     }
@@ -171,15 +173,15 @@ impl Mempool {
     ) -> impl Iterator<Item = &PendingDecision> {
         self.iter_backlogs()
             .filter(move |(_, backlog, oldest)| backlog.is_streaming(now, oldest))
-            .flat_map(|(id, ..)| self.queues[id].digests.values())
-            .map(|digest| &self.decisions[digest])
+            .flat_map(|(id, ..)| self.queues[id].arrival_indexes.iter())
+            .map(|index| &self.decisions[index])
             .filter(|pending| pending.available_at.is_none() && !pending.demand.is_large)
     }
 
     /// Iterates over each queue's window and oldest entry.
     fn iter_backlogs(&self) -> impl Iterator<Item = (&QueueId, &BacklogWindow, &BacklogEntry)> {
         self.queues.iter().filter_map(|(id, queue)| {
-            let oldest = &self.decisions[queue.digests.values().next()?];
+            let oldest = &self.decisions[queue.arrival_indexes.first()?];
             Some((id, &self.backlogs[id], &oldest.backlog_entry))
         })
     }
@@ -209,7 +211,12 @@ impl Mempool {
 
     /// Remembers `requester` until the decision commits, or returns false if it is not pending.
     pub(super) fn add_requester(&mut self, digest: &DecisionDigest, requester: Requester) -> bool {
-        let Some(pending) = self.decisions.get_mut(digest) else {
+        let Some(pending) = self
+            .arrival_indexes
+            .get(digest)
+            .and_then(|index| self.decisions.get_mut(index))
+            .filter(|pending| pending.decision.get_digest() == *digest)
+        else {
             return false;
         };
         pending.requesters.retain(|other| *other != requester);
@@ -226,14 +233,18 @@ impl Mempool {
         digest: &DecisionDigest,
         committed_at: Option<MonotonicTime>,
     ) -> VecDeque<Requester> {
-        let Some(pending) = self.decisions.remove(digest) else {
+        let Some(pending) = self
+            .arrival_indexes
+            .remove(digest)
+            .and_then(|index| self.decisions.remove(&index))
+        else {
             return VecDeque::new();
         };
         let Demand {
             queue: id, size, ..
         } = pending.demand;
         self.class_sizes[id.priority as usize] -= size;
-        self.digests_by_hash.remove(&pending.decision.get_hash());
+        self.arrival_indexes.remove(&pending.decision.get_hash());
         let backlog = self.backlogs.entry(id).or_default();
         match committed_at {
             Some(now) => backlog.commit_entry(now, pending.backlog_entry),
@@ -242,8 +253,8 @@ impl Mempool {
         self.deadlines
             .remove_decision(id.author, pending.arrival_index);
         if let Some(queue) = self.queues.get_mut(&id) {
-            queue.digests.remove(&pending.arrival_index);
-            if queue.digests.is_empty() {
+            queue.arrival_indexes.remove(&pending.arrival_index);
+            if queue.arrival_indexes.is_empty() {
                 self.queues.remove(&id);
             }
         }
@@ -302,19 +313,17 @@ impl Mempool {
             return Vec::new();
         }
         self.deadlines.handle_configuration_change();
-        let decisions = self.decisions.iter();
-        let mut rejected: Vec<_> = decisions
-            .filter_map(|(digest, pending)| {
+        let decisions = self.decisions.values();
+        let rejected: Vec<_> = decisions
+            .filter_map(|pending| {
                 Some((
-                    *digest,
+                    pending.decision.get_digest(),
                     registry
                         .authorize_decision(pending.decision.get_signed())
                         .err()?,
                 ))
             })
             .collect();
-        // The simulation needs a deterministic order of responses.
-        rejected.sort_unstable_by_key(|(digest, _)| *digest);
         let mut failures = Vec::new();
         for (digest, rejection) in rejected {
             failures.extend(
@@ -327,12 +336,13 @@ impl Mempool {
     }
 
     pub(super) fn get_decision(&self, digest: &DecisionDigest) -> Option<&PendingDecision> {
-        self.decisions.get(digest)
+        self.find_decision(digest)
+            .filter(|pending| pending.decision.get_digest() == *digest)
     }
 
     /// Finds the decision whose hash or digest is `name`.
     pub(super) fn find_decision(&self, name: &Digest) -> Option<&PendingDecision> {
-        self.get_decision(self.digests_by_hash.get(name).unwrap_or(name))
+        self.decisions.get(self.arrival_indexes.get(name)?)
     }
 
     pub(super) fn find_signed(&self, name: &Digest) -> Option<&SignedDecision> {
@@ -345,10 +355,9 @@ impl Mempool {
 
     /// Lists the names of the decisions that followed the first `arrival_count` arrivals.
     pub(super) fn list_names_after(&self, arrival_count: u64) -> Vec<Digest> {
-        self.queues
-            .values()
-            .flat_map(|queue| queue.digests.range(arrival_count + 1..))
-            .map(|(_, digest)| self.decisions[digest].name)
+        self.decisions
+            .range(arrival_count + 1..)
+            .map(|(_, pending)| pending.name)
             .collect()
     }
 
@@ -362,20 +371,23 @@ impl Mempool {
             .filter(|pending| pending.demand.is_bulk())
     }
 
-    /// Iterates in no meaningful order.
+    /// Iterates in order of arrival.
     pub(super) fn iter_decisions(&self) -> impl ExactSizeIterator<Item = &PendingDecision> {
         self.decisions.values()
     }
 
     /// Iterates over the oldest decision of each queue, then over the second oldest, and so on.
     fn interleave_queues(&self) -> impl Iterator<Item = &PendingDecision> {
-        let mut queues =
-            VecDeque::from_iter(self.queues.values().map(|queue| queue.digests.values()));
+        let mut queues = VecDeque::from_iter(
+            self.queues
+                .values()
+                .map(|queue| queue.arrival_indexes.iter()),
+        );
         std::iter::from_fn(move || {
-            let mut digests = queues.pop_front()?;
-            let pending = &self.decisions[digests.next()?];
-            if digests.len() > 0 {
-                queues.push_back(digests);
+            let mut indexes = queues.pop_front()?;
+            let pending = &self.decisions[indexes.next()?];
+            if indexes.len() > 0 {
+                queues.push_back(indexes);
             }
             Some(pending)
         })

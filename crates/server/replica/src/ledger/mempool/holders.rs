@@ -56,8 +56,8 @@ impl Mempool {
     ) -> bool {
         let mut has_fetched = false;
         for name in names {
-            let digest = self.digests_by_hash.get(name).unwrap_or(name);
-            let Some(pending) = self.decisions.get_mut(digest) else {
+            let index = self.arrival_indexes.get(name);
+            let Some(pending) = index.and_then(|index| self.decisions.get_mut(index)) else {
                 let [newer, older] = &mut self.early_names.entry(peer).or_default().0;
                 if newer.len() == EARLY_NAME_COUNT {
                     *older = std::mem::take(newer);
@@ -70,7 +70,7 @@ impl Mempool {
             }
             pending.holder_bits |= 1 << peer.0;
             let queue = self.queues.entry(pending.demand.queue).or_default();
-            if name == digest {
+            if *name == pending.decision.get_digest() {
                 has_fetched = true;
             } else {
                 let progress = queue.peer_progress.entry(peer).or_default();
@@ -100,8 +100,8 @@ impl Mempool {
     /// waits for no report, and every queue advances even if the mempools hold different decisions.
     pub(in crate::ledger) fn release_oldest_decisions(&mut self, now: MonotonicTime) {
         for queue in self.queues.values_mut() {
-            let oldest = queue.digests.values().next();
-            let Some(pending) = oldest.and_then(|digest| self.decisions.get_mut(digest)) else {
+            let oldest = queue.arrival_indexes.first();
+            let Some(pending) = oldest.and_then(|index| self.decisions.get_mut(index)) else {
                 continue;
             };
             let timeout = match pending.demand {
@@ -155,7 +155,13 @@ impl Mempool {
 
     /// Applies the reports that preceded the arrival of the decision with `names`.
     pub(super) fn add_early_holders(&mut self, now: MonotonicTime, names: [Digest; 2]) {
-        for peer in self.list_early_holders(&names) {
+        // Removing the names keeps the sets within the CPU's cache.
+        let holders = self.early_names.iter_mut().filter_map(|(peer, early)| {
+            let mut sets = early.0.iter_mut().filter(|set| !set.is_empty());
+            sets.any(|set| names.iter().any(|name| set.remove(name)))
+                .then_some(*peer)
+        });
+        for peer in Vec::from_iter(holders) {
             self.add_holder(now, peer, &names[..1]);
         }
     }
