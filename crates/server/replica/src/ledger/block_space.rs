@@ -145,16 +145,6 @@ impl BlockSpace {
         self.previous_block = usage;
     }
 
-    /// Returns the fraction of its capacity that the last block used.
-    pub(super) fn compute_utilization(&self) -> f64 {
-        let weights = self
-            .previous_block
-            .0
-            .values()
-            .map(|usage| usage.total_weight);
-        weights.sum::<usize>() as f64 / BLOCK_WEIGHT_MAX as f64
-    }
-
     /// Returns the ascending indexes of the `demands` that the block at `height` serves.
     pub(super) fn select_entries(&self, height: Height, demands: &[Demand]) -> Vec<usize> {
         let (_, reserved_weight) =

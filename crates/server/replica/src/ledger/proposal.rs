@@ -30,8 +30,8 @@ const OBJECTION_INTERVAL: Duration = Duration::from_secs(8);
 /// How long a bulk decision yields to revocations, so that a flood of those cannot starve it.
 const BULK_EXCLUSION_MAX: Duration = Duration::from_secs(15);
 
-/// How much longer than a fast replica a slow one may need for a full block and the decisions behind it.
-const FULL_BLOCK_SPREAD: Duration = Duration::from_millis(400);
+/// How much longer than a fast replica a slow one may need to commit a decision and admit the next.
+const SPREAD_PER_DECISION: Duration = Duration::from_micros(100);
 
 /// The mempool as consensus sees it during one step.
 pub(super) struct PayloadSource<'a> {
@@ -59,7 +59,7 @@ impl Application for PayloadSource<'_> {
     }
 
     fn estimate_commit_spread(&self) -> Duration {
-        FULL_BLOCK_SPREAD.mul_f64(self.mempool.block_space.compute_utilization())
+        SPREAD_PER_DECISION * self.mempool.last_block_decision_count as u32
     }
 
     fn build_payload(&mut self) -> Vec<u8> {
