@@ -60,17 +60,18 @@ pub struct BatchItem {
 pub enum BatchContent {
     /// A key proof.
     Proof(KeyProof),
-    /// A step of a key exchange. The gateway inserts the sender's public key, which it has from the hello.
+    /// A step of a key exchange.
     Exchange(ExchangeMessage<()>),
 }
 
 /// A step of a key exchange between two robots. `Key` is the sender's ML-KEM-512 public key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ExchangeMessage<Key = Box<[u8; 800]>> {
-    /// Asks for the receiver's public key, and for a ciphertext.
-    Request(Key),
-    /// Replies to a request.
-    Reply(Key),
+    /// Starts an exchange. The gateway gives each robot the other's public key, which it has from the
+    /// hello, and both reply with a ciphertext.
+    PublicKey(Key),
+    /// Asks for a ciphertext that has not arrived.
+    Request,
     /// An encapsulation to the receiver's public key.
     Ciphertext(Box<[u8; 768]>),
 }
@@ -79,8 +80,8 @@ impl ExchangeMessage<()> {
     /// Returns the message as its receiver gets it.
     pub fn insert_key(self, public_key: &[u8; 800]) -> ExchangeMessage {
         match self {
-            Self::Request(()) => ExchangeMessage::Request(Box::new(*public_key)),
-            Self::Reply(()) => ExchangeMessage::Reply(Box::new(*public_key)),
+            Self::PublicKey(()) => ExchangeMessage::PublicKey(Box::new(*public_key)),
+            Self::Request => ExchangeMessage::Request,
             Self::Ciphertext(ciphertext) => ExchangeMessage::Ciphertext(ciphertext),
         }
     }

@@ -1,11 +1,11 @@
 //! The authenticated key exchange: one ML-KEM-512 encapsulation to each robot's long-term key.
 //!
 //! ```text
-//! initiator                              responder
-//!     | -- public key (request) -----------> |
-//!     | <- public key (reply), ciphertext -- |
-//!     | -- ciphertext, key proof ----------> |
-//!     | <- key proof ----------------------- |
+//! robot A              gateway              robot B
+//!    | -- start --------> |                    |
+//!    | <- B's public key  | A's public key --> |
+//!    | <------------ ciphertexts ------------> |
+//!    | <------------ key proofs -------------> |
 //! ```
 //!
 //! Until it restarts, a robot always makes the same encapsulation to one public key. Exchanges that
@@ -13,6 +13,9 @@
 //!
 //! Only the holders of both private keys can derive the result. It is a *candidate* until a fresh key
 //! proof verifies under it and a verified grant has the hash of its public key.
+//!
+//! After a timeout, the exchange continues through the next gateway with only the item that is missing.
+//! If it started again, a queue on the radio would double the traffic that causes the queue.
 
 use alloc::boxed::Box;
 
@@ -26,12 +29,14 @@ use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
 use super::PeerError;
+use super::cache::PeerCache;
 use super::key::{PairKey, PublicKey, RobotKey, derive_secret, encode_public_key};
+use super::neighbour::Neighbour;
 
 /// An ML-KEM-512 ciphertext (FIPS 203).
 type Ciphertext = [u8; 768];
 
-/// The gateway inserts the robot's public key.
+/// The gateway supplies the public keys.
 pub(super) type OutboundMessage = ExchangeMessage<()>;
 
 /// The expanded form of the robot's own key.
@@ -82,84 +87,88 @@ impl KemKeys {
     }
 }
 
-/// Either side of the exchange with one peer through one gateway.
+/// The exchange with one peer through one gateway.
 #[derive(Default)]
 pub(super) struct Exchange {
     sent: Option<Share>,
     received: Option<Share>,
     candidate: Option<PairKey>,
-    has_sent_ciphertext: bool,
-    /// Until then the robot's public key may be in transit, and is not sent again.
-    public_key_timeout: MonotonicTime,
+    /// Until then the robot's ciphertext may be in transit, and is not sent again.
+    ciphertext_timeout: MonotonicTime,
     pub(super) last_used_at: MonotonicTime,
 }
 
-/// The present time, and the time by which the peer answers a message that is sent now.
+/// The present time, and the time by which the peer has a message that is sent now.
 pub(super) type ReplyWindow = core::ops::Range<MonotonicTime>;
 
-impl Exchange {
-    pub(super) fn get_candidate(&self) -> Option<&PairKey> {
-        self.candidate.as_ref()
+impl Neighbour {
+    /// Returns the candidate from `gateway`, or else another gateway's.
+    pub(super) fn get_candidate(&self, cache: &PeerCache, gateway: usize) -> Option<&PairKey> {
+        self.iter_exchanges(cache, gateway)
+            .find_map(|exchange| exchange.candidate.as_ref())
     }
 
-    /// Returns the message that starts the exchange, or continues it after a timeout.
-    pub(super) fn continue_exchange(&mut self, window: ReplyWindow) -> Option<OutboundMessage> {
-        match self.candidate {
-            Some(_) => self.send_ciphertext(),
-            None => self.request_exchange(window),
+    /// Returns the message that asks for the peer's ciphertext, and for its public key if that is missing.
+    pub(super) fn request_exchange(&self, cache: &PeerCache, gateway: usize) -> OutboundMessage {
+        match self.iter_exchanges(cache, gateway).next() {
+            Some(_) => ExchangeMessage::Request,
+            None => ExchangeMessage::PublicKey(()),
         }
     }
 
-    pub(super) fn request_exchange(&mut self, window: ReplyWindow) -> Option<OutboundMessage> {
-        self.send_public_key(window).map(ExchangeMessage::Request)
-    }
-
-    /// Handles `message` and returns the replies.
-    pub(super) fn handle_message(
+    /// Handles `message` from `gateway` and returns the reply.
+    pub(super) fn handle_exchange_message(
         &mut self,
+        cache: &PeerCache,
         keys: &KemKeys,
+        gateway: usize,
         window: ReplyWindow,
         message: &ExchangeMessage,
-    ) -> Result<[Option<OutboundMessage>; 2], PeerError> {
+    ) -> Result<Option<OutboundMessage>, PeerError> {
+        let earlier = self.iter_exchanges(cache, gateway).next();
+        let earlier = earlier.map(|exchange| (exchange.sent.clone(), exchange.ciphertext_timeout));
+        let exchange = self.mailboxes[gateway].exchange.get_or_insert_default();
+        (exchange.sent, exchange.ciphertext_timeout) = earlier.unwrap_or_default();
+        exchange.last_used_at = window.start;
         match message {
-            ExchangeMessage::Request(public_key) | ExchangeMessage::Reply(public_key) => {
-                self.sent = Some(keys.encapsulate_share(public_key)?);
-                self.has_sent_ciphertext = false;
-            }
+            ExchangeMessage::PublicKey(key) => exchange.sent = Some(keys.encapsulate_share(key)?),
+            ExchangeMessage::Request => {}
             ExchangeMessage::Ciphertext(ciphertext) => {
-                self.received = Some(keys.decapsulate_share(ciphertext));
+                exchange.received = Some(keys.decapsulate_share(ciphertext));
             }
         }
-        if let (Some(sent), Some(received)) = (&self.sent, &self.received) {
-            self.candidate = Some(combine_shares(sent, received));
-        }
-        Ok(match message {
-            ExchangeMessage::Request(_) => [
-                self.send_public_key(window).map(ExchangeMessage::Reply),
-                self.send_ciphertext(),
-            ],
-            // The ciphertext waits for the candidate, so that the first key proof cannot overtake it.
-            _ if self.candidate.is_some() && !self.has_sent_ciphertext => {
-                [None, self.send_ciphertext()]
-            }
-            _ => [None, None],
+        let shares = exchange.sent.as_ref().zip(exchange.received.as_ref());
+        exchange.candidate = shares.map(|(sent, received)| combine_shares(sent, received));
+        Ok(match (message, &exchange.sent) {
+            (ExchangeMessage::Ciphertext(_), _) => None,
+            (_, None) => Some(ExchangeMessage::PublicKey(())),
+            (_, Some(sent)) => (window.start >= exchange.ciphertext_timeout).then(|| {
+                exchange.ciphertext_timeout = window.end;
+                ExchangeMessage::Ciphertext(Box::new(sent.ciphertext))
+            }),
         })
     }
 
-    fn send_public_key(&mut self, window: ReplyWindow) -> Option<()> {
-        (window.start >= self.public_key_timeout).then(|| {
-            self.public_key_timeout = window.end;
-        })
-    }
-
-    fn send_ciphertext(&mut self) -> Option<OutboundMessage> {
-        self.has_sent_ciphertext = true;
-        let ciphertext = Box::new(self.sent.as_ref()?.ciphertext);
-        Some(ExchangeMessage::Ciphertext(ciphertext))
+    /// Iterates over the exchanges that have a public key, starting with that of `gateway`. Another
+    /// gateway's counts only if the peer's grant has that key, so that a false key blocks nothing.
+    fn iter_exchanges<'a>(
+        &'a self,
+        cache: &PeerCache,
+        gateway: usize,
+    ) -> impl Iterator<Item = &'a Exchange> + use<'a> {
+        let key_hash = self.entry.map(|entry| *cache[entry].key.get_key_hash());
+        (gateway..self.mailboxes.len())
+            .chain(0..gateway)
+            .filter_map(move |index| {
+                let exchange = self.mailboxes[index].exchange.as_deref()?;
+                let recipient = exchange.sent.as_ref()?.recipient;
+                (index == gateway || Some(recipient) == key_hash).then_some(exchange)
+            })
     }
 }
 
 /// One encapsulation: a secret that only its sender and the holder of `recipient` know.
+#[derive(Clone)]
 struct Share {
     recipient: Digest,
     ciphertext: Ciphertext,

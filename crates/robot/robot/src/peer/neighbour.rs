@@ -44,7 +44,7 @@ pub(super) struct Neighbour {
     pub(super) robot_id: RobotId,
     pub(super) request: RequestState,
     pub(super) deferral_count: u8,
-    /// When the robot last sent its own proof.
+    /// When the robot last sent its own proof through the gateway of its refreshes.
     pub(super) proof_sent_at: MonotonicTime,
     pub(super) newest_proof: Option<ReceivedProof>,
     /// By gateway index.
@@ -87,16 +87,6 @@ pub(super) enum AnswerKey {
 }
 
 impl Mailbox {
-    pub(super) fn get_candidate(&self) -> Option<&PairKey> {
-        self.exchange.as_ref()?.get_candidate()
-    }
-
-    pub(super) fn open_exchange(&mut self, now: MonotonicTime) -> &mut Exchange {
-        let exchange = self.exchange.get_or_insert_default();
-        exchange.last_used_at = now;
-        exchange
-    }
-
     /// Charges a reply that the peer may cause once in `interval`.
     pub(super) fn charge_reply(
         &mut self,

@@ -126,7 +126,7 @@ impl PeerSet {
         if pair_key.is_some_and(is_valid) {
             return Some(AnswerKey::Paired);
         }
-        is_valid(neighbour?.mailboxes[gateway].get_candidate()?).then_some(AnswerKey::Candidate)
+        is_valid(neighbour?.get_candidate(&self.cache, gateway)?).then_some(AnswerKey::Candidate)
     }
 
     /// Handles `message`, or without one starts an exchange. Neither is authenticated, so the pair key
@@ -147,24 +147,22 @@ impl PeerSet {
             ..Neighbour::new(peer, cache, gateway_count)
         });
         neighbour.retained_until = now + KEY_PROOF_LIFETIME;
-        let mailbox = &mut neighbour.mailboxes[gateway];
-        mailbox.charge_reply(now, EXCHANGE_INTERVAL)?;
-        let window = context.compute_reply_window(gateway);
-        let timeout = window.end;
-        let exchange = mailbox.open_exchange(now);
-        let replies = match message {
+        neighbour.mailboxes[gateway].charge_reply(now, EXCHANGE_INTERVAL)?;
+        let window = now..now + context.traffic.compute_batch_spacing(gateway);
+        let reply = match message {
             Some(message) => {
-                exchange.handle_message(self.identity.get_kem_keys(), window, message)?
+                let keys = self.identity.get_kem_keys();
+                neighbour.handle_exchange_message(cache, keys, gateway, window, message)?
             }
-            None => [exchange.request_exchange(window), None],
+            None => Some(neighbour.request_exchange(cache, gateway)),
         };
-        if exchange.get_candidate().is_some() {
-            mailbox.due_answer = Some(AnswerKey::Candidate);
+        if neighbour.get_candidate(cache, gateway).is_some() {
+            neighbour.mailboxes[gateway].due_answer = Some(AnswerKey::Candidate);
         }
         if neighbour.get_pair_key(cache).is_none() {
-            neighbour.defer_request(timeout);
+            neighbour.defer_request(now + context.traffic.compute_request_timeout(gateway, 0));
         }
-        for reply in replies.into_iter().flatten() {
+        if let Some(reply) = reply {
             self.timers[gateway].push_reply(neighbour.create_exchange_item(cache, reply));
         }
         neighbour.schedule_batches(context, cache, &mut self.timers);
@@ -189,8 +187,8 @@ fn check_unverified_limit(
 impl Neighbour {
     /// Makes the candidate from `gateway` the pair key, if a verified grant has its key hash (R9).
     fn adopt_candidate(&mut self, cache: &mut PeerCache, gateway: usize) -> bool {
-        let mailbox = &mut self.mailboxes[gateway];
-        let (Some(entry), Some(candidate)) = (self.entry, mailbox.get_candidate()) else {
+        let (Some(entry), Some(candidate)) = (self.entry, self.get_candidate(cache, gateway))
+        else {
             return false;
         };
         let entry = &mut cache[entry];
@@ -198,7 +196,9 @@ impl Neighbour {
             && *entry.key.get_key_hash() == candidate.peer_key_hash;
         if is_granted {
             entry.key = KeyState::Paired(candidate.clone());
-            mailbox.exchange = None;
+            for mailbox in &mut self.mailboxes {
+                mailbox.exchange = None;
+            }
         }
         is_granted
     }

@@ -119,11 +119,11 @@ impl Neighbour {
                 late_gateway.or(request.late_gateway),
             ),
         };
-        // An exchange is large and takes twice as long. A notice is probably true.
-        let skipped_count = if is_exchange || self.has_notice() {
-            REQUEST_TIMEOUT.backoff_threshold + 2
-        } else {
-            0
+        // A notice is probably true. An exchange is large, so it backs off at once.
+        let skipped_count = match (self.has_notice(), is_exchange) {
+            (true, _) => REQUEST_TIMEOUT.backoff_threshold + 2,
+            (false, true) => REQUEST_TIMEOUT.backoff_threshold,
+            (false, false) => 0,
         };
         let duration = context
             .traffic

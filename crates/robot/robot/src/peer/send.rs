@@ -132,26 +132,25 @@ impl PeerSet {
             };
             self.statistics.retransmission_count +=
                 u64::from(kind == Some(ProofKind::Retransmission));
-            if request.is_some() && pair_key.is_none() {
-                let message = neighbour.mailboxes[gateway]
-                    .open_exchange(now)
-                    .continue_exchange(context.compute_reply_window(gateway));
-                items.extend(message.map(|message| neighbour.create_exchange_item(cache, message)));
-            }
+            let get_candidate = || neighbour.get_candidate(cache, gateway);
             let key = match answer {
-                Some(AnswerKey::Candidate) => {
-                    neighbour.mailboxes[gateway].get_candidate().or(pair_key)
-                }
-                _ => pair_key.or_else(|| neighbour.mailboxes[gateway].get_candidate()),
+                Some(AnswerKey::Candidate) => get_candidate().or(pair_key),
+                _ => pair_key.or_else(get_candidate),
             };
             if let (Some(kind), Some(key)) = (kind, key) {
                 let proof =
                     stamp.create_proof(key, &self.identity, kind, neighbour.contact.is_some());
                 items.push(neighbour.create_item(cache, BatchContent::Proof(proof)));
-                // A candidate key can be a gateway's, so the peer still needs its refresh.
-                if pair_key.is_none_or(|held| held.peer_key_hash == key.peer_key_hash) {
+                // A faulty gateway can provoke answers, and then drop them or choose their key.
+                if kind != ProofKind::Answer
+                    || neighbour.select_gateway(context, None) == Some(gateway)
+                        && pair_key.is_none_or(|held| core::ptr::eq(held, key))
+                {
                     neighbour.proof_sent_at = now;
                 }
+            } else if request.is_some() {
+                let message = neighbour.request_exchange(cache, gateway);
+                items.push(neighbour.create_exchange_item(cache, message));
             }
             neighbour.schedule_batches(context, cache, &mut self.timers);
         }

@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 
 use super::application::IssuedNonces;
 use super::cache::{KeyState, PeerCache};
-use super::exchange::{KemKeys, ReplyWindow};
+use super::exchange::KemKeys;
 use super::neighbour::{AnswerKey, Contact, Mailbox, Neighbour, Proximity};
 use super::notice::NoticeSource;
 use super::request::RequestState;
@@ -106,10 +106,6 @@ impl PeerContext<'_> {
             self.outbox
                 .push_event(Event::Peer(PeerEvent { handle, kind }));
         }
-    }
-
-    pub(super) fn compute_reply_window(&self, gateway: usize) -> ReplyWindow {
-        self.now..self.now + self.traffic.compute_request_timeout(gateway, 0)
     }
 }
 

@@ -114,7 +114,7 @@ fn forged_exchange_requests_do_not_block_the_exchange_through_the_other_gateway(
         fleet.run_steps(4000, |fleet| {
             let item = DeliveryItem::Exchange {
                 peer: fleet.site.create_robot_config(0).robot_id,
-                message: ExchangeMessage::Request(Box::new(public_key)),
+                message: ExchangeMessage::PublicKey(Box::new(public_key)),
             };
             gateway.send_items(fleet, 1, &[item]);
         });
@@ -214,7 +214,7 @@ fn flooding_robot_is_limited_and_its_target_stays_trusted() {
 
 #[test]
 fn replies_to_a_flooding_robot_leave_the_rate_limit_of_its_target() {
-    flood_target(60_000, ExchangeMessage::Request(()));
+    flood_target(60_000, ExchangeMessage::PublicKey(()));
 }
 
 #[test]

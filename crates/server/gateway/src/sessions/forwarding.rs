@@ -6,11 +6,13 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::session::{Batch, BatchContent, BatchItem, DeliveryItem, ProofKind, ProofStamp};
+use qlease_core::session::{
+    Batch, BatchContent, BatchItem, DeliveryItem, ExchangeMessage, ProofKind, ProofStamp,
+};
 use qlease_core::{MonotonicTime, RobotId, SiteVersion};
 use smallvec::SmallVec;
 
-use super::mailbox::{KEY_PROOF_LIFETIME, Urgency};
+use super::mailbox::{KEY_PROOF_LIFETIME, LargeItem, Urgency};
 use super::{Sender, Session, SessionTable};
 use crate::Outbox;
 use crate::catalog::Catalog;
@@ -261,6 +263,10 @@ impl MailboxWriter<'_> {
             self.queue_grant(recipient, &peer, false, urgency);
         }
         let item = match item.content {
+            BatchContent::Exchange(ExchangeMessage::PublicKey(())) => {
+                self.queue_public_key(recipient, sender);
+                return self.queue_public_key(sender, recipient);
+            }
             BatchContent::Exchange(message) => DeliveryItem::Exchange {
                 peer,
                 message: message.insert_key(&sender.public_key),
@@ -274,6 +280,21 @@ impl MailboxWriter<'_> {
             }
         };
         self.queue_item(recipient, item, urgency);
+    }
+
+    fn queue_public_key(&mut self, recipient: &mut Session, owner: &Session) {
+        let peer = owner.robot.clone();
+        if !recipient
+            .mailbox
+            .is_in_transit(self.now, &LargeItem::PublicKey(peer.clone()))
+        {
+            let message = ExchangeMessage::PublicKey(owner.public_key.clone());
+            self.queue_item(
+                recipient,
+                DeliveryItem::Exchange { peer, message },
+                Urgency::Immediate,
+            );
+        }
     }
 
     fn refuse_item(
@@ -306,7 +327,7 @@ impl MailboxWriter<'_> {
             return;
         };
         if !(mailbox.record_sent_grant(grant.index) || is_requested)
-            || mailbox.is_grant_in_transit(self.now, grant.index)
+            || mailbox.is_in_transit(self.now, &LargeItem::Grant(grant.index))
         {
             return;
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use qlease_core::session::{Batch, DeliveryItem, EncodedItems, RelayTimestamp};
+use qlease_core::session::{Batch, DeliveryItem, EncodedItems, ExchangeMessage, RelayTimestamp};
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 use crate::catalog::Catalog;
@@ -31,6 +31,13 @@ pub(super) enum Urgency {
     Held,
 }
 
+/// An item that is not repeated for a request that has crossed it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum LargeItem {
+    Grant(GrantIndex),
+    PublicKey(RobotId),
+}
+
 /// A removal notice, which every delivery has until the robot acknowledges it.
 #[derive(Debug)]
 struct Notice {
@@ -53,8 +60,8 @@ pub(super) struct Mailbox {
     chain_signers: u16,
     /// The bitmap of the grant indexes that the robot's process has been sent.
     sent_grants: Vec<u8>,
-    /// The grants in `items` and the latest deliveries, with the time by which the robot has seen them.
-    grants_in_transit: Vec<(GrantIndex, MonotonicTime)>,
+    /// The large items in `items` and the latest deliveries, with the time by which the robot has seen them.
+    in_transit: Vec<(LargeItem, MonotonicTime)>,
 }
 
 impl Mailbox {
@@ -63,7 +70,8 @@ impl Mailbox {
         self.last_batch = Some((now, batch.timestamp));
         self.spacing = Duration::from_millis(batch.spacing_ms.into()).min(HOLD_DURATION_MAX);
         if self.site_version != batch.site_version {
-            self.grants_in_transit.clear();
+            self.in_transit
+                .retain(|(item, _)| !matches!(item, LargeItem::Grant(_)));
         }
         (self.site_version, self.chain_signers) = (batch.site_version, batch.chain_signers);
         self.notices.retain(|notice| {
@@ -99,10 +107,10 @@ impl Mailbox {
         self.sent_grants.clear();
     }
 
-    /// Returns whether the grant at `index` waits here, or has crossed the robot's request for it.
-    pub(super) fn is_grant_in_transit(&self, now: MonotonicTime, index: GrantIndex) -> bool {
-        let mut sent_grants = self.grants_in_transit.iter();
-        sent_grants.any(|&(sent_index, seen_at)| sent_index == index && now < seen_at)
+    /// Returns whether `item` waits here, or has crossed the robot's request for it.
+    pub(super) fn is_in_transit(&self, now: MonotonicTime, item: &LargeItem) -> bool {
+        let mut sent_items = self.in_transit.iter();
+        sent_items.any(|(sent, seen_at)| sent == item && now < *seen_at)
     }
 
     /// Adds `item` unless the mailbox is full, and returns whether it did.
@@ -115,10 +123,16 @@ impl Mailbox {
         if !self.items.try_push(item) {
             return false;
         }
-        if let DeliveryItem::Grant(membership) = item {
-            self.grants_in_transit
-                .push((membership.grant.index, MonotonicTime::MAX));
-        }
+        let large_item = match item {
+            DeliveryItem::Grant(membership) => Some(LargeItem::Grant(membership.grant.index)),
+            DeliveryItem::Exchange {
+                peer,
+                message: ExchangeMessage::PublicKey(_),
+            } => Some(LargeItem::PublicKey(peer.clone())),
+            _ => None,
+        };
+        self.in_transit
+            .extend(large_item.map(|item| (item, MonotonicTime::MAX)));
         self.advance_deadline(now, urgency);
         true
     }
@@ -160,7 +174,7 @@ impl Mailbox {
             let age = now.saturating_duration_since(arrival_time);
             (age <= ECHO_AGE_MAX).then(|| timestamp.add_duration(age))
         });
-        self.grants_in_transit.retain_mut(|(_, seen_at)| {
+        self.in_transit.retain_mut(|(_, seen_at)| {
             *seen_at = (now + 2 * self.spacing).min(*seen_at);
             now < *seen_at
         });

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use qlease_core::session::ProofKind::{Answer, Refresh, Request, Retransmission};
 use qlease_core::session::{
-    Batch, BatchContent, BatchItem, DeliveryItem, ProofStamp, RelayTimestamp, SessionRequest,
+    Batch, BatchContent, BatchItem, DeliveryItem, ExchangeMessage, ProofStamp, RelayTimestamp,
+    SessionRequest,
 };
 use qlease_core::{Grant, SiteVersion};
 use qlease_gateway::Outcome;
@@ -40,15 +41,47 @@ fn answers_keep_the_recipients_spacing_and_key_exchanges_do_not() {
     fleet.send_proof(2, 0, Answer);
     fleet.assert_deliveries(99, &[]);
     fleet.assert_deliveries(1, &["0: Answer 2"]);
-    let content = BatchContent::Exchange(qlease_core::session::ExchangeMessage::Request(()));
-    fleet.send_items(
-        1,
-        [BatchItem {
-            content,
-            ..create_proof_item(0, Answer)
-        }],
-    );
+    fleet.send_items(1, [create_exchange_item(0, ExchangeMessage::Request)]);
     fleet.assert_deliveries(0, &["0: Grant 1 v1, Exchange 1"]);
+}
+
+#[test]
+fn start_of_an_exchange_gives_both_robots_a_public_key_once() {
+    let mut fleet = ScriptedFleet::new(2);
+    let start_exchange = |fleet: &mut ScriptedFleet, sender| {
+        let items = vec![create_exchange_item(
+            1 - sender,
+            ExchangeMessage::PublicKey(()),
+        )];
+        fleet.send_batch(
+            sender,
+            Batch {
+                spacing_ms: 100,
+                items,
+                ..Batch::default()
+            },
+        );
+    };
+    fleet.send_batch(
+        1,
+        Batch {
+            spacing_ms: 100,
+            ..Batch::default()
+        },
+    );
+    start_exchange(&mut fleet, 0);
+    fleet.assert_deliveries(0, &["0: Exchange 1", "1: Grant 0 v1, Exchange 0"]);
+    start_exchange(&mut fleet, 1);
+    fleet.assert_deliveries(200, &["0: Grant 1 v1"]);
+    start_exchange(&mut fleet, 1);
+    fleet.assert_deliveries(0, &["0: Exchange 1", "1: Exchange 0"]);
+}
+
+fn create_exchange_item(peer: u32, message: ExchangeMessage<()>) -> BatchItem {
+    BatchItem {
+        content: BatchContent::Exchange(message),
+        ..create_proof_item(peer, Answer)
+    }
 }
 
 #[test]

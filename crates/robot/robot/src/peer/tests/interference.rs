@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use qlease_core::session::{DeliveryItem, ExchangeMessage};
+use qlease_core::session::{DeliveryItem, ExchangeMessage, ProofKind};
 
 use super::site::{Message, Site, ZONE, create_key, create_robot, get_id};
 
@@ -19,7 +19,9 @@ fn create_site_with_impostor(faulty_gateway: usize) -> Site {
         } else if message.sender == 2 {
             message.set_claimed_sender(1);
         }
-        message.gateway != faulty_gateway || message.sender != 1
+        message.gateway != faulty_gateway
+            || message.sender != 1
+            || message.substitute_public_key(&create_key(900))
     });
     site
 }
@@ -62,9 +64,10 @@ fn gateway_that_answers_with_its_own_key_blocks_no_first_contact() {
 #[test]
 fn forged_exchange_messages_neither_block_nor_end_trust() {
     let forgeries = [
-        ExchangeMessage::Request(Box::new(create_key(900).derive_public_key())),
-        ExchangeMessage::Request(Box::new(create_key(1).derive_public_key())),
+        ExchangeMessage::PublicKey(Box::new(create_key(900).derive_public_key())),
+        ExchangeMessage::PublicKey(Box::new(create_key(1).derive_public_key())),
         ExchangeMessage::Ciphertext(Box::new([0; 768])),
+        ExchangeMessage::Request,
     ];
     let mut site = Site::new(2);
     for (step, forgery) in (0..1000).zip(forgeries.iter().cycle()) {
@@ -82,8 +85,8 @@ fn forged_exchange_messages_neither_block_nor_end_trust() {
 
 #[test]
 fn flood_of_exchange_requests_gets_few_replies() {
-    let request = ExchangeMessage::Request(Box::new(create_key(900).derive_public_key()));
-    for (sender_count, expected_count) in [(1, 11), (1000, 64)] {
+    let request = ExchangeMessage::PublicKey(Box::new(create_key(900).derive_public_key()));
+    for (sender_count, expected_count) in [(1, 1), (1000, 32)] {
         let mut site = Site::new(1);
         for index in 0..1000 {
             site.deliver_message(create_exchange(1 + index % sender_count, 0, &request));
@@ -208,4 +211,39 @@ fn answers_under_a_gateways_own_key_replace_no_refresh() {
         .filter(|message| message.receiver == 1 && message.is_proof());
     let proof_count = proofs.count();
     assert!(proof_count >= 9, "proof_count is {proof_count} in 10 s");
+}
+
+/// Gateway 1 has the peer's true public key, and drops the answers that its ciphertexts provoke.
+#[test]
+fn answers_to_forged_or_replayed_ciphertexts_replace_no_refresh() {
+    for is_forged in [true, false] {
+        let mut site = Site::with_trusted_pair(2);
+        let mut exchanges = std::mem::take(&mut site.sent);
+        exchanges.retain(|sent| sent.receiver == 0 && sent.is_exchange());
+        if is_forged {
+            exchanges[1] = create_exchange(1, 0, &ExchangeMessage::Ciphertext(Box::new([0; 768])));
+        }
+        site.filter = Box::new(|message| message.gateway == 0);
+        for message in exchanges.into_iter().cycle().take(50) {
+            let (peers, mut context) = site.robots[0].borrow_peers(site.now.monotonic);
+            peers.handle_item(&mut context, 1, message.item);
+            site.advance_ms(200);
+        }
+        let count_proofs = |gateway, kind| {
+            let sent = site
+                .sent
+                .iter()
+                .filter(|sent| (sent.sender, sent.gateway) == (0, gateway));
+            sent.filter(
+                |sent| matches!(sent.item, DeliveryItem::Proof { proof, .. } if proof.kind == kind),
+            )
+            .count()
+        };
+        assert!(count_proofs(1, ProofKind::Answer) >= 40);
+        assert_eq!(
+            count_proofs(0, ProofKind::Refresh),
+            9,
+            "is_forged is {is_forged}"
+        );
+    }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qlease_core::Digest;
+use qlease_core::session::{DeliveryItem, ExchangeMessage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -62,6 +63,27 @@ fn cold_contact_survives_the_loss_of_any_two_items() {
 }
 
 #[test]
+fn timeouts_behind_a_sudden_queue_repeat_no_public_key() {
+    let mut site = Site::new(2);
+    site.begin_mutual_contact(0, 1);
+    site.advance_ms(1);
+    site.link_delay = Duration::from_millis(300);
+    site.advance_ms(1000);
+    site.assert_mutual_trust(0, 1);
+    assert!(site.sent.iter().any(|sent| sent.gateway == 1));
+    site.sent.retain(|sent| {
+        matches!(
+            sent.item,
+            DeliveryItem::Exchange {
+                message: ExchangeMessage::PublicKey(_),
+                ..
+            }
+        )
+    });
+    assert_eq!(site.sent.len(), 2);
+}
+
+#[test]
 fn neighbours_converge_after_heavy_loss() {
     let pairs: Vec<_> = (0..5)
         .flat_map(|second| (0..second).map(move |first| (first, second)))
@@ -104,7 +126,7 @@ fn booting_robot_starts_no_handshake_before_its_lease_and_then_a_limited_burst()
     site.renew_lease(0);
     site.advance_ms(2);
     assert_eq!(
-        site.sent.iter().filter(|sent| sent.is_exchange()).count(),
+        site.sent.iter().filter(|sent| sent.receiver != 0).count(),
         11
     );
     site.advance_ms(300);

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use qlease_core::radio::{HeaderEntry, Membership};
-use qlease_core::session::{BatchContent, BatchItem, DeliveryItem, ProofStamp};
+use qlease_core::session::{BatchContent, BatchItem, DeliveryItem, ExchangeMessage, ProofStamp};
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{
     ClockReading, Digest, Grant, GrantIndex, GrantTree, MonotonicTime, RobotId, SiteId,
@@ -41,6 +41,19 @@ impl Message {
 
     pub(super) fn is_exchange(&self) -> bool {
         matches!(self.item, DeliveryItem::Exchange { .. })
+    }
+
+    /// Replaces a public key by that of `key`, and returns whether the message has one.
+    pub(super) fn substitute_public_key(&mut self, key: &RobotKey) -> bool {
+        let DeliveryItem::Exchange {
+            message: ExchangeMessage::PublicKey(public_key),
+            ..
+        } = &mut self.item
+        else {
+            return false;
+        };
+        **public_key = key.derive_public_key();
+        true
     }
 
     pub(super) fn set_claimed_sender(&mut self, sender: usize) {
@@ -127,7 +140,9 @@ impl Site {
             } else if message.sender == host {
                 message.set_claimed_sender(peer);
             }
-            message.sender != peer || matches!(message.item, DeliveryItem::Grant(_))
+            message.sender != peer
+                || message.substitute_public_key(&create_key(host))
+                || matches!(message.item, DeliveryItem::Grant(_))
         });
     }
 
@@ -322,13 +337,38 @@ impl Site {
                 stamp,
                 proof,
             },
-            BatchContent::Exchange(message) => DeliveryItem::Exchange {
-                peer: get_id(robot),
-                message: message
-                    .insert_key(&self.robots[robot].peers.identity.key.derive_public_key()),
-            },
+            BatchContent::Exchange(message) => {
+                if message == ExchangeMessage::PublicKey(()) {
+                    self.forward_exchange(peer, robot, gateway, message.clone());
+                }
+                return self.forward_exchange(robot, peer, gateway, message);
+            }
         };
         self.send_item(robot, peer, gateway, forwarded);
+    }
+
+    /// Like a real gateway, this does not repeat a public key that is in transit.
+    fn forward_exchange(
+        &mut self,
+        sender: usize,
+        receiver: usize,
+        gateway: usize,
+        message: ExchangeMessage<()>,
+    ) {
+        let is_public_key = message == ExchangeMessage::PublicKey(());
+        let Some(robot) = self.robots.get(sender) else {
+            return;
+        };
+        let item = DeliveryItem::Exchange {
+            peer: get_id(sender),
+            message: message.insert_key(&robot.peers.identity.key.derive_public_key()),
+        };
+        let is_in_transit = self.in_flight.iter().any(|(_, sent)| {
+            (sent.receiver, sent.gateway, &sent.item) == (receiver, gateway, &item)
+        });
+        if !(is_public_key && is_in_transit) {
+            self.send_item(sender, receiver, gateway, item);
+        }
     }
 
     fn send_item(&mut self, sender: usize, receiver: usize, gateway: usize, item: DeliveryItem) {
