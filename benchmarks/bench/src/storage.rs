@@ -30,6 +30,8 @@ use rayon::prelude::*;
 const SITE_ROBOT_COUNT: u32 = 1000;
 /// As many as a block of rules version 2 holds.
 const BURST_BLOCK_DECISION_COUNT: u64 = 500;
+/// Blocks of one decision that start and end a measured burst, so that it has exactly its own checkpoints.
+const SEPARATOR_BLOCK_COUNT: u64 = 256;
 const RESTART_COUNT: u64 = 10;
 /// The restarts are spread over a little more than the interval between two checkpoints.
 const RESTART_INTERVAL_DECISION_COUNT: u64 = 8000;
@@ -69,6 +71,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     for history_length in [arguments.decision_count, 10 * arguments.decision_count] {
         let missing_count = history_length.saturating_sub(cluster.registry.log_head().sequence);
         cluster.commit_decisions(missing_count, BURST_BLOCK_DECISION_COUNT)?;
+        cluster.commit_decisions(SEPARATOR_BLOCK_COUNT, 1)?;
         println!(
             "after {} decisions, {} MB:",
             cluster.registry.log_head().sequence,
@@ -146,6 +149,8 @@ impl Cluster {
             measure_directory(self.directory.path())?,
         );
         let durations = self.commit_decisions(decision_count, block_decision_count)?;
+        self.commit_decisions(SEPARATOR_BLOCK_COUNT, 1)?;
+        let decision_count = decision_count + SEPARATOR_BLOCK_COUNT;
         let divide_growth =
             |first: u64, last: u64| (last as f64 - first as f64) / decision_count as f64;
         println!(
