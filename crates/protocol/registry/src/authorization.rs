@@ -98,11 +98,12 @@ impl Registry {
         verified: Option<VerifiedSignatures>,
     ) -> Result<VerifiedDecision, Rejection> {
         let digest = signed.compute_digest();
-        let signature_hash = signed.compute_signature_hash();
-        let hash = signed.combine_hashes(digest, signature_hash);
-        self.authenticate_decision(&signed, digest, verified == Some(VerifiedSignatures(hash)))?;
+        let known_hash =
+            verified.and_then(|verified| verified.find_signature_hash(digest, &signed.approvals));
+        self.authenticate_decision(&signed, digest, known_hash.is_some())?;
+        let signature_hash = known_hash.unwrap_or_else(|| signed.compute_signature_hash());
         Ok(VerifiedDecision {
-            hash,
+            hash: signed.combine_hashes(digest, signature_hash),
             signature_hash,
             signed: Arc::new(signed),
             digest,

@@ -4,7 +4,7 @@
 //! the log and skips an invalid one, so a faulty proposer cannot make replicas diverge. The work is
 //! proportional to the block's entries, never to the fleet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qlease_core::feed::SiteUpdate;
@@ -16,8 +16,9 @@ use crate::rules::format_replica_name;
 use crate::{
     Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, GatewayKeyChange,
     JoinTokenKey, KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead, Outcome,
-    RecordChange, RecordSource, Registry, RobotChange, Role, RulesVersion, SignedDecision, Site,
-    SiteDefinition, StorageError, Table, VerifiedDecision, encode_log_key, find_decision_record,
+    RecordChange, RecordSource, Registry, Revocations, RobotChange, RobotRecord, Role,
+    RulesVersion, SignedDecision, Site, SiteDefinition, StorageError, Table, VerifiedDecision,
+    encode_log_key, find_decision_record,
 };
 
 /// What a block changed.
@@ -49,13 +50,14 @@ pub struct BlockExecutor<'a> {
 /// The parts of the state that a block has changed so far.
 #[derive(Debug, Default)]
 pub(crate) struct PendingChanges {
-    pub(crate) robot_ids: BTreeSet<RobotId>,
+    /// Copies, which spare a second search of the fleet.
+    pub(crate) robots: BTreeMap<RobotId, RobotRecord>,
     pub(crate) retired_keys: Vec<Digest>,
     pub(crate) grant_site_ids: BTreeSet<SiteId>,
     definition_site_ids: BTreeSet<SiteId>,
     is_configuration_changed: bool,
     is_rules_version_changed: bool,
-    pub(crate) revocation_robot_ids: BTreeSet<RobotId>,
+    pub(crate) revocations: BTreeMap<RobotId, Revocations>,
     pub(crate) limit_scopes: BTreeSet<LimitScope>,
 }
 
@@ -193,12 +195,10 @@ impl<'a> BlockExecutor<'a> {
             let count = registry.get_limit_usage(scope);
             add_record(StateRecord::LimitUsage(LimitUsage { scope, count }));
         }
-        for robot_id in pending.revocation_robot_ids {
-            let revocations = registry.get_revocations(&robot_id);
+        for (robot_id, revocations) in pending.revocations {
             add_record(StateRecord::Revocations(robot_id, revocations));
         }
-        for robot_id in pending.robot_ids {
-            let record = registry.robots[&robot_id].clone();
+        for (robot_id, record) in pending.robots {
             add_record(StateRecord::Robot(robot_id, record));
         }
         pending

@@ -80,9 +80,14 @@ impl SignedDecision {
         let [approval] = &self.approvals[..] else {
             return None;
         };
+        let digest = self.compute_digest();
         let is_valid = approval.signer == public_key.compute_fingerprint()
-            && approval.verify(self.compute_digest(), public_key).is_ok();
-        is_valid.then(|| VerifiedSignatures(self.compute_hash()))
+            && approval.verify(digest, public_key).is_ok();
+        is_valid.then(|| VerifiedSignatures {
+            digest,
+            approval: approval.clone(),
+            signature_hash: self.compute_signature_hash(),
+        })
     }
 
     /// Adds the approval of `signing_key`, or replaces it.
@@ -94,10 +99,26 @@ impl SignedDecision {
     }
 }
 
-/// Shows that each approval of the signed decision with this hash is by the key that it names.
-/// It says nothing about the roles of those keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct VerifiedSignatures(pub(crate) Digest);
+/// Shows that an approval of the decision with this digest is by the key that it names. It says
+/// nothing about the role of that key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedSignatures {
+    digest: DecisionDigest,
+    approval: Approval,
+    signature_hash: Digest,
+}
+
+impl VerifiedSignatures {
+    /// Returns [`SignedDecision::compute_signature_hash`] if exactly these `approvals` of `digest` are verified.
+    pub(crate) fn find_signature_hash(
+        &self,
+        digest: DecisionDigest,
+        approvals: &[Approval],
+    ) -> Option<Digest> {
+        (self.digest == digest && approvals == std::slice::from_ref(&self.approval))
+            .then_some(self.signature_hash)
+    }
+}
 
 /// One operator's signature of a decision.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

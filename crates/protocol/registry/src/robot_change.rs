@@ -7,8 +7,8 @@ use qlease_core::{Digest, RobotId, SiteId, WallTime, ZoneSet};
 
 use crate::block::PendingChanges;
 use crate::{
-    DecisionDigest, Enrolment, EntryError, Outcome, Registry, Revocation, RobotAction, RobotChange,
-    RobotRecord, RobotStatus, Role, RulesVersion, Site,
+    DecisionDigest, Enrolment, EntryError, Outcome, Registry, Revocation, Revocations, RobotAction,
+    RobotChange, RobotRecord, RobotStatus, Role, RulesVersion, Site,
 };
 
 /// What the entries of one decision have in common.
@@ -83,8 +83,9 @@ impl Registry {
         pending: &mut PendingChanges,
     ) -> Result<(), EntryError> {
         let robot_id = &change.robot_id;
+        let mut revocations = Revocations::default();
         if status == RobotStatus::Revoked {
-            let mut revocations = self.get_revocations(robot_id);
+            revocations = self.get_revocations(robot_id);
             let sequence = self.log_head.sequence + 1;
             match change.action {
                 RobotAction::Revoke | RobotAction::Block => {
@@ -95,11 +96,12 @@ impl Registry {
                 }
                 _ => return Ok(()),
             }
-            self.revocations.insert(robot_id.clone(), revocations);
+            self.revocations
+                .insert(robot_id.clone(), revocations.clone());
         } else if self.revocations.remove(robot_id).is_none() {
             return Ok(());
         }
-        pending.revocation_robot_ids.insert(robot_id.clone());
+        pending.revocations.insert(robot_id.clone(), revocations);
         Ok(())
     }
 
@@ -200,25 +202,26 @@ impl Registry {
             .as_ref()
             .map(|enrolment| enrolment.key_hash);
         if let Some(enrolment) = &record.enrolment {
-            self.used_robot_keys.insert(enrolment.key_hash);
             self.get_site_for_update(enrolment, pending)
                 .set_grant(enrolment.grant_index, record.create_grant(robot_id));
         }
-        pending.robot_ids.insert(robot_id.clone());
+        pending.robots.insert(robot_id.clone(), record.clone());
         *self.record_counts.get_count_mut(&record) += 1;
         let previous_record = self.robots.insert(robot_id.clone(), record);
         if let Some(previous) = &previous_record {
             *self.record_counts.get_count_mut(previous) -= 1;
         }
-        let Some(previous) = previous_record.and_then(|record| record.enrolment) else {
-            return;
-        };
-        if site_id != Some(previous.site_id) {
+        let previous = previous_record.and_then(|record| record.enrolment);
+        let previous_key_hash = previous.as_ref().map(|previous| previous.key_hash);
+        if key_hash != previous_key_hash {
+            self.used_robot_keys.extend(key_hash);
+            pending.retired_keys.extend(previous_key_hash);
+        }
+        if let Some(previous) = previous
+            && site_id != Some(previous.site_id)
+        {
             self.get_site_for_update(&previous, pending)
                 .release_index(previous.grant_index);
-        }
-        if key_hash != Some(previous.key_hash) {
-            pending.retired_keys.push(previous.key_hash);
         }
     }
 

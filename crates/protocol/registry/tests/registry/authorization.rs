@@ -1,6 +1,6 @@
 //! Signatures, roles and limits.
 
-use qlease_core::{ClusterId, SiteId};
+use qlease_core::{ClusterId, Height, Signature, SiteId};
 use qlease_registry::RobotAction::{Block, Reinstate, Retire, Revoke};
 use qlease_registry::*;
 
@@ -20,6 +20,30 @@ pub(crate) fn assert_rejected(fixture: &mut Fixture, signed: &SignedDecision, ex
         "only the height is expected to change"
     );
     assert_eq!(fixture.registry.log_head(), log_head);
+}
+
+#[test]
+fn an_earlier_verification_covers_only_the_same_decision_and_approvals() {
+    let mut fixture = Fixture::new();
+    let signed = fixture.sign_changes(ADMINISTRATOR, &[("a", Revoke)]);
+    let signatures = signed.verify_sole_approval(create_key(ADMINISTRATOR).get_public_key());
+    let verified = fixture
+        .registry
+        .verify_decision(signed.clone(), signatures.clone())
+        .unwrap();
+    assert!(signatures.is_some() && verified.get_hash() == signed.compute_hash());
+    let mut forgeries = [(); 3].map(|()| signed.clone());
+    forgeries[0].decision.reason = "altered".into();
+    forgeries[1].approvals[0].signer = get_fingerprint(SECOND_ADMINISTRATOR);
+    forgeries[2].approvals[0].signature = Signature::from_bytes(&[0; 2420]);
+    for forged in forgeries {
+        assert_ne!(forged.compute_hash(), verified.get_hash());
+        let mut block = fixture.registry.begin_block(Height(1));
+        let entry = block.apply_verified_decision(&forged, &fixture.records, |_| Some(&verified));
+        assert_eq!((entry, block.finish().records.len()), (Ok(None), 0));
+        let result = fixture.registry.verify_decision(forged, signatures.clone());
+        assert!(matches!(result, Err(Rejection::InvalidSignature(_))));
+    }
 }
 
 #[test]

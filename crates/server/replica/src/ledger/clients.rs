@@ -205,7 +205,7 @@ impl RequestScope<'_> {
             now,
             &log.state.registry,
             signed,
-            Source::Client(self.verified_signatures),
+            Source::Client(self.verified_signatures.take()),
         ) {
             Ok(has_room) => has_room && self.mempool.add_requester(&digest, requester),
             Err(rejection) => return Ok(Some(Response::Rejected(rejection))),

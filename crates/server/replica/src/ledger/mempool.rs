@@ -26,7 +26,6 @@ const CLASS_SIZE_MAX: usize = 2 * (BACKLOG_SIZE_MAX + DECISION_SIZE_MAX);
 const FORWARDING_RESERVE: usize = 8 << 20;
 
 /// Where a decision comes from.
-#[derive(Clone, Copy)]
 pub(super) enum Source {
     /// With the signatures that the network thread has verified.
     Client(Option<VerifiedSignatures>),
@@ -104,6 +103,7 @@ impl Mempool {
     ) -> Result<bool, Rejection> {
         let rules_version = registry.get_rules_version();
         let demand = Demand::from_decision(&signed, rules_version);
+        let is_from_replica = matches!(source, Source::Replica);
         let (size_max, verified) = match source {
             Source::Client(verified) => (CLASS_SIZE_MAX, verified),
             Source::Replica => (CLASS_SIZE_MAX + FORWARDING_RESERVE, None),
@@ -140,11 +140,7 @@ impl Mempool {
             received_at: now,
             available_at: is_available.then_some(now),
             holder_bits: 0,
-            name: if matches!(source, Source::Replica) {
-                digest
-            } else {
-                hash
-            },
+            name: if is_from_replica { digest } else { hash },
             quorum_size: registry.get_trust_bundle().get_quorum_size(),
             backlog_entry: backlog.add_entry(now, demand.size),
             arrival_index: self.arrival_count,
