@@ -52,6 +52,8 @@ of one loaded machine. The old playbook creates the fleet, and 12 robots meet a 
 No other of the 1,185 samples had a slowed robot. All 164 decisions were acknowledged and kept, rules version 3 became active, and the
 old backup verified. The playbook needed no fix. It schedules the restart on the robots' wall clocks, so their skew adds to the slowdown.
 
+As a control, a playbook that upgrades both gateways before the agents failed the check: robots were slowed in 179 of 930 samples.
+
 ## Programs of 0.2
 
 These ran unchanged against agents of be7880b: the 11 tests of `test_bindings.py` and `test_lift.py` of 5bb1a37, with its C and Python
