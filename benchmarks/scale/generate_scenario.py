@@ -17,7 +17,7 @@ network = "{network}"
 neighbours = {{ mean_count = 10, mean_contact_s = 4.0, pool_size = {pool_size} }}
 clocks = {{ robot_offset_ms = [-250, 250] }}
 fleet = {{ boot_spread_s = 8.0, warm_up_s = 4.0, iteration_ms = 4.0, gateways_per_robot = 2 }}
-faults = [{{ at_s = 38.0, duration_s = 3.0, kind = "external", label = "stall" }}]
+faults = [{{ at_s = 38, duration_s = 3, kind = "external", label = "stall", stops_quorum = true }}]
 windows = [
   {{ name = "steady", from_s = 0.0, to_s = 20.0 }},
   {{ name = "burst", from_s = 20.0, to_s = 30.0 }},

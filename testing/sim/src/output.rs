@@ -30,7 +30,7 @@ impl FaultRecord {
     /// Describes `fault` as it was scheduled.
     pub(crate) fn new(world: &World, fault: &Fault, evidence: Evidence) -> Self {
         let kind = match &fault.kind {
-            FaultKind::External { label } => label,
+            FaultKind::External { label, .. } => label,
             _ => &fault.name,
         };
         let end = fault.get_period().end;

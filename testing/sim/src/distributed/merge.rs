@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
+use qlease_checker::{Action, Outcome};
 use qlease_config::ConfigError;
 
+use super::compute_earliest_acknowledgement;
 use super::part::{Part, Role};
 use crate::output::{Evidence, FaultRecord, RunOutput};
 use crate::report::Report;
-use crate::time::RunClock;
+use crate::time::{RunClock, RunTime};
 use crate::world::World;
 
 /// Merges the parts at `paths`. `clock_error` bounds the difference between any two hosts' clocks.
@@ -56,5 +58,15 @@ pub(crate) fn merge_parts(
         .map(|fault| FaultRecord::new(world, fault, Evidence::new()))
         .collect();
     let clock = RunClock::new(UNIX_EPOCH + Duration::from_micros(start.unwrap_or_default().0));
+    // A stall that did not happen as declared would have excused robots that were eligible.
+    let convert_time =
+        |time_us: u64| RunTime(time_us.wrapping_sub(start.unwrap_or_default().0) as i64);
+    if output.history.decisions.iter().any(|record| {
+        let earliest = compute_earliest_acknowledgement(world.get_scenario(), convert_time(record.submitted_at_us));
+        record.action == Action::Reinstate
+            && matches!(record.outcome, Outcome::Acknowledged { at_us, .. } if convert_time(at_us) < earliest)
+    }) {
+        output.warnings.push("a reinstatement was acknowledged sooner than the shards assumed, so degraded time can be too low".into());
+    }
     Ok(Report::new(world, clock, output))
 }

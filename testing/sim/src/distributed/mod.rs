@@ -65,12 +65,14 @@ impl Participant {
 
         // A shard sees no receipts. It assumes the earliest possible acknowledgement, so a slow
         // reinstatement counts as degraded time.
-        let receipt_delay = world.get_scenario().timing.get_receipt_delay();
         for decision in world.get_decisions() {
             let admitted_since = match decision.kind {
                 _ if !local_sites.contains(&world.find_site(decision.robot)) => continue,
                 DecisionKind::Revoke => None,
-                DecisionKind::Reinstate => Some(decision.at + receipt_delay),
+                DecisionKind::Reinstate => Some(compute_earliest_acknowledgement(
+                    world.get_scenario(),
+                    decision.at,
+                )),
                 DecisionKind::Admit | DecisionKind::RemoveFromZones => continue,
             };
             self.clock.sleep_until(decision.at).await;
@@ -145,6 +147,23 @@ impl Participant {
     }
 }
 
+/// Returns a lower bound on the acknowledgement time of a decision that is submitted at `time`.
+fn compute_earliest_acknowledgement(scenario: &Scenario, time: RunTime) -> RunTime {
+    let skip_stall = |time: RunTime| {
+        let stall = scenario.faults.iter().find(|fault| {
+            matches!(
+                fault.kind,
+                FaultKind::External {
+                    stops_quorum: true,
+                    ..
+                }
+            ) && fault.get_period().contains(&time)
+        });
+        stall.map_or(time, |stall| stall.get_period().end)
+    };
+    skip_stall(skip_stall(time) + scenario.timing.get_receipt_delay())
+}
+
 /// Refuses faults that no process of a distributed run would apply.
 pub(crate) fn check_distributed_faults(scenario: &Scenario) -> Result<(), ScenarioError> {
     for (index, fault) in scenario.faults.iter().enumerate() {
@@ -209,4 +228,31 @@ fn resolve_address(source_file: &Path, address: &str) -> Result<SocketAddr, Conf
     resolved.map_err(|error| {
         ConfigError::from_message(source_file, format!("cannot resolve `{address}`: {error}"))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::world::parse_world;
+
+    #[test]
+    fn only_a_fault_without_a_quorum_postpones_the_assumed_acknowledgement() {
+        let world = parse_world(
+            r#"
+            sites = [{ name = "north", robot_count = 6 }]
+            faults = [
+              { at_s = 4, duration_s = 3, kind = "external", label = "stall", stops_quorum = true },
+              { at_s = 10, duration_s = 3, kind = "external", label = "one replica" },
+            ]"#,
+        );
+        for (submitted_ms, expected_ms) in
+            [(3000, 3700), (3500, 7000), (5000, 7700), (11_000, 11_700)]
+        {
+            let time = compute_earliest_acknowledgement(
+                world.get_scenario(),
+                RunTime(submitted_ms * 1000),
+            );
+            assert_eq!(time, RunTime(expected_ms * 1000));
+        }
+    }
 }

@@ -109,6 +109,9 @@ pub enum FaultKind {
     External {
         /// The fault's name in the report.
         label: String,
+        /// Whether the fault leaves no quorum, so that nothing is committed or acknowledged during it.
+        #[serde(default)]
+        stops_quorum: bool,
     },
     /// A kind that an extension implements, with every key except `at_s`, `duration_s` and `kind`.
     #[serde(skip)]
