@@ -101,6 +101,13 @@ impl Consensus {
         }
     }
 
+    /// Starts the running timers again at the next [`Self::advance`], as after a pause of the process.
+    pub fn restart_timers(&mut self) {
+        if let Some(instance) = &mut self.instance {
+            instance.restart_timers();
+        }
+    }
+
     /// Handles queued messages, expired timers and pending work.
     ///
     /// After an error the output of the call is discarded, and every later call fails too.

@@ -122,6 +122,10 @@ impl Instance {
         to_round_number(self.core.round())
     }
 
+    pub(crate) fn restart_timers(&mut self) {
+        self.host.timers.stop_all();
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
         self.host
             .timers

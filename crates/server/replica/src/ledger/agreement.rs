@@ -9,7 +9,7 @@ use super::context::Context;
 use super::evidence::Violation;
 use super::mempool::Mempool;
 use super::pacing::BlockPacer;
-use super::peers::Peers;
+use super::peers::{HEARTBEAT_TIMEOUT, Peers};
 use super::phase::Log;
 use super::proposal::PayloadSource;
 use crate::ReplicaError;
@@ -21,6 +21,8 @@ pub(super) struct Agreement {
     pacer: BlockPacer,
     /// The time of the last call of [`Self::advance_consensus`].
     advanced_at: MonotonicTime,
+    /// The end of the last pause of this process.
+    resumed_at: MonotonicTime,
 }
 
 impl Agreement {
@@ -34,12 +36,17 @@ impl Agreement {
         peers: &Peers,
         now: MonotonicTime,
     ) -> Result<Vec<(Vec<ReplicaId>, Message)>, ReplicaError> {
-        self.advanced_at = now;
+        // The proposer may have been paused too, so a pause does not count against it.
+        if now >= std::mem::replace(&mut self.advanced_at, now) + HEARTBEAT_TIMEOUT {
+            self.resumed_at = now;
+            log.voter.consensus.restart_timers();
+        }
         if now < self.pacer.get_vote_time() {
             return Ok(Vec::new());
         }
         let mut source = PayloadSource {
             now,
+            resumed_at: self.resumed_at,
             height: log.state.tip.next_height(),
             is_paced: now < self.pacer.get_proposal_time(),
             is_delayed: now >= self.pacer.get_proposal_time() + context.options.timeouts.propose,

@@ -36,6 +36,8 @@ const SPREAD_PER_DECISION: Duration = Duration::from_micros(100);
 /// The mempool as consensus sees it during one step.
 pub(super) struct PayloadSource<'a> {
     pub(super) now: MonotonicTime,
+    /// No entry counts as pending from before this time.
+    pub(super) resumed_at: MonotonicTime,
     /// The height being decided.
     pub(super) height: Height,
     /// Whether the last block is too recent for this replica to start the next.
@@ -189,7 +191,7 @@ impl PayloadSource<'_> {
     }
 
     fn is_overdue(&self, received_at: MonotonicTime) -> bool {
-        received_at + OVERDUE_AGE <= self.now
+        received_at.max(self.resumed_at) + OVERDUE_AGE <= self.now
     }
 
     fn is_applicable(

@@ -246,3 +246,25 @@ fn r8_removals_are_proposed_before_a_backlog_that_fills_every_block() {
     });
     assert_eq!(cluster.list_responses(last_enrolment_id).count(), 0);
 }
+
+#[test]
+fn stall_of_all_replicas_costs_no_round() {
+    for delay_ms in (0..100).step_by(10) {
+        let mut cluster = ReplicaCluster::start();
+        ALL.into_iter()
+            .for_each(|index| cluster.limit_link(index, 1000, 20));
+        cluster.submit_command(&ALL, qlease_fixtures::create_site_enrolment("north", [1]));
+        cluster.run_millis(delay_ms);
+        let id = cluster.submit_command(&ALL, qlease_fixtures::create_site_enrolment("north", [2]));
+        cluster.run_millis(5);
+        cluster.pause_all_nodes(std::time::Duration::from_secs(3));
+        cluster.filter = Box::new(move |_, _, message| {
+            assert!(
+                !format!("{message:?}").contains("Prevote(None)"),
+                "nil prevote with delay_ms {delay_ms}"
+            );
+            true
+        });
+        cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 7);
+    }
+}
