@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qlease_config::HostAddress;
-use qlease_core::directory::{
-    DirectoryStatement, GatewayDirectory, SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory,
-};
+use qlease_core::directory::{DirectoryStatement, GatewayDirectory, SignedDirectory};
 use qlease_core::{Digest, ReplicaId, Signature, TrustBundle, codec};
 use qlease_net::Identity;
 use qlease_registry::{Request, Response};
@@ -19,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until};
 
 use super::Shared;
-use super::replica_connection::{ReplicaConnection, create_client_endpoint};
+use super::replica_connection::{ConnectionPool, create_client_endpoint};
 
 /// The replicas are asked in turn, this far apart. An unchanged directory costs about 250 bytes.
 const POLL_SPACING: Duration = Duration::from_secs(1);
@@ -38,6 +36,7 @@ const CONNECTION_SPACING: Duration = Duration::from_millis(300);
 struct DirectoryCollector {
     shared: Arc<Shared>,
     identity: Identity,
+    connections: Arc<ConnectionPool>,
     /// The latest answer of each replica. It is verified at each use, because replicas are replaced.
     answers: Mutex<BTreeMap<ReplicaId, (GatewayDirectory, Signature)>>,
     key_answers: Mutex<BTreeMap<ReplicaId, BTreeSet<Digest>>>,
@@ -51,6 +50,7 @@ pub(super) async fn follow_directory(
     shared: Arc<Shared>,
     replica_addresses: Vec<HostAddress>,
     identity: Identity,
+    connections: Arc<ConnectionPool>,
 ) -> io::Result<()> {
     while shared.check_readiness().is_err() {
         sleep(CONNECTION_SPACING).await;
@@ -58,6 +58,7 @@ pub(super) async fn follow_directory(
     let collector = Arc::new(DirectoryCollector {
         shared,
         identity,
+        connections,
         answers: Mutex::default(),
         key_answers: Mutex::default(),
         newest_version: watch::Sender::default(),
@@ -85,9 +86,6 @@ impl DirectoryCollector {
         let bundle = get_bundle();
         let keys = bundle.get_replica_keys(replica).ok()?;
         let endpoint = create_client_endpoint(address, keys, &self.identity);
-        let mut connection = ReplicaConnection::open(&endpoint, SIGNED_DIRECTORY_SIZE_MAX)
-            .await
-            .ok()?;
         let (mut known_version, mut newest_version) = (0, self.newest_version.subscribe());
         let mut turns = interval_at(
             self.start_time + POLL_SPACING * replica.0.into(),
@@ -102,7 +100,11 @@ impl DirectoryCollector {
             } else {
                 Request::SignDirectory { known_version }
             };
-            let response = connection.send_request(request).await.ok()?;
+            let response = self
+                .connections
+                .send_request(replica, &endpoint, request)
+                .await
+                .ok()?;
             let response_size = codec::encode(&response).len() as u32;
             match response {
                 Response::SignedDirectory(Some((directory, signature))) => {

@@ -185,10 +185,12 @@ impl Server {
                     .map_err(|_| io::Error::other("a UDP thread panicked"))?
             });
         }
+        let connections = Arc::<replica_connection::ConnectionPool>::default();
         tasks.spawn(directory::follow_directory(
             shared.clone(),
             config.replica_addresses.clone(),
             identity.clone(),
+            connections.clone(),
         ));
         tasks.spawn(epoch_history::fetch_requested_changes(
             shared.clone(),
@@ -199,7 +201,11 @@ impl Server {
         tasks.spawn(status_server::serve_status(
             listener,
             shared.clone(),
-            OperatorKeys::new(config.replica_addresses.clone(), identity.clone()),
+            OperatorKeys::new(
+                config.replica_addresses.clone(),
+                identity.clone(),
+                connections,
+            ),
         ));
         for (id, address) in bundle
             .iter_replica_ids()

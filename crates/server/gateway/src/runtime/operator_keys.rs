@@ -6,17 +6,17 @@
 //! needs a quorum too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_config::HostAddress;
 use qlease_core::{Digest, MonotonicTime, TrustBundle};
-use qlease_net::{Endpoint, Identity};
-use qlease_registry::limits::OPERATOR_COUNT_MAX;
+use qlease_net::Identity;
 use qlease_registry::{Request, Response};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
-use super::replica_connection::{ReplicaConnection, create_client_endpoint};
+use super::replica_connection::{ConnectionPool, create_client_endpoint};
 
 /// How long a listed key is accepted without asking again, and so how long a removed one can read.
 const CACHE_LIFETIME: Duration = Duration::from_secs(30);
@@ -27,22 +27,24 @@ const FETCH_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// Allows for the four round trips of a fetch, and is below the clients' status timeouts.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The largest response in bytes: the fingerprints and their envelope.
-const RESPONSE_SIZE_MAX: usize = OPERATOR_COUNT_MAX * size_of::<Digest>() + 64;
-
-#[derive(Debug)]
 pub(super) struct OperatorKeys {
     replica_addresses: Vec<HostAddress>,
     identity: Identity,
+    connections: Arc<ConnectionPool>,
     /// Locked during a fetch, so that concurrent requests share its result.
     cache: Mutex<KeyCache>,
 }
 
 impl OperatorKeys {
-    pub(super) fn new(replica_addresses: Vec<HostAddress>, identity: Identity) -> Self {
+    pub(super) fn new(
+        replica_addresses: Vec<HostAddress>,
+        identity: Identity,
+        connections: Arc<ConnectionPool>,
+    ) -> Self {
         Self {
             replica_addresses,
             identity,
+            connections,
             cache: Mutex::default(),
         }
     }
@@ -72,33 +74,31 @@ impl OperatorKeys {
     /// Returns the first quorum of answers, or those that arrive within [`FETCH_TIMEOUT`].
     async fn fetch_answers(&self, bundle: &TrustBundle) -> Vec<BTreeSet<Digest>> {
         let mut tasks = JoinSet::new();
-        for (address, keys) in self.replica_addresses.iter().zip(&bundle.replicas) {
+        for ((address, keys), replica) in self
+            .replica_addresses
+            .iter()
+            .zip(&bundle.replicas)
+            .zip(bundle.iter_replica_ids())
+        {
             let endpoint = create_client_endpoint(address, keys, &self.identity);
-            tasks.spawn(tokio::time::timeout(FETCH_TIMEOUT, fetch_answer(endpoint)));
+            let connections = self.connections.clone();
+            tasks.spawn(tokio::time::timeout(FETCH_TIMEOUT, async move {
+                connections
+                    .send_request(replica, &endpoint, Request::GetOperatorKeys)
+                    .await
+            }));
         }
         let mut answers = Vec::new();
         while answers.len() < bundle.get_quorum_size()
             && let Some(result) = tasks.join_next().await
         {
-            if let Ok(Ok(Some(keys))) = result {
+            if let Ok(Ok(Ok(Response::OperatorKeys(keys)))) = result {
                 answers.push(keys);
             }
         }
+        // Cancelling the other requests would close their connections.
+        tasks.detach_all();
         answers
-    }
-}
-
-async fn fetch_answer(endpoint: Endpoint) -> Option<BTreeSet<Digest>> {
-    let mut connection = ReplicaConnection::open(&endpoint, RESPONSE_SIZE_MAX)
-        .await
-        .ok()?;
-    match connection
-        .send_request(Request::GetOperatorKeys)
-        .await
-        .ok()?
-    {
-        Response::OperatorKeys(keys) => Some(keys),
-        _ => None,
     }
 }
 
