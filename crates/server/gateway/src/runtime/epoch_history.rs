@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::RwLock;
 use qlease_config::HostAddress;
 use qlease_core::radio::OBJECT_SIZE_MAX;
 use qlease_core::{Epoch, EpochChange, ReplicaId, TrustBundle, codec};
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
 use super::replica_connection::{ReplicaConnection, create_client_endpoint};
+use crate::catalog::Catalog;
 
 /// How often the task looks for a request that the catalog could not answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -64,7 +66,7 @@ pub(super) async fn fetch_requested_changes(
         let endpoints = Vec::from_iter(bundle.iter_replica_ids().zip(endpoints));
         let sources =
             find_agreeing_sources(endpoints, bundle.get_fault_count_max(), first_epoch).await;
-        if copy_changes(&shared, sources, first_epoch, verified_epoch)
+        if copy_changes(&shared.catalog, sources, first_epoch, verified_epoch)
             .await
             .is_some()
         {
@@ -110,7 +112,7 @@ async fn find_agreeing_sources(
 
 /// Publishes the changes that lead from `first_epoch` to `last_epoch`, from the fastest source.
 async fn copy_changes(
-    shared: &Shared,
+    catalog: &RwLock<Catalog>,
     mut sources: Vec<Source>,
     first_epoch: Epoch,
     last_epoch: Epoch,
@@ -118,12 +120,11 @@ async fn copy_changes(
     let mut bundle = sources.first()?.changes[0].next_bundle.clone();
     for source in &mut sources {
         let encoded = codec::encode(&source.changes.remove(0));
-        shared
-            .catalog
+        catalog
             .write()
             .epochs
             .insert_copy(first_epoch, source.replica, encoded);
-        publish_changes(shared, &mut bundle, &source.changes);
+        publish_changes(catalog, &mut bundle, &source.changes);
     }
     while bundle.epoch < last_epoch {
         sources.sort_by_key(|source| {
@@ -138,7 +139,7 @@ async fn copy_changes(
             .fetch_batch(bundle.epoch, batch_timeout)
             .await
             .is_some()
-            && publish_changes(shared, &mut bundle, &source.changes).is_some()
+            && publish_changes(catalog, &mut bundle, &source.changes).is_some()
         {
             sources.push(source);
         }
@@ -148,7 +149,7 @@ async fn copy_changes(
 
 /// Publishes `changes` and advances `bundle`, up to the first change that is invalid.
 fn publish_changes(
-    shared: &Shared,
+    catalog: &RwLock<Catalog>,
     bundle: &mut TrustBundle,
     changes: &[EpochChange],
 ) -> Option<()> {
@@ -158,8 +159,7 @@ fn publish_changes(
             std::mem::replace(bundle, next_bundle).epoch,
             codec::encode(change),
         );
-        shared
-            .catalog
+        catalog
             .write()
             .epochs
             .insert_verified_change(closed_epoch, encoded);
@@ -190,5 +190,96 @@ impl Source {
         };
         (self.changes, self.response_time) = (changes, start_time.elapsed());
         (codec::encode(self.changes.first()?).len() <= OBJECT_SIZE_MAX).then_some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::SiteId;
+    use qlease_core::radio::Selection;
+    use qlease_fixtures::TestCluster;
+    use qlease_net::Listener;
+    use qlease_registry::{ClientRequest, ClientResponse};
+
+    use super::*;
+
+    /// Starts a replica that answers with two of `changes` at a time.
+    async fn start_replica(
+        cluster: &TestCluster,
+        index: usize,
+        changes: Vec<EpochChange>,
+    ) -> Endpoint {
+        let identity = Identity::new(&cluster.identity_keys[index]).unwrap();
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &identity)
+            .await
+            .unwrap();
+        let address = listener.get_local_address().to_string().parse().unwrap();
+        tokio::spawn(async move {
+            let (mut reader, mut writer) = listener.accept().await.split(1024);
+            while let Ok(frame) = reader.read_frame().await {
+                let Ok(ClientRequest {
+                    id,
+                    request: Request::GetEpochChanges { after },
+                }) = codec::decode(&frame, frame.len())
+                else {
+                    panic!("expected a request for epoch changes");
+                };
+                let batch = changes.iter().skip(after.0 as usize).take(2);
+                let response = Response::EpochChanges(batch.cloned().collect());
+                writer
+                    .write_frame(&codec::encode(&ClientResponse { id, response }))
+                    .await
+                    .unwrap();
+            }
+        });
+        create_client_endpoint(&address, &cluster.bundle.replicas[index], &identity)
+    }
+
+    fn create_history(seed: u64) -> (TestCluster, Vec<EpochChange>) {
+        let mut cluster = TestCluster::new(seed);
+        let changes = (0..5).map(|_| cluster.advance_epoch()).collect();
+        (cluster, changes)
+    }
+
+    #[tokio::test]
+    async fn r11_false_copies_of_two_replicas_hide_no_earlier_change() {
+        let (cluster, changes) = create_history(1);
+        // Another cluster's history, and the true one without a closing of each change in turn.
+        let incomplete_histories = (0..changes.len()).map(|index| {
+            let mut history = changes.clone();
+            history[index].closings.pop();
+            history
+        });
+        for false_changes in incomplete_histories.chain([create_history(2).1]) {
+            let mut endpoints = Vec::new();
+            for index in 0..7 {
+                // The last replicas are asked first.
+                let served = if index < 5 { &changes } else { &false_changes };
+                endpoints.push((
+                    ReplicaId(index as u8),
+                    start_replica(&cluster, index, served.clone()).await,
+                ));
+            }
+            let catalog = RwLock::new(Catalog::new(SiteId(0), &cluster.bundle, [0; 32]));
+            let sources = find_agreeing_sources(endpoints, 2, Epoch(0)).await;
+            copy_changes(&catalog, sources, Epoch(0), cluster.bundle.epoch)
+                .await
+                .unwrap();
+            let epochs = &catalog.read().epochs;
+            for (epoch, expected) in (0..).zip(changes.iter().map(codec::encode)) {
+                let true_copies = (0..3).filter(|&request_id| {
+                    epochs
+                        .find_change(Epoch(epoch), Selection::All, request_id)
+                        .unwrap()
+                        .1
+                        == expected
+                });
+                // Only a robot can verify the first change, and it asks again after a false copy.
+                assert!(
+                    true_copies.count() >= if epoch == 0 { 1 } else { 3 },
+                    "epoch {epoch}"
+                );
+            }
+        }
     }
 }
