@@ -10,17 +10,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from topology import (
+    ADD_ROUTER_RULE,
     MAIN_HOST,
     SLOW_HOST,
     SLOW_PREFIX,
     SLOW_REPLICA,
     Cluster,
+    check_limit,
     count_received_bytes,
     limit_link,
     run_script,
     wait_until,
     write_inventory,
 )
+from uplink import check_flood, check_rotation
 
 ACKNOWLEDGEMENT_MAX_S = 3
 BYTE_RATIO_MAX = 1.2
@@ -29,14 +32,6 @@ EPOCH_CATCH_UP_MAX_S = 5
 LABELLED_ROBOT_COUNT = 14_000
 LABEL_SIZE = 240
 IDLE_DURATION_S = 7
-ADD_ROUTER_RULE = "ip netns exec router nft add rule ip test forward"
-
-
-def check_limit(name: str, value: float, minimum: float = 0, maximum: float = float("inf")) -> bool:
-    """Prints `value`, and returns whether it is within its limits."""
-    is_met = minimum <= value <= maximum
-    print(f"{name}: {value:.2f}" + ("" if is_met else f", expected {minimum} to {maximum}: FAILED"))
-    return is_met
 
 
 def time_command(cluster: Cluster, arguments: str) -> float:
@@ -243,6 +238,8 @@ def main() -> int:
         "epochs": check_epochs,
         "feeds": check_feeds,
     }
+    site_checks = {"rotation": check_rotation, "flood": check_flood}
+    checks |= site_checks
     parser = argparse.ArgumentParser(prog="testing/links/run", description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("check", choices=checks)
@@ -250,9 +247,13 @@ def main() -> int:
     parser.add_argument("--queue-ms", type=int, default=50, help="the length of the router's queue")
     parser.add_argument("--label-count", type=int, default=10, help="for catch-up; 4 MB each")
     parser.add_argument("--epoch-count", type=int, default=300)
+    parser.add_argument("--robot-count", type=int, default=600, help="behind the uplink")
+    parser.add_argument("--rotation-count", type=int, default=6)
+    parser.add_argument("--byzantine", metavar="BEHAVIOURS", help="of two replicas, for rotation")
     options = parser.parse_args()
     limit_link(options.rate_mbit_s, options.queue_ms)
-    return 0 if all(checks[options.check](Cluster(options.binary), options)) else 1
+    cluster = Cluster(options.binary, has_slow_replica=options.check not in site_checks)
+    return 0 if all(checks[options.check](cluster, options)) else 1
 
 
 if __name__ == "__main__":

@@ -15,9 +15,9 @@ from typing import Any
 
 SLOW_REPLICA = "replica-6"
 SLOW_PREFIX = "nsenter --net=/run/netns/slow"
+ADD_ROUTER_RULE = "ip netns exec router nft add rule ip test forward"
 MAIN_HOST, SLOW_HOST = "10.21.0.2", "10.21.1.2"
 GATEWAY_ADDRESS = f"{MAIN_HOST}:7500"
-REPLICA_ADDRESSES = [f"{MAIN_HOST}:{7400 + index}" for index in range(6)] + [f"{SLOW_HOST}:7400"]
 
 
 def run_script(script: str) -> str:
@@ -35,9 +35,16 @@ def wait_until(description: str, is_met: Callable[[], bool], timeout_s: float = 
     return time.monotonic() - start_time
 
 
+def check_limit(name: str, value: float, minimum: float = 0, maximum: float = float("inf")) -> bool:
+    """Prints `value`, and returns whether it is within its limits."""
+    is_met = minimum <= value <= maximum
+    print(f"{name}: {value:.2f}" + ("" if is_met else f", expected {minimum} to {maximum}: FAILED"))
+    return is_met
+
+
 def limit_link(rate_mbit_s: int, queue_ms: int) -> None:
     """Limits both directions of the slow replica's link."""
-    burst_kb = max(32, rate_mbit_s)
+    burst_kb = max(min(32, 2 * rate_mbit_s), rate_mbit_s)
     for device in ("to-main", "to-slow"):
         run_script(
             f"tc -n router qdisc replace dev {device} root"
@@ -67,8 +74,12 @@ def write_inventory(site: str, robot_count: int) -> str:
 class Cluster:
     """Seven replicas, and a gateway and an agent of the site `north`, in the current directory."""
 
-    def __init__(self, binary: Path) -> None:
+    def __init__(self, binary: Path, has_slow_replica: bool) -> None:
         self.binary = binary
+        self.has_slow_replica = has_slow_replica
+        addresses = [f"{MAIN_HOST}:{7400 + index}" for index in range(7)]
+        if has_slow_replica:
+            addresses[6] = f"{SLOW_HOST}:7400"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         names = [f"replica-{index}" for index in range(7)]
         for name in names:
@@ -79,7 +90,7 @@ class Cluster:
             f"init cluster --replica {public_keys} --admin admin=operator.pub --out-dir ."
         )
         common = {
-            "replica_addresses": REPLICA_ADDRESSES,
+            "replica_addresses": addresses,
             "trust_bundle_file": os.path.abspath("trust-bundle.toml"),
         }
         write_toml("operator.toml", key_file="operator.key", **common)
@@ -94,7 +105,7 @@ class Cluster:
             write_toml(
                 f"{name}.toml",
                 id=index,
-                listen_address="0.0.0.0:" + REPLICA_ADDRESSES[index].split(":")[1],
+                listen_address="0.0.0.0:" + addresses[index].split(":")[1],
                 data_directory=f"{name}/data",
                 identity_key_file=f"{name}/identity.key",
                 attestation_key_file=f"{name}/attestation.key",
@@ -133,13 +144,12 @@ class Cluster:
         return result.stdout
 
     def start_node(self, name: str) -> None:
-        """Starts `agent`, `gateway`, `slow-gateway` or `replica-INDEX` with an empty log."""
-        arguments = {
-            "agent": "agent run --config agent/agent.toml",
-            "gateway": "gateway --config gateway.toml",
-            "slow-gateway": "gateway --config slow-gateway.toml",
-        }.get(name, f"replica --config {name}.toml")
-        prefix = SLOW_PREFIX.split() if name in (SLOW_REPLICA, "slow-gateway") else []
+        """Starts `agent`, `gateway`, `slow-gateway[-INDEX]` or `replica-INDEX` with an empty log."""
+        arguments = f"{'gateway' if 'gateway' in name else 'replica'} --config {name}.toml"
+        if name == "agent":
+            arguments = "agent run --config agent/agent.toml"
+        is_slow = name.startswith("slow-") or (name == SLOW_REPLICA and self.has_slow_replica)
+        prefix = SLOW_PREFIX.split() if is_slow else []
         with open(f"{name}.log", "w") as log:
             self.processes[name] = subprocess.Popen(
                 [*prefix, self.binary, *arguments.split()], stdout=log, stderr=log

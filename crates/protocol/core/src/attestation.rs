@@ -94,6 +94,14 @@ pub struct Attestation {
 }
 
 impl Attestation {
+    /// Computes how far the whole chain extends the expiry.
+    pub fn compute_chain_duration(&self) -> core::time::Duration {
+        let duration = self
+            .chain
+            .map(|chain| chain.compute_extension_duration(chain.length));
+        duration.unwrap_or_default()
+    }
+
     /// Verifies that this attests `header_hash` in the cluster and epoch of `bundle`.
     pub fn verify(
         &self,

@@ -8,6 +8,7 @@
 pub mod datagram;
 
 use alloc::vec::Vec;
+use core::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
@@ -40,6 +41,10 @@ pub const EPOCH_WINDOW: u32 = 72;
 /// The epoch of a subscription that gets no epoch changes. From then on, the replica sends
 /// [`FeedMessage::CurrentEpoch`] on that connection.
 pub const NO_EPOCH_CHANGES: Epoch = Epoch(u32::MAX);
+
+/// A replica that abandons a chain signs the same header again no sooner than this after that chain's
+/// start. Gateways suspend a replica that does.
+pub const CHAIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 
 /// A message from a gateway to a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

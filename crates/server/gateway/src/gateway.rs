@@ -125,6 +125,7 @@ impl Gateway {
     /// Runs the timers that are due, and writes deliveries and time replies into `outbox`.
     pub fn handle_timeout(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
         self.subscriber.handle_timeout(now);
+        self.apply_publications(now);
         self.responder.handle_timeout(now, &self.catalog, outbox);
     }
 
@@ -138,7 +139,7 @@ impl Gateway {
         self.subscriber.poll_datagram()
     }
 
-    /// Returns whether `replica` has exceeded its budget, so that its connection must stay closed.
+    /// Returns whether `replica` is suspended, so that its connection must stay closed.
     pub fn is_feed_suspended(&self, replica: ReplicaId) -> bool {
         self.subscriber.get_state(replica).is_suspended()
     }

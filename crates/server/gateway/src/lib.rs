@@ -28,4 +28,4 @@ pub use gateway::Gateway;
 pub use outbox::Outbox;
 pub use responder::Outcome;
 pub use runtime::{ProbeError, RuntimeError, check_startup, probe_feed, run};
-pub use subscriber::FeedError;
+pub use subscriber::{FeedError, Violation};

@@ -136,7 +136,6 @@ impl Simulation {
         for Peer { node, replica_id } in
             self.gateways[usize::from(gateway)].take_suspended_connections()
         {
-            // Until the gateway learns of a replacement, that shares the account of its predecessor.
             let is_byzantine = self.setup.byzantine_replicas.contains(&replica_id.0);
             ensure!(
                 is_byzantine || self.event_loop.now < self.event_loop.network.tampering_end_time,

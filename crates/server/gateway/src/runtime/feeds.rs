@@ -115,7 +115,7 @@ impl FeedDriver {
     fn report_error(&mut self, now: MonotonicTime, replica: ReplicaId, error: &FeedError) {
         self.shared.metrics.record_feed_error(replica);
         let next_warning_time = &mut self.replicas[usize::from(replica.0)].next_warning_time;
-        if now >= *next_warning_time || matches!(error, FeedError::BudgetExceeded(_)) {
+        if now >= *next_warning_time || matches!(error, FeedError::Suspended(..)) {
             *next_warning_time = now + WARNING_INTERVAL;
             tracing::warn!(%replica, %error, "rejected a feed message");
         }

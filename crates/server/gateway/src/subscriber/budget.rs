@@ -1,150 +1,152 @@
-//! Limits each replica's share of the site's uplink (`journal/feed-budgets.md`).
+//! Counts the bytes of a feed that no version, request or tick explains (`journal/feed-violations.md`).
 //!
-//! Correct replicas send nearly the same bytes, however busy the site is. Both limits are therefore
-//! relative to the replica of rank f + 1, whose usage faulty replicas cannot raise above a correct
-//! one's. Whether a replica's attestations are used, or arrive first, does not matter.
+//! Each of those is credited when it occurs and can be spent later, so a backlog causes no debt. The
+//! traffic of the other feeds does not matter.
 
 use std::time::Duration;
 
-use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::{MonotonicTime, ReplicaId};
+use borsh::BorshSerialize;
+use qlease_core::{MonotonicTime, SiteHeader};
 
-use super::charge::Charge;
-use super::select_largest;
-
-/// A replica may send this many times the reference. Two of seven can then add 29% to the traffic.
-const REFERENCE_FACTOR: u32 = 2;
+use super::{Subscriber, select_largest};
 
 /// Packet headers, so that small messages count too.
 const MESSAGE_OVERHEAD_BYTES: usize = 40;
 
-/// The period after which the replicas' bytes are compared.
-const WINDOW_DURATION: Duration = Duration::from_millis(500);
+/// The credit for one tick: one and a half times its chain value.
+const TICK_BYTES: usize = 140;
 
-/// The least reference for one window: its chain values at the default interval.
-const WINDOW_BYTES_MIN: i64 = 1800;
+/// What an attestation has besides its signature, with the headers of four fragments and an update.
+const ATTESTATION_OVERHEAD_BYTES: usize = 700;
 
-/// The tolerated debt. It covers a new subscription and the updates of a short outage.
-const DEBT_BYTES_MAX: i64 = 16 << 10;
+/// The values of a version's overlap, which lasts up to 500 ms, cost the ticks of this duration.
+const OVERLAP_CREDIT: Duration = Duration::from_millis(300);
 
-/// The credit that a replica keeps while it lags.
-const BACKLOG_BYTES_MAX: i64 = 1 << 20;
+/// The least time between two credits for ticks.
+const CREDIT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Redundant bytes are forgiven at four signatures a second. The other limit covers slower rates.
-const REDUNDANT_BYTE_COST: Duration = Duration::from_micros(100);
+const DEBT_BYTES_MAX: i64 = 24 << 10;
 
-/// Tolerates two redundant signatures at once. A correct replica sends one for each new chain.
-const REDUNDANCY_MAX: Duration = Duration::from_millis(625);
+/// The most that a lagging replica can save. It exceeds a replica's send queue.
+const CREDIT_BYTES_MAX: i64 = 16 << 20;
 
-/// The most redundancy that is remembered.
-const REDUNDANCY_CAPACITY: Duration = Duration::from_millis(2500);
-
-/// A replica's suspension doubles from this duration.
-const SUSPENSION_MIN: Duration = Duration::from_secs(30);
-const SUSPENSION_MAX: Duration = Duration::from_secs(240);
-
-/// The doubling starts again after this long without a suspension.
-const SUSPENSION_RESET_DELAY: Duration = Duration::from_secs(600);
-
-#[derive(Debug, Default)]
-pub(super) struct Budgets {
-    fault_count_max: usize,
-    accounts: [Account; REPLICA_COUNT_MAX],
-    window_end_time: MonotonicTime,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Charge {
+    /// The gateway has requested it.
+    Exempt,
+    /// An update that the gateway cannot check yet.
+    Deferred,
+    Normal,
 }
 
 #[derive(Debug, Default)]
-struct Account {
-    window_bytes: i64,
+pub(super) struct Budget {
     balance_bytes: i64,
-    is_overdrawn: bool,
-    /// When all redundant bytes are forgiven.
-    redundancy_end_time: MonotonicTime,
-    suspension_duration: Duration,
-    suspension_reset_time: MonotonicTime,
+    /// The sizes of the updates since the last credited version, which are charged with the next.
+    deferred_sizes: Vec<usize>,
 }
 
-impl Budgets {
-    pub(super) fn new(fault_count_max: usize) -> Self {
-        Self {
-            fault_count_max,
-            ..Self::default()
+/// A correct replica is no further ahead while the others still certify the current version.
+const DEFERRED_COUNT_MAX: usize = 2;
+
+impl Budget {
+    /// Charges a message of `size` bytes, and returns whether the feed is within its budget.
+    pub(super) fn try_charge_message(&mut self, size: usize, charge: Charge) -> bool {
+        match charge {
+            Charge::Exempt => {}
+            Charge::Deferred if self.deferred_sizes.len() < DEFERRED_COUNT_MAX => {
+                self.deferred_sizes.push(size)
+            }
+            _ => self.balance_bytes -= (size + MESSAGE_OVERHEAD_BYTES) as i64,
         }
+        let is_overdrawn = self.balance_bytes < -DEBT_BYTES_MAX;
+        if is_overdrawn {
+            self.balance_bytes = -DEBT_BYTES_MAX / 2;
+        }
+        !is_overdrawn
     }
 
-    /// Charges a message of `size` bytes, and returns whether `replica` is within its limits.
-    pub(super) fn try_charge_message(
+    pub(super) fn add_credit(&mut self, size: usize) {
+        self.balance_bytes = CREDIT_BYTES_MAX.min(self.balance_bytes + size as i64);
+    }
+}
+
+impl Subscriber {
+    /// Returns the credit for one attestation, with parity.
+    pub(super) fn get_signature_credit(&self) -> usize {
+        self.bundle.suite.get_signature_size() * 4 / 3 + ATTESTATION_OVERHEAD_BYTES
+    }
+
+    /// Credits every feed with the updates and the attestations of the committed `headers`.
+    pub(super) fn credit_versions(
         &mut self,
-        now: MonotonicTime,
-        replica: ReplicaId,
-        size: usize,
-        charge: Charge,
-    ) -> bool {
-        if charge == Charge::Exempt {
-            return true;
-        }
-        if now >= self.window_end_time {
-            self.window_end_time = now + WINDOW_DURATION;
-            self.close_window();
-        }
-        let account = &mut self.accounts[usize::from(replica.0)];
-        let size = size + MESSAGE_OVERHEAD_BYTES;
-        account.window_bytes += size as i64;
-        if charge == Charge::Normal || account.is_overdrawn {
-            return !account.is_overdrawn;
-        }
-        let get_redundancy =
-            |account: &Account| account.redundancy_end_time.saturating_duration_since(now);
-        let redundancy =
-            (get_redundancy(account) + REDUNDANT_BYTE_COST * size as u32).min(REDUNDANCY_CAPACITY);
-        account.redundancy_end_time = now + redundancy;
-        let tolerance = REDUNDANCY_MAX * u32::from(charge != Charge::Unchained);
-        redundancy <= tolerance + REFERENCE_FACTOR * self.find_reference(get_redundancy)
-    }
-
-    /// Clears the debts of `replica`, and returns the duration of its suspension.
-    pub(super) fn start_suspension(&mut self, now: MonotonicTime, replica: ReplicaId) -> Duration {
-        let account = &mut self.accounts[usize::from(replica.0)];
-        if now >= account.suspension_reset_time {
-            account.suspension_duration = Duration::ZERO;
-        }
-        let suspension_duration =
-            (2 * account.suspension_duration).clamp(SUSPENSION_MIN, SUSPENSION_MAX);
-        *account = Account {
-            suspension_reset_time: now + SUSPENSION_RESET_DELAY,
-            suspension_duration,
-            ..Account::default()
+        headers: &[SiteHeader],
+        changes: &impl BorshSerialize,
+    ) {
+        let headers =
+            &headers[headers.partition_point(|header| header.version <= self.credited_version)..];
+        let (Some(last), Ok(size)) = (headers.last(), borsh::object_length(&(headers, changes)))
+        else {
+            return;
         };
-        suspension_duration
-    }
-
-    /// A replacement inherits no debt.
-    pub(super) fn reset_account(&mut self, replica: ReplicaId) {
-        self.accounts[usize::from(replica.0)] = Account::default();
-    }
-
-    fn close_window(&mut self) {
-        let reference = self.find_reference(|account| account.window_bytes);
-        let allowance = i64::from(REFERENCE_FACTOR) * reference.max(WINDOW_BYTES_MIN);
-        for account in &mut self.accounts {
-            // A debt counts one window late, for the first replica that sends a large update.
-            account.is_overdrawn = account.balance_bytes + allowance < -DEBT_BYTES_MAX;
-            let window_bytes = std::mem::take(&mut account.window_bytes);
-            account.balance_bytes += allowance - window_bytes;
-            // A credit lasts a few windows, for the last one, or until a lagging replica catches up.
-            let kept_bytes = if 2 * window_bytes < reference {
-                BACKLOG_BYTES_MAX
-            } else {
-                0
-            };
-            account.balance_bytes -= (account.balance_bytes - kept_bytes).max(0) / 4;
+        self.credited_version = last.version;
+        let overlap_credit = self.compute_tick_credit(OVERLAP_CREDIT).unwrap_or(0);
+        let size = size + headers.len() * (self.get_signature_credit() + overlap_credit);
+        for feed in &mut self.feeds {
+            let budget = &mut feed.budget;
+            let count = budget.deferred_sizes.len().min(headers.len());
+            budget.balance_bytes -= budget.deferred_sizes.drain(..count).sum::<usize>() as i64;
+            budget.add_credit(size);
         }
     }
 
-    fn find_reference<T: Copy + Ord>(&self, get_usage: impl Fn(&Account) -> T) -> T {
-        select_largest(
-            self.accounts.each_ref().map(get_usage),
-            self.fault_count_max + 1,
+    /// Credits the chain values and the new chains since the last call, at the rate of the replica of
+    /// rank f + 1, which faulty ones cannot lower below a correct one's.
+    pub(super) fn credit_ticks(&mut self, now: MonotonicTime) {
+        let duration = now.saturating_duration_since(*self.tick_credit_time.get_or_insert(now));
+        if duration < CREDIT_INTERVAL {
+            return;
+        }
+        let Some(size) = self.compute_tick_credit(duration) else {
+            return;
+        };
+        self.tick_credit_time = Some(now);
+        for (fresh_time, feed) in self.list_fresh_times().into_iter().zip(&mut self.feeds) {
+            let is_lagging = fresh_time.is_none_or(|time| time + CREDIT_INTERVAL < now);
+            let has_backlog =
+                feed.state.is_connected() && (is_lagging || duration > 2 * CREDIT_INTERVAL);
+            let debt = usize::try_from(-feed.budget.balance_bytes).unwrap_or(0);
+            feed.budget
+                .add_credit(if has_backlog { size } else { size.min(debt) });
+        }
+    }
+
+    fn compute_tick_credit(&self, duration: Duration) -> Option<usize> {
+        let (step, chain_duration) = self.find_chain_schedule();
+        let compute_share = |size: usize, period: Duration| {
+            (size as u128 * duration.as_millis()).checked_div(period.as_millis())
+        };
+        Some(
+            (compute_share(TICK_BYTES, step)?
+                + compute_share(self.get_signature_credit(), chain_duration)?) as usize,
         )
+    }
+
+    /// Returns the interval and the duration that f + 1 chains of the current header reach.
+    pub(super) fn find_chain_schedule(&self) -> (Duration, Duration) {
+        let header_hash = self.site_sync.get_header_hash();
+        let chains = self.feeds.each_ref().map(|feed| {
+            feed.attestations
+                .find_candidate(header_hash)?
+                .attestation
+                .chain
+        });
+        let select_duration = |length_max: u16| {
+            let durations = chains.map(|chain| {
+                chain.map(|chain| chain.compute_extension_duration(chain.length.min(length_max)))
+            });
+            select_largest(durations, self.bundle.get_fault_count_max() + 1).unwrap_or_default()
+        };
+        (select_duration(1), select_duration(u16::MAX))
     }
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use qlease_core::MonotonicTime;
 use qlease_core::feed::datagram::{
-    DatagramBody, DatagramRoute, FeedDatagram, FeedToken, FrameAssembler, PROBE_PADDING_SIZE,
+    ChainTag, DatagramBody, DatagramRoute, FeedDatagram, FeedToken, FrameAssembler,
+    PROBE_PADDING_SIZE,
 };
 use qlease_core::rate_limit::TokenBucket;
+use qlease_core::{ChainExtension, MonotonicTime};
 
 use super::state::FeedState;
 
@@ -33,8 +34,8 @@ const SHORT_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(100);
 const LONG_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(300);
 const REPAIR_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
-/// How long attestations stay on TCP after two consecutive repairs have failed, as on a path
-/// that drops only large datagrams.
+/// How long attestations stay on TCP after two consecutive repairs have brought no fragment, as on a
+/// path that drops only large datagrams. A full queue drops only some, and TCP would be slower there.
 const FRAGMENT_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
@@ -42,8 +43,10 @@ pub(super) struct DatagramPath {
     pub(super) token: FeedToken,
     pub(super) assembler: FrameAssembler,
     pub(super) requested_route: Option<DatagramRoute>,
-    /// Whether the last chain value in a datagram belongs to no known attestation.
-    pub(super) is_chain_unknown: bool,
+    /// The last chain value in a datagram, if it belongs to no known attestation.
+    pub(super) unknown_value: Option<(ChainTag, ChainExtension)>,
+    /// Whether a fragment has arrived since the last repair started.
+    pub(super) has_fragment: bool,
     probes: Backoff,
     early_probes: TokenBucket,
     unanswered_probe_time: Option<MonotonicTime>,
@@ -114,17 +117,26 @@ impl DatagramPath {
         now < self.parity_end_time
     }
 
-    /// Returns whether the last repair has timed out, so that another may start.
-    pub(super) fn try_start_repair(&mut self, now: MonotonicTime) -> bool {
+    /// Returns whether the last repair has timed out, so that another may start. One that `is_urgent`
+    /// ends the gap of an epoch change, in which all leases age, so its timeout stays short.
+    pub(super) fn try_start_repair(&mut self, now: MonotonicTime, is_urgent: bool) -> bool {
         let timeout_min = if self.has_short_round_trip {
             SHORT_PATH_REPAIR_TIMEOUT
         } else {
             LONG_PATH_REPAIR_TIMEOUT
         };
+        let timeout_max = if is_urgent {
+            LONG_PATH_REPAIR_TIMEOUT
+        } else {
+            REPAIR_TIMEOUT_MAX
+        };
         let is_due = self
             .repairs
-            .try_start_interval(now, timeout_min, REPAIR_TIMEOUT_MAX);
-        if self.repairs.interval > 2 * timeout_min {
+            .try_start_interval(now, timeout_min, timeout_max);
+        if is_due
+            && !std::mem::take(&mut self.has_fragment)
+            && self.repairs.interval > 2 * timeout_min
+        {
             self.fragment_retry_time = now + FRAGMENT_RETRY_DELAY;
         }
         is_due

@@ -8,29 +8,29 @@ use std::time::Duration;
 use qlease_core::feed::{EPOCH_WINDOW, FeedMessage};
 use qlease_core::{Epoch, EpochChange, MonotonicTime, ReplicaId, codec};
 
-use super::{AttestationLog, FeedError, Subscriber, select_largest};
+use super::{AttestationLog, FeedError, Subscriber, is_certified, select_largest};
 use crate::catalog::Publication;
 
-/// The time that a source has for each change. Two gateways behind 2 Mbit/s need 250 ms, and a
-/// robot's lease lasts 750 ms beyond its renewal.
+/// The time that a source has for the first change. Behind 2 Mbit/s, two gateways' copies and the new
+/// attestations take 600 ms without a loss, and further copies would only lengthen that.
+const FIRST_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What each change adds to the source's time, and what TCP's slow start adds for several.
 const CHANGE_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// The first of several changes may take this many timeouts, for TCP's slow start.
-const FIRST_TIMEOUT_FACTOR_MAX: u32 = 5;
+/// How long the closed epoch's last certificate stays on offer while the new epoch has none. A robot
+/// that is refused instead has only 750 ms of its lease left.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, Default)]
 pub(super) struct FeedEpoch {
     pub(super) is_source: bool,
-    announced: Option<Epoch>,
-    /// The last attestation of the `announced` epoch, while the gateway is in another.
+    pub(super) announced: Option<Epoch>,
+    /// The last attestation, unless it is verified. Its datagrams can overtake the announcement of its epoch.
     pub(super) unverified_attestation: Option<FeedMessage>,
 }
 
 impl FeedEpoch {
-    pub(super) fn set_announced(&mut self, epoch: Epoch) {
-        (self.announced, self.unverified_attestation) = (Some(epoch), None);
-    }
-
     pub(super) fn differs_from(&self, epoch: Epoch) -> bool {
         self.announced.is_some_and(|announced| announced != epoch)
     }
@@ -48,20 +48,21 @@ impl Subscriber {
             return Ok(());
         }
         let next_bundle = change.verify(&self.bundle)?.clone();
-        for (replica, keys) in next_bundle.iter_replica_ids().zip(&next_bundle.replicas) {
-            if self.bundle.find_replica(&keys.identity_key) != Some(replica) {
-                self.budgets.reset_account(replica);
-            }
+        if is_certified(&self.feeds, &self.bundle, self.site_sync.get_header_hash()) {
+            self.publication_deadline = Some(now + CERTIFICATE_TIMEOUT);
         }
         self.bundle = next_bundle;
+        tracing::info!(%epoch, "verified an epoch change");
         self.publications.push_back(Publication::EpochChange {
             next_bundle: self.bundle.clone(),
             encoded: codec::encode(change),
         });
-        // R11: nothing that was signed in the closed epoch is served again.
+        // R11: nothing that was signed in the closed epoch is extended again.
         self.time_batcher.requeue_open_batch();
         self.site_sync.retain_certified_hashes(|_| false);
+        let credit = self.get_signature_credit();
         for feed in &mut self.feeds {
+            feed.budget.add_credit(credit);
             feed.attestations = AttestationLog::default();
         }
         let is_behind = self.count_missing_changes() > 0;
@@ -98,9 +99,10 @@ impl Subscriber {
             }
         }
         self.ensure_epoch_source();
-        let factor = self.count_missing_changes().min(FIRST_TIMEOUT_FACTOR_MAX);
-        let deadline = self.epoch_deadline.unwrap_or(now + CHANGE_TIMEOUT * factor);
-        self.epoch_deadline = (factor > 0).then_some(deadline);
+        let missing_count = self.count_missing_changes();
+        let timeout = FIRST_CHANGE_TIMEOUT + CHANGE_TIMEOUT * u32::from(missing_count > 1);
+        let deadline = self.epoch_deadline.unwrap_or(now + timeout);
+        self.epoch_deadline = (missing_count > 0).then_some(deadline);
     }
 
     /// The first replica that connects becomes the source, and is usually the nearest.

@@ -5,35 +5,39 @@
 
 mod attestations;
 mod budget;
-mod charge;
 mod datagrams;
 mod epochs;
 mod site_sync;
 mod standby;
 mod state;
+mod suspension;
 mod time_batcher;
 mod transport;
+mod violation;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest, NO_EPOCH_CHANGES};
+use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
     Digest, MonotonicTime, ReplicaId, SiteId, SiteVersion, TimeNonce, TrustBundle, VerifyError,
     codec,
 };
 
 use self::attestations::AttestationLog;
-use self::budget::Budgets;
-use self::charge::ExpectedMessages;
+use self::budget::Budget;
 use self::datagrams::DatagramPath;
 use self::epochs::FeedEpoch;
 use self::site_sync::SiteSync;
 use self::standby::FeedDelays;
 use self::state::FeedEvent;
 pub(crate) use self::state::FeedState;
+use self::suspension::SuspensionBackoff;
 use self::time_batcher::TimeBatcher;
+use self::violation::ExpectedMessages;
+pub use self::violation::Violation;
 use crate::catalog::Publication;
 
 /// A feed returns to TCP after this long without a chain value, or after this many attestation
@@ -75,8 +79,8 @@ pub enum FeedError {
     Refused(#[from] FeedRefusal),
     #[error(transparent)]
     Decode(#[from] codec::DecodeError),
-    #[error("replica sends far more than the others; its feed is suspended for up to {0:?}")]
-    BudgetExceeded(Duration),
+    #[error("replica {0}; its feed is suspended for up to {1:?}")]
+    Suspended(Violation, Duration),
 }
 
 impl FeedError {
@@ -95,6 +99,8 @@ struct Feed {
     connection: Connection,
     attestations: AttestationLog,
     delays: FeedDelays,
+    suspensions: SuspensionBackoff,
+    budget: Budget,
 }
 
 /// What ends with a feed's connection.
@@ -115,10 +121,16 @@ pub(crate) struct Subscriber {
     bundle: TrustBundle,
     /// When more replicas are asked for the epoch changes that a quorum has announced.
     epoch_deadline: Option<MonotonicTime>,
+    /// The last suspension, or the last fresh quorum since then.
+    last_quorum_time: MonotonicTime,
+    /// Until then, `publications` wait for the first certificate of the new epoch.
+    publication_deadline: Option<MonotonicTime>,
     feeds: [Feed; REPLICA_COUNT_MAX],
     site_sync: SiteSync,
     time_batcher: TimeBatcher,
-    budgets: Budgets,
+    credited_version: SiteVersion,
+    tick_credit_time: Option<MonotonicTime>,
+    repair_budget: TokenBucket,
     idle_timeout: Duration,
     next_standby_time: MonotonicTime,
     /// Since when the active quorum of a standby lags.
@@ -135,8 +147,12 @@ impl Subscriber {
         Self {
             site,
             epoch_deadline: None,
+            last_quorum_time: MonotonicTime::ZERO,
+            publication_deadline: None,
+            repair_budget: TokenBucket::default(),
             idle_timeout: IDLE_TIMEOUT_MIN,
-            budgets: Budgets::new(bundle.get_fault_count_max()),
+            credited_version: SiteVersion::default(),
+            tick_credit_time: None,
             next_standby_time: MonotonicTime::ZERO,
             lag_start_time: None,
             token_seed: Digest(seed),
@@ -159,12 +175,12 @@ impl Subscriber {
         let connection = &mut self.feeds[usize::from(replica.0)].connection;
         connection.path = DatagramPath::new(self.token_seed.get_prefix());
         connection.expected.epoch = self.bundle.epoch;
+        connection.time_request_at = self
+            .time_batcher
+            .get_open_root()
+            .map(|_| MonotonicTime::ZERO);
         self.send_subscription(replica);
         self.ensure_epoch_source();
-        if let Some(nonce_root) = self.time_batcher.get_open_root() {
-            self.requests
-                .push_back((replica, FeedRequest::GetTime { nonce_root }));
-        }
     }
 
     pub(crate) fn handle_disconnected(&mut self, replica: ReplicaId) {
@@ -185,8 +201,10 @@ impl Subscriber {
     fn replace_connection(&mut self, replica: ReplicaId, event: FeedEvent) {
         if let Some(feed) = self.feeds.get_mut(usize::from(replica.0)) {
             feed.state.apply_event(event);
-            let previous = std::mem::take(&mut feed.connection);
-            feed.connection.expected.version = previous.expected.version;
+            // A request can leave on the next connection before the driver reports that one.
+            let previous = std::mem::take(&mut feed.connection).expected;
+            feed.connection.expected.snapshot_count = previous.snapshot_count;
+            feed.connection.expected.time_count = previous.time_count;
         }
     }
 
@@ -203,9 +221,15 @@ impl Subscriber {
                 .apply_event(FeedEvent::ValueReceived(now + self.idle_timeout));
         }
         let is_other_epoch = feed.connection.epoch.differs_from(self.bundle.epoch);
+        if let FeedMessage::Attestation { .. } = message {
+            feed.connection.epoch.unverified_attestation = Some(message.clone());
+        }
         let attested_hash = match message {
-            FeedMessage::Attestation { .. } if is_other_epoch => {
-                feed.connection.epoch.unverified_attestation = Some(message);
+            FeedMessage::Attestation { .. }
+            | FeedMessage::Extension(_)
+            | FeedMessage::Time { .. }
+                if is_other_epoch =>
+            {
                 return Ok(());
             }
             FeedMessage::Attestation {
@@ -219,9 +243,16 @@ impl Subscriber {
                     header_hash,
                     attestation,
                 )?;
+                feed.connection.epoch.unverified_attestation = None;
+                if let Some((chain, extension)) = feed.connection.path.unknown_value {
+                    // Otherwise the lease would be one interval older until the next value.
+                    feed.attestations
+                        .apply_extension(now, Some(chain), extension)
+                        .ok();
+                }
+                self.check_attestation(replica, header_hash);
                 header_hash
             }
-            FeedMessage::Extension(_) if is_other_epoch => return Ok(()),
             FeedMessage::Extension(extension) => {
                 let result = feed.attestations.apply_extension(now, None, extension);
                 match result {
@@ -246,6 +277,7 @@ impl Subscriber {
                 if self.site_sync.count_other_senders(replica, &update)
                     == self.bundle.get_fault_count_max()
                 {
+                    self.credit_versions(std::slice::from_ref(&update.header), &update.changes);
                     self.publications
                         .push_back(Publication::Committed(update.clone()));
                 }
@@ -268,7 +300,7 @@ impl Subscriber {
                 return self.handle_epoch_change(now, replica, &change);
             }
             FeedMessage::CurrentEpoch(epoch) => {
-                feed.connection.epoch.set_announced(epoch);
+                feed.connection.epoch.announced = Some(epoch);
                 return Ok(());
             }
             FeedMessage::UnknownSite => return Err(FeedError::UnknownSite),
@@ -294,6 +326,7 @@ impl Subscriber {
     }
 
     pub(crate) fn handle_timeout(&mut self, now: MonotonicTime) {
+        self.publication_deadline.take_if(|time| *time <= now);
         self.handle_transport_timeout(now);
         let snapshot_source = self
             .site_sync
@@ -322,6 +355,7 @@ impl Subscriber {
                 && connection.unanswered_count < UNANSWERED_COUNT_MAX
             {
                 connection.unanswered_count += 1;
+                connection.expected.time_count += 1;
                 self.requests
                     .push_back((replica, FeedRequest::GetTime { nonce_root }));
             }
@@ -333,6 +367,7 @@ impl Subscriber {
             self.site_sync.poll_timeout(),
             self.time_batcher.poll_timeout(),
             self.poll_quorum_timeout(),
+            self.publication_deadline,
             self.epoch_deadline,
         ]
         .into_iter()
@@ -351,6 +386,9 @@ impl Subscriber {
 
     /// Returns the next change. Readers of the catalog must not run until this returns `None`.
     pub(crate) fn poll_publication(&mut self) -> Option<Publication> {
+        if self.publication_deadline.is_some() {
+            return None;
+        }
         self.publications.pop_front()
     }
 
@@ -370,6 +408,13 @@ impl Subscriber {
                     self.site_sync.retain_certified_hashes(|&hash| {
                         is_certified(&self.feeds, &self.bundle, hash)
                     });
+                    // A snapshot's earlier headers precede the subscriptions.
+                    let first_index =
+                        match transition.is_snapshot && self.credited_version == SiteVersion(0) {
+                            true => transition.headers.len().saturating_sub(1),
+                            false => 0,
+                        };
+                    self.credit_versions(&transition.headers[first_index..], &transition.changes);
                     self.publications.push_back(Publication::Site(transition));
                     self.publish_attestations();
                 }
@@ -387,6 +432,9 @@ impl Subscriber {
             .collect();
         let quorum_size = self.bundle.get_quorum_size();
         if candidates.len() >= quorum_size {
+            if self.publication_deadline.take().is_some() {
+                tracing::info!("a quorum has attested the site in the new epoch");
+            }
             let timeouts = std::array::from_fn(|index| {
                 let chain = candidates.get(index)?.attestation.chain?;
                 Some(chain.compute_extension_duration(IDLE_INTERVAL_COUNT))
@@ -401,8 +449,9 @@ impl Subscriber {
     }
 
     fn send_subscription(&mut self, replica: ReplicaId) {
+        let credit = self.get_signature_credit();
+        self.feeds[usize::from(replica.0)].budget.add_credit(credit);
         let connection = &mut self.feeds[usize::from(replica.0)].connection;
-        connection.expected.add_repetition();
         let epoch = if connection.epoch.is_source {
             self.bundle.epoch
         } else {

@@ -59,8 +59,6 @@ pub(super) struct SiteSync {
     sources: [Source; REPLICA_COUNT_MAX],
     /// Headers with a quorum of attestations and unknown grants, in order of certification.
     certified_hashes: VecDeque<Digest>,
-    /// The header hash and the number of changes of each recent version, oldest first.
-    applied_updates: VecDeque<(Digest, usize)>,
     next_snapshot_time: MonotonicTime,
     snapshot_timeout: Duration,
     /// Rotates the snapshot source. It starts at the site ID to spread sites over the replicas.
@@ -76,7 +74,6 @@ impl SiteSync {
             tree: Arc::default(),
             sources: Default::default(),
             certified_hashes: VecDeque::new(),
-            applied_updates: VecDeque::new(),
             next_snapshot_time: MonotonicTime::ZERO,
             snapshot_timeout: SNAPSHOT_TIMEOUT_MIN,
             snapshot_counter: site.0 as usize,
@@ -85,23 +82,6 @@ impl SiteSync {
 
     pub(super) fn get_header_hash(&self) -> Digest {
         self.header_hash
-    }
-
-    /// Returns whether `header_hash` is that of a recent version or of a queued update.
-    pub(super) fn contains_header(&self, header_hash: Digest) -> bool {
-        let mut updates = self.sources.iter().flat_map(|source| &source.updates);
-        header_hash == self.header_hash
-            || updates.any(|(hash, _)| *hash == header_hash)
-            || self
-                .applied_updates
-                .iter()
-                .any(|(hash, _)| *hash == header_hash)
-    }
-
-    /// Returns whether `update` is that of a recent version, without additional changes.
-    pub(super) fn has_applied(&self, update: &SiteUpdate) -> bool {
-        self.applied_updates
-            .contains(&(update.header.compute_hash(), update.changes.len()))
     }
 
     pub(super) fn insert_certified_hash(&mut self, header_hash: Digest) {
@@ -176,10 +156,6 @@ impl SiteSync {
         else {
             return Ok(None);
         };
-        let updates = path.updates.iter().rev();
-        let applied = Vec::from_iter(
-            updates.map(|update| (update.header.compute_hash(), update.changes.len())),
-        );
         let transition = self.verify_path(&path).map_err(|(source_index, version)| {
             self.sources[source_index] = Source {
                 is_suspect: true,
@@ -197,12 +173,6 @@ impl SiteSync {
             .map_or(self.version, |header| header.version);
         self.header_hash = self.certified_hashes[target_index];
         self.tree = transition.tree.clone();
-        self.applied_updates.extend(applied);
-        let excess_count = self
-            .applied_updates
-            .len()
-            .saturating_sub(PENDING_VERSION_COUNT_MAX);
-        self.applied_updates.drain(..excess_count);
         self.certified_hashes.remove(target_index);
         self.snapshot_timeout = SNAPSHOT_TIMEOUT_MIN;
         self.next_snapshot_time = MonotonicTime::ZERO;

@@ -8,7 +8,7 @@ pub(crate) enum FeedState {
     /// The driver opens a connection.
     #[default]
     Disconnected,
-    /// The replica has exceeded its budget, and the driver keeps its connection closed.
+    /// The replica has violated the protocol, and the driver keeps its connection closed.
     Suspended { deadline: MonotonicTime },
     /// The connection carries every message.
     Tcp,
@@ -26,9 +26,7 @@ pub(crate) enum FeedState {
 pub(super) enum FeedEvent {
     Connected,
     Disconnected,
-    BudgetExceeded {
-        deadline: MonotonicTime,
-    },
+    RuleViolated(MonotonicTime),
     /// The feeds that are not suspended are no fresh quorum.
     QuorumLost,
     ProbeAnswered(MonotonicTime, AddressTicket),
@@ -51,7 +49,7 @@ impl FeedState {
             (Self::Suspended { .. }, _) => return,
             (_, Event::Connected) => Self::Tcp,
             (_, Event::Disconnected) => Self::Disconnected,
-            (_, Event::BudgetExceeded { deadline }) => Self::Suspended { deadline },
+            (_, Event::RuleViolated(deadline)) => Self::Suspended { deadline },
             (Self::Tcp, Event::ProbeAnswered(deadline, ticket))
             | (Self::Udp { ticket, .. }, Event::ValueReceived(deadline))
             | (Self::Standby { ticket }, Event::StandbyEnded(deadline)) => {

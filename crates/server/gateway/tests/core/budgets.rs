@@ -1,8 +1,11 @@
 //! Which feeds a gateway suspends, and when it resumes them.
 
+use std::time::Duration;
+
 use qlease_core::feed::FeedMessage;
-use qlease_core::{AttestationStatement, ReplicaId};
+use qlease_core::{AttestationStatement, Digest, ReplicaId, TimeStatement, WallTime, codec};
 use qlease_fixtures::create_grant;
+use qlease_gateway::FeedError;
 
 use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
 
@@ -50,10 +53,12 @@ fn suspensions_end_when_the_other_replicas_are_no_quorum() {
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 
     let mut harness = suspend_two_replicas();
-    run_steps(&mut harness, 8, |harness| harness.send_extensions(2..6));
+    run_steps(&mut harness, 39, |harness| harness.send_extensions(2..6));
+    assert_eq!(list_suspended(&harness), [0, 1]);
+    run_steps(&mut harness, 1, |harness| harness.send_extensions(2..6));
     (0..2).for_each(|replica| harness.gateway.handle_connected(ReplicaId(replica)));
     run_steps(&mut harness, 40, |harness| {
-        harness.send_attestations(0..1);
+        harness.send_extensions(0..1);
         harness.send_extensions(2..6);
     });
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
@@ -88,9 +93,17 @@ fn large_update_suspends_neither_its_first_nor_its_last_sender() {
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }
 
+/// Returns a gateway whose replicas sign at every step.
+fn create_harness_with_short_chains() -> Harness {
+    let mut harness = Harness::with_grants();
+    harness.chain_length = 1;
+    harness.revoke_grants(0..1);
+    harness
+}
+
 #[test]
 fn cluster_without_chains_keeps_all_feeds() {
-    let mut harness = Harness::with_grants();
+    let mut harness = create_harness_with_short_chains();
     run_steps(&mut harness, 40, |harness| harness.send_attestations(ALL));
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }
@@ -157,7 +170,8 @@ fn import_during_a_pause_causes_no_suspension_but_its_replay_does() {
         harness.gateway.handle_connected(ReplicaId(0));
         harness
             .send_feed_message(0, FeedMessage::Update(update.clone()))
-            .unwrap();
+            .ok();
+        assert_eq!(list_suspended(&harness), expected);
         harness.send_attestations(ALL);
         run_steps(&mut harness, 40, |harness| {
             harness
@@ -165,6 +179,162 @@ fn import_during_a_pause_causes_no_suspension_but_its_replay_does() {
                 .ok();
             harness.send_extensions(1..7);
         });
-        assert_eq!(list_suspended(&harness), expected);
+        assert_eq!(list_suspended(&harness), [0_u8; 0]);
     }
+}
+
+#[test]
+fn uneven_backlog_after_a_pause_of_the_gateway_causes_no_suspension() {
+    let (mut harness, mut backlog) = (create_harness_with_short_chains(), Vec::new());
+    for step in 0..80 {
+        harness.now += Duration::from_millis(STEP_MS);
+        let replicas = if step % 20 == 0 { ALL } else { 0..2 };
+        backlog.extend(replicas.map(|replica| (replica, harness.sign_attestation(replica))));
+    }
+    for (replica, message) in backlog {
+        harness.send_feed_message(replica, message).unwrap();
+    }
+    run_steps(&mut harness, 60, |harness| harness.send_attestations(ALL));
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn replay_of_1500_versions_causes_no_suspension() {
+    let (mut harness, mut backlog) = (Harness::with_grants(), Vec::new());
+    for _ in 0..1500 {
+        let update = harness.commit_version(0..1, [create_grant(0)]);
+        harness.publish_update(1..6, &update);
+        backlog.extend([FeedMessage::Update(update), harness.sign_attestation(0)]);
+        harness.advance_time(STEP_MS);
+    }
+    for message in backlog {
+        harness.send_feed_message(0, message).unwrap();
+        assert_eq!(list_suspended(&harness), [0_u8; 0]);
+    }
+    run_steps(&mut harness, 40, |harness| harness.send_extensions(0..6));
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn early_large_update_causes_no_suspension() {
+    let mut harness = Harness::with_grants();
+    let update = FeedMessage::Update(harness.commit_version(0..0, (40..10_000).map(create_grant)));
+    harness.send_feed_message(0, update.clone()).unwrap();
+    run_steps(&mut harness, 100, |harness| harness.send_extensions(ALL));
+    for replica in 1..3 {
+        harness.send_feed_message(replica, update.clone()).unwrap();
+    }
+    run_steps(&mut harness, 40, |harness| harness.send_extensions(ALL));
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn flood_of_false_versions_gets_fewer_bytes_than_a_correct_feed() {
+    let mut harness = Harness::with_grants();
+    harness.chain_length = 2000;
+    harness.revoke_grants(0..1);
+    let mut update = harness.commit_version(0..0, (40..60).map(create_grant));
+    let mut byte_count = 0;
+    run_steps(&mut harness, 1200, |harness| {
+        harness.send_extensions(1..6);
+        harness.gateway.handle_connected(ReplicaId(0));
+        while list_suspended(harness).is_empty() {
+            update.header.version.0 += 1;
+            byte_count += codec::encode(&update).len();
+            // A correct feed has 4 kB a second at the default interval.
+            assert!(byte_count < 60 * 4000);
+            drop(harness.send_feed_message(0, FeedMessage::Update(update.clone())));
+        }
+    });
+}
+
+#[test]
+fn chain_values_of_a_minute_long_pause_cause_no_suspension() {
+    let (mut harness, mut backlog) = (Harness::with_grants(), Vec::new());
+    harness.chain_length = 2000;
+    harness.revoke_grants(0..1);
+    for _ in 0..1200 {
+        harness.now += Duration::from_millis(STEP_MS);
+        backlog.push(harness.create_extension(0));
+    }
+    harness.send_extensions(1..7);
+    for message in backlog {
+        harness.send_feed_message(0, message).unwrap();
+    }
+    run_steps(&mut harness, 60, |harness| harness.send_extensions(ALL));
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn each_violation_on_the_connection_suspends_its_feed() {
+    for index in 0..4 {
+        let mut harness = Harness::with_grants();
+        let announcement = FeedMessage::CurrentEpoch(harness.cluster.bundle.epoch);
+        harness.send_feed_message(4, announcement).unwrap();
+        let (bundle, nonce_root) = (&harness.cluster.bundle, Digest::ZERO);
+        let time = TimeStatement::new(bundle, ReplicaId(4), nonce_root, WallTime::ZERO)
+            .sign(&harness.cluster.attestation_keys[4]);
+        let mut false_signature = codec::encode(&harness.sign_attestation(4));
+        false_signature[500] ^= 1;
+        let frames = [
+            vec![0xff; 3],
+            false_signature,
+            codec::encode(&FeedMessage::Time { nonce_root, time }),
+            codec::encode(&FeedMessage::Snapshot(harness.snapshot.clone())),
+        ];
+        let result = harness
+            .gateway
+            .handle_feed_frame(harness.now, ReplicaId(4), &frames[index]);
+        assert!(
+            matches!(result, Err(FeedError::Suspended(..))),
+            "frame {index}: {result:?}"
+        );
+        assert_eq!(list_suspended(&harness), [4]);
+    }
+}
+
+#[test]
+fn suspensions_outlast_a_key_rotation() {
+    let mut harness = suspend_two_replicas();
+    let change = FeedMessage::EpochChange(harness.cluster.advance_epoch());
+    harness.advance_time(800);
+    harness.send_feed_message(2, change).unwrap();
+    harness.advance_time(800);
+    assert_eq!(list_suspended(&harness), [0, 1]);
+}
+
+#[test]
+fn two_silent_replicas_suspend_no_other_in_a_burst_of_large_updates() {
+    let mut harness = Harness::with_grants();
+    for index in 0..20 {
+        let update =
+            harness.commit_version(0..0, (200 * index..200 * index + 200).map(create_grant));
+        harness.publish_update(2..7, &update);
+        harness.send_attestations(0..2);
+        run_steps(&mut harness, 5, |harness| {
+            harness.send_extensions(2..7);
+            assert_eq!(list_suspended(harness), [0_u8; 0]);
+        });
+    }
+}
+
+#[test]
+fn start_after_eight_key_rotations_causes_no_suspension() {
+    let mut harness = Harness::new(qlease_fixtures::TestCluster::new(1));
+    let changes = Vec::from_iter((0..8).map(|_| harness.cluster.advance_epoch()));
+    for replica in ALL {
+        let announcement = FeedMessage::CurrentEpoch(harness.cluster.bundle.epoch);
+        harness.send_feed_message(replica, announcement).unwrap();
+        harness.send_attestation(replica).unwrap();
+    }
+    // The first source is slow, so two more send every change and repeat their attestation.
+    harness.advance_time(1300);
+    for replica in 0..3 {
+        for change in changes.iter().cloned().map(FeedMessage::EpochChange) {
+            harness.send_feed_message(replica, change).unwrap();
+        }
+        harness.send_attestation(replica).unwrap();
+    }
+    run_steps(&mut harness, 40, |harness| harness.send_extensions(ALL));
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }

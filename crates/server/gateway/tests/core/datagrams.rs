@@ -310,3 +310,47 @@ fn datagrams_without_the_token_do_not_count_against_the_replica() {
     }
     assert!(!gateway.is_feed_suspended(REPLICA));
 }
+
+#[test]
+fn chain_value_that_overtakes_its_attestation_is_applied() {
+    let mut feed = Feed::open(0);
+    let update = feed.harness.commit_version(0..1, []);
+    feed.harness.publish_update(1..5, &update);
+    let attestation = feed.harness.sign_attestation(0);
+    let converted = feed
+        .sender
+        .convert_frame(feed.harness.now, LINK, &codec::encode(&attestation));
+    assert_eq!((converted, feed.run_step(&[])), (None, 1));
+    feed.harness.send_feed_message(0, attestation).unwrap();
+    assert_eq!(feed.measure_lease_age_ms(), 0);
+}
+
+#[test]
+fn attestation_that_overtakes_the_announcement_of_its_epoch_needs_no_repair() {
+    let mut feed = Feed::open(100);
+    let change = feed.harness.cluster.advance_epoch();
+    let frame = codec::encode(&feed.harness.sign_attestation(0));
+    let Harness { gateway, now, .. } = &mut feed.harness;
+    for datagram in feed.sender.convert_frame(*now, LINK, &frame).unwrap().1 {
+        gateway.handle_feed_datagram(*now, REPLICA, &datagram).ok();
+    }
+    for replica in 0..5 {
+        let announcement = FeedMessage::CurrentEpoch(change.next_bundle.epoch);
+        feed.harness
+            .send_feed_message(replica, announcement)
+            .unwrap();
+    }
+    feed.harness.send_attestations(1..5);
+    feed.send_message(FeedMessage::EpochChange(change), &[]);
+    assert_eq!(feed.measure_lease_age_ms(), 0);
+}
+
+#[test]
+fn repairs_that_lose_only_some_fragments_keep_attestations_on_udp() {
+    let mut feed = Feed::open(100);
+    for _ in 0..40 {
+        assert_eq!(feed.publish_version(&[2, 3]), 4);
+        feed.run_step(&[]);
+        feed.apply_requests();
+    }
+}

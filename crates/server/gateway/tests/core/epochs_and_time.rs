@@ -34,6 +34,8 @@ fn send_signed_time(harness: &mut Harness, replica: u8, nonce_root: Digest) {
 /// replica, and the number of robots whose nonce was signed 1 s after their request.
 fn boot_robots(is_answering: impl Fn(u8, u16) -> bool) -> ([usize; 7], usize) {
     let mut harness = Harness::with_grants();
+    (harness.step_ms, harness.chain_length) = (1, 1);
+    harness.revoke_grants(0..1);
     let (mut request_counts, mut latest_roots, mut served_count) = ([0; 7], [None; 7], 0);
     for time_ms in 0..6000 {
         for index in [Some(time_ms), u16::checked_sub(time_ms, 1000)]
@@ -86,6 +88,8 @@ fn r7_time_is_pushed_after_five_distinct_signatures() {
     let (_, FeedRequest::GetTime { nonce_root }) = harness.take_feed_requests()[0] else {
         panic!("expected a time request");
     };
+    // Otherwise the repeated answer would suspend replica 0.
+    (5..7).for_each(|replica| harness.gateway.handle_disconnected(ReplicaId(replica)));
     for replica in [0, 0, 1, 2, 3, 4] {
         assert_eq!(harness.advance_time(1), []);
         send_signed_time(&mut harness, replica, nonce_root);
@@ -131,7 +135,7 @@ fn r7_robots_get_time_from_replicas_that_are_busy_with_other_gateways() {
 fn r11_closed_epoch_is_no_longer_served() {
     let (mut harness, mut robot) = (Harness::with_grants(), TestRobot::new(3));
     let old_request = harness.create_request(robot.create_query(), Selection::All);
-    let change = harness.cluster.advance_epoch();
+    let (change, closing_expiry) = (harness.cluster.advance_epoch(), harness.compute_expiry());
     let mut incomplete = change.clone();
     incomplete.closings.pop();
     assert!(
@@ -153,6 +157,10 @@ fn r11_closed_epoch_is_no_longer_served() {
     // Extensions that were already in flight are no fault of their senders.
     harness.advance_time(100);
     harness.send_extensions(ALL);
+    // The last certificate bridges the time until the new epoch has one, but not for ever.
+    let summary = harness.run_exchange(old_request.clone()).unwrap().summary;
+    assert_eq!(summary.expiry, closing_expiry);
+    harness.advance_time(1400);
     assert_eq!(
         harness.run_exchange(old_request),
         Err(RefusalReason::NewerEpoch)
@@ -221,6 +229,8 @@ fn r11_source_that_withholds_a_change_is_replaced() {
     assert_eq!(harness.take_feed_requests(), []);
 
     let change = announce_next_epoch(&mut harness);
+    harness.advance_time(700);
+    assert_eq!(harness.take_feed_requests(), []);
     harness.advance_time(50);
     assert_eq!(
         take_subscribed_epochs(&mut harness),

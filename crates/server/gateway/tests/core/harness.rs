@@ -26,6 +26,7 @@ pub(crate) struct Harness {
     pub(crate) address: SocketAddr,
     pub(crate) cookie: Cookie,
     pub(crate) step_ms: u64,
+    pub(crate) chain_length: u16,
     pub(crate) snapshot: SiteSnapshot,
     /// Each replica's current chain and its start.
     chains: [Option<(MonotonicTime, HashChain)>; 7],
@@ -80,6 +81,7 @@ impl Harness {
             address: ([127, 0, 0, 1], 1000).into(),
             cookie: Cookie::default(),
             step_ms: STEP_MS,
+            chain_length: 200,
             snapshot: SiteSnapshot {
                 headers: vec![SiteHeader::create_initial(site)],
                 grants: Vec::new(),
@@ -164,7 +166,7 @@ impl Harness {
         let chain = statement.attach_chain(
             Digest::compute("test", &statement).0,
             self.step_ms as u16,
-            200,
+            self.chain_length,
         );
         self.chains[usize::from(replica)] = Some((self.now, chain));
         FeedMessage::Attestation {

@@ -91,6 +91,11 @@ fn notice_needs_equal_updates_of_three_replicas_but_no_certificate() {
         (4, &update),
     ] {
         fleet.assert_deliveries(0, &[]);
+        // A repetition on one connection would suspend the feed.
+        fleet
+            .harness
+            .gateway
+            .handle_connected(qlease_core::ReplicaId(replica));
         fleet
             .harness
             .send_feed_message(replica, FeedMessage::Update(update.clone()))

@@ -72,8 +72,8 @@ fn replicas_that_sign_at_every_step_cause_no_downloads() {
         (0..2).for_each(|replica| drop(harness.send_attestation(replica)))
     });
 
-    // Without a stable quorum, the suspensions end after 400 ms, and freshness outranks the download.
-    for _ in 0..400 / STEP_MS {
+    // Without a stable quorum, the suspensions end after 2 s, and freshness outranks the download.
+    for _ in 0..2000 / STEP_MS {
         harness.advance_time(STEP_MS);
         harness.send_extensions(2..5);
     }

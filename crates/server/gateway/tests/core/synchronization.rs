@@ -133,6 +133,8 @@ fn unrequested_and_unlinked_snapshots_are_rejected() {
     let mut harness = Harness::with_grants();
     harness.commit_version(3..4, []);
     let mut snapshot = harness.snapshot.clone();
+    // No feed is suspended while only five are connected.
+    (5..7).for_each(|replica| harness.gateway.handle_disconnected(ReplicaId(replica)));
     assert_eq!(
         harness.send_feed_message(0, FeedMessage::Snapshot(snapshot.clone())),
         Err(FeedError::UnexpectedSnapshot)

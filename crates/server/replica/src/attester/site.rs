@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
 use qlease_core::chain::CHAIN_LENGTH_MAX;
-use qlease_core::feed::FeedMessage;
 use qlease_core::feed::datagram::{ChainTag, OVERLAP_CHAIN_COUNT_MAX};
+use qlease_core::feed::{CHAIN_RESTART_DELAY, FeedMessage};
 use qlease_core::{
     AttestationStatement, ChainExtension, Digest, HashChain, Height, SiteId, WallTime,
 };
@@ -27,7 +27,8 @@ const GROUPED_INTERVAL_MIN_MS: u16 = 32;
 const STALL_DURATION_MIN_MS: u64 = 1000;
 
 /// The chain values that a replica sends to all gateways in one second, each in a packet of its own.
-const VALUES_PER_SECOND_MAX: usize = 13_000;
+/// It gives 2,000 gateways 100 ms, at which a lost value leaves a lease younger than 300 ms.
+const VALUES_PER_SECOND_MAX: usize = 20_000;
 
 /// An interval that the load determines is a multiple of this. Each change restarts every chain.
 const INTERVAL_STEP_MS: usize = 5;
@@ -139,6 +140,8 @@ pub(super) struct SiteAttester {
     attestation: Option<SignedAttestation>,
     /// The attestations in an overlap, each with the height that replaced its header.
     replaced: Vec<(Height, SignedAttestation)>,
+    /// The header and the tick time of the last signature. It outlasts a discarded chain.
+    last_signature: (Digest, WallTime),
     pub(super) subscribers: BTreeSet<LinkId>,
 }
 
@@ -150,6 +153,7 @@ impl SiteAttester {
             header_hash: None,
             attestation: None,
             replaced: Vec::new(),
+            last_signature: Default::default(),
             subscribers: BTreeSet::new(),
         }
     }
@@ -204,8 +208,16 @@ impl SiteAttester {
         if self.subscribers.is_empty() || self.extend_attestation(tick, outbox) {
             return false;
         }
-        let expiry = self.schedule.compute_tick_time(self.site, tick)
-            + signer.bundle.timing.get_lease_duration();
+        let tick_time = self.schedule.compute_tick_time(self.site, tick);
+        let (signed_hash, signed_at) = self.last_signature;
+        if self.attestation.is_none()
+            && signed_hash == header_hash
+            && (signed_at..signed_at + CHAIN_RESTART_DELAY).contains(&tick_time)
+        {
+            return false;
+        }
+        self.last_signature = (header_hash, tick_time);
+        let expiry = tick_time + signer.bundle.timing.get_lease_duration();
         let mut statement =
             AttestationStatement::new(&signer.bundle, signer.replica, header_hash, expiry);
         let length = self.schedule.compute_chain_length(self.site, tick);
