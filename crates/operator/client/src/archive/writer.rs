@@ -50,10 +50,9 @@ impl PartWriter {
         let output_directory = output_file.parent().unwrap_or(&output_file).to_owned();
         let mut file = NamedTempFile::new_in(&output_directory)?;
         file.write_all(&encode_prefix(&BodyCheck::default()))?;
-        let mut frames = BufWriter::new(DeflateEncoder::new(
-            CrcWriter::new(file),
-            Compression::default(),
-        ));
+        // Signatures are incompressible, so a thorough search for matches would only take time.
+        let level = Compression::new(if options.keeps_signatures { 1 } else { 6 });
+        let mut frames = BufWriter::new(DeflateEncoder::new(CrcWriter::new(file), level));
         let epoch_change_count = epoch_changes.len() as u32;
         write_frame(
             &mut frames,
