@@ -163,8 +163,10 @@ fn locate_page(
         .map(|mode| find_robots_in_mode(snapshot, mode, selector, None))
         .transpose()
         .ok()?;
+    // Reading each record costs a cache miss, which the default page does not need.
+    let is_unconditional = selector.is_unconditional();
     let matches = snapshot.registry.iter_robots().filter(|(id, record)| {
-        is_match(id, record)
+        (is_unconditional || is_match(id, record))
             && mode_ids
                 .as_ref()
                 .is_none_or(|ids| ids.binary_search(id).is_ok())
