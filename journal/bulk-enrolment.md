@@ -42,3 +42,18 @@ now an error.
 
 An import does not update enrolled robots unless asked. An old file would otherwise give back a zone that an
 operator removed since, with a freshly read version, which is the retry that R5 forbids.
+
+## Reads of a large fleet
+
+With 1,000,000 robots on eight cores. The first figure is a single run on a busier host, where the unchanged `robot list` took 9.0 s
+instead of 4.9 to 5.9, so that row overstates the gain.
+
+| Change | Before | After |
+|---|--:|--:|
+| Look up IDs in order: a repeated import | 23.7 s | 11.2 to 14.4 s |
+| Search for no suggestions before blocking an ID: scans of the fleet | 3 | 1 |
+| Count an unfiltered console list without reading records: first page | 549 to 1,172 ms | 219 to 240 ms |
+| Compression level 1 for `audit export` of 30,000 decisions, alternately three times; the file is 1.4% larger | 8.0 to 8.9 s | 4.4 to 5.4 s |
+
+The benchmark's revocation during an import used to block an unknown ID, so its 9.1 s included those scans. It now revokes an enrolled robot,
+and blocking has its own row. Concurrent pages were not tried, because a replica gives one client a third of its time.
