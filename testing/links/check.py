@@ -249,7 +249,7 @@ def main() -> int:
     parser.add_argument("--epoch-count", type=int, default=300)
     parser.add_argument("--robot-count", type=int, default=600, help="behind the uplink")
     parser.add_argument("--rotation-count", type=int, default=6)
-    parser.add_argument("--byzantine", metavar="BEHAVIOURS", help="of two replicas, for rotation")
+    parser.add_argument("--byzantine", metavar="BEHAVIOURS", help="for rotation and flood")
     options = parser.parse_args()
     limit_link(options.rate_mbit_s, options.queue_ms)
     cluster = Cluster(options.binary, has_slow_replica=options.check not in site_checks)

@@ -44,10 +44,7 @@ def check_rotation(cluster: Cluster, options: argparse.Namespace) -> list[bool]:
     """Rotates the attestation keys repeatedly."""
     start_site(cluster, options, options.rotation_count * ROTATION_INTERVAL_S)
     if options.byzantine:
-        for name in ("replica-0", "replica-1"):
-            cluster.kill_node(name)
-            command = f"{cluster.binary}-chaos replica --config {name}.toml"
-            run_script(f"{command} --behaviours {options.byzantine} >{name}.log 2>&1 &")
+        restart_as_faulty(cluster, options.byzantine)
     byte_counts = []
 
     def rotate_keys(start_time: int) -> None:
@@ -63,25 +60,35 @@ def check_rotation(cluster: Cluster, options: argparse.Namespace) -> list[bool]:
 
 
 def check_flood(cluster: Cluster, options: argparse.Namespace) -> list[bool]:
-    """Lets two replicas send ten times the bytes of the others, in valid messages."""
+    """Compares the bytes of two faulty replicas with those of the others."""
     start_site(cluster, options, duration_s=40)
 
-    def shorten_chains(_: int) -> None:
-        # Without datagrams they ignore a standby, as a faulty replica would.
-        run_script(f"{ADD_ROUTER_RULE} udp sport 7400-7401 drop")
+    def start_flood(_: int) -> None:
+        if not options.byzantine:
+            # Without datagrams they ignore a standby, as a faulty replica would.
+            run_script(f"{ADD_ROUTER_RULE} udp sport 7400-7401 drop")
         for ports in ("7400-7401", "7402-7406"):
             run_script(f"{ADD_ROUTER_RULE} oif to-slow th sport {ports} counter")
-        for name in ("replica-0", "replica-1"):
-            cluster.kill_node(name)
-            with open(f"{name}.toml", "a") as config:
-                config.write("attestation.chain_duration_ms = 50\n")
-            cluster.start_node(name)
+        restart_as_faulty(cluster, options.byzantine)
 
-    results = run_fleet(cluster, shorten_chains)
+    results = run_fleet(cluster, start_flood)
     rules = run_script("ip netns exec router nft list ruleset")
     faulty_bytes, correct_bytes = map(int, re.findall(r"bytes (\d+)", rules))
     ratio = (faulty_bytes + correct_bytes) / (correct_bytes * 7 / 5)
     return [*results, check_limit("traffic / that of seven correct replicas", ratio, maximum=1.5)]
+
+
+def restart_as_faulty(cluster: Cluster, behaviours: str | None) -> None:
+    """Restarts two replicas with `behaviours`, or else with chains that cost ten times the bytes."""
+    for name in ("replica-0", "replica-1"):
+        cluster.kill_node(name)
+        if behaviours:
+            command = f"{cluster.binary}-chaos replica --config {name}.toml"
+            run_script(f"{command} --behaviours {behaviours} >{name}.log 2>&1 &")
+        else:
+            with open(f"{name}.toml", "a") as config:
+                config.write("attestation.chain_duration_ms = 50\n")
+            cluster.start_node(name)
 
 
 def sleep_until(unix_time: float) -> None:

@@ -27,7 +27,8 @@ const CREDIT_INTERVAL: Duration = Duration::from_millis(500);
 
 const DEBT_BYTES_MAX: i64 = 24 << 10;
 
-/// The most that a lagging replica can save. It exceeds a replica's send queue.
+/// The most that a lagging replica can save from ticks, and from versions that it has not sent.
+const TICK_SAVINGS_BYTES_MAX: i64 = 256 << 10;
 const CREDIT_BYTES_MAX: i64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,9 +116,9 @@ impl Subscriber {
             let is_lagging = fresh_time.is_none_or(|time| time + CREDIT_INTERVAL < now);
             let has_backlog =
                 feed.state.is_connected() && (is_lagging || duration > 2 * CREDIT_INTERVAL);
-            let debt = usize::try_from(-feed.budget.balance_bytes).unwrap_or(0);
+            let room = TICK_SAVINGS_BYTES_MAX * i64::from(has_backlog) - feed.budget.balance_bytes;
             feed.budget
-                .add_credit(if has_backlog { size } else { size.min(debt) });
+                .add_credit(size.min(room.try_into().unwrap_or(0)));
         }
     }
 

@@ -277,7 +277,10 @@ impl Subscriber {
                 if self.site_sync.count_other_senders(replica, &update)
                     == self.bundle.get_fault_count_max()
                 {
-                    self.credit_versions(std::slice::from_ref(&update.header), &update.changes);
+                    // Faulty replicas can confirm a later version first. The certificate then credits both.
+                    if update.header.version == self.credited_version.next() {
+                        self.credit_versions(std::slice::from_ref(&update.header), &update.changes);
+                    }
                     self.publications
                         .push_back(Publication::Committed(update.clone()));
                 }

@@ -20,8 +20,11 @@ const SUSPENSION_FACTOR: u32 = 4;
 const SUSPENSION_RESET_DELAY: Duration = Duration::from_secs(600);
 
 /// All suspensions end after this long without a fresh quorum. A shorter gap, as in a key rotation,
-/// must not let a flood back onto the uplink.
+/// must not let a faulty replica back onto the uplink.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The same while a suspended replica may be correct. It is less than a lease lasts beyond its renewal.
+const UNPROVEN_QUORUM_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// A feed that is this far behind the others is not fresh. It exceeds the spread of commits and delays
 /// between continents.
@@ -36,14 +39,22 @@ pub(super) struct SuspensionBackoff {
 impl Subscriber {
     /// Returns when the suspended feeds are needed, if there are any.
     pub(super) fn poll_quorum_timeout(&self) -> Option<MonotonicTime> {
-        self.feeds.iter().find(|feed| feed.state.is_suspended())?;
+        let suspended = self.feeds.iter().filter(|feed| feed.state.is_suspended());
+        let is_proven = suspended.map(|feed| feed.suspensions.duration).min()? >= SUSPENSION_MIN;
         if self.count_connected_feeds() < self.bundle.get_quorum_size() {
             return Some(MonotonicTime::ZERO);
         }
-        Some(self.last_quorum_time + QUORUM_TIMEOUT)
+        Some(
+            self.last_quorum_time
+                + if is_proven {
+                    QUORUM_TIMEOUT
+                } else {
+                    UNPROVEN_QUORUM_TIMEOUT
+                },
+        )
     }
 
-    /// Suspends `replica`, unless the other connections are no quorum.
+    /// Suspends `replica`, unless the other connections are no quorum. Volume alone needs a fresh one.
     pub(super) fn suspend_feed(
         &mut self,
         now: MonotonicTime,
@@ -53,6 +64,9 @@ impl Subscriber {
         if self.count_connected_feeds() <= self.bundle.get_quorum_size() {
             return Ok(());
         }
+        let mut fresh_times = self.list_fresh_times();
+        fresh_times[usize::from(replica.0)] = None;
+        let quorum_time = select_largest(fresh_times, self.bundle.get_quorum_size());
         let backoff = &mut self.feeds[usize::from(replica.0)].suspensions;
         if now >= std::mem::replace(&mut backoff.reset_time, now + SUSPENSION_RESET_DELAY) {
             backoff.duration = Duration::ZERO;
@@ -62,7 +76,12 @@ impl Subscriber {
             _ => SUSPENSION_MIN,
         };
         let duration = (SUSPENSION_FACTOR * backoff.duration).clamp(duration_min, SUSPENSION_MAX);
-        (backoff.duration, self.last_quorum_time) = (duration, now);
+        self.last_quorum_time = match quorum_time {
+            _ if duration >= SUSPENSION_MIN => now,
+            Some(time) if now < time + UNPROVEN_QUORUM_TIMEOUT => time,
+            _ => return Ok(()),
+        };
+        backoff.duration = duration;
         self.replace_connection(replica, FeedEvent::RuleViolated(now + duration));
         Err(FeedError::Suspended(violation, duration))
     }

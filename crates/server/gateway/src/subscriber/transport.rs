@@ -11,8 +11,8 @@ use super::budget::Charge;
 use super::state::FeedEvent;
 use super::{FeedError, Subscriber, Violation};
 
-/// The time between the repairs of different feeds, after the first two. A full queue drops several
-/// attestations at once, and would drop simultaneous answers too.
+/// The time between the repairs of different feeds, after the first two. An epoch change drops most
+/// attestations at once, and a short queue would drop simultaneous answers too.
 const REPAIR_SPACING: Duration = Duration::from_millis(70);
 
 impl Subscriber {
@@ -141,7 +141,8 @@ impl Subscriber {
         if now >= self.repair_budget.get_ready_time(REPAIR_SPACING)
             && path.try_start_repair(now, is_urgent)
         {
-            self.repair_budget.charge_cost(now, REPAIR_SPACING);
+            self.repair_budget
+                .charge_cost(now, REPAIR_SPACING * u32::from(is_urgent));
             self.update_routes(now);
             self.send_subscription(replica);
         }

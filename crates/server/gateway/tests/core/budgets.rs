@@ -338,3 +338,31 @@ fn start_after_eight_key_rotations_causes_no_suspension() {
     run_steps(&mut harness, 40, |harness| harness.send_extensions(ALL));
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }
+
+#[test]
+fn two_replicas_that_skip_a_version_cancel_no_credit() {
+    let mut harness = Harness::with_grants();
+    let large = FeedMessage::Update(harness.commit_version(0..0, (40..1000).map(create_grant)));
+    let small = FeedMessage::Update(harness.commit_version(0..1, []));
+    // Replica 2 is the nearest correct one. Replicas 0 and 1 confirm only its second update.
+    let early = [(2, &large), (2, &small), (0, &small), (1, &small)];
+    let late = (3..7).flat_map(|replica| [(replica, &large), (replica, &small)]);
+    for (replica, message) in early.into_iter().chain(late) {
+        harness.send_feed_message(replica, message.clone()).ok();
+    }
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn suspension_for_volume_needs_five_fresh_feeds_and_ends_400_ms_after_them() {
+    let mut harness = Harness::with_grants();
+    for expected in [&[0][..], &[]] {
+        harness.gateway.handle_connected(ReplicaId(0));
+        for _ in 0..1000 {
+            drop(harness.send_feed_message(0, FeedMessage::UnknownSite));
+        }
+        assert_eq!(list_suspended(&harness), expected);
+        run_steps(&mut harness, 8, |harness| harness.send_extensions(1..5));
+        assert_eq!(list_suspended(&harness), [0_u8; 0]);
+    }
+}
