@@ -8,7 +8,7 @@ The wrong answers (A) and needless slowdowns (B) of version 0.2 had fixes and te
 
 One build for each removed fix would have taken hours. So one scratch build wrapped 44 expressions in a test of an environment
 variable, and let the console replace text in its scripts. Each fix was then disabled alone, and each test also ran with none
-disabled, where all passed. Python, alert and proxy fixes were reverted in their files. The feed's faults (B2, B3, B6, B7) are not in this table.
+disabled, where all passed. Python, alert and proxy fixes were reverted in their files. The feed's faults (B2, B3, B6, B7) were disabled in a scratch build of their own.
 
 ## Results
 
@@ -46,8 +46,13 @@ without the fix and was strengthened. Every listed test now fails without its fi
 | B1, wrong addresses | Fallback; return to it; the command's check (each) | cli `wrong_addresses…` |
 | | Last working addresses; configured ones (each) | **agent `site_state::`** |
 | | Precondition | registry `delayed_gateway_addresses…` |
+| B2, lost feed datagrams | Return to TCP | gateway `datagrams::feed_returns_to_tcp…` |
+| B3, correct feeds are suspended | Credits and exemptions | gateway `budgets::` |
 | B4, refused uploads | Bound on the deferral; **no deferral for a refused upload** | simulation `r8_other_uploads…` |
 | B5, stale NAT entry | New port for renewals; for lookups (each) | daemon `lasting_silence…` |
+| | New port for a gateway's feed | **gateway `socket_without_datagrams…`** |
+| B6, a feed stays on TCP | Source address; segment size; the warning (each) | `testing/links/run BINARY feeds` |
+| B7, copies of a rotation | One copy | gateway `r11_rotation_needs_one_copy…` |
 | B8, packages | The needrestart rule | Its check in `.ci/steps/90-installation`, run alone. The neighbour limit's check is a `grep`, and was only read. |
 
 Tests passed without their fix for three reasons:

@@ -231,3 +231,35 @@ pub(super) async fn receive_datagram(socket: Option<&UdpSocket>) -> Option<Vec<u
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qlease_net::{Identity, Listener, Protocol, ServerKey};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn socket_without_datagrams_changes_its_source_port() {
+        let identity = Identity::new(&qlease_fixtures::create_key(1)).unwrap();
+        let address = SocketAddr::from(([127, 0, 0, 1], 0));
+        let mut listener = Listener::bind(address, &identity).await.unwrap();
+        let endpoint = Endpoint {
+            address: listener.get_local_address().to_string(),
+            protocol: Protocol::Feed,
+            server_key: ServerKey::Unverified,
+            identity: None,
+        };
+        let (sender, mut events) = mpsc::channel(8);
+        let _link = FeedLink::spawn(ReplicaId(0), endpoint, sender);
+        let (_reader, mut writer) = listener.accept().await.split(16);
+        let Some((_, FeedInput::Connected(Some(first)))) = events.recv().await else {
+            panic!("expected a connection with a socket");
+        };
+        tokio::time::sleep(REBIND_TIMEOUT).await;
+        writer.write_frame(b"frame").await.unwrap();
+        let Some((_, FeedInput::Rebound(Some(second)))) = events.recv().await else {
+            panic!("expected a new socket");
+        };
+        assert_ne!(first.local_addr().unwrap(), second.local_addr().unwrap());
+    }
+}
