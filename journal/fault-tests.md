@@ -78,8 +78,9 @@ cluster. The generated variants had no silent misread. The rest found these faul
 | Two wrong lists of eight addresses | The configured gateway was displaced |
 | A stale NAT entry, while another gateway answers without a quorum | No lease until a restart. It now takes 20 s. |
 | `decision submit` of a replica's replacement, after two others have failed | The check for a remaining quorum ran only with `--propose` |
+| A checklist with checked and unchecked boxes | All were selected. Now each line is reported. |
 
-Left as they are, because the text cannot show the intent: an unchecked box and a column that says `keep` still select, and so
+Left as they are, because the text cannot show the intent: a row with a cell that says `keep` still selects, and so
 does a second column after a single space. A robot whose join token was revoked still says that it waits for approval, because gateways do not know tokens.
 
 ## Second reading of three test changes

@@ -107,6 +107,15 @@ fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) 
             lines.push(content.trim_end());
         }
     }
+    // A checked box can mean "selected" or "done".
+    let has_box = |marker| {
+        lines
+            .iter()
+            .any(|line| line.to_lowercase().contains(marker))
+    };
+    if has_box("[ ]") && has_box("[x]") {
+        return Vec::from_iter(lines.into_iter().map(format_ambiguous_text).chain(comments));
+    }
     let header_index = lines
         .windows(2)
         .take(PREAMBLE_ROW_COUNT_MAX)

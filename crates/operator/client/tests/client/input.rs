@@ -18,7 +18,8 @@ fn lists_tables_and_exports_give_the_same_ids() {
         "n-\u{200b}1\u{a0}\u{202a}ｎ－２\u{202c}",
         "• n-1\n•n-2",
         "- `n-1`\n* **n-2**",
-        "- [ ] n-1\n- [x] n-2",
+        "- [ ] n-1\n- [ ] n-2",
+        "- [X] n-1\n- [x] n-2",
         "1. n-1\n2) n-2",
         "~~~~~~\nn-1\n~~~~~~\nn-2",
         "~~~\nn-1\nn-2\n~~~",
@@ -46,6 +47,7 @@ fn text_that_may_be_an_id_is_never_dropped() {
     for (text, expected) in [
         ("n-1 n-*", &["n-1", "n-*"][..]),
         ("Hi,\nn-1, n-2", &["Hi", "n-1", "n-2"]),
+        ("- [ ] n-1\n- [X] n-2", &["- [ ] n-1", "- [X] n-2"]),
         ("n-1 to n-9", &["n-1", "to n-9"]),
         ("n-1 – n-9", &["n-1", "- n-9"]),
         ("n-1\n... and 12 more", &["n-1", "... and 12 more"]),
