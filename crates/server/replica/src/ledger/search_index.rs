@@ -80,12 +80,11 @@ impl SearchIndex {
         let (mut read_size, mut writes) = (0, Vec::new());
         while self.get_last_sequence() < head_sequence
             && read_size < STEP_READ_SIZE
-            && writes.is_empty()
             && let Some(value) =
                 view.get(Table::Audit, &encode_log_key(self.get_last_sequence() + 1))?
         {
             read_size += value.len();
-            writes = self.add_entry(self.get_last_sequence() + 1, &decode_record(&value)?);
+            writes.extend(self.add_entry(self.get_last_sequence() + 1, &decode_record(&value)?));
         }
         drop(view);
         if !writes.is_empty() {
@@ -165,7 +164,7 @@ mod tests {
     use super::*;
     use crate::storage::MemoryStorage;
 
-    const ENTRY_COUNT: u64 = 200;
+    const ENTRY_COUNT: u64 = 1800;
 
     /// Stores a log without an index, and returns its rows.
     fn store_log(storage: &mut MemoryStorage) -> Vec<SearchRow> {
@@ -220,6 +219,7 @@ mod tests {
             }
             indexed_counts.push(indexed_count);
         }
-        assert_eq!(indexed_counts, [61, 122, 183, ENTRY_COUNT]);
+        // A step reads 572 entries, and a restart keeps the nine full segments of 61 rows.
+        assert_eq!(indexed_counts, [572, 1121, 1670, ENTRY_COUNT]);
     }
 }
