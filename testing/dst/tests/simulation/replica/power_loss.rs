@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use qlease_consensus::Message;
 use qlease_core::Height;
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{Request, Response};
 use qlease_replica::message::PeerMessage;
-use qlease_replica::storage::{MemoryStorage, Table};
+use qlease_replica::storage::{MemoryStorage, Storage, Table};
 
 use super::create_enrolment;
 
@@ -110,6 +111,36 @@ fn p1_power_loss_at_every_file_operation_loses_no_reported_block() {
         !check_power_loss(*count)
     });
     assert!(last_count > Some(8 * BLOCK_COUNT as usize));
+}
+
+#[test]
+fn r6_a_heartbeat_counts_no_vote_record_that_a_power_loss_can_remove() {
+    let mut cluster = ReplicaCluster::start();
+    let last_progress = Rc::new(RefCell::new(None));
+    let progress = last_progress.clone();
+    // Without its peers' votes, a replica has no reason to wait for the block's record.
+    cluster.filter = Box::new(move |sender, _, message| {
+        if let (3, PeerMessage::Heartbeat(heartbeat)) = (sender, &*message) {
+            progress.replace(Some(heartbeat.progress.progress));
+        }
+        !matches!(message, PeerMessage::Consensus(Message::Vote(_)))
+    });
+    let signed = cluster.sign_command(qlease_fixtures::create_site_enrolment(
+        "north",
+        vec![1; 6000],
+    ));
+    cluster.send_request(&ALL, Request::Submit(signed));
+    let mut record_count = 0;
+    for seed in 0..100 {
+        cluster.run_millis(10);
+        if let Some(progress) = last_progress.take() {
+            let mut disk = cluster.replicas[3].disk.contents.copy_contents();
+            disk.lose_power(seed);
+            record_count = progress.vote_record_count;
+            assert!(disk.read_vote_log().unwrap().records.len() as u64 >= record_count);
+        }
+    }
+    assert!(record_count >= 2);
 }
 
 #[test]
