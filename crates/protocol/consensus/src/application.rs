@@ -9,8 +9,8 @@ pub trait Application {
     /// Returns whether anything waits to be committed. An idle cluster signs and sends nothing.
     fn has_pending_work(&self) -> bool;
 
-    /// Returns how much later than this replica a correct one may finish the previous block. Step
-    /// timeouts are that much longer.
+    /// Returns how long a slow replica may still need for the previous block. Step timeouts that start
+    /// now are that much longer.
     fn estimate_commit_spread(&self) -> std::time::Duration {
         Default::default()
     }

@@ -1,6 +1,7 @@
 //! Runs consensus on the mempool's entries, and paces the blocks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use qlease_consensus::Message;
 use qlease_core::{MonotonicTime, ReplicaId};
@@ -13,12 +14,17 @@ use super::peers::{HEARTBEAT_TIMEOUT, Peers};
 use super::phase::Log;
 use super::proposal::PayloadSource;
 use crate::ReplicaError;
+use crate::message::PAYLOAD_DECISION_COUNT_MAX;
+
+/// What a slow replica needs to commit a decision and to admit the next.
+const DECISION_DURATION_MAX: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(super) struct Agreement {
     /// When this replica last began to vote against proposals that omit each replica's entries.
     objection_times: BTreeMap<ReplicaId, MonotonicTime>,
     pacer: BlockPacer,
+    peers_ready_at: MonotonicTime,
     /// The time of the last call of [`Self::advance_consensus`].
     advanced_at: MonotonicTime,
     /// The end of the last pause of this process.
@@ -50,6 +56,7 @@ impl Agreement {
             height: log.state.tip.next_height(),
             is_paced: now < self.pacer.get_proposal_time(),
             is_delayed: now >= self.pacer.get_proposal_time() + context.options.timeouts.propose,
+            peers_ready_at: self.peers_ready_at,
             mempool,
             nonces: peers.list_pending_nonces(),
             objection_times: &mut self.objection_times,
@@ -93,7 +100,14 @@ impl Agreement {
     }
 
     /// Delays the next proposal after a commit that changed `changed_site_count` sites.
-    pub(super) fn delay_next_block(&mut self, now: MonotonicTime, changed_site_count: usize) {
+    pub(super) fn delay_next_block(
+        &mut self,
+        now: MonotonicTime,
+        changed_site_count: usize,
+        decision_count: usize,
+    ) {
+        self.peers_ready_at =
+            now + DECISION_DURATION_MAX * decision_count.min(PAYLOAD_DECISION_COUNT_MAX) as u32;
         self.pacer.record_commit(now, changed_site_count > 0);
     }
 

@@ -72,7 +72,8 @@ impl Ledger {
                     .send_epoch_proofs(&mut self.context, peer, batch.first_epoch);
             }
         }
-        self.agreement.delay_next_block(now, batch.versions.len());
+        self.agreement
+            .delay_next_block(now, batch.versions.len(), batch.decisions.len());
         self.context.events.push_back(LedgerEvent::Stored {
             height: batch.height,
             decision_count: batch.decisions.len(),

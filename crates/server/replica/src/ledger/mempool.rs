@@ -86,7 +86,6 @@ pub(super) struct Mempool {
     /// Indexed by [`Priority`].
     class_sizes: [usize; 2],
     pub(super) key_registrations: BTreeMap<ReplicaId, PendingRegistration>,
-    pub(super) last_block_decision_count: usize,
     pub(super) block_space: BlockSpace,
     pub(super) deadlines: DeadlineTracker,
 }
@@ -266,7 +265,6 @@ impl Mempool {
         records: &[DecisionRecord],
         headers: &[CommittedHeader],
     ) {
-        self.last_block_decision_count = records.len();
         // A forged decision has no record, and must use none of its alleged author's share.
         if decisions.len() != records.len() {
             let mut digests = records.iter().map(|record| record.digest).peekable();

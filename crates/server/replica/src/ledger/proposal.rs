@@ -30,9 +30,6 @@ const OBJECTION_INTERVAL: Duration = Duration::from_secs(8);
 /// How long a bulk decision yields to revocations, so that a flood of those cannot starve it.
 const BULK_EXCLUSION_MAX: Duration = Duration::from_secs(15);
 
-/// How much longer than a fast replica a slow one may need to commit a decision and admit the next.
-const SPREAD_PER_DECISION: Duration = Duration::from_micros(100);
-
 /// The mempool as consensus sees it during one step.
 pub(super) struct PayloadSource<'a> {
     pub(super) now: MonotonicTime,
@@ -44,6 +41,8 @@ pub(super) struct PayloadSource<'a> {
     pub(super) is_paced: bool,
     /// Whether enough time has passed since the last block for a round to have failed.
     pub(super) is_delayed: bool,
+    /// When a slow replica has finished the last block.
+    pub(super) peers_ready_at: MonotonicTime,
     pub(super) mempool: &'a Mempool,
     pub(super) nonces: Vec<PendingNonce>,
     /// When the last [`OBJECTION_DURATION`] of each replica began.
@@ -61,7 +60,7 @@ impl Application for PayloadSource<'_> {
     }
 
     fn estimate_commit_spread(&self) -> Duration {
-        SPREAD_PER_DECISION * self.mempool.last_block_decision_count as u32
+        self.peers_ready_at.saturating_duration_since(self.now)
     }
 
     fn build_payload(&mut self) -> Vec<u8> {
