@@ -23,6 +23,10 @@ const BLOCK_WEIGHT_MAX: usize = PAYLOAD_CONTENT_SIZE_MAX - (128 << 10);
 const FREE_APPROVAL_SIZE: usize =
     (PAYLOAD_SIZE_MAX - PAYLOAD_CONTENT_SIZE_MAX) / PAYLOAD_DECISION_COUNT_MAX;
 
+/// A correct proposer stays below the limit for valid blocks, at 2,560 decisions after the reserve for key
+/// registrations. They take about one pacing interval, and another author waits for up to two blocks.
+const PROPOSED_DECISION_COUNT_MAX: usize = PAYLOAD_DECISION_COUNT_MAX * 2 / 3;
+
 /// The encoded size in bytes of the smallest large decision: about 500 enrolments.
 const LARGE_SIZE_MIN: usize = 32 << 10;
 
@@ -73,7 +77,7 @@ impl Demand {
         let (free_size, decision_count_max) = if rules_version < RulesVersion::V3 {
             (0, V2_PAYLOAD_DECISION_COUNT_MAX)
         } else {
-            (FREE_APPROVAL_SIZE, PAYLOAD_DECISION_COUNT_MAX)
+            (FREE_APPROVAL_SIZE, PROPOSED_DECISION_COUNT_MAX)
         };
         Self {
             queue: QueueId {

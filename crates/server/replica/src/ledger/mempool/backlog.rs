@@ -9,7 +9,7 @@ use qlease_core::MonotonicTime;
 use crate::event::REVOCATION_DEADLINE;
 
 /// The largest window in bytes while decisions commit: one full block in progress, and the next.
-const MEASURED_SIZE_MAX: usize = 19 << 20;
+const MEASURED_SIZE_MAX: usize = 13 << 20;
 
 /// The initial and smallest window in bytes. The slowest supported link carries it in 1.7 s.
 const BACKLOG_SIZE_MIN: usize = 1 << 20;
@@ -160,7 +160,7 @@ mod tests {
         let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
         let mut now = MonotonicTime::from_millis(5000);
         for block_index in 0..20 {
-            let decision_count = entries.len().min(3840);
+            let decision_count = entries.len().min(2560);
             let stall_ms = if block_index == 10 { 900 } else { 0 };
             for _ in 0..100 + decision_count / 4 + stall_ms {
                 while entries
@@ -174,7 +174,7 @@ mod tests {
                 }
                 now += Duration::from_millis(1);
             }
-            assert!(entries.len() < 3 * 3840, "block {block_index}");
+            assert!(entries.len() < 3 * 2560, "block {block_index}");
             for entry in entries.drain(..decision_count) {
                 assert!(
                     now < entry.added_at + REVOCATION_DEADLINE,
@@ -183,6 +183,25 @@ mod tests {
                 window.commit_entry(now, entry);
             }
         }
+    }
+
+    #[test]
+    fn window_grows_before_the_first_commit_only_while_a_quorum_keeps_up() {
+        let (mut window, now) = (BacklogWindow::default(), MonotonicTime::from_millis(5000));
+        let mut entries = Vec::from_iter((0..1000).map(|_| window.add_entry(now, DECISION_SIZE)));
+        let oldest = entries[0];
+        let get_state = |window: &BacklogWindow, now| {
+            (
+                window.has_room(now, &oldest),
+                window.is_streaming(now, &oldest),
+            )
+        };
+        assert_eq!(get_state(&window, now), (false, false));
+        entries[..600]
+            .iter_mut()
+            .for_each(|entry| window.record_replication(entry));
+        assert_eq!(get_state(&window, now), (true, true));
+        assert_eq!(get_state(&window, now + QUEUEING_DURATION), (false, false));
     }
 
     #[test]
@@ -198,7 +217,7 @@ mod tests {
 
     #[test]
     fn unlimited_demand_fills_every_block_and_waits_at_most_two_seconds() {
-        for block_decision_count in [50, 400, 1200, 1920] {
+        for block_decision_count in [50, 400, 1200, 1920, 2560] {
             let (mut window, mut entries) = (BacklogWindow::default(), VecDeque::new());
             let mut now = MonotonicTime::from_millis(5000);
             for block_index in 0..100 {
