@@ -47,6 +47,7 @@ impl Agreement {
             self.resumed_at = now;
             log.voter.consensus.restart_timers();
         }
+        self.pacer.record_time(now);
         if now < self.pacer.get_vote_time() {
             return Ok(Vec::new());
         }

@@ -19,15 +19,25 @@ const BLOCK_INTERVAL_MIN: Duration = Duration::from_millis(25);
 #[derive(Debug, Default)]
 pub(super) struct BlockPacer {
     committed_at: MonotonicTime,
+    /// Whether `committed_at` is still the time at which the commit began.
+    is_committing: bool,
     full_time: MonotonicTime,
 }
 
 impl BlockPacer {
     pub(super) fn record_commit(&mut self, now: MonotonicTime, has_changed_site: bool) {
-        self.committed_at = now;
+        (self.committed_at, self.is_committing) = (now, true);
         if has_changed_site {
             self.full_time =
                 self.full_time.clamp(now, now + 2 * VERSION_INTERVAL) + VERSION_INTERVAL;
+        }
+    }
+
+    /// Takes the first clock reading after a commit as its end, so that the inputs that arrived during
+    /// a long commit are handled before the next proposal.
+    pub(super) fn record_time(&mut self, now: MonotonicTime) {
+        if std::mem::take(&mut self.is_committing) {
+            self.committed_at = now;
         }
     }
 
