@@ -202,3 +202,42 @@ impl Registration {
         self.expected_key.as_ref().is_none_or(|key| key == peer_key)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qlease_net::Listener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn frames_leave_by_request_id_with_bulk_requests_last_and_without_cancelled_ones() {
+        let identity = Identity::new(&qlease_fixtures::create_key(1)).unwrap();
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &identity)
+            .await
+            .unwrap();
+        let (address, mut tasks) = (listener.get_local_address().to_string(), JoinSet::new());
+        let connection = ReplicaConnection::spawn(ReplicaId(0), address, identity, &mut tasks);
+        let (mut reader, _writer) = listener.accept().await.split(BULK_FRAME_SIZE_MIN);
+        while connection.get_peer_key().is_err() {
+            tokio::task::yield_now().await;
+        }
+        for id in 1..=5 {
+            let other_key = qlease_fixtures::create_key(2).get_public_key().clone();
+            connection.register_request(id, (id == 5).then_some(other_key), Arc::default());
+        }
+        for (id, size) in [
+            (1, BULK_FRAME_SIZE_MIN),
+            (1, 1),
+            (5, 5),
+            (4, 4),
+            (3, 3),
+            (2, 2),
+        ] {
+            assert_eq!(connection.queue_frame(id, vec![0; size].into()), id != 5);
+        }
+        connection.unregister_request(3);
+        for expected_size in [2, 4, BULK_FRAME_SIZE_MIN, 1] {
+            assert_eq!(reader.read_frame().await.unwrap().len(), expected_size);
+        }
+    }
+}

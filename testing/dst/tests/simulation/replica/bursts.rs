@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use qlease_core::{Digest, SiteId};
+use qlease_core::{Digest, Height, ReplicaId, SiteId};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_fixtures::{create_site_enrolment, take_verification_count};
 use qlease_registry::{ClientRequest, Request, SignedDecision};
@@ -189,6 +189,54 @@ fn replica_that_misses_the_proposals_fetches_only_the_decisions_that_it_lacks() 
     assert!(
         (50_000..100_000).contains(&byte_count.get()),
         "{byte_count:?}"
+    );
+}
+
+#[test]
+fn block_of_a_steady_stream_waits_for_no_late_report() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 600);
+    let mut height = cluster.get_status(0).height;
+    // This ends right after a paced block.
+    while upload.read_counts[0] < 400 || cluster.get_status(0).height == height {
+        height = cluster.get_status(0).height;
+        upload.run_step(&mut cluster, [10; 7]);
+    }
+    cluster.filter = Box::new(|_, _, message| {
+        if let PeerMessage::Heartbeat(heartbeat) = message {
+            heartbeat.pending.clear();
+        }
+        !matches!(message, PeerMessage::Holdings(_))
+    });
+    let height = cluster.get_status(0).height;
+    upload.run_step(&mut cluster, [30; 7]);
+    cluster.wait_until(|cluster| cluster.get_status(0).height > height);
+    assert_eq!(cluster.get_status(0).pending_decision_count, 0);
+}
+
+#[test]
+fn peer_that_requests_the_same_blocks_gets_one_repetition() {
+    let mut cluster = ReplicaCluster::start();
+    for index in 1..4 {
+        cluster.decide_command(create_site_enrolment("north", [index]));
+    }
+    let response_count = Rc::new(Cell::new(0));
+    let counter = response_count.clone();
+    cluster.filter = Box::new(move |_, _, message| {
+        counter.update(|count| count + u32::from(matches!(message, PeerMessage::Blocks(_))));
+        true
+    });
+    for first_height in [1, 2, 3].repeat(10).into_iter().map(Height) {
+        cluster.deliver_message(
+            0,
+            LinkId::Replica(ReplicaId(6)),
+            &PeerMessage::GetBlocks { first_height },
+        );
+    }
+    cluster.run_millis(100);
+    assert!(
+        (1..=2).contains(&response_count.get()),
+        "{response_count:?}"
     );
 }
 
