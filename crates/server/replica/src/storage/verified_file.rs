@@ -45,6 +45,8 @@ pub(super) struct VerifiedFile {
     /// a valid page does not take the lock, so it never waits for a checkpoint.
     synced_header: Mutex<Option<Checksum>>,
     unsynced_bytes: AtomicUsize,
+    /// redb ignores the error of a write that a reader starts, and Linux reports a failed sync only once.
+    has_failed_sync: Mutex<bool>,
 }
 
 impl VerifiedFile {
@@ -64,6 +66,7 @@ impl VerifiedFile {
             checksum_file,
             synced_header: Mutex::new(Some(header)),
             unsynced_bytes: AtomicUsize::new(0),
+            has_failed_sync: Mutex::new(false),
         };
         if !is_complete {
             file.discard_checksums()?;
@@ -93,7 +96,14 @@ impl VerifiedFile {
 
     fn sync_database(&self) -> io::Result<()> {
         self.unsynced_bytes.store(0, Ordering::Relaxed);
-        self.database.sync()
+        let mut has_failed = self
+            .has_failed_sync
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        if *has_failed {
+            return Err(io::Error::other("an earlier sync of the database failed"));
+        }
+        self.database.sync().inspect_err(|_| *has_failed = true)
     }
 
     fn lock_synced_header(&self) -> MutexGuard<'_, Option<Checksum>> {
@@ -202,4 +212,24 @@ fn compute_header_checksum(database: &dyn StorageFile) -> io::Result<Checksum> {
 
 fn compute_checksum(page: &[u8]) -> Checksum {
     crc32fast::hash(page).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::directory::Directory;
+    use crate::storage::simulated_disk::SimulatedDisk;
+
+    #[test]
+    fn no_sync_succeeds_after_one_that_failed_inside_a_write() {
+        let disk = SimulatedDisk::default();
+        let [database, checksums] = ["a", "b"].map(|name| disk.open_file(name).unwrap());
+        let file = VerifiedFile::open(database, checksums).unwrap();
+        file.unsynced_bytes
+            .store(UNSYNCED_BYTES_MAX, Ordering::Relaxed);
+        disk.fail_after(0);
+        assert!(file.write_bytes(0, &[1]).is_err());
+        disk.fail_after(usize::MAX);
+        assert!(file.sync().is_err());
+    }
 }
