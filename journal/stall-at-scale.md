@@ -68,3 +68,36 @@ is most of that. None of these was built; the figures are arithmetic:
 | Robots renew just after a tick | 50 to 90 ms when ticks are punctual | When a burst delays a tick, every robot gets the oldest lease |
 | A gateway holds a request until an imminent tick | About 90 ms | Robots take the delay for loss and ask again |
 | A site's gateways receive alternate ticks and share them | 55 ms and a quarter of the packets | A new path between gateways. The best candidate. |
+
+## The causes in the large run
+
+A second look at that run's samples gave three causes, and the metric's error.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| A chain value overtakes its attestation on TCP, and is dropped | The links had no loss. About 1% of the burst's versions cost one whole interval, which fits 1.5 ms of reordering in 155. | The gateway keeps that value. |
+| One lost value exceeds 300 ms at that interval | The attester's thread was 30% busy. | 20,000 values a second instead of 13,000, so 100 ms |
+| The first round after the stall fails | Only two blocks committed in the first second. | A replica's own pause expires no timer and makes no decision overdue. |
+| Shards assume an acknowledgement during the stall | See above. | They assume the earliest possible one, which is still no later than the real one. |
+
+Twelve stalls with two gateways on one machine never failed a round, so I first doubted the third. A reduced set-up showed it: 992 small
+sites with 1,984 gateways on 16 three-core hosts, five-core hosts for the correct replicas, and the large run's decisions, round trips and
+Byzantine replicas. Robots had three neighbours. Each column is one run.
+
+| | Before | All but the third change | All |
+|---|---|---|---|
+| Counted sites | Four hosts' sites of 20 robots | The same | 26 of 138 robots, on two hosts |
+| Median site's p99 by host, steady (ms) | 206 to 211 | 157 to 163 | 178, 180 |
+| The same in the burst | 217 to 227 | 169 to 186 | 177, 177 |
+| Sites with any renewal over 300 ms in the burst | 16 of 224 | 0 of 224 | 0 of 24 |
+| Stalls with a failed round | 1 of 3 | 2 of 3 | 0 of 4 |
+| Until no site is overdue (s) | 0.37, 0.41, 0.76 | 0.49, 0.52, 0.78 | 0.60, 0.57, 0.29, 0.50 |
+| Worst site's recovery (s) | 2.57, 2.25, 3.04 | 1.48, 1.56, 1.93 | 1.07, 1.02, 3.27, 1.57 |
+
+The fleet hosts were too small. With half as many packets again, the generator was late for 9% of the second run instead of 3%, and that
+fleet's p99 was 631 ms. So the first two columns count four hosts whose generator was late for at most 1.2% of the steady window in both,
+without the sites that span two hosts. The third run had two lightly loaded hosts for that reason, and its other 14 collapsed.
+The attester's thread was 34 to 49% busy in the burst instead of 22 to 30%, and up to 69% while the fleet booted.
+
+Both recoveries over 1.5 s are one site's. In the first, it lost no more time than the median site, so a brief later lapse of two robots
+probably ended the measurement; its cause is unknown. The first two changes were not measured apart.
