@@ -136,6 +136,7 @@ impl DatagramPath {
         if is_due
             && !std::mem::take(&mut self.has_fragment)
             && self.repairs.interval > 2 * timeout_min
+            && !is_urgent
         {
             self.fragment_retry_time = now + FRAGMENT_RETRY_DELAY;
         }

@@ -72,8 +72,7 @@ impl Subscriber {
             .map(|deadline| deadline + CHANGE_TIMEOUT);
         for replica in self.bundle.iter_replica_ids() {
             let feed = &mut self.feeds[usize::from(replica.0)].connection.epoch;
-            let is_current = !feed.differs_from(epoch);
-            let attestation = feed.unverified_attestation.take_if(|_| is_current);
+            let attestation = feed.unverified_attestation.take();
             let is_spare = replica != sender && !is_behind;
             // A new subscription also moves a source's window.
             if feed.is_source && (is_spare || epoch.0.is_multiple_of(EPOCH_WINDOW / 2)) {

@@ -225,24 +225,27 @@ impl Subscriber {
             feed.connection.epoch.unverified_attestation = Some(message.clone());
         }
         let attested_hash = match message {
+            // An attestation does not wait for the announcement of its epoch, which TCP may have lost.
             FeedMessage::Attestation { .. }
-            | FeedMessage::Extension(_)
-            | FeedMessage::Time { .. }
-                if is_other_epoch =>
+                if feed.connection.epoch.announced > Some(self.bundle.epoch) =>
             {
                 return Ok(());
             }
+            FeedMessage::Extension(_) | FeedMessage::Time { .. } if is_other_epoch => return Ok(()),
             FeedMessage::Attestation {
                 header_hash,
                 attestation,
             } => {
                 check_signer(replica, attestation.replica)?;
-                feed.attestations.insert_attestation(
+                match feed.attestations.insert_attestation(
                     now,
                     &self.bundle,
                     header_hash,
                     attestation,
-                )?;
+                ) {
+                    Err(_) if is_other_epoch => return Ok(()),
+                    result => result?,
+                }
                 feed.connection.epoch.unverified_attestation = None;
                 if let Some((chain, extension)) = feed.connection.path.unknown_value {
                     // Otherwise the lease would be one interval older until the next value.

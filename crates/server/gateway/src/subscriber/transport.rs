@@ -194,15 +194,6 @@ impl Subscriber {
             .unknown_value
             .replace((chain, extension))
             .is_some();
-        if feed.connection.epoch.differs_from(self.bundle.epoch) {
-            // A repair that waited for the epoch change would add to the gap in the certificates.
-            let is_held = matches!(&feed.connection.epoch.unverified_attestation,
-                Some(FeedMessage::Attestation { attestation, .. }) if ChainTag::from_attestation(attestation) == Some(chain));
-            if was_unknown && !is_held {
-                self.repair_feed(now, replica);
-            }
-            return Ok(());
-        }
         let result = feed
             .attestations
             .apply_extension(now, Some(chain), extension);
@@ -215,8 +206,12 @@ impl Subscriber {
             }
             return self.handle_attested_header(header_hash);
         }
+        let epoch = &feed.connection.epoch;
+        let is_held = epoch.differs_from(self.bundle.epoch)
+            && matches!(&epoch.unverified_attestation, Some(FeedMessage::Attestation { attestation, .. })
+                if ChainTag::from_attestation(attestation) == Some(chain));
         // One value can overtake its attestation. After two, the attestation is probably lost.
-        if was_unknown {
+        if was_unknown && !is_held {
             self.repair_feed(now, replica);
         }
         Ok(())

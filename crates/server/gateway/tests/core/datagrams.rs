@@ -334,7 +334,7 @@ fn attestation_that_overtakes_the_announcement_of_its_epoch_needs_no_repair() {
     for datagram in feed.sender.convert_frame(*now, LINK, &frame).unwrap().1 {
         gateway.handle_feed_datagram(*now, REPLICA, &datagram).ok();
     }
-    for replica in 0..5 {
+    for replica in 1..5 {
         let announcement = FeedMessage::CurrentEpoch(change.next_bundle.epoch);
         feed.harness
             .send_feed_message(replica, announcement)
