@@ -153,7 +153,10 @@ def run_fleet(cluster: Cluster, apply_faults: Callable[[int], None]) -> list[boo
     report = json.loads(Path("report.json").read_text())
     for key in ("generator_late_percent", "degraded_percent", "renewal_p99_ms", "renewal_max_ms"):
         print(f"{key}: {report[key]:.4g}")
+    logs = "".join(path.read_text() for path in Path().glob("slow-gateway-*.log"))
+    suspensions = re.findall(r"replica=[2-6] .*is suspended", logs)
     return [
+        check_limit("suspensions of correct replicas", len(suspensions), maximum=0),
         check_limit("renewals", report["scheduled_renewal_count"], minimum=1),
         check_limit("slowdowns", report["slowdown_count"], maximum=0),
     ]

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use borsh::BorshSerialize;
-use qlease_core::{MonotonicTime, SiteHeader};
+use qlease_core::{MonotonicTime, SiteHeader, SiteVersion};
 
 use super::{Subscriber, select_largest};
 
@@ -35,36 +35,67 @@ const CREDIT_BYTES_MAX: i64 = 16 << 20;
 pub(super) enum Charge {
     /// The gateway has requested it.
     Exempt,
-    /// An update that the gateway cannot check yet.
-    Deferred,
+    Update(SiteVersion),
     Normal,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Budget {
     balance_bytes: i64,
-    /// The sizes of the updates since the last credited version, which are charged with the next.
-    deferred_sizes: Vec<usize>,
+    /// Only updates spend this, because datagrams can precede them by any time.
+    update_credit_bytes: usize,
+    /// The sizes of the updates that have preceded their credit.
+    deferred_updates: Vec<(SiteVersion, usize)>,
 }
+
+/// A transition has each index once, although up to this many large updates can have changed it.
+pub(super) const MERGED_COUNT_MAX: usize = 4;
 
 /// A correct replica is no further ahead while the others still certify the current version.
 const DEFERRED_COUNT_MAX: usize = 2;
 
 impl Budget {
     /// Charges a message of `size` bytes, and returns whether the feed is within its budget.
-    pub(super) fn try_charge_message(&mut self, size: usize, charge: Charge) -> bool {
+    pub(super) fn try_charge_message(
+        &mut self,
+        size: usize,
+        charge: Charge,
+        credited_version: SiteVersion,
+    ) -> bool {
         match charge {
             Charge::Exempt => {}
-            Charge::Deferred if self.deferred_sizes.len() < DEFERRED_COUNT_MAX => {
-                self.deferred_sizes.push(size)
+            Charge::Update(version)
+                if version > credited_version
+                    && self.deferred_updates.len() < DEFERRED_COUNT_MAX =>
+            {
+                self.deferred_updates.push((version, size))
             }
-            _ => self.balance_bytes -= (size + MESSAGE_OVERHEAD_BYTES) as i64,
+            Charge::Update(_) => self.charge_update(size),
+            Charge::Normal => self.balance_bytes -= (size + MESSAGE_OVERHEAD_BYTES) as i64,
         }
         let is_overdrawn = self.balance_bytes < -DEBT_BYTES_MAX;
         if is_overdrawn {
             self.balance_bytes = -DEBT_BYTES_MAX / 2;
         }
         !is_overdrawn
+    }
+
+    fn charge_update(&mut self, size: usize) {
+        self.balance_bytes -= size.saturating_sub(self.update_credit_bytes) as i64;
+        self.update_credit_bytes = self.update_credit_bytes.saturating_sub(size);
+    }
+
+    /// Credits `size` bytes for the updates up to `last_version`. They also repay a debt, which an
+    /// early update can have caused.
+    fn credit_updates(&mut self, last_version: SiteVersion, size: usize) {
+        self.update_credit_bytes = (self.update_credit_bytes + size).min(CREDIT_BYTES_MAX as usize);
+        let due = self
+            .deferred_updates
+            .extract_if(.., |(version, _)| *version <= last_version);
+        let due_size: usize = due.map(|(_, size)| size).sum();
+        let debt = usize::try_from(-self.balance_bytes).unwrap_or(0);
+        self.add_credit(debt.min(size));
+        self.charge_update(due_size);
     }
 
     pub(super) fn add_credit(&mut self, size: usize) {
@@ -92,12 +123,11 @@ impl Subscriber {
         };
         self.credited_version = last.version;
         let overlap_credit = self.compute_tick_credit(OVERLAP_CREDIT).unwrap_or(0);
-        let size = size + headers.len() * (self.get_signature_credit() + overlap_credit);
+        let credit = headers.len() * (self.get_signature_credit() + overlap_credit);
         for feed in &mut self.feeds {
-            let budget = &mut feed.budget;
-            let count = budget.deferred_sizes.len().min(headers.len());
-            budget.balance_bytes -= budget.deferred_sizes.drain(..count).sum::<usize>() as i64;
-            budget.add_credit(size);
+            feed.budget.add_credit(credit);
+            feed.budget
+                .credit_updates(last.version, size * headers.len().min(MERGED_COUNT_MAX));
         }
     }
 

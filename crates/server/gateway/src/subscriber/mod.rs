@@ -417,7 +417,10 @@ impl Subscriber {
                     // A snapshot's earlier headers precede the subscriptions.
                     let first_index =
                         match transition.is_snapshot && self.credited_version == SiteVersion(0) {
-                            true => transition.headers.len().saturating_sub(1),
+                            true => transition
+                                .headers
+                                .len()
+                                .saturating_sub(budget::MERGED_COUNT_MAX),
                             false => 0,
                         };
                     self.credit_versions(&transition.headers[first_index..], &transition.changes);

@@ -33,9 +33,7 @@ impl Subscriber {
         let connection = &mut self.feeds[index].connection;
         let is_same_epoch = connection.epoch.announced == Some(epoch);
         let charge = message.as_ref().map_or(Charge::Normal, |message| {
-            connection
-                .expected
-                .check_message(epoch, self.credited_version, message)
+            connection.expected.check_message(epoch, message)
         });
         let result = message
             .map_err(FeedError::from)
@@ -227,7 +225,10 @@ impl Subscriber {
         let feed = &mut self.feeds[usize::from(replica.0)];
         let violation = feed.connection.expected.violation.take();
         // Without chains, no attestation states the interval, so the rate of a correct replica is unknown.
-        let is_overdrawn = !feed.budget.try_charge_message(size, charge) && self.has_long_chains();
+        let is_overdrawn = !feed
+            .budget
+            .try_charge_message(size, charge, self.credited_version)
+            && self.has_long_chains();
         let result = match violation.or(is_overdrawn.then_some(Violation::ExcessVolume)) {
             Some(violation) => self.suspend_feed(now, replica, violation),
             None => Ok(()),

@@ -47,7 +47,7 @@ pub(super) struct ExpectedMessages {
     /// The changes that close this epoch and later ones.
     pub(super) epoch: Epoch,
     /// The updates after this version.
-    version: SiteVersion,
+    version: Option<SiteVersion>,
     /// The last attested header, and the expiries with which it is not signed again.
     excluded_expiries: (Digest, std::ops::Range<WallTime>),
     restart_count: u64,
@@ -57,12 +57,7 @@ pub(super) struct ExpectedMessages {
 
 impl ExpectedMessages {
     /// Checks a `message` of the connection while the gateway is in `current_epoch`.
-    pub(super) fn check_message(
-        &mut self,
-        current_epoch: Epoch,
-        credited_version: SiteVersion,
-        message: &FeedMessage,
-    ) -> Charge {
+    pub(super) fn check_message(&mut self, current_epoch: Epoch, message: &FeedMessage) -> Charge {
         match message {
             FeedMessage::Snapshot(_) if self.snapshot_count > 0 => {
                 self.snapshot_count -= 1;
@@ -84,11 +79,9 @@ impl ExpectedMessages {
                 self.epoch = change.next_bundle.epoch;
                 return Charge::Exempt;
             }
-            FeedMessage::Update(update) if update.header.version > self.version => {
-                self.version = update.header.version;
-                if self.version > credited_version {
-                    return Charge::Deferred;
-                }
+            FeedMessage::Update(update) if Some(update.header.version) > self.version => {
+                self.version = Some(update.header.version);
+                return Charge::Update(update.header.version);
             }
             FeedMessage::Update(_) => self.violation = Some(Violation::RepeatedUpdate),
             _ => {}

@@ -366,3 +366,29 @@ fn suspension_for_volume_needs_five_fresh_feeds_and_ends_400_ms_after_them() {
         assert_eq!(list_suspended(&harness), [0_u8; 0]);
     }
 }
+
+#[test]
+fn creation_of_the_site_causes_no_suspension() {
+    let mut harness = Harness::new(qlease_fixtures::TestCluster::new(1));
+    let (header, changes) = (harness.get_header().clone(), Vec::new());
+    harness.publish_update(ALL, &qlease_core::feed::SiteUpdate { header, changes });
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
+
+#[test]
+fn credit_for_large_updates_lasts_while_chain_values_precede_them() {
+    let mut harness = Harness::with_grants();
+    harness.chain_length = 2000;
+    let updates = [(); 2]
+        .map(|()| FeedMessage::Update(harness.commit_version(0..0, (40..2000).map(create_grant))));
+    // Replica 0 delivers both versions, which are certified together. The others follow 30 s apart.
+    for replica in 0..3 {
+        for update in updates.clone() {
+            harness.send_feed_message(replica, update).unwrap();
+        }
+        harness.send_attestations(ALL);
+        run_steps(&mut harness, 600, |harness| harness.send_extensions(ALL));
+    }
+    harness.revoke_grants(0..1);
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}
