@@ -144,7 +144,7 @@ class Cluster:
         return result.stdout
 
     def start_node(self, name: str) -> None:
-        """Starts `agent`, `gateway`, `slow-gateway[-INDEX]` or `replica-INDEX` with an empty log."""
+        """Starts `agent`, `gateway`, `slow-gateway[-INDEX]` or `replica-INDEX` with a new log."""
         arguments = f"{'gateway' if 'gateway' in name else 'replica'} --config {name}.toml"
         if name == "agent":
             arguments = "agent run --config agent/agent.toml"

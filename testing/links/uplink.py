@@ -79,7 +79,7 @@ def check_flood(cluster: Cluster, options: argparse.Namespace) -> list[bool]:
 
 
 def restart_as_faulty(cluster: Cluster, behaviours: str | None) -> None:
-    """Restarts two replicas with `behaviours`, or else with chains that cost ten times the bytes."""
+    """Restarts two replicas with `behaviours`, or with chains that cost ten times the bytes."""
     for name in ("replica-0", "replica-1"):
         cluster.kill_node(name)
         if behaviours:
@@ -149,7 +149,9 @@ def run_fleet(cluster: Cluster, apply_faults: Callable[[int], None]) -> list[boo
     apply_faults(start_time)
     for process in processes:
         process.wait()
-    cluster.run_command("sim merge scenario.toml operator.part shard.part --clock-error-ms 0 --report report.json")
+    cluster.run_command(
+        "sim merge scenario.toml operator.part shard.part --clock-error-ms 0 --report report.json"
+    )
     report = json.loads(Path("report.json").read_text())
     for key in ("generator_late_percent", "degraded_percent", "renewal_p99_ms", "renewal_max_ms"):
         print(f"{key}: {report[key]:.4g}")
