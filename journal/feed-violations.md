@@ -35,6 +35,9 @@ With 30 robots and one run each, the ratio was 1.38 for `flood_messages`, 0.86 f
 - A first limit on the size of a free clock reading was 9 bytes below an ML-DSA-65 signature.
 - A second model found that two faulty replicas could confirm a later version first, so that an earlier one was never credited. It also
   showed that I had let volume alone suspend a feed beside five connected but silent ones. Volume again needs five fresh feeds.
+- On separate hosts, that model saw 56 suspensions of correct replicas that 7,000 simulation seeds had missed. A new site's first update has version 0,
+  which counted as a repetition. And chain values used up the credit for a large update before it was charged, so updates now have their own account.
+  The simulation's updates are too small for that. The link checks now count such suspensions too.
 - The first flood test measured nothing, because correct replicas obey a standby. It now drops their datagrams.
 
 ## What remains

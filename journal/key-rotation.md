@@ -37,9 +37,17 @@ stay under about 1.5 s. The seconds from the change to the slower gateway's firs
 | All three | 0.85 | 1.19 | 1.76 |
 | All three, 70 ms apart (chosen) | 0.80 | 1.03 | 1.33 |
 
+Gaps of about 1.75 s remained, and two runs of 15 rotations on a busy machine had 16 and 58 slowdowns. I blamed the further
+sources. But the gaps clustered at TCP's retransmission times: a lost announcement held back an attestation that had already arrived. The gateway now
+verifies it anyway. In two runs of 50 rotations each, the faster gateway's longest gap fell from 1.77 and 1.74 s to 0.91 and 0.97.
+
 The link needs about 0.5 s. Most of the rest is TCP's recovery of the change. Leaving the unchanged identity keys out of it would save
 9 of its 31 kB; that needs a new format and was not built.
 
 ## Results
 
-RESULTS
+No robot of 600 slowed in three runs of 18 rotations, two of them with two Byzantine replicas. The slowest renewals took 1,114 to
+1,224 ms, so a rotation still exceeds the 300 ms of a renewal on this link. The earlier version had 1,490 slowdowns of 300 robots in 15 rotations.
+
+A source that stays connected and withholds the change now costs 1 s instead of 300 ms. By arithmetic the gap is then about 1.7 s,
+which can slow robots on this link. That was not measured.
