@@ -24,7 +24,7 @@ use self::clock::{QuorumClock, UpperBound};
 use self::schedule::Schedule;
 use self::verifier::LeaseVerifier;
 use crate::event::Outbox;
-use crate::traffic::policy::BACKUP_DELAY;
+use crate::traffic::policy::{BACKUP_DELAY, CROWD_NEIGHBOUR_COUNT};
 use crate::transfer::{ChainLinks, Channel, GatewayMapping, Object, Outcome, Transfer};
 use crate::view::CertifiedChange;
 use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig};
@@ -178,11 +178,16 @@ impl RenewalClient {
 
     /// Handles a delivery from `gateway_index`. It shows that any roaming gap has ended, and that the
     /// robot is among others, where the next one may come.
-    pub(crate) fn handle_delivery(&mut self, now: MonotonicTime, gateway_index: usize) {
+    pub(crate) fn handle_delivery(
+        &mut self,
+        now: MonotonicTime,
+        gateway_index: usize,
+        near_count: usize,
+    ) {
         for transfer in &mut self.transfers {
             transfer.end_backoff(&self.channel, gateway_index);
         }
-        if !self.channel.traffic.has_queue(gateway_index) {
+        if near_count <= CROWD_NEIGHBOUR_COUNT && !self.channel.traffic.has_queue(gateway_index) {
             self.schedule.keep_gap_margin(now);
         }
         self.timeout = self.compute_timeout();

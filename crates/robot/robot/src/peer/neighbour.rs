@@ -46,6 +46,8 @@ pub(super) struct Neighbour {
     pub(super) deferral_count: u8,
     /// When the robot last sent its own proof through the gateway of its refreshes.
     pub(super) proof_sent_at: MonotonicTime,
+    /// Whether the next batch repeats that proof. It repairs a loss without a timeout or a frame.
+    pub(super) repeats_proof: bool,
     pub(super) newest_proof: Option<ReceivedProof>,
     /// By gateway index.
     pub(super) mailboxes: SmallVec<[Mailbox; 2]>,
@@ -110,6 +112,7 @@ impl Neighbour {
             request: RequestState::READY,
             deferral_count: 0,
             proof_sent_at: MonotonicTime::ZERO,
+            repeats_proof: false,
             newest_proof: None,
             mailboxes: SmallVec::from_iter((0..gateway_count).map(|_| Mailbox::default())),
             messages: ReplayWindow::default(),

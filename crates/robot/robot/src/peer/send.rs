@@ -126,7 +126,8 @@ impl PeerSet {
             } else if answer.is_some() {
                 Some(ProofKind::Answer)
             } else {
-                let is_due = neighbour.proof_sent_at + refresh_age <= now
+                let is_due = (neighbour.repeats_proof
+                    || neighbour.proof_sent_at + refresh_age <= now)
                     && neighbour.select_refresh_gateway(context, cache) == Some(gateway);
                 is_due.then_some(ProofKind::Refresh)
             };
@@ -147,6 +148,7 @@ impl PeerSet {
                         && pair_key.is_none_or(|held| core::ptr::eq(held, key))
                 {
                     neighbour.proof_sent_at = now;
+                    neighbour.repeats_proof = kind != ProofKind::Refresh;
                 }
             } else if request.is_some() {
                 let message = neighbour.request_exchange(cache, gateway);

@@ -71,7 +71,7 @@ impl Schedule {
         let target = self.scheduled_at_min.max(self.valid_until - GAP_MARGIN);
         // An unanswered renewal is still being retried, so an earlier next one would gain nothing.
         if self.pending_scheduled_at.is_none()
-            && (self.scheduled_at_min - RENEWAL_BUDGET..target).contains(&now)
+            && (self.scheduled_at_min - 2 * RENEWAL_BUDGET..target).contains(&now)
         {
             self.next_scheduled_at = self.next_scheduled_at.min(target);
         }

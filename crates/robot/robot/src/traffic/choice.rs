@@ -6,7 +6,7 @@
 
 use qlease_core::MonotonicTime;
 
-use super::policy::{PROOF_SHARE_GAIN, STARTUP_DURATION};
+use super::policy::{ANSWER_CREDIT, PROOF_SHARE_GAIN, REQUEST_TIMEOUT, STARTUP_DURATION};
 use super::{GatewayIndexes, TrafficControl};
 
 impl TrafficControl {
@@ -54,9 +54,18 @@ impl TrafficControl {
         late_gateway: Option<usize>,
     ) {
         let is_starting = now < *self.first_answer_at.get_or_insert(now) + STARTUP_DURATION;
+        if late_gateway.is_none() {
+            let credit_end = &mut self.estimates[gateway].credit_end;
+            *credit_end = (now.max(*credit_end) + ANSWER_CREDIT).min(now + REQUEST_TIMEOUT.maximum);
+        }
         let Some(late) = late_gateway.filter(|&late| late != gateway) else {
             return;
         };
+        let credit_end = &mut self.estimates[late].credit_end;
+        if now < *credit_end {
+            *credit_end = *credit_end - ANSWER_CREDIT;
+            return;
+        }
         if is_starting || self.is_slower(gateway, late) {
             return;
         }
@@ -119,6 +128,16 @@ mod tests {
 
     fn get_preferred(traffic: &TrafficControl) -> usize {
         traffic.select_gateway(None, |_| true).unwrap()
+    }
+
+    #[test]
+    fn each_recent_answer_excuses_one_miss() {
+        let mut traffic = create_traffic_control();
+        (0..2).for_each(|_| traffic.record_answer(AFTER_STARTUP, 0, None));
+        for expected in [0, 0, 1] {
+            traffic.record_answer(AFTER_STARTUP, 1, Some(0));
+            assert_eq!(get_preferred(&traffic), expected);
+        }
     }
 
     #[test]

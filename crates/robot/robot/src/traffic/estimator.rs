@@ -2,6 +2,8 @@
 
 use core::time::Duration;
 
+use qlease_core::MonotonicTime;
+
 use super::policy::{IDLE_ROUND_TRIP_MAX, REQUEST_TIMEOUT, ROUND_TRIP_SMOOTHING};
 use super::{ROUND_TRIP_RATIO_MAX, TrafficControl};
 
@@ -10,6 +12,8 @@ pub(super) struct GatewayEstimate {
     round_trip: Option<Duration>,
     /// The share of the contacts' recent refreshes and first requests that this gateway delivered.
     pub(super) proof_share: f32,
+    /// Until then, recent answers excuse a miss.
+    pub(super) credit_end: MonotonicTime,
 }
 
 impl GatewayEstimate {
@@ -18,8 +22,8 @@ impl GatewayEstimate {
         // The estimate drops at once when a queue has drained.
         let previous_max = sample.max(IDLE_ROUND_TRIP_MAX / 2) * ROUND_TRIP_RATIO_MAX;
         let previous = self.round_trip.unwrap_or(sample).min(previous_max);
-        self.round_trip =
-            Some((previous * (ROUND_TRIP_SMOOTHING - 1) + sample) / ROUND_TRIP_SMOOTHING);
+        let smoothing = ROUND_TRIP_SMOOTHING * if sample > previous { 1 } else { 2 };
+        self.round_trip = Some((previous * (smoothing - 1) + sample) / smoothing);
     }
 }
 

@@ -27,7 +27,8 @@ impl AdaptiveTimer {
 
 /// A longer round trip shows a queue. It is also the estimate before the first sample.
 pub(super) const IDLE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
-/// The inverse of a new sample's weight in the round trip.
+/// The inverse of a new sample's weight in the round trip. A lower sample has half that weight, or the
+/// traffic would return before the queue has drained.
 pub(super) const ROUND_TRIP_SMOOTHING: u32 = 4;
 /// A gateway's round trip counts for at most this multiple of any other's, and of its latest sample.
 pub(super) const ROUND_TRIP_RATIO_MAX: u32 = 4;
@@ -36,6 +37,9 @@ pub(super) const PROOF_SHARE_GAIN: f32 = 1.0 / 64.0;
 /// Misses count only this long after a robot's first answer, because its neighbours have been
 /// retransmitting while it was off.
 pub(super) const STARTUP_DURATION: Duration = Duration::from_millis(1500);
+/// An answer in time excuses its gateway's misses for this long, and each miss uses as much up. So in a
+/// crowd, where a queue makes a few of many requests time out, the robots stay with one gateway.
+pub(super) const ANSWER_CREDIT: Duration = Duration::from_millis(150);
 
 // Key proofs.
 
@@ -102,8 +106,11 @@ pub(crate) const OUTAGE_FAILURE_COUNT: u32 = 4;
 pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(650);
 /// A batch asks for chain values once the lease is this old, as a margin for roaming gaps.
 pub(crate) const CHAIN_VALUE_INTERVAL: Duration = Duration::from_millis(700);
-/// What a lease should have left at the next renewal, so that most roaming gaps do not end it.
-pub(crate) const GAP_MARGIN: Duration = Duration::from_millis(950);
+/// What a lease should have left at the next renewal, so that a roaming gap of 1 s does not end it.
+pub(crate) const GAP_MARGIN: Duration = Duration::from_millis(1050);
+/// With more near robots, no renewal advances for that margin. A crowd shares one access point, and
+/// advanced renewals would make it download a new certificate in less time than the channel needs.
+pub(crate) const CROWD_NEIGHBOUR_COUNT: usize = 20;
 
 // Sessions and reports.
 

@@ -41,7 +41,9 @@ impl Assembly {
         self.links = Some(links);
     }
 
-    pub(super) fn select_missing_fragments(&self) -> Selection {
+    /// Discards the chain values, so that the object completes with the fresher ones of the next reply.
+    pub(super) fn request_missing_fragments(&mut self) -> Selection {
+        self.links = None;
         let indexed_payloads = (0..FRAGMENT_COUNT_MAX).zip(&self.payloads);
         let mask = indexed_payloads
             .map(|(index, payload)| FragmentMask::from(payload.is_empty()) << index)

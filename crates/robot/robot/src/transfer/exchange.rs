@@ -114,8 +114,8 @@ impl Exchange {
         } else {
             self.download_started_at.get_or_insert(now);
             self.assembly
-                .as_ref()
-                .map_or(Selection::All, Assembly::select_missing_fragments)
+                .as_mut()
+                .map_or(Selection::All, Assembly::request_missing_fragments)
         };
         let mut query = query.clone();
         if let (true, Query::Lease(query)) = (self.omits_tags, &mut query) {

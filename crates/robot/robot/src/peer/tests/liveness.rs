@@ -36,6 +36,21 @@ fn cold_contact_takes_four_large_items_and_cached_contact_two_proofs() {
 }
 
 #[test]
+fn next_batch_repairs_a_lost_request_without_a_retransmission() {
+    let mut site = Site::with_trusted_pair(3);
+    site.end_mutual_contact(0, 1);
+    site.advance_ms(4000);
+    site.filter = Box::new(|message| message.sender == 0);
+    site.begin_mutual_contact(0, 1);
+    site.advance_ms(10);
+    site.filter = Box::new(|_| true);
+    site.begin_contact(1, 2);
+    site.advance_ms(30);
+    site.assert_trust(0, 1);
+    assert_eq!(site.robots[0].get_peer_statistics().retransmission_count, 0);
+}
+
+#[test]
 fn one_sided_contact_stays_trusted_in_either_role() {
     for (verifier, peer) in [(0, 1), (1, 0)] {
         let mut site = Site::new(2);
