@@ -126,7 +126,6 @@ fn roaming_gaps_end_no_lease() {
 }
 
 #[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
 fn early_contacts_hide_roaming_gaps() {
     let conditions =
         format!("{ROAMING_RADIO}\nneighbours = {{ notice_s = 2, distant_percent = 50 }}");

@@ -32,6 +32,9 @@ pub enum Proximity {
 pub(super) struct Contact {
     pub(super) handle: PeerHandle,
     pub(super) proximity: Proximity,
+    /// Whether the contact began as approaching. Roaming gaps then slow the robot only by ending proofs,
+    /// so fresher ones are worth their airtime.
+    pub(super) is_early: bool,
 }
 
 pub(super) struct Neighbour {

@@ -53,7 +53,7 @@ impl Neighbour {
         context: &PeerContext<'_>,
         cache: &PeerCache,
     ) -> Option<PlannedRequest> {
-        self.contact?;
+        let is_early = self.contact?.is_early;
         let (due_at, late_gateway) = match self.request {
             RequestState::Pending {
                 gateway, timeout, ..
@@ -61,7 +61,9 @@ impl Neighbour {
             RequestState::Idle { not_before } if self.needs_grant(cache) => (not_before, None),
             RequestState::Idle { not_before } => {
                 let refresh_gateway = self.get_refresh_gateway();
-                let margin = REPAIR_MARGIN * if refresh_gateway.is_some() { 1 } else { 2 };
+                let awaits_refresh = refresh_gateway
+                    .is_some_and(|gateway| !is_early || context.traffic.has_queue(gateway));
+                let margin = REPAIR_MARGIN * if awaits_refresh { 1 } else { 2 };
                 (
                     not_before.max(self.proof_deadline - margin),
                     refresh_gateway,

@@ -176,7 +176,11 @@ impl Neighbour {
             timers[request.gateway].schedule_batch(request.due_at);
         }
         if let Some(gateway) = self.select_refresh_gateway(context, cache) {
-            timers[gateway].schedule_batch(self.proof_sent_at + REFRESH_AGE.maximum);
+            let mut age_max = REFRESH_AGE.maximum;
+            if self.contact.is_some_and(|contact| contact.is_early) {
+                age_max = age_max.min(2 * context.traffic.compute_refresh_age(gateway));
+            }
+            timers[gateway].schedule_batch(self.proof_sent_at + age_max);
         }
     }
 

@@ -217,7 +217,11 @@ impl PeerSet {
         let (neighbour, handle) = self
             .neighbours
             .find_or_insert(robot_id, || Neighbour::new(robot_id, cache, gateway_count));
-        neighbour.contact = Some(Contact { handle, proximity });
+        neighbour.contact = Some(Contact {
+            handle,
+            proximity,
+            is_early: proximity == Proximity::Approaching,
+        });
         neighbour.unverified_source = None;
         if let RequestState::Pending { .. } = neighbour.request {
             neighbour.request = RequestState::READY;

@@ -80,7 +80,7 @@ pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 /// The minimum is above the 99th percentile of a healthy Wi-Fi round trip. The maximum is the length
 /// of a full access point queue. A timeout costs only a probe.
 pub(crate) const RENEWAL_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 4,
+    round_trip_count: 3,
     minimum: Duration::from_millis(30),
     maximum: Duration::from_millis(250),
     backoff_threshold: 3,
