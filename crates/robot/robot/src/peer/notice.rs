@@ -111,7 +111,13 @@ impl PeerSet {
                     context.outbox.push_event(Event::LeaseWithdrawn);
                 }
             }
-        } else if let Some(neighbour) = self.neighbours.find_neighbour_mut(robot_id)
+            return;
+        }
+        // A notice can overtake the delivery with the peer's first proof.
+        let (cache, gateway_count) = (&mut self.cache, self.timers.len());
+        if let Ok(neighbour) =
+            self.neighbours
+                .retain_unverified(cache, context.now, robot_id, gateway, gateway_count)
             && neighbour.mailboxes[gateway].notice.is_none()
             && let evidence = create_evidence(neighbour.get_grant(&self.cache).get_proven_version())
             && let is_credible = (evidence.granted_since.is_none()

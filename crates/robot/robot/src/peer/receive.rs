@@ -139,14 +139,9 @@ impl PeerSet {
         message: Option<&ExchangeMessage>,
     ) -> Result<(), PeerError> {
         let (now, cache, gateway_count) = (context.now, &mut self.cache, self.timers.len());
-        if self.neighbours.find_neighbour(peer).is_none() {
-            check_unverified_limit(&mut self.neighbours, cache, now, gateway)?;
-        }
-        let (neighbour, _) = self.neighbours.find_or_insert(peer, || Neighbour {
-            unverified_source: Some(gateway),
-            ..Neighbour::new(peer, cache, gateway_count)
-        });
-        neighbour.retained_until = now + KEY_PROOF_LIFETIME;
+        let neighbour =
+            self.neighbours
+                .retain_unverified(cache, now, peer, gateway, gateway_count)?;
         neighbour.mailboxes[gateway].charge_reply(now, EXCHANGE_INTERVAL)?;
         let window = now..now + context.traffic.compute_batch_spacing(gateway);
         let reply = match message {
@@ -170,18 +165,30 @@ impl PeerSet {
     }
 }
 
-fn check_unverified_limit(
-    neighbours: &mut NeighbourTable,
-    cache: &mut PeerCache,
-    now: MonotonicTime,
-    gateway: usize,
-) -> Result<(), PeerError> {
-    neighbours.discard_expired(now, cache);
-    let is_unverified = |neighbour: &&Neighbour| neighbour.unverified_source == Some(gateway);
-    if neighbours.iter().filter(is_unverified).count() >= UNVERIFIED_PEER_COUNT_MAX {
-        return Err(PeerError::RateLimited);
+impl NeighbourTable {
+    /// Returns the state for `peer`, which is created or kept on the word of `gateway` alone.
+    pub(super) fn retain_unverified(
+        &mut self,
+        cache: &mut PeerCache,
+        now: MonotonicTime,
+        peer: &RobotId,
+        gateway: usize,
+        gateway_count: usize,
+    ) -> Result<&mut Neighbour, PeerError> {
+        if self.find_neighbour(peer).is_none() {
+            self.discard_expired(now, cache);
+            let is_unverified = |other: &&Neighbour| other.unverified_source == Some(gateway);
+            if self.iter().filter(is_unverified).count() >= UNVERIFIED_PEER_COUNT_MAX {
+                return Err(PeerError::RateLimited);
+            }
+        }
+        let (neighbour, _) = self.find_or_insert(peer, || Neighbour {
+            unverified_source: Some(gateway),
+            ..Neighbour::new(peer, cache, gateway_count)
+        });
+        neighbour.retained_until = now + KEY_PROOF_LIFETIME;
+        Ok(neighbour)
     }
-    Ok(())
 }
 
 impl Neighbour {

@@ -139,3 +139,18 @@ fn own_notice_does_not_acknowledge_a_lost_notice_of_a_peer() {
         assert_eq!(source.acknowledged_version.0, expected);
     }
 }
+
+#[test]
+fn notice_that_overtakes_the_first_proof_cancels_it() {
+    let mut site = Site::with_trusted_pair(2);
+    site.end_mutual_contact(0, 1);
+    site.advance_ms(4000);
+    site.begin_contact(1, 0);
+    site.advance_ms(1);
+    site.revoke_robot(1);
+    site.deliver_notice(0, 0, 1, 0);
+    site.filter = Box::new(|_| false);
+    site.advance_ms(10);
+    site.begin_contact(0, 1);
+    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+}
