@@ -118,9 +118,10 @@ fn lossy_radio_meets_its_targets() {
     assert_limits(&reports, P99, [300.0; 2]);
 }
 
+/// The limit needs the whole fleet: among 300 robots, the lengths of a few gaps decide the result.
 #[test]
 fn roaming_gaps_end_no_lease() {
-    let reports = run_seeds("roaming", ROAMING_RADIO, &resize_incident(300, 90));
+    let reports = run_seeds("roaming", ROAMING_RADIO, "");
     assert_limits(&reports, DEGRADED, [0.8; 2]);
     assert_limit(&reports, "steady", "conservative_percent", 0.005);
 }
