@@ -1,23 +1,31 @@
 //! One faulty gateway costs only a failover. It is the one that robots prefer, and its fault starts
 //! before an incident. Each run also checks P3.
 
-use crate::field_runs::run_seeds;
+use crate::field_runs::{run_seed, run_seeds};
 use crate::harness::Report;
 
-/// Runs `incident` with `fault` from 4 s, and asserts `failover_percent_max` of degraded time in the
-/// first 5 s and full speed afterwards.
-fn check_failover(fault: &str, failover_percent_max: f64) -> Vec<Report> {
-    let overrides = format!(
+/// Returns the overrides of `incident` in which gateway `index` has `fault` from 4 s.
+fn create_overrides(robot_count: u32, index: usize, fault: &str) -> String {
+    let revocation_count = robot_count / 3;
+    format!(
         "duration_s = 22
-         sites = [{{ name = 'a', robot_count = 120, zone_count = 5 }}]
-         decisions.bursts = [{{ at_s = 12, duration_s = 5, count = 40 }}]
+         sites = [{{ name = 'a', robot_count = {robot_count}, zone_count = 5 }}]
+         decisions.bursts = [{{ at_s = 12, duration_s = 5, count = {revocation_count} }}]
          windows = [{{ name = 'failover', from_s = 4, to_s = 9 }}, {{ name = 'later', from_s = 9, to_s = 22 }}]
          faults = [
            {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
-           {{ at_s = 4, gateways = [{{ index = 0 }}], {fault} }},
+           {{ at_s = 4, gateways = [{{ index = {index} }}], {fault} }},
          ]"
+    )
+}
+
+/// Asserts `failover_percent_max` of degraded time in the first 5 s of `fault`, and full speed afterwards.
+fn check_failover(fault: &str, failover_percent_max: f64) -> Vec<Report> {
+    let reports = run_seeds(
+        "incident",
+        "network = 'warehouse'",
+        &create_overrides(120, 0, fault),
     );
-    let reports = run_seeds("incident", "network = 'warehouse'", &overrides);
     for report in &reports {
         report.assert_at_most("windows/failover/degraded_percent", failover_percent_max);
         report.assert_at_most("windows/later/degraded_percent", 0.01);
@@ -58,4 +66,24 @@ fn delaying_gateway_costs_a_failover_whatever_its_echoes_say() {
 #[test]
 fn false_notices_cost_one_repair_of_each_contact() {
     check_behaviour("false_notices", 3.0);
+}
+
+/// The failover itself can fill this channel for a second or two. A congested boot can leave the robots
+/// at either gateway, so each has the fault in turn.
+#[test]
+fn dense_access_point_keeps_full_speed_in_an_incident_after_a_failover() {
+    let radio = "network.radio.robots_per_access_point = 250";
+    for fault in [
+        "kind = 'kill'",
+        "kind = 'kill', duration_s = 0.2",
+        "kind = 'byzantine_gateways', behaviours = ['withhold_relayed']",
+        "kind = 'byzantine_gateways', behaviours = ['delay_replies']",
+        "kind = 'byzantine_gateways', behaviours = ['false_notices']",
+    ] {
+        for index in 0..2 {
+            let report = run_seed("dense", radio, &create_overrides(250, index, fault), 1);
+            report.assert_at_most("windows/later/degraded_percent", 0.1);
+            report.assert_at_most("windows/later/worst_site_renewal_p99_ms", 300.0);
+        }
+    }
 }

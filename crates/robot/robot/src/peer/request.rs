@@ -24,7 +24,7 @@ pub(super) enum RequestState {
     /// The latest request went through `gateway`.
     Pending {
         gateway: usize,
-        /// The first gateway that failed to deliver in time.
+        /// The latest gateway that failed to deliver in time.
         late_gateway: Option<usize>,
         timeout_count: u32,
         timeout: MonotonicTime,
@@ -76,7 +76,7 @@ impl Neighbour {
             && !matches!(
                 self.request,
                 RequestState::Pending {
-                    timeout_count: 1..,
+                    late_gateway: Some(_),
                     ..
                 }
             )
@@ -110,16 +110,10 @@ impl Neighbour {
         request: PlannedRequest,
         is_exchange: bool,
     ) -> ProofKind {
-        let (timeout_count, late_gateway) = match self.request {
-            RequestState::Idle { .. } => (0, request.late_gateway),
-            RequestState::Pending {
-                timeout_count,
-                late_gateway,
-                ..
-            } => (
-                timeout_count.saturating_add(1),
-                late_gateway.or(request.late_gateway),
-            ),
+        let late_gateway = request.late_gateway;
+        let timeout_count = match self.request {
+            RequestState::Idle { .. } => 0,
+            RequestState::Pending { timeout_count, .. } => timeout_count.saturating_add(1),
         };
         // A notice is probably true. An exchange is large, so it backs off at once.
         let skipped_count = match (self.has_notice(), is_exchange) {
@@ -186,6 +180,7 @@ impl Neighbour {
         gateway: usize,
     ) {
         let RequestState::Pending {
+            gateway: request_gateway,
             late_gateway,
             timeout_count,
             ..
@@ -198,9 +193,12 @@ impl Neighbour {
         }
         // A refresh that the peer never sent is no fault of a gateway.
         let is_miss = timeout_count > 0 || self.get_refresh_gateway().is_some();
-        context
-            .traffic
-            .record_answer(context.now, gateway, late_gateway.filter(|_| is_miss));
+        // A request goes through a suspected gateway only after two misses of another.
+        for _ in 0..=u8::from(gateway == request_gateway && context.traffic.is_suspected(gateway)) {
+            context
+                .traffic
+                .record_answer(context.now, gateway, late_gateway.filter(|_| is_miss));
+        }
         // A peer that answers with old proofs cannot make the robot ask continuously.
         self.request = RequestState::Idle {
             not_before: context.now + REPAIR_MARGIN / 2,

@@ -61,12 +61,13 @@ impl TrafficControl {
         let Some(late) = late_gateway.filter(|&late| late != gateway) else {
             return;
         };
+        let is_slower = self.is_slower(late, gateway);
         let credit_end = &mut self.estimates[late].credit_end;
-        if now < *credit_end {
+        if now < *credit_end && !is_slower {
             *credit_end = *credit_end - ANSWER_CREDIT;
             return;
         }
-        if is_starting || self.is_slower(gateway, late) {
+        if is_starting {
             return;
         }
         // The way back takes two misses, because a failover itself causes timeouts.
@@ -75,14 +76,14 @@ impl TrafficControl {
             return;
         }
         if self.estimates[late].proof_share >= self.estimates[gateway].proof_share {
-            self.suspected_gateway = Some(late);
+            self.suspected_gateway = late_gateway;
         }
         self.update_shares(gateway, 1.0);
     }
 
     /// Records that a contact has repeated a request through `gateway`, so it has missed the robot's proof.
     pub(crate) fn record_peer_retransmission(&mut self, now: MonotonicTime, gateway: usize) {
-        if self.suspected_gateway != Some(gateway) {
+        if !self.is_suspected(gateway) {
             self.record_answer(now, gateway, self.open_gateways.first().copied());
         }
     }
@@ -163,11 +164,11 @@ mod tests {
     }
 
     #[test]
-    fn miss_causes_no_failover_to_a_much_slower_gateway() {
+    fn peer_retransmission_causes_no_failover_to_a_much_slower_gateway() {
         let mut traffic = create_traffic_control();
         traffic.record_round_trip(0, Duration::from_millis(10));
         traffic.record_round_trip(1, Duration::from_millis(200));
-        traffic.record_answer(AFTER_STARTUP, 1, Some(0));
+        traffic.record_peer_retransmission(AFTER_STARTUP, 1);
         assert_eq!(get_preferred(&traffic), 0);
     }
 

@@ -31,7 +31,7 @@ impl TrafficControl {
     /// Returns whether the round trip to `gateway` exceeds that to `other` by more than a queue explains.
     pub(super) fn is_slower(&self, gateway: usize, other: usize) -> bool {
         let [own, other] = [gateway, other].map(|index| self.estimates[index].round_trip);
-        other.is_some_and(|other| own > Some(other * ROUND_TRIP_RATIO_MAX))
+        other.is_some_and(|other| own > Some(other.max(IDLE_ROUND_TRIP_MAX) * ROUND_TRIP_RATIO_MAX))
     }
 
     /// Returns the smoothed round trip to `gateway`. All gateways are behind the same radio queue, so

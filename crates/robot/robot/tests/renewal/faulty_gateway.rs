@@ -303,3 +303,45 @@ fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() 
         assert!(fleet.is_trusted(0, handle));
     });
 }
+
+#[test]
+fn gateway_that_withholds_after_a_failover_is_left_whatever_its_echoes_say() {
+    for (index, is_echo_false) in [(0, false), (1, false), (1, true)] {
+        let (mut fleet, gateway) = FaultyGateway::boot_fleet(index);
+        let handle = fleet.begin_contact(0, 1);
+        fleet.begin_contact(1, 0);
+        let (mut step_count, mut distrust_count, mut withheld_count) = (0, 0, 0);
+        fleet.run_steps(60_000, |fleet| {
+            step_count += 1;
+            // A short outage of the correct gateway moves the robots to the faulty one.
+            if (1000..2500).contains(&step_count) {
+                fleet
+                    .in_flight
+                    .retain(|datagram| datagram.source != get_gateway_address(0));
+            }
+            let arrival_time = fleet.now + Duration::from_millis(2);
+            for datagram in &mut fleet.in_flight {
+                if datagram.source == get_gateway_address(index)
+                    && let Ok(SessionReply::Delivery(mut delivery)) =
+                        decode_unverified_reply(&datagram.payload)
+                {
+                    if is_echo_false {
+                        delivery.echo = delivery.echo.map(|echo| {
+                            echo.add_duration(echo.compute_age(arrival_time).unwrap_or_default())
+                        });
+                    }
+                    if step_count > 5000 {
+                        // The failover may take 5 s, as in the field tests.
+                        withheld_count += delivery.items.len() * usize::from(step_count > 7500);
+                        delivery.items.clear();
+                    }
+                    datagram.payload.clear();
+                    gateway.keys[&usize::from(datagram.destination.port() - 1)]
+                        .encode_reply(&SessionReply::Delivery(delivery), &mut datagram.payload);
+                }
+            }
+            distrust_count += usize::from(step_count > 5000 && !fleet.is_trusted(0, handle));
+        });
+        assert_eq!((distrust_count, withheld_count), (0, 0), "gateway {index}");
+    }
+}
