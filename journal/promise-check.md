@@ -380,6 +380,21 @@ minute, where they waited behind retransmissions. A repair then requested a seco
 Network namespaces with kernel TCP and such links gave the largest site a p99 of 295 ms with a queue of 50 ms, and 181 and 190 ms with
 one of 1 s. Those runs had no neighbours. Four runs on busy cores measured only the generator's lag.
 
+### After the fixes
+
+Gateways now ask for the keys over a lasting connection, and leave UDP only if no fragment arrives. Nothing spaces the answers with signed time
+or the attestations of several sites. The same short runs gave these p99, in ms:
+
+| Product | From 0 to 10 s | Worst site | From 10 to 16 s | Correct feeds suspended |
+|---|---|---|---|--:|
+| be7880b | 438, 229, 266 | 758, 291, 360 | 169, 408, 172 | Not counted |
+| ddabfdf | 412, 393, 373 | 856, 803, 754 | 232, 156, 136 | 50 |
+| ddabfdf, twice the link rates | 410 | 553 | 132 | 6 |
+| 21602e8 | 240, 193, 188 | 424, 212, 222 | 160, 141, 155 | 0 |
+
+The second row had [another cause](second-reading-last-changes.md): new feed budgets suspended correct replicas. **I took the last row for
+a fix, and the next full run missed again.**
+
 ## A gap in the checker
 
 `lifts_one_revocation` guessed which decision an entry had lifted, and never asked whether all were gone. It now reads the digest from the

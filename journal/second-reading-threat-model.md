@@ -11,6 +11,7 @@ It read the tests whose names left a doubt, and matched the others by name. This
 | | Move a robot's time | `two_byzantine_replicas_cannot_move_quorum_time_outside_the_correct_readings` |
 | | Falsify a history | `pruned_blocks_are_replaced_by_a_snapshot_that_two_byzantine_replicas_cannot_falsify` |
 | | Swap zone names, with a gateway | `gateway_with_two_byzantine_replicas_cannot_swap_names_or_block_the_download` |
+| | Lower a correct feed's budget | `two_silent_replicas_suspend_no_other_in_a_burst_of_large_updates`, `two_replicas_that_skip_a_version_cancel_no_credit` (both **new**; the second [failed at first](second-reading-last-changes.md)) |
 | A gateway | Forge or extend a lease | `r4_forged_repeated_and_relayed_attestations_make_no_quorum`, `r4_four_chain_values_or_a_false_one_extend_nothing` |
 | | Forge or extend a key proof | `every_field_of_a_proof_is_authenticated`, `r9_gateway_that_replays_answers_does_not_keep_an_absent_robot_trusted` |
 | | Restore a grant or an older version | `r10_gateway_cannot_restore_a_removed_grant`, `r4_robot_never_returns_to_an_older_version` |
