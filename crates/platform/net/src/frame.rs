@@ -138,7 +138,10 @@ impl FrameWriter {
             return Ok(self.stream.write_all(frame).await?);
         }
         for part in frame.chunks(BUFFER_BYTES) {
-            self.pacer.wait_for_window().await;
+            while let Some(delay) = self.pacer.poll_delay(self.stream.buffer().len()) {
+                self.stream.flush().await?;
+                tokio::time::sleep(delay).await;
+            }
             self.stream.write_all(part).await?;
         }
         Ok(())

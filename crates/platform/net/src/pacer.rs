@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qlease_core::MonotonicTime;
 use qlease_core::delay_window::DelayWindow;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 /// The smallest window in segments. With fewer, the receiver delays its acknowledgements.
 const SEGMENT_COUNT_MIN: usize = 4;
@@ -53,13 +53,12 @@ impl Pacer {
         }
     }
 
-    /// Waits until the socket holds less than one window.
-    pub(crate) async fn wait_for_window(&mut self) {
-        while let Some(state) = read_socket_state(self.socket)
-            && !self.admit_write(MonotonicTime::ZERO + self.start_time.elapsed(), state)
-        {
-            sleep((state.round_trip / 16).max(Duration::from_micros(500))).await;
-        }
+    /// Returns when to ask again, unless the socket and `buffered_size` make up less than one window.
+    pub(crate) fn poll_delay(&mut self, buffered_size: usize) -> Option<Duration> {
+        let mut state = read_socket_state(self.socket)?;
+        state.outstanding_size += buffered_size;
+        let is_admitted = self.admit_write(MonotonicTime::ZERO + self.start_time.elapsed(), state);
+        (!is_admitted).then(|| (state.round_trip / 16).max(Duration::from_micros(500)))
     }
 
     fn admit_write(&mut self, now: MonotonicTime, state: SocketState) -> bool {
@@ -137,8 +136,6 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
     use std::os::fd::AsRawFd;
 
-    use tokio::time::timeout;
-
     use super::*;
 
     /// Returns the largest backlog in milliseconds of a sender of 13 MB/s. The link has a round trip of
@@ -181,20 +178,22 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn wait_ends_when_the_connection_is_reset() {
+    #[test]
+    fn wait_ends_when_the_connection_is_reset() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let receiver = listener.accept().unwrap();
         sender.set_nonblocking(true).unwrap();
         while sender.write(&[0; 1 << 16]).is_ok() {}
         let mut pacer = Pacer::new(sender.as_raw_fd());
-        timeout(Duration::from_millis(20), pacer.wait_for_window())
-            .await
-            .expect_err("the socket holds more than one window");
+        assert!(pacer.poll_delay(0).is_some());
         drop(receiver);
-        timeout(Duration::from_secs(5), pacer.wait_for_window())
-            .await
-            .expect("the next write reports the reset");
+        let deadline = Instant::now() + Duration::from_secs(5);
+        while pacer.poll_delay(0).is_some() {
+            assert!(
+                Instant::now() < deadline,
+                "the next write must report the reset"
+            );
+        }
     }
 }
