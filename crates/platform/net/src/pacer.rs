@@ -8,7 +8,7 @@ use std::os::fd::RawFd;
 use std::time::Duration;
 
 use qlease_core::MonotonicTime;
-use qlease_core::delay_window::DelayWindow;
+use qlease_core::delay_window::{DelayWindow, QUEUE_DELAY_TARGET};
 use tokio::time::Instant;
 
 /// The smallest window in segments. With fewer, the receiver delays its acknowledgements.
@@ -16,6 +16,10 @@ const SEGMENT_COUNT_MIN: usize = 4;
 
 /// After this long without a paced write, any queue is due to other traffic.
 const IDLE_DURATION: Duration = Duration::from_secs(1);
+
+/// For [`IDLE_DURATION`] after a long queue, a window below this many bytes grows as if half the target
+/// delay remained. A slow link is idle between bursts of votes, which is no spare capacity.
+const SMALL_WINDOW_SIZE: usize = 128 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Pacer {
@@ -27,6 +31,7 @@ pub(crate) struct Pacer {
     /// that existed before it, which would starve it.
     base_round_trip: Duration,
     idle_at: MonotonicTime,
+    congested_until: MonotonicTime,
     /// The time and the socket's state before each unacknowledged write.
     writes: VecDeque<(MonotonicTime, SocketState)>,
 }
@@ -49,6 +54,7 @@ impl Pacer {
             window: DelayWindow::default(),
             base_round_trip: Duration::ZERO,
             idle_at: MonotonicTime::ZERO,
+            congested_until: MonotonicTime::ZERO,
             writes: VecDeque::new(),
         }
     }
@@ -62,11 +68,16 @@ impl Pacer {
     }
 
     fn admit_write(&mut self, now: MonotonicTime, state: SocketState) -> bool {
-        let round_trip = state.round_trip;
+        let mut round_trip = state.round_trip;
         if now >= std::mem::replace(&mut self.idle_at, now + round_trip + IDLE_DURATION) {
             (self.window, self.base_round_trip) = (DelayWindow::default(), round_trip);
         }
         self.base_round_trip = self.base_round_trip.min(round_trip);
+        if round_trip > self.base_round_trip + QUEUE_DELAY_TARGET {
+            self.congested_until = now + IDLE_DURATION;
+        } else if now < self.congested_until && self.window.get_size() < SMALL_WINDOW_SIZE {
+            round_trip = round_trip.max(self.base_round_trip + QUEUE_DELAY_TARGET / 2);
+        }
         let acknowledged_count = self
             .writes
             .partition_point(|(_, before)| before.written_size < state.acknowledged_size);

@@ -5,7 +5,7 @@ use core::time::Duration;
 use crate::MonotonicTime;
 
 /// The queueing delay that bulk data adds to other traffic in a steady transfer.
-const QUEUE_DELAY_TARGET: Duration = Duration::from_millis(25);
+pub const QUEUE_DELAY_TARGET: Duration = Duration::from_millis(25);
 
 /// The initial and smallest window in bytes. It takes the target delay at 5 Mbit/s.
 pub const WINDOW_SIZE_MIN: usize = 16 << 10;
