@@ -31,7 +31,7 @@ const SITE_ROBOT_COUNT: u32 = 1000;
 /// As many as a block of rules version 2 holds.
 const BURST_BLOCK_DECISION_COUNT: u64 = 500;
 /// Blocks of one decision that start and end a measured burst, so that it has exactly its own checkpoints.
-const SEPARATOR_BLOCK_COUNT: u64 = 256;
+const SEPARATOR_BLOCK_COUNT: u64 = 512;
 const RESTART_COUNT: u64 = 10;
 /// The restarts are spread over a little more than the interval between two checkpoints.
 const RESTART_INTERVAL_DECISION_COUNT: u64 = 8000;
