@@ -141,13 +141,19 @@ impl Database {
         Ok(())
     }
 
-    pub(super) fn open_view(&self) -> Result<DatabaseView, StorageError> {
+    /// `previous` is an earlier view since which [`Table::DigestIndex`] has not been cleared.
+    pub(super) fn open_view(
+        &self,
+        previous: Option<&DatabaseView>,
+    ) -> Result<DatabaseView, StorageError> {
         let transaction = self.0.begin_read().map_err(wrap_error)?;
         let open_tree = |table| get_definition(table).map(|tree| transaction.open_table(tree));
         let trees = Table::ALL.map(|table| open_tree(table).transpose());
         Ok(DatabaseView {
             trees: Result::from_iter(trees).map_err(wrap_error)?,
-            index: IndexView::open(&transaction).map_err(wrap_error)?.into(),
+            index: IndexView::open(&transaction, previous.map(|view| &*view.index))
+                .map_err(wrap_error)?
+                .into(),
         })
     }
 }

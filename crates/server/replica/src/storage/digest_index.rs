@@ -5,7 +5,7 @@
 //! partition's runs merge like the bits of a binary counter, so twice the history adds 8 bytes of
 //! writes for a key. Bloom filters let most look-ups skip the runs. See `journal/block-log.md`.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use redb::{ReadableTable, ReadableTableMetadata, TableDefinition};
 
@@ -42,10 +42,9 @@ pub(super) struct IndexView {
     filters: redb::ReadOnlyTable<(u8, u8), &'static [u8]>,
     move_count: u64,
     /// The runs of each partition, loaded at their first use.
-    partitions: Vec<OnceLock<Vec<Run>>>,
+    partitions: Vec<OnceLock<Arc<[Run]>>>,
 }
 
-#[derive(Clone)]
 struct Run {
     level: u8,
     filter: Option<Box<[u8]>>,
@@ -124,7 +123,11 @@ pub(super) fn move_partition(
 }
 
 impl IndexView {
-    pub(super) fn open(transaction: &redb::ReadTransaction) -> Result<Self, redb::Error> {
+    /// Shares the unchanged partitions of `previous`, since which the index must not have been cleared.
+    pub(super) fn open(
+        transaction: &redb::ReadTransaction,
+        previous: Option<&Self>,
+    ) -> Result<Self, redb::Error> {
         let mut trees = Vec::new();
         for definition in TREES {
             let tree = transaction.open_table(definition)?;
@@ -132,13 +135,21 @@ impl IndexView {
                 trees.push(tree);
             }
         }
-        let move_count = transaction.open_table(MOVE_COUNT)?;
+        let count_table = transaction.open_table(MOVE_COUNT)?;
+        let move_count = count_table.get(())?.map_or(0, |count| count.value());
+        let find_partition = |partition| {
+            let previous = previous?;
+            (compute_counter(partition, previous.move_count)
+                == compute_counter(partition, move_count))
+            .then(|| previous.partitions[usize::from(partition)].clone())
+        };
+        let partitions = (0..PARTITION_COUNT as u8).map(find_partition);
         Ok(Self {
             trees,
             runs: transaction.open_table(RUNS)?,
             filters: transaction.open_table(FILTERS)?,
-            partitions: vec![OnceLock::new(); PARTITION_COUNT as usize],
-            move_count: move_count.get(())?.map_or(0, |count| count.value()),
+            partitions: partitions.map(Option::unwrap_or_default).collect(),
+            move_count,
         })
     }
 
@@ -213,7 +224,7 @@ impl IndexView {
             let filter = filter.map(|filter| filter.value().into());
             runs.push(Run { level, filter });
         }
-        Ok(cell.get_or_init(|| runs))
+        Ok(cell.get_or_init(|| runs.into()))
     }
 }
 

@@ -124,7 +124,7 @@ impl DiskStorage {
             CommitLog::replay(&*directory, position, |writes| buffer.apply_writes(writes))?;
         let view = BufferedView {
             buffer: Arc::new(buffer),
-            base: database.open_view()?,
+            base: database.open_view(None)?,
         };
         let mut has_local_records = false;
         view.scan(Table::Local, &[], &mut |_, _| {
@@ -176,7 +176,9 @@ impl DiskStorage {
             .max(self.buffered_commit_count / options.checkpoint_interval_commits);
         if !self.checkpoint.is_empty() && (interval_count >= 2 || self.checkpoint.is_finished()) {
             self.checkpoint.wait_for_tasks()?;
-            self.database_view = self.database.open_view()?;
+            let is_cleared = self.checkpoint_buffer.tables[Table::DigestIndex as usize].is_cleared;
+            let previous = (!is_cleared).then_some(&self.database_view);
+            self.database_view = self.database.open_view(previous)?;
             let buffer = mem::take(&mut self.checkpoint_buffer);
             if self.options.has_threads {
                 // Freeing several hundred thousand records would delay the next block.
