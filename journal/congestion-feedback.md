@@ -89,6 +89,20 @@ At half the needed capacity, 52% of the time is without a lease. Probes and thei
 None is kept. A silent robot learns of the recovery only at its next renewal, and its neighbours limit its speed meanwhile anyway. One
 certificate for each of 100 robots alone fills the remaining channel for almost 3 s, so no policy can keep every lease.
 
+## Result
+
+Seeds 3001 to 3010 took no part in these choices. All 14 scenarios pass on all ten, `slow-radio` with FN-DSA-512. Two earlier builds that differ
+only in the rule for misses ran on some of them too, and one had 0.11% in `crowded-zone` on one seed. So a miss is rare, but possible.
+
+| Scenario | Virtual time | Real time, seeds 3101 to 3103 |
+|---|--:|--:|
+| `cold-keys` | 0.014 to 0.15 | 0.036 to 0.095 |
+| `crowded-zone` | At most 0.003 | At most 0.008 |
+| `roaming`, % without a lease | At most 0.0005 | At most 0.0002 |
+| `slow-radio` with the default suite, steady | 0.035 to 0.4 | |
+
+Two cases became slightly worse, on three seeds: `cold-boot` from 12 to 13%, and degraded time in `lossy-jitter` from 0.34 to 0.55%.
+
 ## Two defects
 
 - A gateway could provoke answers with a forged or replayed ciphertext and drop them. Each postponed the refresh through the correct

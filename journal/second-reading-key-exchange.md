@@ -51,3 +51,4 @@ The first fix of the suppressed refresh compared the secrets too. That changed h
 lacked a lease for 0.0066% of the time (limit 0.005); nine other seeds had 0. The lapse is chance and not an effect of the comparison, so
 the scenario can miss with either form. The fix now compares only key hashes, which keeps the behaviour that the seed sweeps measured. By
 reading, a gateway that forges ciphertexts for the peer's true public key can still replace refreshes with repairs.
+[That is now fixed too](congestion-feedback.md#two-defects).
