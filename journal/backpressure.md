@@ -42,3 +42,5 @@ lease fell from 17% to 0, but commits fell from 1,550 to 1,026 a second, on othe
 The ledger thread was 30 to 59% busy and blocks came 2.4 to 2.6 times a second, with 430 to 950 decisions each. So the ledger thread, which limits
 one machine, is not the limit here. A guess, not tested: the client's pacer and the window both follow the commit rate, and rise too slowly.
 Measure the client's send rate and the time of each phase of a block first.
+
+[Burst throughput](burst-throughput.md) has that measurement, and replaces the client's window and the figures above.
