@@ -68,7 +68,8 @@ The figure is the second operator's slowest acknowledgement. No robot slowed in 
 | The same at any window size, without streamed proposals | 24 | 1.59 s | None |
 
 The third row had six overlapping runs on a host and the others three, so the slower growth has no gain shown by itself. The last row suggests
-turning streamed proposals off on a congested link; try that next. On loaded cores, 2 of 60 runs of earlier variants slowed robots.
+turning streamed proposals off on a congested link; try that next. On loaded cores, one of 60 runs of earlier variants slowed robots, and another had a renewal p99 of 1.9 s.
+A killed proposer there once cost 2.95 s, with three of the client's streams stalled; idle hosts gave 1.80 to 1.93 s.
 
 In the three traced misses a round failed, and where drops were counted, inbound queues had overflowed. With two equivocators a round needs all five correct replicas,
 so one stalled stream suffices. Polkas and proposals for the next round then add to the same queues.
