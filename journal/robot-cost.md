@@ -140,6 +140,26 @@ To rule out a regression, the builds before and after ran alternately for 30 s o
 
 I did not look into the servers' 4 to 8%. The second build ran through `qlease-chaos`, and has other server changes.
 
+## With key proofs in batches
+
+The roofline for each robot-second is now about 55 µs, by arithmetic with 29 µs for a verification and 40 ns for a SHA-256 block:
+
+| Work | Count | µs/s |
+|---|--:|--:|
+| ML-DSA-44 verifications | 1 | 29 |
+| 24 proofs sent and 24 received | 290 blocks | 12 |
+| Chain steps | 200 blocks | 8 |
+| Session tags, and the grants of 2.5 new peers | 130 blocks | 5 |
+
+The core benchmark gave 95, 116 and 111 µs/s for `be7880b` on an idle machine, and the same program 224 to 266 on a busy one. The simulator gives
+about 300. In its profile, signatures and SHA-256 are each about a fifth of the core's time, so there they exceed the aim of 100 by themselves. No other function stands out.
+
+Retained output queues, a reserved item list and an early exit from the planning pass before a batch gave 160, 162 and 170 µs/s together, against 146, 157 and 159.
+The patch is in `experiments/retained-output-queues`. With the later changes to failover and timers, the idle machine gives 109, 124 and 104. **The aim is still missed.**
+
+What remains is a trade-off. Refreshing only every 1.1 s would halve the proofs, and lose the margin for roaming gaps. Keeping each replica's expanded ML-DSA matrix
+would save about a third of a verification, and take 16 KiB for each replica and another library.
+
 ## Not built
 
 | Option | Estimated gain | Cost |
