@@ -69,6 +69,37 @@ What still grows: each further level, and quick repair's allocator state. That i
 gains about 0.3 kB a decision, and it is written once in about 2,300 blocks. By arithmetic it adds 1.3 kB to a block of one decision
 for each year of the reference workload. Without quick repair, a restart after a crash would read the whole database.
 
+### Sorted runs in place of the levels
+
+The growth in a burst was the second level, which rewrote 16 keys of about 23 bytes for each that it gained.
+
+| Option | Assessment |
+|---|---|
+| Levels with a ratio of 4 | Not built. About 4% for ten times the history, by arithmetic. |
+| A hash table on disk | Not built. Constant, but a page for each key more than doubles a burst's writes. |
+| An index by creation time, to which honest decisions append | Not built. Receipts and queries name only the digest, and snapshots lack the time. |
+| **Runs of full pages that merge like a binary counter, in 64 partitions** | Chosen. 27 bytes for ten times the history, by arithmetic. A merge holds a 64th of the keys at most. |
+
+The first version forgot the reads. After 1,500,000 decisions a look-up read about three pages and took 30 µs on a loaded machine, twice for each
+decision. Each run now has a Bloom filter of one byte a key, up to about 32 MB in all.
+
+| Bytes written for a decision, one run each | Blocks of 500, after 300,000 | After 3,000,000 | Blocks of one, after 300,000 | After 3,000,000 |
+|---|--:|--:|--:|--:|
+| Levels, with a page cache of 16 MiB | 3,595 | 3,960 | 44,342 | 52,834 |
+| Runs, with [frequent checkpoints and 4 MiB](flat-memory.md) | 3,827 | 3,898 | 46,056 | 57,526 |
+| 256 small blocks end each window of the benchmark | 3,848 | 3,902 | 44,065 | 58,719 |
+| A step of the search index spans segments | 3,849 | 3,924 | 44,166 | 48,030 |
+| 512 small blocks end each window | 3,883 | 3,971 | 43,822 | 48,105 |
+| A view keeps the unchanged filters | 3,882 | | 41,888 | |
+
+So a burst grows by 2%, although mostly because a short history became more expensive. Three guesses about the single blocks were wrong: twice
+that a burst's checkpoint fell into their window, and that redb wrote certificates twice. `strace` found two causes:
+
+- The writes were 64 KiB segments of the search index, which was about 1,800,000 entries behind since the benchmark's restarts. A step ended with each
+  segment, so it indexed fewer entries than a block added. That was probably most of the difference above that was not traced.
+- The remainder was 4 KiB pages from one thread, 1.3 a decision against 0.16, while the checkpoints wrote nearly the same. Each view loaded all filters
+  through the page cache, and redb lets a reader write buffered pages to make room.
+
 ## Writing a checkpoint
 
 With 1,000,000 robots a checkpoint writes about 160 MB, which one sync would put in front of the logs' syncs for over a second at 125 MB/s.
@@ -86,7 +117,9 @@ large transaction's pages and writes them again with their checksums at the comm
 On the available disk (570 MB/s) portions gained nothing measurable: the slowest block took 75 to 256 ms without them and 73 to 183 ms
 with 2 MiB. They stay for slower disks, on arithmetic alone.
 
-## What remains on the ledger thread
+## What remained on the ledger thread
+
+[The cost of a block](block-cost.md) continues from here.
 
 A decision of a fetched block takes about 80 µs on idle cores with 1,000,000 robots. In a profile with 300,000, the signature took
 about 30%, the state change and Merkle tree 17%, the write buffer 7%, the look-up of repeated decisions 6%, the appends 6% and the
