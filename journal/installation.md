@@ -50,3 +50,10 @@ CI now runs three at once; no limit, workload or seed changed.
 
 The packaged program had 6.92 MB, less than the 7.78 MB measured earlier, probably in a workspace build that unifies
 its dependencies' features. Full link-time optimization with one codegen unit gives 5.72 MB.
+
+## Version 0.3 from a fresh clone
+
+In a fresh clone of be7880b, the README's first command ran 3,000 robots, and its commands for the second terminal worked. Both packages,
+the wheel, and both programs of `cargo install --locked --git` with a `file://` URL were then copied into a systemd container. With each, a
+robot got a lease or trust and lost it after a revocation. The agent from `cargo install` has 9.1 MB against the package's 5.6 MB, because it
+is unstripped and uses the release profile.

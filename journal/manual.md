@@ -23,6 +23,8 @@ The rest went to these places:
 | The manual set-up of a cluster | 400 | The walkthrough, which CI executes, and `config generate` |
 | Figures of earlier versions | 500 | [earlier-figures.md](earlier-figures.md) |
 
+The result has about 32,700 words. The figures in the table are estimates, because pages were rewritten as a whole.
+
 The architecture page now introduces each term in prose, in the order in which a reader needs it, and no longer in a glossary.
 
 ## Cost

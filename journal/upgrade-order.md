@@ -67,6 +67,17 @@ The Rust core's API differs in two ways that can stop a program from compiling.
 - The types and errors of the direct peer protocol are gone. No user document named them, and restoring them would add code that
   nothing runs. The changelog had listed only one of them; a comparison of all public items found the rest.
 
+## The final build
+
+All of this ran once more from 5bb1a37 to the release build of 1aba166, at a load average of about 150.
+
+| Check | Result |
+|---|---|
+| `run-playbook` | 150 decisions kept. Robots were slowed only in four samples, up to 0.30 s after the agents' restart. |
+| `run`, with both ways to activate the rules | 668 decisions of old and new clients, none failed |
+| `upgrade_site.py`, with both orders of the gateways | Slowed for 0.44 and 0.26 s at the agents' restart, and at no other step |
+| Programs of 0.2, with old and with new libraries | 13 of 13 tests pass with each |
+
 ## Not tested
 
 Separate machines, a lossy radio during the upgrade, several sites with old agents, and an upgrade from 6a42b68.
