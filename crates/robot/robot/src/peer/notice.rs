@@ -78,7 +78,7 @@ impl PeerSet {
         robot_id: &RobotId,
         site_version: SiteVersion,
     ) {
-        // A suspended gateway may still confirm the notice of another, which ends the requests through it.
+        // A suspended gateway may still confirm this robot's removal, which ends the requests through it.
         let has_own_notice = (0..self.notice_sources.len()).any(|index| self.has_own_notice(index));
         let source = &mut self.notice_sources[gateway];
         // A revoked robot gets its own notice in reply to every batch, whatever else was lost.
@@ -102,7 +102,8 @@ impl PeerSet {
         if *robot_id == self.identity.robot_id {
             let evidence = create_evidence(Some(self.own_grant.held_since));
             if source.own_removal.is_none()
-                && (source.review_notice(context.now, notice, evidence) || has_own_notice)
+                && (source.review_notice(context.now, notice, evidence)
+                    || has_own_notice && site_version > certified_version)
             {
                 source.own_removal = Some(notice);
                 if self.is_lease_withdrawn() {
@@ -120,10 +121,9 @@ impl PeerSet {
                 .retain_unverified(cache, context.now, robot_id, gateway, gateway_count)
             && neighbour.mailboxes[gateway].notice.is_none()
             && let evidence = create_evidence(neighbour.get_grant(&self.cache).get_proven_version())
-            && let is_credible = (evidence.granted_since.is_none()
+            && (evidence.granted_since.is_none()
                 || source.review_notice(context.now, notice, evidence))
             && context.now >= source.suspended_until
-            && (is_credible || neighbour.has_notice())
         {
             let was_trusted = neighbour.get_zones(&self.cache, context.now).is_ok();
             if was_trusted {

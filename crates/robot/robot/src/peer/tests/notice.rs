@@ -75,6 +75,29 @@ fn notice_for_a_version_before_the_grant_is_ignored_without_a_suspension() {
 }
 
 #[test]
+fn outdated_notice_does_not_confirm_a_false_one() {
+    for removed_robot in [0, 1] {
+        let mut site = Site::new(2);
+        let stale_notice = site.create_notice(removed_robot, 0);
+        site.revoke_robot(removed_robot);
+        site.change_grant(removed_robot, |_| {});
+        site.renew_all();
+        site.filter = Box::new(|message| message.gateway == 0);
+        site.begin_mutual_contact(0, 1);
+        site.advance_ms(100);
+        site.deliver_notice(1, 0, removed_robot, 1);
+        site.deliver_message(Message {
+            sender: removed_robot,
+            receiver: 0,
+            gateway: 0,
+            item: stale_notice,
+        });
+        assert!(site.has_lease(0));
+        site.assert_trust(0, 1);
+    }
+}
+
+#[test]
 fn refuted_or_unconfirmed_notice_suspends_its_gateway_for_ten_minutes() {
     for (version_lead, delay_ms) in [(1, 0), (1000, 3100)] {
         let mut site = Site::with_trusted_pair(3);
