@@ -142,6 +142,16 @@ mod tests {
     }
 
     #[test]
+    fn recent_answers_excuse_no_miss_of_a_much_slower_gateway() {
+        let mut traffic = create_traffic_control();
+        traffic.record_round_trip(0, Duration::from_millis(200));
+        traffic.record_round_trip(1, Duration::from_millis(10));
+        (0..2).for_each(|_| traffic.record_answer(AFTER_STARTUP, 0, None));
+        traffic.record_answer(AFTER_STARTUP, 1, Some(0));
+        assert_eq!(get_preferred(&traffic), 1);
+    }
+
+    #[test]
     fn miss_after_startup_causes_a_failover_until_the_contacts_outweigh_it() {
         let mut traffic = create_traffic_control();
         assert_eq!(get_preferred(&traffic), 0);
