@@ -34,6 +34,8 @@ const FRESH_LAG_MAX: Duration = Duration::from_millis(400);
 pub(super) struct SuspensionBackoff {
     duration: Duration,
     reset_time: MonotonicTime,
+    /// The last suspension ended for lack of a quorum.
+    was_needed: bool,
 }
 
 impl Subscriber {
@@ -54,7 +56,8 @@ impl Subscriber {
         )
     }
 
-    /// Suspends `replica`, unless the other connections are no quorum. Volume alone needs a fresh one.
+    /// Suspends `replica`, unless the other connections are no quorum. They must also be fresh if the
+    /// violation is only volume, or if the quorum needed `replica` during its last suspension.
     pub(super) fn suspend_feed(
         &mut self,
         now: MonotonicTime,
@@ -77,11 +80,11 @@ impl Subscriber {
         };
         let duration = (SUSPENSION_FACTOR * backoff.duration).clamp(duration_min, SUSPENSION_MAX);
         self.last_quorum_time = match quorum_time {
-            _ if duration >= SUSPENSION_MIN => now,
+            _ if duration >= SUSPENSION_MIN && !backoff.was_needed => now,
             Some(time) if now < time + UNPROVEN_QUORUM_TIMEOUT => time,
             _ => return Ok(()),
         };
-        backoff.duration = duration;
+        (backoff.duration, backoff.was_needed) = (duration, false);
         self.replace_connection(replica, FeedEvent::RuleViolated(now + duration));
         Err(FeedError::Suspended(violation, duration))
     }
@@ -94,6 +97,7 @@ impl Subscriber {
         }
         if self.poll_quorum_timeout().is_some_and(|time| time <= now) {
             for feed in &mut self.feeds {
+                feed.suspensions.was_needed |= feed.state.is_suspended();
                 feed.state.apply_event(FeedEvent::QuorumLost);
             }
         }

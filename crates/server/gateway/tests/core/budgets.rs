@@ -58,7 +58,7 @@ fn suspensions_end_when_the_other_replicas_are_no_quorum() {
     run_steps(&mut harness, 1, |harness| harness.send_extensions(2..6));
     (0..2).for_each(|replica| harness.gateway.handle_connected(ReplicaId(replica)));
     run_steps(&mut harness, 40, |harness| {
-        harness.send_extensions(0..1);
+        harness.send_attestations(0..1);
         harness.send_extensions(2..6);
     });
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
