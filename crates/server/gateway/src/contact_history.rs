@@ -1,7 +1,6 @@
 //! The contacts that robots have reported (`docs/exposure.md`).
 //!
-//! Each robot with a session has its own ring buffer, so none can evict the reports of another. Its
-//! first report allocates all of it, so a host that lacks the memory fails at once and not an hour later.
+//! Each robot with a session has its own ring buffer, so none can evict the reports of another.
 
 use std::collections::{BTreeMap, VecDeque, vec_deque};
 use std::time::Duration;
@@ -126,11 +125,6 @@ impl ContactHistory {
 
 impl RobotHistory {
     fn add_report(&mut self, now: MonotonicTime, report: &ContactReport) {
-        if self.words.is_empty() {
-            // The kernel allocates a page when it is first written.
-            self.words = std::hint::black_box(vec![1; HISTORY_WORD_COUNT]).into();
-            self.words.clear();
-        }
         self.last_arrival_time = now;
         let header: [u32; HEADER_WORD_COUNT] = [
             report.contacts.len() as u32 | (u32::from(report.is_truncated) * TRUNCATION_BIT),
@@ -139,8 +133,12 @@ impl RobotHistory {
             report.age_ms,
             report.duration_ms,
         ];
+        let word_count = header.len() + report.contacts.len();
         self.words
-            .truncate(HISTORY_WORD_COUNT.saturating_sub(header.len() + report.contacts.len()));
+            .truncate(HISTORY_WORD_COUNT.saturating_sub(word_count));
+        let capacity = (self.words.len() + word_count).next_power_of_two();
+        self.words
+            .reserve_exact(capacity.min(HISTORY_WORD_COUNT) - self.words.len());
         let words = header
             .into_iter()
             .chain(report.contacts.iter().map(|hash| hash.0));
