@@ -34,9 +34,10 @@ const SHORT_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(100);
 const LONG_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(300);
 const REPAIR_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
-/// How long attestations stay on TCP after two consecutive repairs have brought no fragment, as on a
-/// path that drops only large datagrams. A full queue drops only some, and TCP would be slower there.
-const FRAGMENT_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// How long attestations stay on TCP after a repeated repair has brought no fragment. The cause is a
+/// full queue, which drains, or a path that drops all large datagrams, on which the delay doubles.
+const FRAGMENT_RETRY_DELAY_MIN: Duration = Duration::from_secs(2);
+const FRAGMENT_RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct DatagramPath {
@@ -46,7 +47,7 @@ pub(super) struct DatagramPath {
     /// The last chain value in a datagram, if it belongs to no known attestation.
     pub(super) unknown_value: Option<(ChainTag, ChainExtension)>,
     /// Whether a fragment has arrived since the last repair started.
-    pub(super) has_fragment: bool,
+    has_fragment: bool,
     probes: Backoff,
     early_probes: TokenBucket,
     unanswered_probe_time: Option<MonotonicTime>,
@@ -55,7 +56,7 @@ pub(super) struct DatagramPath {
     last_sequence: u16,
     parity_end_time: MonotonicTime,
     repairs: Backoff,
-    fragment_retry_time: MonotonicTime,
+    fragment_retries: Backoff,
 }
 
 /// Permits an action at intervals that double.
@@ -113,6 +114,11 @@ impl DatagramPath {
         }
     }
 
+    pub(super) fn record_fragment(&mut self) {
+        self.has_fragment = true;
+        self.fragment_retries.interval = Duration::ZERO;
+    }
+
     pub(super) fn has_recent_loss(&self, now: MonotonicTime) -> bool {
         now < self.parity_end_time
     }
@@ -138,7 +144,11 @@ impl DatagramPath {
             && self.repairs.interval > 2 * timeout_min
             && !is_urgent
         {
-            self.fragment_retry_time = now + FRAGMENT_RETRY_DELAY;
+            self.fragment_retries.try_start_interval(
+                now,
+                FRAGMENT_RETRY_DELAY_MIN,
+                FRAGMENT_RETRY_DELAY_MAX,
+            );
         }
         is_due
     }
@@ -159,7 +169,7 @@ impl DatagramPath {
         let route = state.get_ticket().map(|ticket| DatagramRoute {
             token: self.token,
             ticket,
-            includes_attestations: needs_parity && now >= self.fragment_retry_time,
+            includes_attestations: needs_parity && now >= self.fragment_retries.next_time,
             is_standby: state.is_standby(),
         });
         let has_changed = std::mem::replace(&mut self.requested_route, route) != route;

@@ -95,7 +95,7 @@ impl Subscriber {
                 path.record_sequence(now, sequence);
                 feed.state
                     .apply_event(FeedEvent::ValueReceived(now + self.idle_timeout));
-                path.has_fragment = true;
+                path.record_fragment();
                 let frame = path.assembler.insert_fragment(sequence, fragment);
                 match frame.map(|frame| codec::decode(&frame, frame.len())) {
                     Some(Ok(message @ FeedMessage::Attestation { .. })) => {

@@ -111,6 +111,32 @@ impl Feed {
         }
     }
 
+    /// Drops all fragments of a version, and returns how long attestations then stay on TCP.
+    fn measure_fragment_retry_delay_ms(&mut self) -> u64 {
+        assert_eq!(self.publish_version(&[0, 1, 2, 3]), 4);
+        self.wait_for_route_ms(false);
+        assert_eq!(self.publish_version(&[]), 0);
+        self.wait_for_route_ms(true)
+    }
+
+    fn wait_for_route_ms(&mut self, includes_attestations: bool) -> u64 {
+        for step in 1..2000 {
+            // A new version starts a new chain before the last one ends.
+            if step % 30 == 0 && includes_attestations {
+                self.publish_version(&[]);
+            }
+            self.run_step(&[]);
+            for (replica, request) in self.harness.take_feed_requests() {
+                if let (0, FeedRequest::SetDatagramRoute(Some(route))) = (replica, request) {
+                    assert_eq!(route.includes_attestations, includes_attestations);
+                    self.sender.handle_frame(LINK, &codec::encode(&request));
+                    return step * STEP_MS;
+                }
+            }
+        }
+        panic!("expected a route with includes_attestations = {includes_attestations}");
+    }
+
     fn measure_lease_age_ms(&mut self) -> u64 {
         let mut robot = TestRobot::new(3);
         self.harness.renew_lease(&mut robot).unwrap();
@@ -247,6 +273,20 @@ fn attestations_return_to_tcp_when_only_fragments_are_lost() {
     }
     feed.apply_requests();
     assert_eq!([feed.publish_version(&[]), feed.run_step(&[])], [0, 1]);
+}
+
+#[test]
+fn fragment_retry_delay_doubles_until_a_fragment_arrives() {
+    let mut feed = Feed::open(100);
+    for expected_delays_s in [&[2, 4, 8, 16, 32, 60, 60][..], &[2]] {
+        for expected_delay_s in expected_delays_s {
+            assert_eq!(
+                feed.measure_fragment_retry_delay_ms(),
+                expected_delay_s * 1000
+            );
+        }
+        assert_eq!(feed.publish_version(&[]), 4);
+    }
 }
 
 #[test]
