@@ -3,11 +3,13 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use qlease_core::session::{DeliveryItem, SessionReply, decode_unverified_reply};
+use qlease_core::session::{
+    DeliveryItem, SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
+};
 use qlease_robot::Event;
 use qlease_robot::peer::KEY_PROOF_LIFETIME;
 
-use crate::fleet::{Datagram, Fleet};
+use crate::fleet::{Datagram, Fleet, get_robot_address};
 use crate::site::get_gateway_address;
 
 fn is_forwarded(datagram: &Datagram) -> bool {
@@ -95,6 +97,27 @@ fn gateways_forward_nothing_to_or_from_a_revoked_robot() {
     fleet.run_steps(2000, |fleet| {
         assert!(!fleet.in_flight.iter().any(is_forwarded))
     });
+}
+
+#[test]
+fn gateways_forward_nothing_from_a_revoked_robot_that_misses_its_notice() {
+    let mut fleet = boot_robots(2);
+    fleet.filter = Box::new(|datagram| datagram.destination != get_robot_address(1));
+    fleet.site.change_grants(fleet.now, [], [1]);
+    fleet.run_for(100);
+    fleet.begin_contact(1, 0);
+    let mut sent_item_count = 0;
+    fleet.run_steps(2000, |fleet| {
+        for datagram in &fleet.in_flight {
+            assert!(!is_forwarded(datagram));
+            if let Ok((_, SessionRequest::Batch(batch))) =
+                decode_unverified_request(&datagram.payload)
+            {
+                sent_item_count += batch.items.len();
+            }
+        }
+    });
+    assert!(sent_item_count > 0);
 }
 
 #[test]

@@ -305,6 +305,42 @@ fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() 
 }
 
 #[test]
+fn gateway_that_forwards_a_session_after_a_failover_gets_no_session_reply() {
+    let faulty_address = SocketAddr::from(([127, 0, 0, 9], 0));
+    let forwarding_address = get_robot_address(99);
+    let mut fleet = Fleet::boot(2);
+    fleet.robots[1]
+        .set_gateways(fleet.now, &[get_gateway_address(0), faulty_address])
+        .unwrap();
+    fleet.filter = Box::new(move |datagram| {
+        if datagram.destination == faulty_address {
+            (datagram.source, datagram.destination) = (forwarding_address, get_gateway_address(0));
+        } else if datagram.destination == forwarding_address {
+            (datagram.source, datagram.destination) = (faulty_address, get_robot_address(1));
+        }
+        true
+    });
+    fleet.begin_contact(1, 0);
+    fleet.run_for(3000);
+    let mut forwarded_count = 0;
+    fleet.run_steps(3000, |fleet| {
+        // The loss of the direct replies makes robot 1 send through the faulty gateway.
+        fleet
+            .in_flight
+            .retain(|datagram| datagram.destination != get_robot_address(1));
+        for datagram in &fleet.in_flight {
+            if datagram.destination == faulty_address {
+                forwarded_count +=
+                    usize::from(decode_unverified_request(&datagram.payload).is_ok());
+            } else if datagram.destination == forwarding_address {
+                assert!(decode_unverified_reply(&datagram.payload).is_err());
+            }
+        }
+    });
+    assert!(forwarded_count > 0);
+}
+
+#[test]
 fn gateway_that_withholds_after_a_failover_is_left_whatever_its_echoes_say() {
     for (index, is_echo_false) in [(0, false), (1, false), (1, true)] {
         let (mut fleet, gateway) = FaultyGateway::boot_fleet(index);

@@ -97,6 +97,20 @@ fn flood_of_exchange_requests_gets_few_replies() {
     }
 }
 
+/// Without the peer's public key there is no ciphertext timeout, so only the rate limit applies.
+#[test]
+fn flood_of_requests_without_a_public_key_is_rate_limited() {
+    let mut site = Site::new(1);
+    // The gateway would otherwise merge the replies while the first is in transit.
+    site.filter = Box::new(|_| false);
+    for _ in 0..1000 {
+        site.deliver_message(create_exchange(1, 0, &ExchangeMessage::Request));
+    }
+    site.advance_ms(1);
+    let reply_count = site.sent.iter().filter(|sent| sent.is_exchange()).count();
+    assert_eq!(reply_count, 10);
+}
+
 #[test]
 fn peer_that_answers_with_old_proofs_is_asked_once_a_second() {
     for age_ms in [2500, 2890] {
