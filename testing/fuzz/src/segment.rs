@@ -7,8 +7,13 @@ use std::sync::LazyLock;
 
 use qlease_replica::storage::{MemoryStorage, Storage, StorageError, Table, Write};
 
-/// The first byte of the input selects the file that the rest replaces.
-const FILE_NAMES: [&str; 2] = ["commits-00000000.log", "audit-00000000.log"];
+/// The first byte of the input selects the file that the rest replaces. Only the last commit
+/// segment may end with a torn record.
+const FILE_NAMES: [&str; 3] = [
+    "commits-00000000.log",
+    "commits-00000001.log",
+    "audit-00000000.log",
+];
 
 static FILES: LazyLock<BTreeMap<String, Vec<u8>>> = LazyLock::new(|| {
     let mut storage = MemoryStorage::default();
@@ -26,7 +31,7 @@ pub(crate) fn check_file(input: &[u8]) -> bool {
     };
     let mut files = FILES.clone();
     files.insert(
-        FILE_NAMES[usize::from(selector % 2)].into(),
+        FILE_NAMES[usize::from(*selector) % FILE_NAMES.len()].into(),
         contents.into(),
     );
     let mut storage = MemoryStorage::from_files(&files).expect("memory is writable");
