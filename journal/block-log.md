@@ -90,7 +90,7 @@ decision. Each run now has a Bloom filter of one byte a key, up to about 32 MB i
 | 256 small blocks end each window of the benchmark | 3,848 | 3,902 | 44,065 | 58,719 |
 | A step of the search index spans segments | 3,849 | 3,924 | 44,166 | 48,030 |
 | 512 small blocks end each window | 3,883 | 3,971 | 43,822 | 48,105 |
-| A view keeps the unchanged filters | 3,882 | | 41,888 | |
+| A view keeps the unchanged filters | 3,882 | 3,962 | 41,888 | 42,751 |
 
 So a burst grows by 2%, although mostly because a short history became more expensive. Three guesses about the single blocks were wrong: twice
 that a burst's checkpoint fell into their window, and that redb wrote certificates twice. `strace` found two causes:

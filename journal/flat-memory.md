@@ -35,10 +35,12 @@ checkpoint filling the page cache.
 |---|---|
 | A shorter history | The feature promises the last hour. |
 | A file | Gateways store only their key. |
-| **A ring for each robot, allocated and written at its first report** | Chosen. The same 73 minutes take 52 KiB instead of 64. |
+| A ring for each robot, allocated and written at its first report | Used for the runs below, where it keeps the history from hiding a leak. Then removed. |
+| **The same ring, growing with its reports** | Chosen. The same 73 minutes take 52 KiB instead of 64. |
 
-The ring saves only that 19%. It moves the growth to the first minute, and has a cost: a gateway pays for a whole ring after one report. With 10,000
+The ring saves only that 19%. Allocating it at once only moves the growth to the first minute, and has a cost: a gateway pays for a whole ring after one report. With 10,000
 robots a gateway had about 640 MiB after 40 s, against 123 before. Two gateways no longer divide that memory once robots have failed over.
+At full fleet size, `peers_that_stop_reading_block_nothing` failed: a gateway grew by 51 MiB against a limit of 48.
 
 ## Result
 
