@@ -102,3 +102,49 @@ traffic**, which favours them.
 
 Distrust is almost seven times as fast as in `5bb1a37`, with 39% of the airtime. Server CPU for each renewal has tripled. It now includes
 the forwarding of key proofs, whose share we did not isolate.
+
+## Version 0.3.0 at `1aba166`
+
+The same scenario and settings ran on an idle 32-core AMD EPYC virtual machine, so CPU times are not comparable with the table above.
+Each older commit alternated with `1aba166` on a fresh machine, without warm-up. Cells list the new seeds 4801, 4802 and 4803.
+No run had a violation, and no generator fell behind. Each commit again used its own simulator.
+
+| Figure | `6a42b68` | `1aba166`, same machine | `5bb1a37` | `1aba166`, same machine |
+|---|--:|--:|--:|--:|
+| Submission to distrust p99, ms | 2,802; 2,769; 2,851 | 367, 381, 375 | 3,080; 3,031; 3,015 | 375, 381, 354 |
+| Its maximum, ms | 2,897; 2,853; 2,904 | 402, 408, 387 | 3,109; 3,075; 3,101 | 400, 572, 396 |
+| Frames per robot-second | 24.8, 25.0, 24.9 | 10.6, 11.0, 11.2 | 39.4, 39.8, 40.0 | 10.7, 11.0, 11.1 |
+| Airtime, µs per robot-second | Not reported | 1,928; 2,030; 2,097 | 4,889; 5,009; 5,055 | 1,937; 2,036; 2,075 |
+| Radio, kB/s | 9.48, 9.59, 9.47 | 5.40, 5.85, 6.10 | 5.93, 6.43, 6.62 | 5.41, 5.87, 6.02 |
+| The same at the incident's site, during it | 9.7, 9.5, 9.2 | 8.8, 8.9, 8.7 | 14.3, 14.3, 14.0 | 8.8, 8.8, 8.8 |
+| Degraded time, % | 0, 0.0021, 0.0004 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Speed-limited time, % | Not reported | 2.9, 3.0, 2.9 | Not reported | 3.0, 3.0, 2.9 |
+| Worst site's renewal p99, ms | 113, 114, 112 | 73, 75, 76 | 78, 79, 82 | 74, 75, 76 |
+| The same in the incident | 113, 112, 111 | 79, 79, 78 | 84, 84, 88 | 79, 79, 78 |
+| Contact to trust p99, ms | 73, 74, 73 | 98, 98, 100 | 144, 144, 144 | 99, 98, 99 |
+| Acknowledgement p99, ms | 872, 885, 872 | 1,049; 1,057; 1,051 | 1,087; 1,085; 1,086 | 1,065; 1,057; 1,049 |
+| Robot CPU, µs/s | 179, 242, 204 | 206, 256, 233 | 217, 227, 210 | 205, 203, 204 |
+| Server CPU, µs per renewal | 401, 537, 453 | 660, 870, 764 | 226, 226, 210 | 674, 638, 613 |
+| CPU of all gateways, cores | 0.38, 0.51, 0.43 | 1.08, 1.45, 1.27 | 0.51, 0.51, 0.48 | 1.10, 1.05, 1.02 |
+
+Distrust is eight times as fast as in `5bb1a37`, with 41% of the airtime. Server CPU for each renewal is 2.8 times as high. Nearly all of
+the increase is in the gateways, which now forward key proofs. `6a42b68` remains faster in contact to trust and in acknowledgements.
+
+### Capacity and the UDP roofline
+
+The benchmarks of [the manual](../docs/performance/gateway.md#capacity) followed each run of `1aba166`.
+
+- **Twenty times etcd's capacity was not reproduced.** The earlier ratio rested on etcd serving at most 24,000 robots. This time it served
+  32,000, the largest size of that series, in all three runs. On the other machine, 36,000 and 40,000 gave no result: two runs reached our
+  timeout and one exited with an error.
+- Renewals alone served 500,000 robots in all three runs on that other machine, with 6.3 to 6.7 of seven cores. The third run lost 348
+  renewals. The ratio of the two sizes is 15.6, and neither limit was found. A search from 400,000 to 700,000 reached our 60 s timeout
+  three times, because we underestimated the set-up time. Two of those runs had completed 400,000, with a p99 of 27 and 33 ms.
+- With key proofs, two runs served 70,000 robots and failed at 90,000. The second run exited with an error after about 17 s, and we kept only
+  the end of its backtrace. That duration fits a p99 over the limit at 70,000, but the cause is unconfirmed. The host withheld 25
+  core-seconds during that series, against 7 and 10 during the other two.
+- All six throughput runs exceeded 70% of the bare server. The 105% is noise: the bare server varied from 130,000 to 188,000 replies a
+  second. The second unchanged run sent 2.4 datagrams for each renewal. An earlier build's worst run had sent 10.8, as after a new hash
+  chain, and reached 40,000 renewals a second, or 23%. These runs do not show that this case is gone.
+
+The 10,000-robot site and the signature suites were not repeated.
