@@ -26,3 +26,8 @@ those files breaks the fuzz crate's build.
 
 It found each of three seeded faults within 20 s: a credit below the bytes already sent, an off-by-one in the credit check, and a probe
 timer that never advances. Its first assertion was too strict, because one grant can make another due at once.
+
+## Final runs
+
+All 15 targets shared eight busy cores, for 15 minutes at fcb21d0 and for 5 at 566c93d, without a finding. `flow-control` ran 927,901 inputs in all, and
+`transfer` 1,111. The targets for log segments, backup archives and the console's HTTP API ran 213,382, 237,449 and 395,585.

@@ -395,6 +395,33 @@ or the attestations of several sites. The same short runs gave these p99, in ms:
 The second row had [another cause](second-reading-last-changes.md): new feed budgets suspended correct replicas. **I took the last row for
 a fix, and the next full run missed again.**
 
+## The last runs on separate machines
+
+Each ran once, with seed 9501 and the hosts, links and faults of [the earlier run](#the-third-release-on-separate-machines). The model that ran them wrote no product code.
+In each, the power losses interrupted 15 audited revocations and a key rotation.
+
+| | 21602e8 | 1aba166 |
+|---|--:|--:|
+| Checks passed | 51 of 52 | 51 of 52 |
+| Renewal p99 with two Byzantine replicas, ms; at the worst site | **426**; 532 | **399**; 549 |
+| With both paused | 270; 461 | 223; 401 |
+| Largest clock offset of a correct replica from the client, ms | 83 | 11 |
+| Acknowledged decisions | 1,466 | 1,430 |
+| Longest trust after an acknowledgement, ms | 1,930 | 2,008 |
+| Slowest recovery from a fault, ms | 3,599 | 4,126 |
+| Most robots without a lease after a rotation, with no recent restart | 10%, 0.1% | 5% |
+| Within 5 s of the Byzantine replicas' restart | 6% | 28% |
+| Within 3 s of six gateways' restart | 35% | 51% |
+
+**Every safety check passed, and P5 failed each time.** No correct feed was suspended. These runs have no traces, so the remaining bursts are only the
+probable cause. Why full runs are slower than the short ones is not established; their operators have been active for 23 s longer when the window begins.
+
+The first run broke the rule that clocks agree within 50 ms, which added about 60 ms to every renewal, and its last three faults came 12 s late. Later runs first
+synchronized the clocks. The second was meant for 566c93d, but got the previous build.
+
+The links are below the manual's sizing: 1.67 Mbit/s for a site instead of 2, and about 62 kB of queue for all six instead of 64 kB for each. The check
+and its limit are unchanged.
+
 ## A gap in the checker
 
 `lifts_one_revocation` guessed which decision an entry had lifted, and never asked whether all were gone. It now reads the digest from the
@@ -403,6 +430,6 @@ in the history of seed 9501, which has 49 such lifts. Each of the 52 checks has 
 
 ## Not done
 
-- There are five runs on separate machines. None had an old disk, a replacement or a clock fault.
+- No run on separate machines had an old disk, a replacement or a clock fault.
 - Nothing shows how many unsynced writes each power loss dropped.
 - The changes for separate machines add or tighten checks. A second model has read only 7fdaeec and 635d59b.

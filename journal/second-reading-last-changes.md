@@ -18,6 +18,12 @@ This is not an outside audit. It found no way to break P1 to P4.
 | After a large block, faulty proposers could use longer timeouts in every step, past the deadline of R8. | Arithmetic | The extension ends at a fixed time. |
 
 The two faults that a run found were in code that I had just read. The unit tests and the simulation had passed too.
+I also missed four faults that others then found and fixed:
+
+- A delayed true notice could confirm a false one, and end a reinstated robot's lease.
+- A budget test had lost the part of its workload in which a needed replica keeps misbehaving.
+- Allocating each contact history at once broke a fault test's memory bound.
+- A new segment interval kept the `segment` fuzz target from reaching torn records.
 
 ## Changed tests
 
