@@ -66,3 +66,34 @@ separately. A run of three hours would cover two whole periods.
 
 That comparison failed once, with 8.67 against 6.64 frames per robot-second. The site's chains end at second 44.8 of each minute, and the real
 agents' 6 s window ran from about second 43 to 49. One certificate is 12 frames, or 2.0 a second in that window. Both runs now start where no chain ends.
+
+## After the throughput, feed and radio changes
+
+The checks ran again on `1aba166`, and some once more on `566c93d`, which has the fixes that they caused.
+
+| Check | `1aba166` | `566c93d` |
+|---|---|---|
+| 100,000 simulation seeds, from 4,000,000 and from 4,100,000 | All pass | All pass |
+| `suite`, `known_failures` and `overload` at full fleet size | **26 of 27** | 27 of 27 |
+| `latency` at full fleet size | 17 of 17 | 17 of 17 |
+| Code mutants | **52 of 56** | The other four are caught by the tests of `0ef1e00` |
+| The 156 runs of the generated tables, seeds 4801 to 4803 | No violation; the pages list the misses | |
+| Radio sweep, seeds 4801 and 4802 | | No violation |
+
+- The failed fault test was the memory bound that [allocating contact histories at once](flat-memory.md) broke.
+- Three mutants survived because new behaviour masked their defences: a robot with its own notice sends nothing, a failover is faster, and a key
+  exchange gets one reply. The fourth no longer compiled.
+- The `segment` fuzz target had stopped reaching torn records, because storage in memory now starts a segment after two commits. The seeded test's
+  minimum of well-formed inputs found that.
+- The load generator fell behind in 3 of the 156 runs. The tables keep them.
+- `cargo test --workspace` passed on two cores in 24 minutes, without the build, at `be7880b`.
+
+A model that wrote none of the changes read every changed test. It found two faults, both fixed in `566c93d`:
+
+- An outdated notice from a correct gateway could confirm a false one, and so end a reinstated robot's lease until its next renewal.
+- A test's workload had been changed so that a needed replica stopped misbehaving. With the earlier workload, by reading, the gateway suspended
+  that replica again and lacked a quorum for 2 s. The workload is restored.
+
+Three tests are looser on purpose. Suspensions for a proven fault end after 2 s without a quorum instead of 400 ms. A replica that withholds an epoch
+change is replaced after 1 s instead of 300 ms. The roaming test failed on one seed with 300 robots (0.82% against 0.8), and now runs the
+scenario's own 1,000 with the same limits.

@@ -62,3 +62,6 @@ The faults repeat after 30 minutes, and that is when the gateway nearly stops gr
 The replicas still gain 1 to 2.5 MiB after minute 20. That was not traced; the hour holds only one period of the durable checkpoints. To look further,
 `benchmarks/run storage` gave one replica core 60,000 blocks of one decision, which is 21 hours of this load. From block 3,000 on, its process
 stayed between 29.0 and 32.4 MiB. That run has no network, feeds or faults.
+
+A third hour, at `c086f02`, had no violation. The two replicas had 33.3 and 33.5 MiB at minute 20, and 35.4 and 35.1 at minute 60. The largest
+gateway had 25.8 MiB at minute 30 and 26.0 at minute 60.
