@@ -398,26 +398,27 @@ a fix, and the next full run missed again.**
 ## The last runs on separate machines
 
 Each ran once, with seed 9501 and the hosts, links and faults of [the earlier run](#the-third-release-on-separate-machines). The model that ran them wrote no product code.
-In each, the power losses interrupted 15 audited revocations and a key rotation.
+In each, the power losses interrupted 13 to 15 audited revocations and a key rotation.
 
-| | 21602e8 | 1aba166 |
-|---|--:|--:|
-| Checks passed | 51 of 52 | 51 of 52 |
-| Renewal p99 with two Byzantine replicas, ms; at the worst site | **426**; 532 | **399**; 549 |
-| With both paused | 270; 461 | 223; 401 |
-| Largest clock offset of a correct replica from the client, ms | 83 | 11 |
-| Acknowledged decisions | 1,466 | 1,430 |
-| Longest trust after an acknowledgement, ms | 1,930 | 2,008 |
-| Slowest recovery from a fault, ms | 3,599 | 4,126 |
-| Most robots without a lease after a rotation, with no recent restart | 10%, 0.1% | 5% |
-| Within 5 s of the Byzantine replicas' restart | 6% | 28% |
-| Within 3 s of six gateways' restart | 35% | 51% |
+| | 21602e8 | 1aba166 | 566c93d |
+|---|--:|--:|--:|
+| Checks passed | 51 of 52 | 51 of 52 | 52 of 52 |
+| Renewal p99 with two Byzantine replicas, ms; at the worst site | **426**; 532 | **399**; 549 | 157; 197 |
+| With both paused | 270; 461 | 223; 401 | 136; 171 |
+| Largest clock offset of a correct replica from the client, ms | 83 | 11 | 10 (one reading was unusable) |
+| Acknowledged decisions | 1,466 | 1,430 | 1,440 |
+| Longest trust after an acknowledgement, ms | 1,930 | 2,008 | 2,016 |
+| Slowest recovery from a fault, ms | 3,599 | 4,126 | 3,195 |
+| Most robots without a lease after a rotation, with no recent restart | 10%, 0.1% | 5% | 3% |
+| Within 5 s of the Byzantine replicas' restart | 6% | 28% | 15% |
+| Within 3 s of six gateways' restart | 35% | 51% | 29% |
 
-**Every safety check passed, and P5 failed each time.** No correct feed was suspended. These runs have no traces, so the remaining bursts are only the
-probable cause. Why full runs are slower than the short ones is not established; their operators have been active for 23 s longer when the window begins.
+**Every safety check passed each time. P5 failed twice, and held on the final code.** No correct feed was suspended. Before 566c93d, the enrolment's
+bursts could still drop every fragment, which kept attestations on TCP for a minute; that delay now starts at 2 s. This is the probable reason for the
+gain, but it rests on one run on other hosts, without traces. Three short runs had passed once before, and the bursts themselves remain.
 
 The first run broke the rule that clocks agree within 50 ms, which added about 60 ms to every renewal, and its last three faults came 12 s late. Later runs first
-synchronized the clocks. The second was meant for 566c93d, but got the previous build.
+synchronized the clocks. The second was meant for 566c93d, but got the previous build, which is why there is a third.
 
 The links are below the manual's sizing: 1.67 Mbit/s for a site instead of 2, and about 62 kB of queue for all six instead of 64 kB for each. The check
 and its limit are unchanged.
