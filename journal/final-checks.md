@@ -79,6 +79,8 @@ The checks ran again on `1aba166`, and some once more on `566c93d`, which has th
 | Code mutants | **52 of 56** | The other four are caught by the tests of `0ef1e00` |
 | The 156 runs of the generated tables, seeds 4801 to 4803 | No violation; the pages list the misses | |
 | Radio sweep, seeds 4801 and 4802 | | No violation |
+| 14 field scenarios, seeds 5001 to 5010, virtual time, `slow-radio` with FN-DSA-512 | | **139 of 140** |
+| `crowded-zone`, seeds 5001 to 5040 | **5004, 5017 and 5023 miss,** with 1.0, 0.11 and 1.2% | The same |
 
 - The failed fault test was the memory bound that [allocating contact histories at once](flat-memory.md) broke.
 - Three mutants survived because new behaviour masked their defences: a robot with its own notice sends nothing, a failover is faster, and a key
