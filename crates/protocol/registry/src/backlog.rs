@@ -9,7 +9,7 @@ pub const ROBOT_CHANGE_SIZE: usize = 96;
 pub const BACKLOG_SIZE_MAX: usize = 24 << 20;
 
 impl SignedDecision {
-    /// Computes the size in bytes that the decision takes in a [`BacklogWindow`].
+    /// Computes the size in bytes that the decision takes in a client's or a replica's window.
     pub fn compute_backlog_size(&self) -> usize {
         let change_count = self.decision.command.get_robot_changes().len();
         crate::records::compute_encoded_size(self).max(change_count * ROBOT_CHANGE_SIZE)

@@ -108,12 +108,8 @@ fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) 
         }
     }
     // A checked box can mean "selected" or "done".
-    let has_box = |marker| {
-        lines
-            .iter()
-            .any(|line| line.to_lowercase().contains(marker))
-    };
-    if has_box("[ ]") && has_box("[x]") {
+    let has_box = |marker| lines.iter().any(|line| line.contains(marker));
+    if has_box("[ ]") && (has_box("[x]") || has_box("[X]")) {
         return Vec::from_iter(lines.into_iter().map(format_ambiguous_text).chain(comments));
     }
     let header_index = lines

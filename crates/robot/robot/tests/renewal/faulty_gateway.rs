@@ -272,14 +272,20 @@ fn check_contacts_after_late_replies(delay_ms: u64) {
     assert!(handles.iter().all(|handle| fleet.is_trusted(0, *handle)));
 }
 
-#[test]
-fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() {
+/// Returns a fleet, the address of robot 1's second gateway, and the address from which that one forwards.
+fn boot_with_forwarding_gateway() -> (Fleet, SocketAddr, SocketAddr) {
     let faulty_address = SocketAddr::from(([127, 0, 0, 9], 0));
     let forwarding_address = get_robot_address(99);
     let mut fleet = Fleet::boot(2);
     fleet.robots[1]
         .set_gateways(fleet.now, &[get_gateway_address(0), faulty_address])
         .unwrap();
+    (fleet, faulty_address, forwarding_address)
+}
+
+#[test]
+fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() {
+    let (mut fleet, faulty_address, forwarding_address) = boot_with_forwarding_gateway();
     // The faulty gateway forwards everything between robot 1 and gateway 0, except deliveries.
     // It replays the first of those, and forwards the robot's answers to stay its latest address.
     let first_batch = Rc::new(OnceCell::new());
@@ -306,12 +312,7 @@ fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() 
 
 #[test]
 fn gateway_that_forwards_a_session_after_a_failover_gets_no_session_reply() {
-    let faulty_address = SocketAddr::from(([127, 0, 0, 9], 0));
-    let forwarding_address = get_robot_address(99);
-    let mut fleet = Fleet::boot(2);
-    fleet.robots[1]
-        .set_gateways(fleet.now, &[get_gateway_address(0), faulty_address])
-        .unwrap();
+    let (mut fleet, faulty_address, forwarding_address) = boot_with_forwarding_gateway();
     fleet.filter = Box::new(move |datagram| {
         if datagram.destination == faulty_address {
             (datagram.source, datagram.destination) = (forwarding_address, get_gateway_address(0));
