@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+# expected-failure
+"""A console sends a saved revocation with a mistyped ID. --control runs no console."""
+
+from submission_harness import *
+
+
+def check_scenario(replicas):
+    digest = save_revocation(robot_id="amr-l")
+    is_reported = False
+    if not IS_CONTROL:
+        start_console()
+        wait_until(lambda: not list_pending(), 15)
+        time.sleep(3)
+        status, overview = call_api("/overview")
+        assert status == 200, overview
+        is_reported = any(text in json.dumps(overview) for text in (digest, "amr-l"))
+    exit_code = run_qlease("decision resend", check=False).returncode
+    return (
+        exit_code == 0 and not is_reported,
+        f"console reports the rejection: {is_reported}; resend exited with {exit_code}; robot is {get_status()}",
+    )
+
+
+run_scenario(check_scenario)
