@@ -83,7 +83,8 @@ def reproduce_bug(cluster):
         return delay_s > 5, f"the robots trust each other after {delay_s:.1f} s"
     return (
         True,
-        f"no mutual trust after 30 s: {first.check_surroundings(['amr-2'], approaching)['untrusted']}",
+        "no mutual trust after 30 s: "
+        f"{first.check_surroundings(['amr-2'], approaching)['untrusted']}",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env -S python3 -B
 # expected-failure
-"""Installs a configuration 2 s before the trust bundle that it names. The control reverses the order."""
+"""Installs a configuration 2 s before the trust bundle that it names.
+
+The control reverses the order.
+"""
 
 import re
 import shutil

@@ -1,6 +1,9 @@
 #!/usr/bin/env -S python3 -B
 # expected-failure
-"""Replaces the site's gateway while the agent's state directory is full. In the control it has space."""
+"""Replaces the site's gateway while the agent's state directory is full.
+
+In the control it has space.
+"""
 
 import contextlib
 import shutil
@@ -63,7 +66,8 @@ def reproduce_bug(cluster):
         return False, "the restarted agent has a lease from the new gateway"
     return (
         True,
-        f"no storage_error for 70 s, and no lease 15 s after a restart: {agent.send_request('get_motion').get('reason')}",
+        "no storage_error for 70 s, and no lease 15 s after a restart: "
+        f"{agent.send_request('get_motion').get('reason')}",
     )
 
 

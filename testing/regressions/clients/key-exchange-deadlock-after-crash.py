@@ -1,6 +1,9 @@
 #!/usr/bin/env -S python3 -B
 # expected-failure
-"""Kills amr-2 before it stores a pair key, and loses its first ciphertext. The control loses none."""
+"""Kills amr-2 before it stores a pair key, and loses its first ciphertext.
+
+The control loses none.
+"""
 
 import re
 import time
@@ -37,7 +40,8 @@ def reproduce_bug(cluster):
     )
     return (
         not is_trusted,
-        f"amr-2 is {verdict} {time.monotonic() - started_at:.1f} s after its new lease; lost datagrams: {lost_count}",
+        f"amr-2 is {verdict} {time.monotonic() - started_at:.1f} s after its new lease; lost "
+        f"datagrams: {lost_count}",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env -S python3 -B
 # expected-failure
-"""Checks three admitted neighbours in three consecutive calls of each cycle. The control spaces the calls."""
+"""Checks three admitted neighbours in three consecutive calls of each cycle.
+
+The control spaces the calls.
+"""
 
 import math
 import time

@@ -1,7 +1,11 @@
 #!/usr/bin/env -S python3 -B
 # expected-failure
-"""Changes the conservative speed repeatedly while no gateway answers. In the control, all answer."""
+"""Changes the conservative speed repeatedly while no gateway answers.
 
+In the control, all answer.
+"""
+
+import itertools
 import re
 import time
 
@@ -12,7 +16,7 @@ def reproduce_bug(cluster):
     agent = cluster.start_agent("amr-1")
     poll_until((agent.directory / "state/sites.toml").exists, 30)
     if not cluster.is_control:
-        for address in sum(cluster.gateways.values(), []):
+        for address in itertools.chain(*cluster.gateways.values()):
             drop_packets(f"udp dport {address.rpartition(':')[2]}")
     config_text = re.split(r"(?m)^\[robot\]", agent.config_file.read_text())[0]
     delays_s, deadline = [], time.monotonic() + 20
@@ -28,7 +32,8 @@ def reproduce_bug(cluster):
     late_count = sum(delay_s > 1.2 for delay_s in delays_s)
     return (
         late_count > 0,
-        f"{late_count} of {len(delays_s)} reloads took over 1.2 s, and the slowest {max(delays_s):.1f} s",
+        f"{late_count} of {len(delays_s)} reloads took over 1.2 s, and the slowest "
+        f"{max(delays_s):.1f} s",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env -S python3 -B
 # expected-failure
-"""Kills the zone's publisher, and starts one that has no zone to publish. The control starts none."""
+"""Kills the zone's publisher, and starts one that has no zone to publish.
+
+The control starts none.
+"""
 
 import sys
 import time
@@ -34,7 +37,8 @@ def reproduce_bug(cluster):
     is_limited = poll_until(lambda: robot.read_speed_limit() <= CONSERVATIVE_SPEED_M_S, 30)
     return (
         not is_limited,
-        f"the limit is {robot.speed_limit} m/s {time.monotonic() - killed_at:.1f} s after the zone's only source was killed",
+        f"the limit is {robot.speed_limit} m/s {time.monotonic() - killed_at:.1f} s after the "
+        "zone's only source was killed",
     )
 
 

@@ -52,7 +52,8 @@ def reproduce_bug(cluster):
     delay_s = time.monotonic() - acknowledged_at
     return (
         delay_s > 2.5,
-        f"speed_limit is {robot.speed_limit} m/s {delay_s:.1f} s after the neighbour's revocation was acknowledged",
+        f"speed_limit is {robot.speed_limit} m/s {delay_s:.1f} s after the neighbour's revocation "
+        "was acknowledged",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env -S python3 -B
 # expected-failure
-"""Slows a robot with a malformed neighbour message. The control does so with an unidentified neighbour."""
+"""Slows a robot with a malformed neighbour message.
+
+The control does so with an unidentified neighbour.
+"""
 
 import re
 import urllib.request
@@ -43,7 +46,8 @@ def reproduce_bug(cluster):
     counts = f"normal={count_robots('normal')} conservative={count_robots('conservative')}"
     return (
         not is_reported,
-        f"with one of three robots limited to {robot.read_speed_limit()} m/s, the gateway exports {counts}",
+        f"with one of three robots limited to {robot.read_speed_limit()} m/s, the gateway exports "
+        f"{counts}",
     )
 
 

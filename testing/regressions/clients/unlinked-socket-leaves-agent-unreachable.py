@@ -1,6 +1,9 @@
 #!/usr/bin/env -S python3 -B
 # expected-failure
-"""Deletes the socket of a running agent, and restarts the agent if it exits. The control deletes nothing."""
+"""Deletes the socket of a running agent, and restarts the agent if it exits.
+
+The control deletes nothing.
+"""
 
 from client_fixture import poll_until, run_reproduction
 
@@ -25,7 +28,8 @@ def reproduce_bug(cluster):
     )
     return (
         True,
-        f"the agent runs, but no client can connect after 35 s; warnings about the socket: {warning_count}",
+        "the agent runs, but no client can connect after 35 s; warnings about the socket: "
+        f"{warning_count}",
     )
 
 

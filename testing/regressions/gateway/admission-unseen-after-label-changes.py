@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Relabels a robot about 245 times, then admits it to the zone aisle. The control relabels it 10 times."""
+"""Relabels a robot about 245 times, then admits it to the zone aisle.
+
+The control relabels it 10 times.
+"""
 
 import time
 
@@ -32,7 +35,8 @@ def reproduce_bug(cluster, is_control):
     reason = observer.get_limit_reason(agents, "aisle")
     return (
         bool(reason),
-        f"20 s after an admission that follows {expected_count} label changes, the neighbour's limit reason is {reason}",
+        f"20 s after an admission that follows {expected_count} label changes, the neighbour's "
+        f"limit reason is {reason}",
     )
 
 

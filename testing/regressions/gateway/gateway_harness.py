@@ -112,7 +112,9 @@ def wait_for_full_speed(agents):
 
 
 def measure_limits(agents, duration_s):
-    """Returns the longest total time that one of the mutual neighbours `agents` is limited, and a description."""
+    """Returns the longest total time that one of the mutual neighbours `agents` is limited, and a
+    description.
+    """
     durations, reasons = collections.Counter(), collections.Counter()
     start_time = previous_time = time.monotonic()
     while previous_time < start_time + duration_s:
@@ -126,7 +128,8 @@ def measure_limits(agents, duration_s):
     longest_s = max(durations.values(), default=0)
     return (
         longest_s,
-        f"{len(durations)} of {len(agents)} robots limited, for up to {longest_s:.2f} s; samples by reason: {dict(reasons)}",
+        f"{len(durations)} of {len(agents)} robots limited, for up to {longest_s:.2f} s; samples "
+        f"by reason: {dict(reasons)}",
     )
 
 
@@ -167,7 +170,8 @@ class Cluster:
         result = measure_limits(agents, duration_s)
         if process.wait():
             raise SetupError(
-                f"{arguments} exited with {process.returncode}: {Path('changes.log').read_text()[-600:]}"
+                f"{arguments} exited with {process.returncode}: "
+                f"{Path('changes.log').read_text()[-600:]}"
             )
         return result
 
@@ -316,7 +320,9 @@ class Cluster:
 
 
 def run_reproduction(reproduce):
-    """Calls `reproduce(cluster, is_control)`, which returns whether the bug showed and a description, and exits."""
+    """Calls `reproduce(cluster, is_control)`, which returns whether the bug showed and a
+    description, and exits.
+    """
     if len(sys.argv) < 2 or sys.argv[2:] not in ([], ["--control"]):
         print(f"usage: {sys.argv[0]} PATH_TO_QLEASE [--control]")
         sys.exit(2)

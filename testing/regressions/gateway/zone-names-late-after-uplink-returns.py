@@ -15,7 +15,9 @@ def reproduce_bug(cluster, is_control):
     cluster.start_gateway(0)
     run_shell(f"ip route add unreachable {UPLINK_IP}/32 table local")
     run_shell(
-        f"nft 'add table ip uplink; add chain ip uplink input {{ type filter hook input priority 0; }}; add rule ip uplink input ip saddr {UPLINK_IP} drop'"
+        "nft 'add table ip uplink; add chain ip uplink input "
+        f"{{ type filter hook input priority 0; }}; add rule ip uplink input ip saddr {UPLINK_IP} "
+        "drop'"
     )
     time.sleep(4)
     for agent in agents:

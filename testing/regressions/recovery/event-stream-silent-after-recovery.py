@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: event-stream-silent-after-recovery.py PATH_TO_QLEASE [--control]. The control restarts only the console."""
+"""Usage: event-stream-silent-after-recovery.py PATH_TO_QLEASE [--control].
+
+The control restarts only the console.
+"""
 
 import re
 from pathlib import Path
@@ -72,7 +75,8 @@ def reproduce_bug():
     assert "stolen" in read_events()[1], "a new stream lacks the revocation"
     event_count = len(re.findall(r"^data:", text, re.MULTILINE))
     return status == 200 and event_count == 0, (
-        f"after an acknowledged revocation, a follower that resumes with Last-Event-ID {last_id} gets HTTP {status} and {event_count} events"
+        f"after an acknowledged revocation, a follower that resumes with Last-Event-ID {last_id} "
+        f"gets HTTP {status} and {event_count} events"
     )
 
 

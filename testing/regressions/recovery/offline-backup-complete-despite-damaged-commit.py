@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: offline-backup-complete-despite-damaged-commit.py PATH_TO_QLEASE [--control]. The control damages no file."""
+"""Usage: offline-backup-complete-despite-damaged-commit.py PATH_TO_QLEASE [--control].
+
+The control damages no file.
+"""
 
 import json
 import struct
@@ -51,8 +54,10 @@ def reproduce_bug():
     new_cluster.restore_backup(cluster, "--assume-no-later-revocations").check_returncode()
     status = new_cluster.get_robot_statuses()["amr-1"]
     return status != "revoked", (
-        f"is_complete is true with {report['decision_count']} of {expected_count} acknowledged decisions and the problems "
-        f"{[directory['problem'] for directory in report['directories']]}; the revoked amr-1 is {status} after the restore"
+        f"is_complete is true with {report['decision_count']} of {expected_count} acknowledged "
+        "decisions and the problems "
+        f"{[directory['problem'] for directory in report['directories']]}; the revoked amr-1 is "
+        f"{status} after the restore"
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: offline-backup-panics-on-truncated-database.py PATH_TO_QLEASE [--control]. The control truncates no file."""
+"""Usage: offline-backup-panics-on-truncated-database.py PATH_TO_QLEASE [--control].
+
+The control truncates no file.
+"""
 
 import json
 import os
@@ -37,7 +40,8 @@ def reproduce_bug():
             failures.append(f"exit code {result.returncode} at {size} bytes")
     return (
         bool(failures),
-        f"with three intact directories of four, {len(failures)} of {len(sizes)} backups failed: {failures}",
+        f"with three intact directories of four, {len(failures)} of {len(sizes)} backups failed: "
+        f"{failures}",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: playbook-breaks-replaced-replica.py PATH_TO_QLEASE [--control]. The control exports the new trust bundle into fleet."""
+"""Usage: playbook-breaks-replaced-replica.py PATH_TO_QLEASE [--control].
+
+The control exports the new trust bundle into fleet.
+"""
 
 from recovery_harness import IS_CONTROL, Fleet, poll_until, run_reproduction
 
@@ -17,7 +20,8 @@ def reproduce_bug():
     )
     return not is_ready, (
         f"deploy.yml exits with {exit_code} and leaves {playbook_ready_count} of 7 replicas ready; "
-        f"{fleet.get_status()['ready_count']} are ready after a restart of the replaced one. {fleet.describe_first_failure()}"
+        f"{fleet.get_status()['ready_count']} are ready after a restart of the replaced one. "
+        f"{fleet.describe_first_failure()}"
     )
 
 

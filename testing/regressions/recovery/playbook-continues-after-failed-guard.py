@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: playbook-continues-after-failed-guard.py PATH_TO_QLEASE [--control]. In the control, every host has Python."""
+"""Usage: playbook-continues-after-failed-guard.py PATH_TO_QLEASE [--control].
+
+In the control, every host has Python.
+"""
 
 from pathlib import Path
 
@@ -27,8 +30,10 @@ def reproduce_bug():
     poll_until(lambda: get_motion_mode("amr-1") != "normal", 4)
     ready_count, has_bundle = fleet.count_ready_gateways(), Path("fleet/trust-bundle.toml").exists()
     return ready_count != 2 or not has_bundle, (
-        f"after recover.yml on a cluster with 7 ready replicas (exit code {exit_code}), {ready_count} of 2 gateways run, "
-        f"the robot's mode is {get_motion_mode('amr-1')}, and fleet/trust-bundle.toml exists: {has_bundle}"
+        f"after recover.yml on a cluster with 7 ready replicas (exit code {exit_code}), "
+        f"{ready_count} of 2 gateways run, "
+        f"the robot's mode is {get_motion_mode('amr-1')}, and fleet/trust-bundle.toml exists: "
+        f"{has_bundle}"
     )
 
 

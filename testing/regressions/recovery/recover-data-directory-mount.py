@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: recover-data-directory-mount.py PATH_TO_QLEASE [--control]. In the control, no data directory is a mount point."""
+"""Usage: recover-data-directory-mount.py PATH_TO_QLEASE [--control].
+
+In the control, no data directory is a mount point.
+"""
 
 from recovery_harness import IS_CONTROL, Fleet, run_reproduction
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: recover-ignores-confirm-robots.py PATH_TO_QLEASE [--control]. The control omits the first, interrupted run."""
+"""Usage: recover-ignores-confirm-robots.py PATH_TO_QLEASE [--control].
+
+The control omits the first, interrupted run.
+"""
 
 from recovery_harness import IS_CONTROL, Fleet, run_reproduction
 
@@ -15,7 +18,8 @@ def reproduce_bug():
     statuses = fleet.get_robot_statuses()
     return (
         "active" in statuses.values(),
-        f"recover.yml with qlease_confirm_robots=true exits with {exit_code} and restores {statuses}",
+        f"recover.yml with qlease_confirm_robots=true exits with {exit_code} and restores "
+        f"{statuses}",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: recover-rejects-backup-before-replacement.py PATH_TO_QLEASE [--control]. The control makes the backup after the replacement."""
+"""Usage: recover-rejects-backup-before-replacement.py PATH_TO_QLEASE [--control].
+
+The control makes the backup after the replacement.
+"""
 
 import json
 import os
@@ -25,7 +28,8 @@ def reproduce_bug():
     )
     statuses = fleet.get_robot_statuses()
     return exit_code != 0 or statuses != {"amr-1": "revoked"}, (
-        f"with a valid backup and three intact disks, recover.yml exits with {exit_code} and restores {statuses}. {fleet.describe_first_failure()}"
+        f"with a valid backup and three intact disks, recover.yml exits with {exit_code} and "
+        f"restores {statuses}. {fleet.describe_first_failure()}"
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: recover-stale-selection.py PATH_TO_QLEASE [--control]. The control omits the first, interrupted run."""
+"""Usage: recover-stale-selection.py PATH_TO_QLEASE [--control].
+
+The control omits the first, interrupted run.
+"""
 
 from recovery_harness import IS_CONTROL, Fleet, poll_until, run_reproduction
 
@@ -25,7 +28,8 @@ def reproduce_bug():
     claims_completeness = "includes every acknowledged decision" in fleet.playbook_log.read_text()
     is_bug = statuses.get("amr-1") == "active" or (exit_code == 0 and "amr-2" not in statuses)
     return is_bug, (
-        f"after the acknowledged revocation of amr-1 and enrolment of amr-2, the recovered cluster has {statuses}; "
+        "after the acknowledged revocation of amr-1 and enrolment of amr-2, the recovered "
+        f"cluster has {statuses}; "
         f"exit code {exit_code}, claims every acknowledged decision: {claims_completeness}"
     )
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: recover-surviving-disk-in-new-host.py PATH_TO_QLEASE [--control]. In the control, the disk stays in its host."""
+"""Usage: recover-surviving-disk-in-new-host.py PATH_TO_QLEASE [--control].
+
+In the control, the disk stays in its host.
+"""
 
 from recovery_harness import IS_CONTROL, Fleet, run_reproduction
 
@@ -31,7 +34,8 @@ def reproduce_bug():
     return lacks_package or exit_codes[-1] != 0 or ready_count != 4 or statuses != {
         "amr-1": "active"
     }, (
-        f"runs of recover.yml exit with {exit_codes}, restore {statuses} and leave {ready_count} of 4 replicas ready. {fleet.describe_first_failure()}"
+        f"runs of recover.yml exit with {exit_codes}, restore {statuses} and leave {ready_count} "
+        f"of 4 replicas ready. {fleet.describe_first_failure()}"
     )
 
 

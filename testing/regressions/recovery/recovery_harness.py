@@ -30,7 +30,9 @@ exit_stack = contextlib.ExitStack()
 
 
 def run_reproduction(reproduce):
-    """Call `reproduce`, which returns (is_bug, message), in a new network namespace and temporary directory."""
+    """Call `reproduce`, which returns (is_bug, message), in a new network namespace and temporary
+    directory.
+    """
     if "QLEASE_IS_ISOLATED" not in os.environ:
         environment = {
             name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")
@@ -68,7 +70,8 @@ def run_command(*arguments, check=True, **options):
     )
     if check and result.returncode != 0:
         raise RuntimeError(
-            f"{arguments} exited with {result.returncode}: {result.stdout[-1000:]} {result.stderr[-2000:]}"
+            f"{arguments} exited with {result.returncode}: {result.stdout[-1000:]} "
+            f"{result.stderr[-2000:]}"
         )
     return result
 
@@ -216,7 +219,10 @@ def create_operator_key(name):
 
 
 class Cluster(Operator):
-    """Seven replicas on loopback. Successive clusters have the same addresses and administrator key."""
+    """Seven replicas on loopback.
+
+    Successive clusters have the same addresses and administrator key.
+    """
 
     def __init__(self, name, *init_options):
         self.directory = Path(name).resolve()
@@ -341,7 +347,8 @@ class Fleet(Operator):
         )
         (root / "DEBIAN/postinst").chmod(0o755)
         (root / "DEBIAN/control").write_text(
-            f"Package: qlease\nVersion: {version}\nArchitecture: all\nMaintainer: qlease\nDescription: qlease\n"
+            f"Package: qlease\nVersion: {version}\nArchitecture: all\nMaintainer: "
+            "qlease\nDescription: qlease\n"
         )
         run_command("dpkg-deb", "-Znone", "--build", root, "qlease.deb")
         self.package_checksum = hashlib.sha256(Path("qlease.deb").read_bytes()).hexdigest()
@@ -361,7 +368,8 @@ class Fleet(Operator):
         run_command(
             "sh",
             "-ec",
-            f"ip link add name lan type bridge; ip address add {NETWORK}.100/24 dev lan; ip link set lan up",
+            f"ip link add name lan type bridge; ip address add {NETWORK}.100/24 dev lan; ip link "
+            "set lan up",
         )
         Path("pids").mkdir()
         for host, pid in self.host_pids.items():
@@ -482,7 +490,8 @@ class Fleet(Operator):
             self.copy_to_host(host, "fleet/genesis.bin", "/etc/qlease/genesis.bin")
             self.run_on_host(
                 host,
-                "runuser -u qlease -- qlease init replica --config /etc/qlease/replica.toml --genesis /etc/qlease/genesis.bin",
+                "runuser -u qlease -- qlease init replica --config /etc/qlease/replica.toml "
+                "--genesis /etc/qlease/genesis.bin",
             )
         Path("fleet/genesis.bin").unlink()
         for host in self.replica_hosts:
@@ -505,10 +514,13 @@ class Fleet(Operator):
             self.run_on_host(host, "systemctl stop qlease-replica; rm -r /var/lib/qlease/data")
 
     def replace_replica(self, host, bundle_file):
-        """Follow "Replace a replica" in docs/deployment.md, and export the new trust bundle to `bundle_file`."""
+        """Follow "Replace a replica" in docs/deployment.md, and export the new trust bundle to
+        `bundle_file`.
+        """
         self.run_on_host(
             host,
-            "systemctl stop qlease-replica; rm -r /var/lib/qlease /etc/ansible/facts.d/qlease_replica.fact",
+            "systemctl stop qlease-replica; rm -r /var/lib/qlease "
+            "/etc/ansible/facts.d/qlease_replica.fact",
         )
         command = (
             "cluster",
@@ -565,7 +577,9 @@ class Fleet(Operator):
         )
 
     def interrupt_recovery(self):
-        """Run recover.yml, and kill it after it has selected the backup and before it moves any data."""
+        """Run recover.yml, and kill it after it has selected the backup and before it moves any
+        data.
+        """
         process = self.start_playbook("recover.yml")
         selection_file = Path(f"fleet/lost-{self.cluster_id}/backup.json")
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: repeated-restore-writes-empty-list.py PATH_TO_QLEASE [--control]. The control restores once."""
+"""Usage: repeated-restore-writes-empty-list.py PATH_TO_QLEASE [--control].
+
+The control restores once.
+"""
 
 from pathlib import Path
 
@@ -33,7 +36,8 @@ def reproduce_bug():
     listed_ids = revoked_ids.intersection(list_file.read_text().split())
     return (
         listed_ids != revoked_ids,
-        f"the restore exits with 0 and lists {len(listed_ids)} of the 3 robots that are revoked until confirmed",
+        f"the restore exits with 0 and lists {len(listed_ids)} of the 3 robots that are revoked "
+        "until confirmed",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: resend-hides-revocations-after-recovery.py PATH_TO_QLEASE [--control]. The control restarts the old cluster instead."""
+"""Usage: resend-hides-revocations-after-recovery.py PATH_TO_QLEASE [--control].
+
+The control restarts the old cluster instead.
+"""
 
 from recovery_harness import (
     IS_CONTROL,
@@ -51,7 +54,8 @@ def reproduce_bug():
         for output in (listing, result)
     )
     return status == "active" and result.returncode == 0 and not is_named, (
-        f"`decision pending` shows the saved revocation: {is_listed}; `decision resend` exits with {result.returncode} "
+        f"`decision pending` shows the saved revocation: {is_listed}; `decision resend` exits "
+        f"with {result.returncode} "
         f"and prints {result.stdout.strip()[:60]!r}; amr-1 is {status}"
     )
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: restore-interrupted-blocks-reinstatement.py PATH_TO_QLEASE [--control]. The control does not interrupt the restore."""
+"""Usage: restore-interrupted-blocks-reinstatement.py PATH_TO_QLEASE [--control].
+
+The control does not interrupt the restore.
+"""
 
 import contextlib
 import socket
@@ -22,7 +25,8 @@ from recovery_harness import (
 
 # One decision restores 5,000 robots as revoked.
 ROBOT_COUNT = 30_000
-# The operator's link fails after this many bytes to a replica, which hold some of the six decisions.
+# The operator's link fails after this many bytes to a replica, which hold some of the six
+# decisions.
 UPLOAD_SIZE_MAX = 1_500_000
 
 
@@ -106,7 +110,8 @@ def reproduce_bug():
     counts = Counter(cluster.get_robot_statuses().values())
     return (
         counts["active"] != ROBOT_COUNT,
-        f"step 4 of the runbook exits with {result.returncode}, and {counts['active']} of {ROBOT_COUNT} robots are active",
+        f"step 4 of the runbook exits with {result.returncode}, and {counts['active']} of "
+        f"{ROBOT_COUNT} robots are active",
     )
 
 

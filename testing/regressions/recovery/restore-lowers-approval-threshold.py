@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: restore-lowers-approval-threshold.py PATH_TO_QLEASE [--control]. The control creates the new cluster with threshold 2."""
+"""Usage: restore-lowers-approval-threshold.py PATH_TO_QLEASE [--control].
+
+The control creates the new cluster with threshold 2.
+"""
 
 from recovery_harness import IS_CONTROL, Cluster, create_operator_key, run_reproduction
 
@@ -30,7 +33,8 @@ def reproduce_bug():
     exit_code = add_administrator(cluster)
     return (
         exit_code == 0,
-        f"one administrator alone adds another: exit code {old_exit_code} before the backup, and {exit_code} after the restore",
+        f"one administrator alone adds another: exit code {old_exit_code} before the backup, and "
+        f"{exit_code} after the restore",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: restore-renumbers-zones.py PATH_TO_QLEASE [--control]. The control lists the zones in their order of creation."""
+"""Usage: restore-renumbers-zones.py PATH_TO_QLEASE [--control].
+
+The control lists the zones in their order of creation.
+"""
 
 import shutil
 
@@ -67,7 +70,8 @@ def reproduce_bug():
     poll_until(list_unlimited_zones, 10)
     trusted_zones, unlimited_zones = list_trusted_zones(), list_unlimited_zones()
     return not trusted_zones == unlimited_zones == ["dock"], (
-        f"for robots admitted only to dock, check_peer with the existing zone numbers gives trust in {trusted_zones}, "
+        "for robots admitted only to dock, check_peer with the existing zone numbers gives trust "
+        f"in {trusted_zones}, "
         f"and check_surroundings by name gives full speed in {unlimited_zones}"
     )
 

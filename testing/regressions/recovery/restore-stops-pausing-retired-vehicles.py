@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: restore-stops-pausing-retired-vehicles.py PATH_TO_QLEASE [--control]. The control keeps the old cluster. Needs mosquitto and paho-mqtt."""
+"""Usage: restore-stops-pausing-retired-vehicles.py PATH_TO_QLEASE [--control].
+
+The control keeps the old cluster. Needs mosquitto and paho-mqtt.
+"""
 
 import os
 import shutil
@@ -80,7 +83,8 @@ def reproduce_bug():
     is_paused = poll_until(lambda: "retired-1" in paused_ids, 15)
     return (
         not is_paused,
-        f"with the robots {cluster.get_robot_statuses()}, the bridge sent startPause to {sorted(paused_ids)} within 15 s",
+        f"with the robots {cluster.get_robot_statuses()}, the bridge sent startPause to "
+        f"{sorted(paused_ids)} within 15 s",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: runbook-gateway-key-blocks-playbook.py PATH_TO_QLEASE [--control]. The control replaces no key."""
+"""Usage: runbook-gateway-key-blocks-playbook.py PATH_TO_QLEASE [--control].
+
+The control replaces no key.
+"""
 
 from recovery_harness import (
     IS_CONTROL,
@@ -30,7 +33,8 @@ def reproduce_bug():
     exit_code = fleet.run_playbook("deploy.yml")
     is_ready = poll_until(lambda: fleet.count_ready_gateways() == 2, 5)
     return exit_code != 0 or not is_ready, (
-        f"deploy.yml, run to add a gateway, exits with {exit_code}; {fleet.count_ready_gateways()} of 2 gateways are ready. {fleet.describe_first_failure()}"
+        f"deploy.yml, run to add a gateway, exits with {exit_code}; "
+        f"{fleet.count_ready_gateways()} of 2 gateways are ready. {fleet.describe_first_failure()}"
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Usage: upgrade-with-gateway-down-slows-site.py PATH_TO_QLEASE [--control]. In the control, both gateway hosts are up."""
+"""Usage: upgrade-with-gateway-down-slows-site.py PATH_TO_QLEASE [--control].
+
+In the control, both gateway hosts are up.
+"""
 
 from pathlib import Path
 
@@ -29,7 +32,8 @@ def reproduce_bug():
         "qlease agent join amr-1 --token-file /run/north.token; systemctl start qlease-agent",
     )
     Path("robots.ini").write_text(f"[robots]\n{NETWORK}.{ROBOT_HOST}\n")
-    # As in .ci/check-playbook, a gateway without this file counts as one with the peer protocol of version 0.2.
+    # As in .ci/check-playbook, a gateway without this file counts as one with the peer protocol of
+    # version 0.2.
     for host in fleet.gateway_hosts:
         fleet.run_on_host(host, "rm /etc/ansible/facts.d/qlease_gateway.fact")
     if not IS_CONTROL:
@@ -40,11 +44,13 @@ def reproduce_bug():
     )
     assert "PLAY RECAP" in fleet.playbook_log.read_text(), fleet.playbook_log.read_text()
     is_gateway_upgraded, is_agent_upgraded = (
-        old != new for old, new in zip(old_ids, list_invocation_ids())
+        old != new for old, new in zip(old_ids, list_invocation_ids(), strict=False)
     )
     return is_agent_upgraded != is_gateway_upgraded, (
-        f"deploy.yml exits with {exit_code}; {fleet.count_ready_gateways()} of 2 gateways run; the agent was upgraded: "
-        f"{is_agent_upgraded}; a running gateway was upgraded to its peer protocol: {is_gateway_upgraded}"
+        f"deploy.yml exits with {exit_code}; {fleet.count_ready_gateways()} of 2 gateways run; "
+        "the agent was upgraded: "
+        f"{is_agent_upgraded}; a running gateway was upgraded to its peer protocol: "
+        f"{is_gateway_upgraded}"
     )
 
 

@@ -2,7 +2,20 @@
 # expected-failure
 """Publishes a second gateway that operator.toml does not list. --control lists both."""
 
-from reports_harness import *
+import time
+
+from reports_harness import (
+    IS_CONTROL,
+    Gateway,
+    configure_gateways,
+    count_console_modes,
+    measure_silent_counts,
+    publish_gateways,
+    run_scenario,
+    start_agents,
+    start_console,
+    wait_until,
+)
 
 
 def check_scenario(replicas):
@@ -19,7 +32,8 @@ def check_scenario(replicas):
     silent_count = measure_silent_counts(agents, {"console": count_console_modes}, 40)["console"]
     return (
         silent_count > 0,
-        f"the console calls {silent_count} of {len(agents)} running robots silent; the listed gateway counts {gateways[0].count_modes()}",
+        f"the console calls {silent_count} of {len(agents)} running robots silent; the listed "
+        f"gateway counts {gateways[0].count_modes()}",
     )
 
 

@@ -1,8 +1,20 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Restarts an agent while three replicas are down, and samples its reason. --control omits the restart."""
+"""Restarts an agent while three replicas are down, and samples its reason. --control omits the
+restart.
+"""
 
-from reports_harness import *
+import time
+
+from reports_harness import (
+    IS_CONTROL,
+    Gateway,
+    count_reasons,
+    publish_gateways,
+    run_scenario,
+    start_agents,
+    stop_processes,
+)
 
 
 def check_scenario(replicas):

@@ -1,8 +1,19 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Runs doctor for a running gateway while three replicas are down. --control stops two, which keeps the quorum."""
+"""Runs doctor for a running gateway while three replicas are down. --control stops two, which keeps
+the quorum.
+"""
 
-from reports_harness import *
+import time
+
+from reports_harness import (
+    IS_CONTROL,
+    Gateway,
+    list_port_failures,
+    run_doctor,
+    run_scenario,
+    stop_processes,
+)
 
 
 def check_scenario(replicas):
@@ -24,7 +35,8 @@ def check_scenario(replicas):
     )
     return (
         bool(failed_runs),
-        f"{len(failed_runs)} of 3 doctor runs fail the running gateway's own ports: {failed_runs[:1]}",
+        f"{len(failed_runs)} of 3 doctor runs fail the running gateway's own ports: "
+        f"{failed_runs[:1]}",
     )
 
 

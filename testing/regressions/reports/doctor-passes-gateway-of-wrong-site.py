@@ -2,9 +2,20 @@
 # expected-failure
 """Swaps the gateways of two sites of equal version in [gateways]. --control lists them correctly."""
 
+import json
 import secrets
 
-from reports_harness import *
+from reports_harness import (
+    CONFIG,
+    IS_CONTROL,
+    Gateway,
+    configure_gateways,
+    publish_gateways,
+    run_doctor,
+    run_qlease,
+    run_scenario,
+    wait_until,
+)
 
 
 def check_scenario(replicas):

@@ -1,8 +1,20 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Publishes gateway 1 instead of gateway 0, which keeps running for the documented minute. --control publishes both."""
+"""Publishes gateway 1 instead of gateway 0, which keeps running for the documented minute.
+--control publishes both.
+"""
 
-from reports_harness import *
+import time
+
+from reports_harness import (
+    IS_CONTROL,
+    Gateway,
+    measure_silent_counts,
+    publish_gateways,
+    run_scenario,
+    start_agents,
+    wait_until,
+)
 
 
 def check_scenario(replicas):

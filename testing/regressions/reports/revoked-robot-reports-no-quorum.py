@@ -1,8 +1,21 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Revokes four robots while one of two gateways has no uplink, and samples their reasons. --control keeps the uplink."""
+"""Revokes four robots while one of two gateways has no uplink, and samples their reasons. --control
+keeps the uplink.
+"""
 
-from reports_harness import *
+import time
+
+from reports_harness import (
+    IS_CONTROL,
+    Gateway,
+    count_reasons,
+    publish_gateways,
+    run_qlease,
+    run_scenario,
+    start_agents,
+    wait_until,
+)
 from submission_harness import Proxy
 
 

@@ -1,11 +1,26 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Publishes one host name that resolves to both gateways. --control gives each gateway its own name."""
+"""Publishes one host name that resolves to both gateways. --control gives each gateway its own
+name.
+"""
 
 import os
 import subprocess
+import time
+from pathlib import Path
 
-from reports_harness import *
+from reports_harness import (
+    IS_CONTROL,
+    Gateway,
+    configure_gateways,
+    count_console_modes,
+    measure_silent_counts,
+    mount_points,
+    publish_gateways,
+    run_scenario,
+    start_agents,
+    start_console,
+)
 
 
 def check_scenario(replicas):

@@ -22,8 +22,10 @@ def reproduce_bug(cluster, is_control):
     ready_ids = [replica_id for replica_id in (4, 5, 6) if cluster.is_ready(replica_id)]
     exit_code = cluster.revoke_robot("robot-1", check=False).returncode
     return exit_code != 0 and (margin > 0 or status["has_quorum"] or bool(ready_ids)), (
-        f"fault margin is {margin}, then {status['tolerable_failure_count']} with {status['ready_count']} of 7 ready and exit code "
-        f"{status_result.returncode}; /readyz is 200 on {ready_ids}; a revocation exits with {exit_code}"
+        f"fault margin is {margin}, then {status['tolerable_failure_count']} with "
+        f"{status['ready_count']} of 7 ready and exit code "
+        f"{status_result.returncode}; /readyz is 200 on {ready_ids}; a revocation exits with "
+        f"{exit_code}"
     )
 
 

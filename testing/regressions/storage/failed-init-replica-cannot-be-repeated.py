@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Runs init replica on three full disks, frees the space and repeats it. In the control no disk is full."""
+"""Runs init replica on three full disks, frees the space and repeats it.
+
+In the control no disk is full.
+"""
 
 import contextlib
 import subprocess
@@ -33,7 +36,8 @@ def initialize_cluster(cluster, is_control):
     print(status["data_loss"] or "")
     return (
         not status["has_quorum"],
-        f"the repeated init replica exits with 0 on all replicas; {status['ready_count']} of 7 become ready",
+        f"the repeated init replica exits with 0 on all replicas; {status['ready_count']} of 7 "
+        "become ready",
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Rotates keys while attestation.key of three replicas is a read-only bind mount. The control mounts nothing."""
+"""Rotates keys while attestation.key of three replicas is a read-only bind mount.
+
+The control mounts nothing.
+"""
 
 import subprocess
 import time
@@ -40,7 +43,8 @@ def rotate_keys(cluster):
     poll_until(lambda: cluster.get_ready_count() == 7, 10)
     return (
         ready_count < 7,
-        f"rotate-keys exits with {exit_code}; {ready_count} of 7 replicas are ready, and {cluster.get_ready_count()} after a restart",
+        f"rotate-keys exits with {exit_code}; {ready_count} of 7 replicas are ready, and "
+        f"{cluster.get_ready_count()} after a restart",
     )
 
 

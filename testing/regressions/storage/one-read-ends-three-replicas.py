@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Flips one bit in a different old audit entry on each of three replicas, and reads the log. The control flips none."""
+"""Flips one bit in a different old audit entry on each of three replicas, and reads the log.
+
+The control flips none.
+"""
 
 import time
 from pathlib import Path
@@ -36,7 +39,8 @@ def reproduce_bug(cluster, is_control):
     exit_code = cluster.revoke_robot("robot-5", check=False).returncode
     return (
         exit_code != 0,
-        f"audit list exits with {read_exit_code} and ends {len(ended_ids)} replica processes; the next revocation exits with {exit_code}",
+        f"audit list exits with {read_exit_code} and ends {len(ended_ids)} replica processes; the "
+        f"next revocation exits with {exit_code}",
     )
 
 

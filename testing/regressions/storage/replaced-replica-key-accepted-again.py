@@ -9,7 +9,9 @@ from storage_harness import get_last_line, poll_until, run_reproduction
 
 
 def replace_replica(cluster, directory, check):
-    """Returns the exit code of the replacement, and whether the keys in `directory` then serve as replica 3."""
+    """Returns the exit code of the replacement, and whether the keys in `directory` then serve as
+    replica 3.
+    """
     cluster.stop_replicas([3])
     arguments = ["--public-key", f"{directory}/replica.pub", "--reason", "compromised", "--yes"]
     result = cluster.run_command("cluster", "replace-replica", 3, *arguments, check=check)
@@ -33,8 +35,10 @@ def reproduce_bug(cluster, is_control):
     cluster.stop_replicas([5, 6])
     revocation_exit_code = cluster.revoke_robot("robot-1", check=False).returncode
     return not is_control and (exit_code == 0 or is_ready), (
-        f"replace-replica with {'new' if is_control else 'the replaced'} keys exits with {exit_code}; their holder is "
-        f"{'ready' if is_ready else 'not ready'}; a revocation that needs its receipt exits with {revocation_exit_code}"
+        f"replace-replica with {'new' if is_control else 'the replaced'} keys exits with "
+        f"{exit_code}; their holder is "
+        f"{'ready' if is_ready else 'not ready'}; a revocation that needs its receipt exits with "
+        f"{revocation_exit_code}"
     )
 
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Starts two lagging replicas once without their data directories, and then puts those back. The control omits that start."""
+"""Starts two lagging replicas once without their data directories, and then puts those back.
+
+The control omits that start.
+"""
 
 import os
 import shutil
@@ -47,7 +50,8 @@ def reproduce_bug(cluster, is_control):
             sep="\n",
         )
     return ready_count < 5, (
-        f"{ready_count} of 6 replicas with intact directories are ready, and {cluster.get_ready_count()} after a restart of all; "
+        f"{ready_count} of 6 replicas with intact directories are ready, and "
+        f"{cluster.get_ready_count()} after a restart of all; "
         f"a revocation exits with {exit_code}"
     )
 

@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Replaces each disk once all seven replicas are ready. The control also waits for the audit log's metric."""
+"""Replaces each disk once all seven replicas are ready.
+
+The control also waits for the audit log's metric.
+"""
 
 import time
 
@@ -44,11 +47,12 @@ def reproduce_bug(cluster, is_control):
     poll_until(lambda: count_complete_logs() == 7, 45)
     commands = ["audit export --out after.archive", "backup create --out backup.archive"]
     results = [cluster.run_command(*command.split(), check=False) for command in commands]
-    for command, result in zip(commands, results):
+    for command, result in zip(commands, results, strict=False):
         print(f"{command}: exit code {result.returncode}: {get_last_line(result.stderr)}")
     exit_codes = [result.returncode for result in results]
     return any(exit_codes), (
-        f"{count_complete_logs()} of 7 replicas have the audit log, {cluster.get_ready_count()} are ready; "
+        f"{count_complete_logs()} of 7 replicas have the audit log, {cluster.get_ready_count()} "
+        "are ready; "
         f"audit export and backup create exit with {exit_codes}"
     )
 

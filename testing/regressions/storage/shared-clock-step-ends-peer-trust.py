@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Steps the wall clock of all processes back by 1 s while two admitted robots meet. The control has no step."""
+"""Steps the wall clock of all processes back by 1 s while two admitted robots meet.
+
+The control has no step.
+"""
 
 import json
 import socket
@@ -12,7 +15,8 @@ from pathlib import Path
 from storage_harness import REPLICA_IDS, run_reproduction, wait_until
 
 STEP_S = -1
-# The programs call the vDSO directly, so the preloaded library redirects the process's private copy of it. It needs x86-64.
+# The programs call the vDSO directly, so the preloaded library redirects the process's private copy
+# of it. It needs x86-64.
 CLOCK_LIBRARY_SOURCE = r"""
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -149,7 +153,8 @@ def reproduce_bug(cluster, is_control):
         ).stdout
     )
     return sum(verdicts) < len(verdicts) / 2, (
-        f"{sum(verdicts)} of {len(verdicts)} checks from 20 to 40 s after the step allow full speed; {cluster.get_ready_count()} of 7 replicas are ready"
+        f"{sum(verdicts)} of {len(verdicts)} checks from 20 to 40 s after the step allow full "
+        f"speed; {cluster.get_ready_count()} of 7 replicas are ready"
     )
 
 

@@ -37,7 +37,8 @@ def reproduce_bug(cluster, is_control):
         sep="\n",
     )
     return second_size > 0.9 * state_size, (
-        f"of a state of {state_size / 1e6:.1f} MB, the replica fetched {first_size / 1e6:.1f} MB before its restart and {second_size / 1e6:.1f} MB after it"
+        f"of a state of {state_size / 1e6:.1f} MB, the replica fetched {first_size / 1e6:.1f} MB "
+        f"before its restart and {second_size / 1e6:.1f} MB after it"
     )
 
 

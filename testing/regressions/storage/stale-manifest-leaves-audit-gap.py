@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Replica 0 fetches the audit log from one lagging and two rolled-back peers. The control rolls none back."""
+"""Replica 0 fetches the audit log from one lagging and two rolled-back peers.
+
+The control rolls none back.
+"""
 
 import shutil
 import signal
@@ -68,7 +71,8 @@ def reproduce_bug(cluster, is_control):
     ]
     result = cluster.run_command("backup", "create", *arguments, check=False)
     return result.returncode != 0, (
-        f"replica 0 reports a complete audit log; a backup from its directory exits with {result.returncode}: {get_last_line(result.stderr)}"
+        "replica 0 reports a complete audit log; a backup from its directory exits with "
+        f"{result.returncode}: {get_last_line(result.stderr)}"
     )
 
 

@@ -1,4 +1,6 @@
-"""Runs seven replicas in private network and mount namespaces, with a TCP proxy on each link between replicas."""
+"""Runs seven replicas in private network and mount namespaces, with a TCP proxy on each link
+between replicas.
+"""
 
 import contextlib
 import json
@@ -221,7 +223,10 @@ class Cluster:
         )
 
     def extend_audit_log(self, decision_count):
-        """Relabels all robots `decision_count` times. Each decision adds about 300 bytes a robot to the audit log."""
+        """Relabels all robots `decision_count` times.
+
+        Each decision adds about 300 bytes a robot to the audit log.
+        """
         processes = []
         for index in range(decision_count):
             arguments = [
@@ -239,7 +244,8 @@ class Cluster:
             time.sleep(0.15)
             if index >= 6:
                 processes[index - 6].wait()
-        # Exit code 3 is a version conflict between two of these decisions. Both are in the audit log.
+        # Exit code 3 is a version conflict between two of these decisions. Both are in the audit
+        # log.
         if exit_codes := {process.wait() for process in processes} - {0, 3}:
             raise SetupError(
                 f"robot label exited with {exit_codes}: {Path('label.log').read_text()[-600:]}"
@@ -300,7 +306,9 @@ def get_last_line(text):
 
 
 def run_reproduction(reproduce):
-    """Calls `reproduce(cluster, is_control)`, which returns whether the bug showed and a description, and exits."""
+    """Calls `reproduce(cluster, is_control)`, which returns whether the bug showed and a
+    description, and exits.
+    """
     if len(sys.argv) < 2 or sys.argv[2:] not in ([], ["--control"]):
         print(f"usage: {sys.argv[0]} PATH_TO_QLEASE [--control]")
         sys.exit(2)

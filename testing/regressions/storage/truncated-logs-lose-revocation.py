@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Truncates the commit log and the vote log of three stopped replicas. The control truncates only the commit log."""
+"""Truncates the commit log and the vote log of three stopped replicas.
+
+The control truncates only the commit log.
+"""
 
 import os
 import signal

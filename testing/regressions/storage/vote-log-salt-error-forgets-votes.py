@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Flips one bit of the salt in the proposer's votes.log during an undecided height. The control flips none."""
+"""Flips one bit of the salt in the proposer's votes.log during an undecided height.
+
+The control flips none.
+"""
 
 import signal
 import time
@@ -37,7 +40,8 @@ def reproduce_bug(cluster, is_control):
     accuser_ids = status["replicas"][proposer_id]["accused_by"]
     return (
         bool(accuser_ids),
-        f"{len(accuser_ids)} peers hold conflicting signatures of replica {proposer_id} for one height and round",
+        f"{len(accuser_ids)} peers hold conflicting signatures of replica {proposer_id} for one "
+        "height and round",
     )
 
 

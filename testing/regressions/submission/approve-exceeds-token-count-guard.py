@@ -2,7 +2,18 @@
 # expected-failure
 """Three IDs wait with a token for two, and two keys claim one ID. --control omits the second claim."""
 
-from submission_harness import *
+import json
+
+from submission_harness import (
+    IS_CONTROL,
+    QLEASE,
+    get_status,
+    run_qlease,
+    run_scenario,
+    start_gateway,
+    start_qlease,
+    wait_until,
+)
 
 
 def check_scenario(replicas):
@@ -27,7 +38,8 @@ def check_scenario(replicas):
     enrolled_ids = [robot_id for robot_id in robot_ids[:3] if get_status(robot_id) == "active"]
     return (
         bool(enrolled_ids),
-        f"{len(robot_ids)} robots waited with a token for 2; approve exited with {exit_code} and enrolled {enrolled_ids}",
+        f"{len(robot_ids)} robots waited with a token for 2; approve exited with {exit_code} and "
+        f"enrolled {enrolled_ids}",
     )
 
 

@@ -1,8 +1,21 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Enrols an ID between the commit and the receipts of its unverified revocation. --control omits the enrolment."""
+"""Enrols an ID between the commit and the receipts of its unverified revocation. --control omits
+the enrolment.
+"""
 
-from submission_harness import *
+import subprocess
+
+from submission_harness import (
+    IS_CONTROL,
+    Proxy,
+    add_operator,
+    enrol_robot,
+    get_status,
+    run_scenario,
+    start_qlease,
+    wait_for_line,
+)
 
 
 def check_scenario(replicas):

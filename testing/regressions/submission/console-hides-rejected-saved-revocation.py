@@ -2,7 +2,20 @@
 # expected-failure
 """A console sends a saved revocation with a mistyped ID. --control runs no console."""
 
-from submission_harness import *
+import json
+import time
+
+from submission_harness import (
+    IS_CONTROL,
+    call_api,
+    get_status,
+    list_pending,
+    run_qlease,
+    run_scenario,
+    save_revocation,
+    start_console,
+    wait_until,
+)
 
 
 def check_scenario(replicas):
@@ -18,7 +31,8 @@ def check_scenario(replicas):
     exit_code = run_qlease("decision resend", check=False).returncode
     return (
         exit_code == 0 and not is_reported,
-        f"console reports the rejection: {is_reported}; resend exited with {exit_code}; robot is {get_status()}",
+        f"console reports the rejection: {is_reported}; resend exited with {exit_code}; robot is "
+        f"{get_status()}",
     )
 
 

@@ -2,7 +2,18 @@
 # expected-failure
 """Discards a revocation that no replica has while a console runs. --control runs no console."""
 
-from submission_harness import *
+import time
+
+from submission_harness import (
+    IS_CONTROL,
+    Proxy,
+    get_status,
+    run_qlease,
+    run_scenario,
+    save_revocation,
+    start_console,
+    wait_until,
+)
 
 
 def check_scenario(replicas):

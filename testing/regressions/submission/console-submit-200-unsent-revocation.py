@@ -2,7 +2,18 @@
 # expected-failure
 """Repeats submit after the robot gained a zone during an outage. --control omits the admission."""
 
-from submission_harness import *
+from submission_harness import (
+    IS_CONTROL,
+    Proxy,
+    add_operator,
+    create_preview,
+    get_status,
+    run_qlease,
+    run_scenario,
+    start_console,
+    submit_preview,
+    wait_until,
+)
 
 
 def check_scenario(replicas):
@@ -21,7 +32,8 @@ def check_scenario(replicas):
     robot_status = get_status()
     return (
         status == 200 and robot_status == "active",
-        f"submit gave {first_status}, then {status} ({operation.get('state')}); robot is {robot_status}",
+        f"submit gave {first_status}, then {status} ({operation.get('state')}); robot is "
+        f"{robot_status}",
     )
 
 

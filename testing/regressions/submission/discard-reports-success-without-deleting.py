@@ -2,7 +2,14 @@
 # expected-failure
 """Discards a saved revocation on a read-only file system. --control leaves it writable."""
 
-from submission_harness import *
+from submission_harness import (
+    IS_CONTROL,
+    get_status,
+    mount_directory,
+    run_qlease,
+    run_scenario,
+    save_revocation,
+)
 
 
 def check_scenario(replicas):

@@ -2,7 +2,16 @@
 # expected-failure
 """Submits a preview after an edit of it failed. --control makes a valid edit."""
 
-from submission_harness import *
+from submission_harness import (
+    IS_CONTROL,
+    call_api,
+    create_preview,
+    enrol_robot,
+    get_status,
+    run_scenario,
+    start_console,
+    submit_preview,
+)
 
 
 def check_scenario(replicas):
@@ -18,7 +27,8 @@ def check_scenario(replicas):
     submit_status, status = submit_preview(operation_id)[0], get_status()
     return (
         status == "revoked",
-        f"edit gave {edit_status}; submit of the old preview gave {submit_status}; the deselected robot is {status}",
+        f"edit gave {edit_status}; submit of the old preview gave {submit_status}; the deselected "
+        f"robot is {status}",
     )
 
 

@@ -1,8 +1,22 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Uses the keys operator.admin and operator.eva in one directory. --control names them admin.key and eva.key."""
+"""Uses the keys operator.admin and operator.eva in one directory. --control names them admin.key
+and eva.key.
+"""
 
-from submission_harness import *
+import os
+import shutil
+
+from submission_harness import (
+    IS_CONTROL,
+    add_operator,
+    get_status,
+    list_pending,
+    run_qlease,
+    run_scenario,
+    save_revocation,
+    write_config,
+)
 
 
 def check_scenario(replicas):
@@ -17,7 +31,8 @@ def check_scenario(replicas):
     is_kept, status = digest in list_pending("keys/admin.toml"), get_status()
     return (
         not is_kept or status != "active",
-        f"eva's resend exited with {exit_code}; admin's decision is kept: {is_kept}; robot is {status}",
+        f"eva's resend exited with {exit_code}; admin's decision is kept: {is_kept}; robot is "
+        f"{status}",
     )
 
 

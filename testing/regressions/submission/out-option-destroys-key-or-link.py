@@ -2,7 +2,10 @@
 # expected-failure
 """Names the private key and a symbolic link as output files. --control names new files."""
 
-from submission_harness import *
+import os
+from pathlib import Path
+
+from submission_harness import IS_CONTROL, run_qlease, run_scenario
 
 
 def check_scenario(replicas):
@@ -19,7 +22,8 @@ def check_scenario(replicas):
     )
     return (
         is_link_lost or is_key_lost,
-        f"exit codes {exit_codes}; link replaced: {is_link_lost}; private key overwritten: {is_key_lost}",
+        f"exit codes {exit_codes}; link replaced: {is_link_lost}; private key overwritten: "
+        f"{is_key_lost}",
     )
 
 

@@ -1,8 +1,24 @@
 #!/usr/bin/env python3
 # expected-failure
-"""A reinstatement is signed before a saved revocation and applied after it. --control signs it afterwards."""
+"""A reinstatement is signed before a saved revocation and applied after it. --control signs it
+afterwards.
+"""
 
-from submission_harness import *
+import threading
+
+from submission_harness import (
+    IS_CONTROL,
+    Proxy,
+    add_operator,
+    create_preview,
+    get_status,
+    run_qlease,
+    run_scenario,
+    save_revocation,
+    start_console,
+    submit_preview,
+    wait_until,
+)
 
 
 def check_scenario(replicas):

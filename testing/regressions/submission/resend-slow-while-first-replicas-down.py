@@ -2,7 +2,19 @@
 # expected-failure
 """Resends a revocation while replicas 0 and 1 are down. --control stops replicas 5 and 6."""
 
-from submission_harness import *
+import subprocess
+import time
+
+from submission_harness import (
+    IS_CONTROL,
+    enrol_robot,
+    get_status,
+    run_qlease,
+    run_scenario,
+    save_revocation,
+    start_qlease,
+    wait_for_line,
+)
 
 
 def check_scenario(replicas):
@@ -18,7 +30,8 @@ def check_scenario(replicas):
     delay_s = time.monotonic() - start_time
     return (
         delay_s > 1.5,
-        f"resend submitted the revocation after {delay_s:.2f} s and exited with {resend.wait()}; robot is {get_status()}",
+        f"resend submitted the revocation after {delay_s:.2f} s and exited with {resend.wait()}; "
+        f"robot is {get_status()}",
     )
 
 

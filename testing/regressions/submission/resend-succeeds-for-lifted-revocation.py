@@ -1,8 +1,22 @@
 #!/usr/bin/env python3
 # expected-failure
-"""A removed operator resends a revocation that was applied and lifted. --control keeps the operator."""
+"""A removed operator resends a revocation that was applied and lifted. --control keeps the
+operator.
+"""
 
-from submission_harness import *
+import subprocess
+
+from submission_harness import (
+    IS_CONTROL,
+    add_operator,
+    get_status,
+    list_pending,
+    run_qlease,
+    run_scenario,
+    start_qlease,
+    wait_for_line,
+    wait_until,
+)
 
 
 def check_scenario(replicas):

@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Revokes during an outage with a full pending directory, then resends. --control leaves free space."""
+"""Revokes during an outage with a full pending directory, then resends. --control leaves free
+space.
+"""
 
-from submission_harness import *
+from submission_harness import IS_CONTROL, get_status, mount_small_disk, run_qlease, run_scenario
 
 
 def check_scenario(replicas):

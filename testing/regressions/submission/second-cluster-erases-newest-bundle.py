@@ -2,17 +2,29 @@
 # expected-failure
 """Rotates the keys of two clusters that share an operator key. --control rotates only the first."""
 
-from submission_harness import *
+from pathlib import Path
+
+from submission_harness import (
+    IS_CONTROL,
+    run_qlease,
+    run_scenario,
+    start_cluster,
+    wait_until,
+    write_config,
+)
 
 
 def check_scenario(replicas):
     write_config("admin/second.toml", 7800, cluster="second")
     start_cluster("second", 7800, "admin/second.toml")
-    read_bundles = lambda: {
-        path.read_bytes()
-        for path in Path("admin").rglob("*")
-        if path.is_file() and path.stat().st_size > 20_000
-    }
+
+    def read_bundles():
+        return {
+            path.read_bytes()
+            for path in Path("admin").rglob("*")
+            if path.is_file() and path.stat().st_size > 20_000
+        }
+
     run_qlease("cluster rotate-keys --yes")
     assert wait_until(lambda: run_qlease("status") and read_bundles()), "no bundle was stored"
     first_bundles = read_bundles()

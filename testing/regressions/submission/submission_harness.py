@@ -34,7 +34,8 @@ def run_qlease(arguments, config=CONFIG, check=True):
     )
     if not check:
         print(
-            f"qlease {arguments}: exit {result.returncode}\n{result.stdout[:500]}{result.stderr[-700:]}"
+            f"qlease {arguments}: exit "
+            f"{result.returncode}\n{result.stdout[:500]}{result.stderr[-700:]}"
         )
     assert not check or result.returncode == 0, (
         f"{arguments}: exit {result.returncode}: {result.stderr}"
@@ -209,7 +210,10 @@ def mount_small_disk(directory, is_full):
 
 
 class Proxy:
-    """Forwards ports 7600-7606 to the replicas. With cuts_after_receipt, a link fails after delivering a receipt."""
+    """Forwards ports 7600-7606 to the replicas.
+
+    With cuts_after_receipt, a link fails after delivering a receipt.
+    """
 
     def __init__(self, cuts_after_receipt=False):
         self.is_connected, self.sockets, self.cuts_after_receipt, self.failed_indexes = (
@@ -244,7 +248,8 @@ class Proxy:
         with contextlib.suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(65536):
-                # A receipt is the first response with a signature (2,420 bytes) after the receipt delay (700 ms).
+                # A receipt is the first response with a signature (2,420 bytes) after the receipt
+                # delay (700 ms).
                 if (
                     self.cuts_after_receipt
                     and is_response
@@ -264,7 +269,10 @@ class Proxy:
 
 
 def run_scenario(check_scenario):
-    """Calls check_scenario(replicas) on a cluster with the robot amr-1. It returns (has_bug, message)."""
+    """Calls check_scenario(replicas) on a cluster with the robot amr-1.
+
+    It returns (has_bug, message).
+    """
     if not os.environ.get("IS_ISOLATED"):
         os.execvpe(
             "unshare",

@@ -2,7 +2,7 @@
 # expected-failure
 """Creates a join token with its output file on a full disk. --control leaves free space."""
 
-from submission_harness import *
+from submission_harness import IS_CONTROL, list_tokens, mount_small_disk, run_qlease, run_scenario
 
 
 def check_scenario(replicas):
@@ -17,7 +17,8 @@ def check_scenario(replicas):
     ]
     return (
         bool(unnamed_ids),
-        f"create exited with {result.returncode}; usable tokens that its output does not name: {len(unnamed_ids)}",
+        f"create exited with {result.returncode}; usable tokens that its output does not name: "
+        f"{len(unnamed_ids)}",
     )
 
 

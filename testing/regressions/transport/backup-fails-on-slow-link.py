@@ -28,8 +28,10 @@ def check_bug(cluster):
     size = os.path.getsize("local.archive")
     print(result.stderr)
     return result.returncode != 0, (
-        f"backup create exited with {result.returncode} after {duration_s:.0f} s and {received_size / 1e6:.1f} MB; "
-        f"the backup has {size / 1e6:.1f} MB, which is {size * 8 / 1000 / RATE_KBIT_S:.0f} s at {RATE_KBIT_S} kbit/s"
+        f"backup create exited with {result.returncode} after {duration_s:.0f} s and "
+        f"{received_size / 1e6:.1f} MB; "
+        f"the backup has {size / 1e6:.1f} MB, which is {size * 8 / 1000 / RATE_KBIT_S:.0f} s at "
+        f"{RATE_KBIT_S} kbit/s"
     )
 
 

@@ -57,7 +57,8 @@ def check_bug(cluster):
         if duration_s is not None:
             return (
                 False,
-                f"replica 6 exited or recovered {duration_s:.1f} s after its disk had space again (exit code {replica.poll()})",
+                f"replica 6 exited or recovered {duration_s:.1f} s after its disk had space again "
+                f"(exit code {replica.poll()})",
             )
         replica.terminate()
         ignores_sigterm = wait_until(lambda: replica.poll() is not None, 5) is None
@@ -65,11 +66,13 @@ def check_bug(cluster):
         os.read(read_end, 1 << 20)
         if wait_until(lambda: replica.poll() is not None, 5) is not None and ignores_sigterm:
             print(
-                f"after the pipe was read, exit code {replica.poll()}: {os.read(read_end, 1 << 20).decode().strip()[-300:]}"
+                f"after the pipe was read, exit code {replica.poll()}: "
+                f"{os.read(read_end, 1 << 20).decode().strip()[-300:]}"
             )
         return (
             True,
-            f"replica 6 neither serves nor exits {OBSERVATION_S} s after a fatal write error; ignores SIGTERM: {ignores_sigterm}",
+            f"replica 6 neither serves nor exits {OBSERVATION_S} s after a fatal write error; "
+            f"ignores SIGTERM: {ignores_sigterm}",
         )
     finally:
         cluster.run_command("site", "umount --lazy replica-6/data")

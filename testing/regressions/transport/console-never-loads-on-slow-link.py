@@ -27,11 +27,13 @@ def check_bug(cluster):
     if load_duration_s is None:
         return (
             True,
-            f"the console shows no site after {OBSERVATION_S} s and {received_mb:.1f} MB at {RATE_KBIT_S} kbit/s; a revocation returned HTTP {status}",
+            f"the console shows no site after {OBSERVATION_S} s and {received_mb:.1f} MB at "
+            f"{RATE_KBIT_S} kbit/s; a revocation returned HTTP {status}",
         )
     return (
         False,
-        f"the console loaded in {load_duration_s:.0f} s with {received_mb:.1f} MB; a revocation returned HTTP {status}",
+        f"the console loaded in {load_duration_s:.0f} s with {received_mb:.1f} MB; a revocation "
+        f"returned HTTP {status}",
     )
 
 

@@ -4,6 +4,7 @@
 
 import os
 import time
+from pathlib import Path
 
 from transport_harness import require_condition, run_reproduction
 
@@ -37,10 +38,11 @@ def check_bug(cluster):
             print(f"{elapsed_s:.1f} s: valid lease: {is_valid}")
         was_valid = is_valid
         time.sleep(0.5)
-    print(open("gateway.log").read()[-3000:])
+    print(Path("gateway.log").read_text()[-3000:])
     return outage_s > 2 * required_s + 5, (
         f"no lease until {outage_s:.0f} s and {outage_size // 1000} kB after the start; "
-        f"a start needs {required_size // 1000} kB, which is {required_s:.0f} s at {RATE_KBIT_S} kbit/s"
+        f"a start needs {required_size // 1000} kB, which is {required_s:.0f} s at {RATE_KBIT_S} "
+        "kbit/s"
     )
 
 

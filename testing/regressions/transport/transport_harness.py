@@ -74,7 +74,7 @@ class Cluster:
 
     def spawn_process(self, host, command, log_name=None, **options):
         if log_name:
-            log_file = open(log_name, "ab")
+            log_file = open(log_name, "ab")  # noqa: SIM115 The child process outlives this call.
             options = {"stdout": log_file, "stderr": log_file, **options}
         process = subprocess.Popen(
             [*self.prefixes[host], *map(str, command)], stdin=subprocess.DEVNULL, **options
@@ -124,7 +124,8 @@ class Cluster:
             ("replica", 1, process_ids["replica"], REPLICA_ROUTE),
             ("site", 2, os.getpid(), SITE_ROUTE),
         ):
-            # gso_max_segs keeps packets at the MTU, so that the router's queue behaves like a physical one.
+            # gso_max_segs keeps packets at the MTU, so that the router's queue behaves like a
+            # physical one.
             self.run_command(
                 "router",
                 f"ip link add name to-{host} type veth peer name uplink netns {process_id}",
@@ -142,7 +143,8 @@ class Cluster:
         for device in ("to-site", "to-replica"):
             self.run_command(
                 "router",
-                f"tc qdisc replace dev {device} root tbf rate {rate_kbit_s}kbit burst 8192 limit {queue_size}",
+                f"tc qdisc replace dev {device} root tbf rate {rate_kbit_s}kbit burst 8192 limit "
+                f"{queue_size}",
             )
 
     def remove_route(self, host):
@@ -169,7 +171,8 @@ class Cluster:
         self.run_qlease("keygen operator --out-dir operator-replica")
         public_keys = " ".join(f"replica-{index}/replica.pub" for index in range(7))
         self.run_qlease(
-            f"init cluster --replica {public_keys} --admin admin=operator-replica/operator.pub --out-dir ."
+            f"init cluster --replica {public_keys} --admin admin=operator-replica/operator.pub "
+            "--out-dir ."
         )
         for index in range(7):
             Path(f"replica-{index}/replica.toml").write_text(
