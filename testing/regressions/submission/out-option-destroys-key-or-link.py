@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Names the private key and a symbolic link as output files. --control names new files."""
 
 import os

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Rotates the keys of two clusters that share an operator key. --control rotates only the first."""
 
 from pathlib import Path

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """The replicas' host has no route to the site for 2 s.
 
 A later import must not end the site's leases.

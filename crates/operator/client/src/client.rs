@@ -65,7 +65,7 @@ impl ClientOptions {
         );
         Ok(Self {
             gateways: config.gateways.clone(),
-            newest_bundle_file: Some(config.get_newest_bundle_file()),
+            newest_bundle_file: Some(config.get_newest_bundle_file(options.trust_bundle.cluster)),
             pending_directory: Some(config.key_file.with_extension("pending")),
             ..options
         })

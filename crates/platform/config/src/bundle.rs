@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
-use qlease_core::TrustBundle;
+use qlease_core::{Epoch, TrustBundle};
 use serde::{Deserialize, Serialize};
 
 use crate::file::FormatVersion;
@@ -51,6 +51,15 @@ pub fn write_trust_bundle(path: &Path, bundle: &TrustBundle) -> Result<(), Confi
         },
         FileAccess::Public,
     )
+}
+
+/// Writes `bundle` unless `path` holds a later epoch of its cluster (R11), and returns the epoch that
+/// the file then holds. A damaged file is replaced.
+pub fn write_newest_bundle(path: &Path, bundle: &TrustBundle) -> Result<Epoch, ConfigError> {
+    match select_newest_bundle(path, bundle.clone()) {
+        Ok(stored) if stored.epoch > bundle.epoch => Ok(stored.epoch),
+        _ => write_trust_bundle(path, bundle).map(|()| bundle.epoch),
+    }
 }
 
 /// Reads a trust bundle and checks that `addresses` has one entry for each of its replicas.

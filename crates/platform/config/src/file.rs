@@ -1,8 +1,8 @@
 //! Bounded reads and atomic, durable writes.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
@@ -134,11 +134,22 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     })
 }
 
+/// Creates `path` and its missing ancestors with `mode`, so that they survive a power loss.
+pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
+    let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
+    let new_directories = Vec::from_iter(path.ancestors().take_while(is_missing));
+    DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    // Syncing a directory makes its entries durable, but not its own entry in its parent.
+    new_directories
+        .into_iter()
+        .try_for_each(|directory| File::open(get_parent_directory(directory))?.sync_all())
+}
+
 /// Creates or replaces `path` and its directories. A crash leaves the old content or the new.
 pub fn write_file(path: &Path, bytes: &[u8], access: FileAccess) -> Result<(), ConfigError> {
     let directory = get_parent_directory(path);
     let replace_file = || {
-        fs::create_dir_all(directory)?;
+        create_directory(directory, 0o777)?;
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(access as u32))
             .tempfile_in(directory)?;
@@ -176,7 +187,7 @@ pub fn check_absent(path: &Path) -> Result<(), ConfigError> {
     Ok(())
 }
 
-fn get_parent_directory(path: &Path) -> &Path {
+pub(crate) fn get_parent_directory(path: &Path) -> &Path {
     path.parent()
         .filter(|parent| !parent.as_os_str().is_empty())
         .unwrap_or(Path::new("."))

@@ -11,13 +11,15 @@ pub mod gateway_key;
 pub mod join_token;
 pub mod keys;
 pub mod operator;
+pub mod output;
 pub mod replica;
 
 pub use address::HostAddress;
-pub use bundle::{read_trust_bundle, write_trust_bundle};
+pub use bundle::{read_trust_bundle, write_newest_bundle, write_trust_bundle};
 pub use file::{ConfigError, ConfigFile, FileAccess, read_file, read_toml, write_file, write_toml};
 pub use gateway::{GatewayConfig, UdpConfig};
 pub use join_token::JoinTokenFile;
 pub use keys::{read_public_key, read_replica_keys, read_signing_key, write_signing_key};
 pub use operator::OperatorConfig;
+pub use output::{OutputKind, resolve_output_file, write_output_file};
 pub use replica::{ATTESTATION_INTERVAL_MS_MAX, AttestationConfig, ReplicaConfig};

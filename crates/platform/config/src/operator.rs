@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use qlease_core::TrustBundle;
+use qlease_core::{ClusterId, TrustBundle};
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{read_bundle_for_addresses, select_newest_bundle};
@@ -32,13 +32,17 @@ impl OperatorConfig {
 
     /// Reads the bundle of the newest epoch that this operator has seen (R11).
     pub fn read_newest_trust_bundle(&self) -> Result<TrustBundle, ConfigError> {
-        select_newest_bundle(&self.get_newest_bundle_file(), self.read_trust_bundle()?)
+        // Up to version 0.3, all clusters of a key shared this file.
+        let shared_file = self.key_file.with_extension("newest-bundle.toml");
+        let bundle = select_newest_bundle(&shared_file, self.read_trust_bundle()?)?;
+        select_newest_bundle(&self.get_newest_bundle_file(bundle.cluster), bundle)
     }
 
-    /// Returns the file in which the client persists the newest bundle. It is beside `key_file`,
-    /// because `trust_bundle_file` may be shared and read-only.
-    pub fn get_newest_bundle_file(&self) -> PathBuf {
-        self.key_file.with_extension("newest-bundle.toml")
+    /// Returns the file in which the client persists the newest bundle of `cluster`. It is beside
+    /// `key_file`, because `trust_bundle_file` may be shared and read-only.
+    pub fn get_newest_bundle_file(&self, cluster: ClusterId) -> PathBuf {
+        self.key_file
+            .with_extension(format!("{cluster}.newest-bundle.toml"))
     }
 }
 

@@ -5,6 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 
 use qlease_config::keys::generate_operator_key;
 use qlease_config::*;
+use qlease_core::signing_key::generate_random_bytes;
+use qlease_core::{ClusterId, Epoch, TrustBundle};
 use qlease_fixtures::TestCluster;
 use tempfile::tempdir;
 
@@ -60,7 +62,7 @@ fn r11_unreadable_newest_bundle_does_not_select_an_older_epoch() {
     assert_eq!(config.read_newest_trust_bundle().unwrap(), bundle);
 
     // A symbolic link to itself makes `stat` fail, even for root.
-    let path = config.get_newest_bundle_file();
+    let path = config.get_newest_bundle_file(bundle.cluster);
     std::os::unix::fs::symlink(&path, &path).unwrap();
     assert_eq!(config.read_newest_trust_bundle().unwrap_err().path, path);
 }
@@ -124,4 +126,92 @@ fn invalid_configuration_names_the_cause() {
             "{message}"
         );
     }
+}
+
+#[test]
+fn output_replaces_only_reports_and_its_own_kind() {
+    use OutputKind::{Archive, Report, TrustBundle};
+
+    let directory = tempdir().unwrap();
+    let path = |name: &str| directory.path().join(name);
+    generate_operator_key(directory.path()).unwrap();
+    write_trust_bundle(&path("bundle"), &TestCluster::new(1).bundle).unwrap();
+    fs::write(path("backup"), b"qlease-archive/2\n\xff").unwrap();
+    fs::write(path("robots.csv"), "id,site\namr-1,north\n").unwrap();
+    fs::write(path("operator.toml"), "key_file = 'operator.key'\n").unwrap();
+    std::os::unix::fs::symlink("operator.key", path("key-link")).unwrap();
+    std::os::unix::fs::symlink("loop", path("loop")).unwrap();
+    for (name, expected_kinds) in [
+        ("absent", &[Report, TrustBundle, Archive][..]),
+        ("robots.csv", &[Report, TrustBundle, Archive]),
+        ("bundle", &[TrustBundle]),
+        ("backup", &[Archive]),
+        ("operator.key", &[]),
+        ("operator.toml", &[]),
+        ("key-link", &[]),
+        ("loop", &[]),
+        (".", &[]),
+        ("/dev/null", &[]),
+        ("/dev/stdout", &[]),
+    ] {
+        let mut kinds = vec![Report, TrustBundle, Archive];
+        kinds.retain(|&kind| resolve_output_file(&path(name), kind).is_ok());
+        assert_eq!(kinds, expected_kinds, "{name}");
+    }
+}
+
+#[test]
+fn output_is_written_through_a_link_whose_target_is_absent() {
+    let directory = tempdir().unwrap();
+    let link = directory.path().join("link");
+    std::os::unix::fs::symlink("target", &link).unwrap();
+    write_output_file(&link, b"report").unwrap();
+    assert!(link.is_symlink());
+    assert_eq!(
+        fs::read(directory.path().join("target")).unwrap(),
+        b"report"
+    );
+}
+
+#[test]
+fn r11_each_cluster_of_a_key_keeps_its_newest_bundle() {
+    let directory = tempdir().unwrap();
+    let create_config = |name: &str, bundle: &TrustBundle| {
+        let trust_bundle_file = directory.path().join(name);
+        write_trust_bundle(&trust_bundle_file, bundle).unwrap();
+        OperatorConfig {
+            replica_addresses: vec!["127.0.0.1:7400".parse().unwrap(); bundle.replicas.len()],
+            trust_bundle_file,
+            key_file: directory.path().join("operator.key"),
+            gateways: Default::default(),
+        }
+    };
+    let set_epoch = |bundle: &TrustBundle, epoch| TrustBundle {
+        epoch: Epoch(epoch),
+        ..bundle.clone()
+    };
+    let first = TestCluster::new(1).bundle;
+    let second = TrustBundle {
+        cluster: ClusterId(generate_random_bytes()),
+        ..first.clone()
+    };
+    let configs = [
+        create_config("first", &first),
+        create_config("second", &second),
+    ];
+    let read_epochs = || {
+        configs
+            .each_ref()
+            .map(|config| config.read_newest_trust_bundle().unwrap().epoch.0)
+    };
+    let shared_file = directory.path().join("operator.newest-bundle.toml");
+    write_trust_bundle(&shared_file, &set_epoch(&first, 2)).unwrap();
+    assert_eq!(read_epochs(), [2, 0]);
+
+    // The last write is that of a process that has followed fewer epochs.
+    for (bundle, epoch) in [(&first, 4), (&second, 1), (&first, 3)] {
+        let path = configs[0].get_newest_bundle_file(bundle.cluster);
+        write_newest_bundle(&path, &set_epoch(bundle, epoch)).unwrap();
+    }
+    assert_eq!(read_epochs(), [4, 1]);
 }

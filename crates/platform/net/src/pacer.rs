@@ -123,9 +123,7 @@ fn read_socket_state(socket: RawFd) -> Option<SocketState> {
         )
     };
     let segment_size = info.tcpi_snd_mss as usize;
-    let written_size = info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans)
-        + u64::from(info.tcpi_notsent_bytes);
-    let unacknowledged_size = written_size.saturating_sub(info.tcpi_bytes_acked) as usize;
+    let unacknowledged_size = read_send_queue_size(socket)?;
     (result == 0 && info.tcpi_state != TCP_CLOSE && info.tcpi_bytes_sent > 0).then(|| SocketState {
         round_trip: Duration::from_micros(info.tcpi_rtt.into()),
         segment_size,
@@ -134,6 +132,19 @@ fn read_socket_state(socket: RawFd) -> Option<SocketState> {
         outstanding_size: unacknowledged_size
             .saturating_sub(info.tcpi_sacked as usize * segment_size),
     })
+}
+
+/// Returns the written bytes that the peer has not acknowledged. `TCP_INFO` cannot give this size:
+/// `tcpi_bytes_sent` also counts segments that had no route, and those are never acknowledged.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither socket2 nor rustix wraps SIOCOUTQ")]
+fn read_send_queue_size(socket: RawFd) -> Option<usize> {
+    let mut size: libc::c_int = 0;
+    // SAFETY: the kernel writes one `c_int` to `size`, and does not keep the pointer. Linux defines
+    // `SIOCOUTQ` as `TIOCOUTQ`.
+    nix::errno::Errno::result(unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut size) })
+        .ok()?;
+    size.try_into().ok()
 }
 
 #[cfg(not(target_os = "linux"))]

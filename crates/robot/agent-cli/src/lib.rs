@@ -16,11 +16,10 @@ use anyhow::Context;
 use nix::sys::stat::{Mode, umask};
 use qlease_agent::protocol::{MotionReason, Status};
 use qlease_agent::{AgentClient, AgentConfig, StateDirectory};
-use qlease_config::bundle::select_newest_bundle;
 use qlease_config::file::check_absent;
 use qlease_config::{
-    ConfigFile, FileAccess, HostAddress, OperatorConfig, read_trust_bundle, write_toml,
-    write_trust_bundle,
+    ConfigFile, FileAccess, HostAddress, OperatorConfig, read_trust_bundle, write_newest_bundle,
+    write_toml,
 };
 use qlease_core::{RobotId, TrustBundle, ZoneId};
 use qlease_terminal::diagnosis::report_diagnosis;
@@ -191,9 +190,7 @@ fn write_agent_files(
     umask(Mode::S_IWGRP | Mode::S_IWOTH);
     let directory = config_path.with_file_name("");
     let bundle_path = directory.join(&config.trust_bundle_file);
-    // R11: an installed bundle of a later epoch stays, and a damaged one is replaced.
-    let newest_bundle = select_newest_bundle(&bundle_path, trust_bundle.clone());
-    write_trust_bundle(&bundle_path, newest_bundle.as_ref().unwrap_or(trust_bundle))?;
+    write_newest_bundle(&bundle_path, trust_bundle)?;
     match StateDirectory::generate_key(&directory.join(&config.state_directory)) {
         // The existing key may be enrolled.
         Err(error) if error.cause.kind() == ErrorKind::AlreadyExists => {}

@@ -1,12 +1,11 @@
 //! The agent's files: its private key, the newest epoch and the pair keys.
 
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use qlease_config::bundle::select_newest_bundle;
-use qlease_config::file::{FormatVersion, check_absent};
+use qlease_config::file::{FormatVersion, check_absent, create_directory};
 use qlease_config::keys::check_private_access;
 use qlease_config::{
     ConfigError, FileAccess, read_file, read_toml, write_file, write_toml, write_trust_bundle,
@@ -49,11 +48,7 @@ impl StateDirectory {
     /// Generates a key in the directory at `path`, which is created if necessary. An existing key is
     /// never overwritten.
     pub fn generate_key(path: &Path) -> Result<(), ConfigError> {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(path)
-            .map_err(|cause| ConfigError::new(path, cause))?;
+        create_directory(path, 0o700).map_err(|cause| ConfigError::new(path, cause))?;
         let key_path = path.join(KEY_FILE_NAME);
         check_absent(&key_path)?;
         let file = KeyFile {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use flate2::write::DeflateEncoder;
 use flate2::{Compression, CrcWriter};
+use qlease_config::{OutputKind, resolve_output_file};
 use qlease_core::EpochChange;
 use qlease_registry::{LogEntry, LogHead};
 use tempfile::NamedTempFile;
@@ -46,7 +47,9 @@ impl PartWriter {
         end: LogHead,
         checkpoint: Checkpoint,
     ) -> io::Result<Self> {
-        let output_file = std::path::absolute(&options.output_file)?;
+        let output_file = resolve_output_file(&options.output_file, OutputKind::Archive)
+            .map_err(|error| error.cause)?;
+        let output_file = std::path::absolute(output_file)?;
         let output_directory = output_file.parent().unwrap_or(&output_file).to_owned();
         let mut file = NamedTempFile::new_in(&output_directory)?;
         file.write_all(&encode_prefix(&BodyCheck::default()))?;

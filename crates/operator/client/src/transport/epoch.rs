@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_config::write_trust_bundle;
+use qlease_config::write_newest_bundle;
 use qlease_core::{EpochChange, TrustBundle};
 use qlease_registry::{Request, Response};
 
@@ -25,7 +25,7 @@ pub(crate) async fn follow_epochs(transport: Arc<Transport>, bundle_file: Option
         {
             bundle = Arc::new(change.next_bundle);
             if let Some(path) = &bundle_file
-                && let Err(error) = write_trust_bundle(path, &bundle)
+                && let Err(error) = write_newest_bundle(path, &bundle)
             {
                 tracing::warn!(%error, "cannot persist the newest trust bundle");
             }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use qlease_client::format_time;
 use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan};
 use qlease_config::file::check_absent;
-use qlease_config::{FileAccess, write_file};
+use qlease_config::write_output_file;
 use serde_json::json;
 
 use self::offline::OfflineArguments;
@@ -140,7 +140,7 @@ async fn restore_enrolments(
             .iter()
             .map(|robot_id| format!("{robot_id}\n"))
             .collect();
-        write_file(path, lines.concat().as_bytes(), FileAccess::Public)?;
+        write_output_file(path, lines.concat().as_bytes())?;
     }
     let report = session.apply_changes(plan.changes, reason).await;
     let unconfirmed_report = session

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use qlease_config::{read_replica_keys, write_trust_bundle};
+use qlease_config::{OutputKind, read_replica_keys, resolve_output_file, write_newest_bundle};
 use qlease_core::ReplicaId;
 use qlease_registry::ConfigurationChange;
 use serde_json::json;
@@ -52,7 +52,14 @@ pub async fn run_command(command: ClusterCommand, session: &OperatorSession) -> 
         }
         ClusterCommand::ExportBundle { output_file } => {
             let bundle = &configuration.trust_bundle;
-            write_trust_bundle(&output_file, bundle)?;
+            let target = resolve_output_file(&output_file, OutputKind::TrustBundle)?;
+            let stored_epoch = write_newest_bundle(&target, bundle)?;
+            anyhow::ensure!(
+                stored_epoch == bundle.epoch,
+                "{} holds epoch {stored_epoch}, and is not overwritten with epoch {}",
+                output_file.display(),
+                bundle.epoch
+            );
             let (epoch, hash) = (bundle.epoch, bundle.compute_hash());
             session
                 .output

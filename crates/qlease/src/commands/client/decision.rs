@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use qlease_client::{
     ClientError, DecisionFailure, DecisionState, DecisionStatus, format_time, read_decision_file,
 };
-use qlease_config::{FileAccess, write_file};
+use qlease_config::write_output_file;
 use qlease_core::codec;
 use qlease_registry::{
     Command, Configuration, ConfigurationChange, DecisionDigest, SignedDecision,
@@ -186,7 +186,7 @@ fn write_proposal(
     configuration: &Configuration,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    write_file(path, &codec::encode(signed), FileAccess::Public)?;
+    write_output_file(path, &codec::encode(signed))?;
     let (approval_count, threshold) = (signed.approvals.len(), configuration.approval_threshold);
     let summary = json!({ "digest": signed.compute_digest(), "approval_count": approval_count, "approval_threshold": threshold });
     session.output.print_outcome(&summary, || {

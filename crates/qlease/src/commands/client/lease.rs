@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use qlease_agent::{GatewayResolver, bind_udp_socket};
 use qlease_client::{Client, format_time};
 use qlease_clock::read_clocks;
-use qlease_config::{FileAccess, HostAddress, read_file, read_trust_bundle, write_file};
+use qlease_config::{HostAddress, read_file, read_trust_bundle, write_output_file};
 use qlease_core::lease::LEASE_SIZE_MAX;
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{
@@ -128,10 +128,11 @@ async fn fetch_lease_file(
         }
     };
     if bundle.epoch > config.trust_bundle.epoch {
-        qlease_config::write_trust_bundle(&operator_config.get_newest_bundle_file(), &bundle)?;
+        let bundle_file = operator_config.get_newest_bundle_file(bundle.cluster);
+        qlease_config::write_newest_bundle(&bundle_file, &bundle)?;
     }
     let report = verify_lease(&lease, &bundle)?;
-    write_file(&arguments.output_file, &lease.encode(), FileAccess::Public)?;
+    write_output_file(&arguments.output_file, &lease.encode())?;
     Ok(report)
 }
 

@@ -1,9 +1,10 @@
 //! The directory interface beneath [`super::DiskStorage`].
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+
+use qlease_config::file::create_directory;
 
 use super::{StorageError, StorageFile};
 
@@ -29,18 +30,7 @@ impl<F> LockedDirectory<F> {
     /// Creates the directory at `path` if necessary. Its files are opened by `open_file`.
     pub(super) fn open(path: &Path, open_file: F) -> Result<Self, StorageError> {
         let attach_path = StorageError::with_path(path);
-        let is_new = !path.exists();
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(path)
-            .map_err(&attach_path)?;
-        if is_new {
-            // Syncing a directory makes its entries durable, but not its own entry in its parent.
-            File::open(path.join(".."))
-                .and_then(|parent| parent.sync_all())
-                .map_err(&attach_path)?;
-        }
+        create_directory(path, 0o700).map_err(&attach_path)?;
         Ok(Self {
             path: path.to_owned(),
             handle: lock_directory(path, File::try_lock)?,
