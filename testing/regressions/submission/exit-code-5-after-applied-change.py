@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """The network fails just after the receipts of join-token revoke. --control keeps it up."""
 
 from submission_harness import IS_CONTROL, Proxy, list_tokens, run_qlease, run_scenario

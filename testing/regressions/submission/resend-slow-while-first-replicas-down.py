@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Resends a revocation while replicas 0 and 1 are down. --control stops replicas 5 and 6."""
 
 import subprocess

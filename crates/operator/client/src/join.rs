@@ -151,15 +151,15 @@ impl Client {
         reference: &TokenReference,
         reason: &str,
     ) -> Result<TokenView, JoinError> {
-        let key = self
-            .find_join_token(reference)
-            .await?
-            .record
-            .token
-            .get_key();
-        self.apply_token_command(Command::RevokeJoinToken(key), reason)
-            .await?;
-        self.find_join_token(reference).await
+        let mut token = self.find_join_token(reference).await?;
+        self.apply_token_command(
+            Command::RevokeJoinToken(token.record.token.get_key()),
+            reason,
+        )
+        .await?;
+        // The receipts are the result. A further read could fail, and its error would hide them.
+        (token.state, token.record.is_revoked) = ("revoked", true);
+        Ok(token)
     }
 
     /// Returns the tokens of all sites, newest first.

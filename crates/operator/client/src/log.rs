@@ -120,18 +120,14 @@ pub(crate) struct LogReader<'a> {
     client: &'a Client,
     next_sequence: u64,
     last_sequence: u64,
-    /// The replicas in the order in which they are asked: the last successful one first.
-    replica_ids: Vec<ReplicaId>,
 }
 
 impl<'a> LogReader<'a> {
     pub(crate) fn new(client: &'a Client, first_sequence: u64, last_sequence: u64) -> Self {
-        let replica_ids = client.get_trust_bundle().iter_replica_ids().collect();
         Self {
             client,
             next_sequence: first_sequence.max(1),
             last_sequence,
-            replica_ids,
         }
     }
 
@@ -140,20 +136,21 @@ impl<'a> LogReader<'a> {
         if self.next_sequence > self.last_sequence {
             return Ok(None);
         }
-        let (index, entries) = self.fetch_verified_page().await?;
-        self.replica_ids.rotate_left(index);
+        let (replica_id, entries) = self.fetch_verified_page().await?;
+        self.client.transport.set_log_source(replica_id);
         self.next_sequence += entries.len() as u64;
         Ok(Some(entries))
     }
 
-    async fn fetch_verified_page(&self) -> Result<(usize, Vec<LogEntry>), ClientError> {
-        let mut attempts: FuturesUnordered<_> = (0..self.replica_ids.len())
-            .map(|index| async move {
-                tokio::time::sleep(HEDGE_DELAY * index as u32).await;
-                (index, self.fetch_page(self.replica_ids[index]).await)
+    async fn fetch_verified_page(&self) -> Result<(ReplicaId, Vec<LogEntry>), ClientError> {
+        let mut attempts: FuturesUnordered<_> = (0..)
+            .zip(self.client.transport.list_log_sources())
+            .map(|(index, replica_id)| async move {
+                tokio::time::sleep(HEDGE_DELAY * index).await;
+                (replica_id, self.fetch_page(replica_id).await)
             })
             .collect();
-        while let Some((index, entries)) = attempts.next().await {
+        while let Some((replica_id, entries)) = attempts.next().await {
             if let Some(last) = entries.last()
                 && self.is_requested_chain(&entries)
                 && self
@@ -163,7 +160,7 @@ impl<'a> LogReader<'a> {
                     .as_ref()
                     == Some(&last.record)
             {
-                return Ok((index, entries));
+                return Ok((replica_id, entries));
             }
         }
         Err(ClientError::LogUnavailable(self.next_sequence))

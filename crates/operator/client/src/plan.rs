@@ -14,7 +14,7 @@ use qlease_core::RobotId;
 use qlease_registry::{
     JoinTokenKey, Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use self::identification::Lookup;
 pub use self::reinstatement::{RevocationSummary, StillRevokedRobot};
@@ -68,7 +68,7 @@ pub struct ChangePlan {
 }
 
 /// An ID to which the change does not apply.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnappliedId {
     /// The ID, or the text that was given as one.
     pub id: String,
@@ -81,7 +81,7 @@ pub struct UnappliedId {
 }
 
 /// Why a change does not apply to an ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum UnappliedCause {
     /// The text is not a robot ID.

@@ -7,7 +7,7 @@ mod epoch;
 mod window;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use qlease_core::{MonotonicTime, ReplicaId, TrustBundle};
@@ -44,6 +44,8 @@ pub(crate) struct Transport {
     /// Notified when a key or a response suggests that there is a newer epoch.
     epoch_hint: Arc<Notify>,
     next_request_id: AtomicU64,
+    /// The ID of the replica that last supplied a valid page of the audit log.
+    log_source: AtomicU8,
     /// The origin of [`Self::read_time`].
     start_time: Instant,
 }
@@ -75,6 +77,7 @@ impl Transport {
             trust_bundle: watch::Sender::new(Arc::new(options.trust_bundle.clone())),
             epoch_hint: Arc::default(),
             next_request_id: AtomicU64::new(ClientRequest::BATCHED_ID_MIN),
+            log_source: AtomicU8::new(0),
             start_time: Instant::now(),
         });
         tasks.spawn(epoch::follow_epochs(
@@ -94,6 +97,22 @@ impl Transport {
         lane: Lane,
     ) -> &Arc<ReplicaConnection> {
         &self.connections[usize::from(replica_id.0)][lane as usize]
+    }
+
+    /// Returns the replicas in the order in which they are asked for the audit log: the connected
+    /// ones first, starting at the last one that supplied a page.
+    pub(crate) fn list_log_sources(&self) -> Vec<ReplicaId> {
+        let mut replica_ids = Vec::from_iter(self.trust_bundle.borrow().iter_replica_ids());
+        replica_ids.rotate_left(self.log_source.load(Ordering::Relaxed).into());
+        replica_ids.sort_by_cached_key(|&replica_id| {
+            let connection = self.get_connection(replica_id, Lane::General);
+            connection.get_peer_key().is_err()
+        });
+        replica_ids
+    }
+
+    pub(crate) fn set_log_source(&self, replica_id: ReplicaId) {
+        self.log_source.store(replica_id.0, Ordering::Relaxed);
     }
 
     fn to_instant(&self, time: MonotonicTime) -> Instant {
