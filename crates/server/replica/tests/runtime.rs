@@ -1,10 +1,10 @@
 //! Replicas on real sockets, threads and files, driven by the operator client.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -19,7 +19,9 @@ use qlease_core::{
     ClusterId, Epoch, SignatureSuite, SigningKey, SiteId, Timing, TrustBundle, codec,
 };
 use qlease_fixtures::{create_genesis, wait_until};
-use qlease_net::{Endpoint, FrameReader, FrameWriter, Identity, Protocol, ServerKey, connect};
+use qlease_net::{
+    Endpoint, FrameReader, FrameWriter, Identity, NetError, Protocol, ServerKey, connect,
+};
 use qlease_registry::{
     ClientRequest, Command, ConfigurationChange, GatewayKey, Genesis, Operator, Query, Request,
     Role, SiteDefinition,
@@ -124,10 +126,21 @@ impl Node {
             server_key: ServerKey::Unverified,
             identity,
         };
-        connect(&endpoint)
-            .await
-            .unwrap()
-            .split(FEED_MESSAGE_SIZE_MAX)
+        // The replica binds its address in its own task, and the others form a quorum without it.
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            match connect(&endpoint).await {
+                Ok(connection) => return connection.split(FEED_MESSAGE_SIZE_MAX),
+                Err(NetError::Connect { cause, .. })
+                    if cause.kind() == io::ErrorKind::ConnectionRefused
+                        && !self.task.is_finished()
+                        && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+                Err(error) => panic!("cannot connect to {}: {error}", endpoint.address),
+            }
+        }
     }
 
     async fn open_feed(&self) -> (FrameReader, FrameWriter) {
@@ -242,7 +255,12 @@ async fn replica_at_a_new_address_rejoins_before_its_peers_restart() {
     stop.cancel();
     task.await.unwrap().unwrap();
     fs::remove_dir_all(&config.data_directory).unwrap();
-    config.listen_address.set_ip([127, 0, 0, 2].into());
+    // The new address stays in this test's own loopback subnet, where no other test takes the port.
+    let IpAddr::V4(old_address) = config.listen_address.ip() else {
+        panic!("listen_address is not an IPv4 address");
+    };
+    let new_address = Ipv4Addr::from_bits(old_address.to_bits() + 1);
+    config.listen_address.set_ip(new_address.into());
     config.replica_addresses[usize::from(config.id.0)] = config.listen_address.into();
     let node = Node::start(config);
     create_site(&client, "south").await;
