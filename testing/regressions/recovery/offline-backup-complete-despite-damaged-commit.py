@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: offline-backup-complete-despite-damaged-commit.py PATH_TO_QLEASE [--control].
 
 The control damages no file.

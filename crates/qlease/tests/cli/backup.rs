@@ -23,13 +23,9 @@ fn surviving_directories_extend_a_backup_by_the_later_revocations() {
 
     let arguments =
         "backup create --out unconfigured --config missing.toml --data-dir replica-0/data";
-    assert!(
-        cluster
-            .run_command(arguments)
-            .assert_success()
-            .stderr
-            .contains("most directories")
-    );
+    cluster
+        .run_command(arguments)
+        .assert_failure(1, "pass --trust-bundle FILE");
     let directories = "replica-0/data replica-1/data replica-1/data missing";
     let summary = cluster.run_for_json(&format!(
         "backup create --out whole --data-dir {directories}"

@@ -31,6 +31,8 @@ pub struct SurvivingLog {
     pub head: LogHead,
     /// The fingerprint of its replica's identity key, or `None` if that replica was still rejoining (R6).
     pub owner: Option<Digest>,
+    /// Whether a commit after `head` is torn or damaged.
+    pub has_dropped_commit: bool,
     /// Reads the entry with a sequence.
     pub read_entry: Box<dyn Fn(u64) -> Result<LogEntry, String>>,
 }
@@ -52,6 +54,8 @@ pub struct OfflineBackup {
 pub struct DirectoryReport {
     /// The replica that it names as its owner.
     pub replica_id: Option<ReplicaId>,
+    /// The fingerprint of that replica's identity key.
+    pub replica_fingerprint: Option<Digest>,
     /// The length of its log.
     pub decision_count: Option<u64>,
     /// Why it does not count.
@@ -124,11 +128,15 @@ fn count_tolerated_faults(
         let problem = match (candidate.check_prefix_of(source), replica_id) {
             (Err(error), _) => Some(error.to_string()),
             (_, None) => Some("its replica was still rejoining, or had been replaced".into()),
+            _ if candidate.log.has_dropped_commit => {
+                Some("its last commit is torn or damaged".into())
+            }
             (_, Some(id)) => (!replica_ids.insert(id))
                 .then(|| format!("another directory also belongs to replica {id}")),
         };
         reports[candidate.index] = DirectoryReport {
             replica_id,
+            replica_fingerprint: replica_id.and(candidate.log.owner),
             decision_count: Some(candidate.log.head.sequence),
             problem,
         };

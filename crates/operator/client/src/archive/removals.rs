@@ -102,6 +102,11 @@ impl RemovalHistory {
         self.robots.iter()
     }
 
+    /// Returns the fingerprints of the current identity keys, by replica ID.
+    pub fn get_replica_keys(&self) -> &[Digest] {
+        &self.replica_keys
+    }
+
     /// Returns whether a replaced replica had the identity key with `fingerprint`.
     pub fn is_replaced_replica_key(&self, fingerprint: &Digest) -> bool {
         self.replaced_replica_keys.contains(fingerprint)

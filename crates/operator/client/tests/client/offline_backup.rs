@@ -65,6 +65,7 @@ fn create_directory(log: &TestLog, replica_index: usize) -> SurvivingLog {
         epoch_changes: Vec::new(),
         last_blocks: log.blocks[log.blocks.len().saturating_sub(2)..].into(),
         head: log.registry.log_head(),
+        has_dropped_commit: false,
         read_entry: Box::new(move |sequence| {
             find_log_entry(&records, sequence)
                 .unwrap()
@@ -114,6 +115,24 @@ fn each_further_replica_tolerates_one_more_false_directory() {
             backup.tolerated_fault_count, expected_count,
             "{lagging_indexes:?}"
         );
+        assert_eq!(backup.part.unwrap().head, log.registry.log_head());
+    }
+}
+
+#[test]
+fn a_directory_with_a_dropped_commit_supplies_its_log_but_is_not_counted() {
+    let (lagging_log, log) = (create_log(&[&[0]]), create_log(&[&[0], &[1]]));
+    for (lagging_indexes, expected_count) in [(&[1, 2][..], None), (&[1, 2, 3], Some(0))] {
+        let damaged = SurvivingLog {
+            has_dropped_commit: true,
+            ..create_directory(&log, 0)
+        };
+        let directories = lagging_indexes
+            .iter()
+            .map(|&index| create_directory(&lagging_log, index));
+        let backup = create_backup([damaged].into_iter().chain(directories));
+        assert_eq!(backup.tolerated_fault_count, expected_count);
+        assert!(backup.directories[0].problem.is_some());
         assert_eq!(backup.part.unwrap().head, log.registry.log_head());
     }
 }

@@ -121,6 +121,7 @@ fn describe_archive(archive: &VerifiedArchive) -> (Value, String) {
         "unsigned_decision_count": archive.unsigned_decision_count,
         "log_hash": head.log_hash,
         "last_decision_at": last_decision_at,
+        "replica_fingerprints": archive.removals.get_replica_keys(),
         "site_count": registry.iter_sites().len(),
         "robot_count": registry.iter_robots().len(),
     });

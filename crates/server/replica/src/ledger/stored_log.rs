@@ -20,7 +20,7 @@ pub struct StoredLog {
     view: Box<dyn View>,
     status: DiskStatus,
     state: State,
-    _storage: DiskStorage,
+    storage: DiskStorage,
 }
 
 impl StoredLog {
@@ -34,7 +34,7 @@ impl StoredLog {
             view,
             status,
             state,
-            _storage: storage,
+            storage,
         }))
     }
 
@@ -52,6 +52,11 @@ impl StoredLog {
     /// had signed receipts (R6).
     pub fn has_rejoined(&self) -> bool {
         self.status.has_votes && self.status.minimum_height <= self.state.tip.height
+    }
+
+    /// Returns whether the last commit is unreadable, so that the log may lack an acknowledged decision.
+    pub fn has_dropped_commit(&self) -> bool {
+        self.storage.has_dropped_commit()
     }
 
     /// Lists the certified epoch changes, oldest first.

@@ -29,6 +29,8 @@ pub(super) struct CommitLog {
     audit_end: AuditPosition,
     /// The bytes that were replayed or appended since the last durable checkpoint started.
     pending_size: u64,
+    /// Whether the replay dropped an invalid last frame, which a torn write or damage can cause.
+    pub(super) has_dropped_commit: bool,
 }
 
 impl CommitLog {
@@ -73,6 +75,7 @@ impl CommitLog {
             commit_count: start.commit_count,
             audit_end: start.audit_end,
             pending_size: 0,
+            has_dropped_commit: false,
         };
         while log.segment.index < last_index {
             log.replay_segment(false, &mut apply_writes)?;
@@ -165,6 +168,7 @@ impl CommitLog {
             let description = format!("has an invalid commit at offset {}", self.end_offset);
             return Err(self.segment.create_corruption_error(&description));
         }
+        self.has_dropped_commit |= !remainder.is_empty();
         Ok(())
     }
 

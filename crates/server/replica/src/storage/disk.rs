@@ -100,6 +100,11 @@ impl DiskStorage {
         )
     }
 
+    /// Returns whether the commit log ended with an invalid frame when it was opened.
+    pub(crate) fn has_dropped_commit(&self) -> bool {
+        self.commit_log.has_dropped_commit
+    }
+
     /// Returns the paths of the storage's files that exist in `directory`.
     pub(crate) fn list_files(directory: &Path) -> Vec<PathBuf> {
         let mut names = list_file_names(directory).unwrap_or_default();

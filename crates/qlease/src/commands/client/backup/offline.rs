@@ -4,21 +4,20 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use qlease_client::archive::{ExportOptions, OfflineBackup, SurvivingLog, create_offline_backup};
-use qlease_core::TrustBundle;
 use qlease_replica::storage::StorageError;
 use qlease_replica::{ReplicaError, StoredLog};
 use serde_json::json;
 
 use crate::commands::client::archive::{describe_part, load_trust_bundle};
 use crate::commands::client::session::SessionArguments;
-use crate::terminal::{escape_text, print_note};
+use crate::terminal::escape_text;
 
 #[derive(clap::Args)]
 pub struct OfflineArguments {
     /// Read these data directories of stopped replicas instead of the cluster; give all that survive
     #[arg(long = "data-dir", value_name = "DIR", num_args = 1..)]
     pub data_directories: Vec<PathBuf>,
-    /// A trust bundle of the directories' cluster [default: that of --config, or else that of most directories]
+    /// A trust bundle of the directories' cluster [default: that of --config]
     #[arg(
         long = "trust-bundle",
         value_name = "FILE",
@@ -33,23 +32,15 @@ impl OfflineArguments {
         options: &ExportOptions,
         session: &SessionArguments,
     ) -> anyhow::Result<()> {
+        let bundle = load_trust_bundle(self.trust_bundle_file.as_deref(), session).context(
+            "only a trust bundle authenticates data directories; pass --trust-bundle FILE",
+        )?;
         let logs = self.data_directories.iter().map(|path| {
             open_log(path)
                 .map_err(describe_error)?
                 .ok_or("it holds no state".into())
         });
-        let logs = Vec::from_iter(logs);
-        let bundle = match load_trust_bundle(self.trust_bundle_file.as_deref(), session) {
-            Err(error) if self.trust_bundle_file.is_none() => {
-                let bundle = find_majority_bundle(&logs)?;
-                print_note(format_args!(
-                    "warning: trusting the cluster that most directories name, so run `qlease backup verify --trust-bundle FILE` on the result ({error:#})"
-                ));
-                bundle
-            }
-            result => result?,
-        };
-        let backup = create_offline_backup(logs, &bundle, options)
+        let backup = create_offline_backup(logs.collect(), &bundle, options)
             .with_context(|| format!("cannot write {}", options.output_file.display()))?;
         let (mut lines, mut directories) = (String::new(), Vec::new());
         for (path, report) in self.data_directories.iter().zip(&backup.directories) {
@@ -93,6 +84,7 @@ fn open_log(data_directory: &Path) -> Result<Option<SurvivingLog>, ReplicaError>
         last_blocks: log.read_last_blocks()?,
         head: log.get_registry().log_head(),
         owner: log.get_owner().filter(|_| log.has_rejoined()),
+        has_dropped_commit: log.has_dropped_commit(),
         read_entry: Box::new(move |sequence| {
             log.read_entry(sequence)
                 .map_err(|error| describe_error(error.into()))
@@ -108,23 +100,6 @@ fn describe_error(error: ReplicaError) -> String {
         }
         error => error.to_string(),
     }
-}
-
-/// A wrong choice does no harm, because a restore always needs a trusted bundle.
-fn find_majority_bundle(logs: &[Result<SurvivingLog, String>]) -> anyhow::Result<TrustBundle> {
-    let bundles = Vec::from_iter(logs.iter().flatten().map(|log| &log.genesis.trust_bundle));
-    if let ([], [Err(problem), ..]) = (&bundles[..], logs) {
-        anyhow::bail!("no data directory has a usable log; the first: {problem}");
-    }
-    let has_majority = |bundle: &&TrustBundle| {
-        2 * bundles.iter().filter(|other| *other == bundle).count() > bundles.len()
-    };
-    bundles
-        .iter()
-        .copied()
-        .find(has_majority)
-        .cloned()
-        .context("the data directories belong to different clusters; pass --trust-bundle FILE")
 }
 
 fn describe_completeness(backup: &OfflineBackup, fault_count_max: usize) -> String {
