@@ -18,6 +18,10 @@ from submission_harness import (
     start_qlease,
     wait_until,
 )
+from submission_harness import IS_CONTROL as IS_CONTROL
+from submission_harness import mount_points as mount_points
+from submission_harness import run_scenario as run_scenario
+from submission_harness import start_console as start_console
 
 # A robot counts as silent after 35 s without a report, and gateways poll each other every 5 s.
 OBSERVATION_DURATION_S = 55
