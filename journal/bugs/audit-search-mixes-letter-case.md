@@ -1,0 +1,14 @@
+# An audit search returns the decisions of another robot or operator
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** letter case matters in a robot ID, `--robot` gives only decisions with an entry for that robot, and
+  `--operator eva` gives what `eva` signed (`docs/cli.md`).
+- **Symptom:** the operator `Eva` revoked `AMR-1`. `audit list --robot amr-1` and `--operator eva` both returned that
+  decision, although `amr-1` and `eva` exist and had no part in it. The table shows a batch only as a count of changes,
+  which hides the difference.
+- **Cause:** `SearchRow` and `create_predicate` in `crates/protocol/registry/src/search.rs` compare IDs and names in
+  lower case, and `read_matches` in `crates/operator/client/src/audit_search.rs` does not narrow the result.
+- **Proposed fix:** if a robot or operator has exactly the given spelling, let the client drop the other matches.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the names are `amr-2` and `eve`).
+- **Test:** `testing/regressions/reports/audit-search-mixes-letter-case.py`.
+- Status: open

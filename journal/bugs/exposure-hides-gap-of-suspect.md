@@ -1,0 +1,15 @@
+# A list of contacts does not say that the suspect's own reports have a gap
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** a robot is listed if the suspect named it, and the answer says whose reports do not cover the whole
+  period (`docs/exposure.md`).
+- **Symptom:** the suspect named a neighbour, and its agent was killed before its next report. `robot explain
+  --contacts` then gave no contact, no uncovered robot and no warning. A restart or power-off of the suspect loses up to
+  30 s of contacts in this way.
+- **Cause:** `list_witnesses` in `crates/server/gateway/src/contact_history.rs` leaves out the subject, and
+  `index_reports` ignores its coverage and truncation. So `create_exposure` in `crates/operator/client/src/exposure.rs`
+  cannot check it.
+- **Proposed fix:** return a record with the subject's coverage, and warn if it does not contain the period.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the agent keeps running).
+- **Test:** `testing/regressions/reports/exposure-hides-gap-of-suspect.py`.
+- Status: open

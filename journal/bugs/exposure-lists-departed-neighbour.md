@@ -1,0 +1,14 @@
+# A neighbour that stays listed as approaching is reported as near without end
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** a robot is listed if its planner named the suspect as a neighbour, with times accurate to 30 s
+  (`docs/exposure.md`).
+- **Symptom:** a planner named a robot as a neighbour once, and from then on only as `approaching`, as when it has
+  passed but is still in sensor range. A period that began 42 s later listed a confirmed contact.
+- **Cause:** `open_contact` in `crates/robot/agent/src/daemon/contacts.rs` raises a contact from `Approaching` to
+  `Near`, but never lowers it, and the list `approaching` renews `sensed_until`. Each contact report includes every
+  `Near` contact.
+- **Proposed fix:** keep a separate expiry for `Near`. When it passes, record the contact and lower it to `Approaching`.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the robot is in neither list for 5 s in between).
+- **Test:** `testing/regressions/reports/exposure-lists-departed-neighbour.py`.
+- Status: open

@@ -1,0 +1,12 @@
+# A restored revocation with a long reason loses its author
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** each restored revocation keeps its time, author and reason (`docs/runbook.md`).
+- **Symptom:** a responder revoked a robot with a reason of 1,020 bytes. After the restore, `robot explain` named the
+  restoring administrator, and the responder nowhere.
+- **Cause:** `create_removal_decision` in `crates/operator/client/src/inventory/restore.rs` appends the author to the
+  reason, and then truncates the result to 1,024 bytes.
+- **Proposed fix:** truncate the reason, and then append the author.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (a reason of 100 bytes).
+- **Test:** `testing/regressions/recovery/restore-drops-author-of-long-reason.py`.
+- Status: open

@@ -1,0 +1,14 @@
+# A retired site appears as a number in roles, decisions and histories
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** the audit log shows who decided what, and a retired site keeps its zones and its operators' roles
+  (`docs/cli.md`).
+- **Symptom:** after `site retire south`, `operator list` showed "operator of #2649551002", and `decision status` and
+  `robot explain` "site #2649551002; zones #0". `audit list` shows the names. By reading, the console's event stream has
+  the same fault.
+- **Cause:** only `search_decisions` in `crates/operator/client/src/audit_search.rs` adds the retired sites to its
+  directory. The other readers use `get_site_directory` in `directory.rs`.
+- **Proposed fix:** include the retired sites in every directory that only describes.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the site is not retired).
+- **Test:** `testing/regressions/reports/retired-site-shown-as-number.py`.
+- Status: open
