@@ -1,0 +1,15 @@
+# A lift rejects an admitted robot whose response is slow or overtaken
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** the ID, the nonce and the response of a challenge can travel over any channel. No time limit is stated.
+- **Symptom:** a correct response that takes 3.2 s, as through a fleet manager that polls, is rejected with "the authenticator does not match the
+  message", which suggests an impostor. Every retry over that channel fails too. Delays of up to 2.5 s passed. A prompt response is also rejected,
+  as a duplicate, if the lift first verifies a later application message of that robot.
+- **Cause:** `crates/robot/agent/src/client/entry.rs` sends the response as an application message. `verify_message` in
+  `crates/robot/robot/src/peer/application.rs` then applies the 3 s lifetime of the receiver's nonce and the peer's one replay window, although
+  the challenge has a single-use nonce of its own.
+- **Proposed fix:** authenticate the challenge's nonce in a domain of its own, outside the replay window. Give the challenge a stated timeout,
+  with an error that names it.
+- **Runs:** 2 of 2 with the delay, 0 of 1 with `--control`. The overtaken response: 2 of 2, and 0 of 2 without the message; the script omits it.
+- **Script:** `testing/regressions/clients/lift-rejects-delayed-response.py`.
+- Status: open
