@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Three IDs wait with a token for two, and two keys claim one ID. --control omits the second claim."""
 
 import json

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Creates a join token with its output file on a full disk. --control leaves free space."""
 
 from submission_harness import IS_CONTROL, list_tokens, mount_small_disk, run_qlease, run_scenario

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_config::{HostAddress, JoinTokenFile};
-use qlease_core::Digest;
 use qlease_core::join::JoinSecret;
 use qlease_core::signing_key::generate_random_bytes;
+use qlease_core::{Digest, RobotId};
 use qlease_registry::{
     Command, EntryError, JoinToken, JoinTokenRecord, Labels, Outcome, Query, QueryResult,
-    RulesVersion,
+    RulesVersion, SignedDecision,
 };
 use serde::Serialize;
 
@@ -41,10 +41,19 @@ pub enum JoinError {
     InvalidTerms,
     #[error("site {0:?} has no gateway addresses; publish them with `qlease site set-gateways`")]
     NoGateways(String),
+    #[error("robot {0} is named twice with different key hashes")]
+    ConflictingChoices(RobotId),
     #[error("another operator created this join token, so its file is needed")]
     FileRequired,
     #[error("no gateway lists its waiting robots: {0}")]
     GatewaysUnavailable(String),
+}
+
+impl JoinError {
+    /// Returns whether the decision may have been applied, or may be applied later (R3).
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::Client(ClientError::OutcomeUnknown { .. }))
+    }
 }
 
 /// The terms of a new token, with names in place of IDs.
@@ -133,13 +142,9 @@ impl Client {
         Ok((file, command))
     }
 
-    /// Submits a command that creates or revokes a token. Fails unless it is applied.
-    pub async fn apply_token_command(
-        &self,
-        command: Command,
-        reason: &str,
-    ) -> Result<(), JoinError> {
-        match self.submit_command(command, reason).await?.record.outcomes[..] {
+    /// Submits a decision that creates or revokes a token. Fails unless it is applied.
+    pub async fn apply_token_decision(&self, signed: &SignedDecision) -> Result<(), JoinError> {
+        match self.submit_decision(signed).await?.record.outcomes[..] {
             [Outcome::Rejected(error)] => Err(error.into()),
             _ => Ok(()),
         }
@@ -152,11 +157,9 @@ impl Client {
         reason: &str,
     ) -> Result<TokenView, JoinError> {
         let mut token = self.find_join_token(reference).await?;
-        self.apply_token_command(
-            Command::RevokeJoinToken(token.record.token.get_key()),
-            reason,
-        )
-        .await?;
+        let command = Command::RevokeJoinToken(token.record.token.get_key());
+        self.apply_token_decision(&self.sign_decision(command, reason))
+            .await?;
         // The receipts are the result. A further read could fail, and its error would hide them.
         (token.state, token.record.is_revoked) = ("revoked", true);
         Ok(token)

@@ -28,9 +28,11 @@ export function createSelectionTable(
   state,
   { formatLabel, isPreselected, submitSelection },
 ) {
+  /** @type {(robot: Robot) => string} A choice does not pass to another key that claims the ID. */
+  const getChoiceKey = ({ id, key_hash }) => (key_hash ? `${id}=${key_hash}` : id);
   /** @type {(robot: Robot) => boolean} */
   const isSelected = (robot) =>
-    state.choices.get(robot.id) ?? (state.choices.size === 0 && isPreselected(robot));
+    state.choices.get(getChoiceKey(robot)) ?? (state.choices.size === 0 && isPreselected(robot));
   const button = createElement("button", {});
   const updateButton = () => {
     const count = robots.filter(isSelected).length;
@@ -46,8 +48,8 @@ export function createSelectionTable(
     input.addEventListener("change", () => {
       // The first choice fixes the selection, so a robot that appears later does not join it.
       if (state.choices.size === 0)
-        state.choices = new Map(robots.map((row) => [row.id, isPreselected(row)]));
-      state.choices.set(robot.id, input.checked);
+        state.choices = new Map(robots.map((row) => [getChoiceKey(row), isPreselected(row)]));
+      state.choices.set(getChoiceKey(robot), input.checked);
       updateButton();
     });
     return createElement("label", {}, input);
@@ -55,7 +57,7 @@ export function createSelectionTable(
   const table = createPagedTable(robots, { Selected: createCheckbox, ...columns }, state);
   /** @param {boolean} isChecked */
   const setAllChoices = (isChecked) => {
-    robots.forEach((robot) => state.choices.set(robot.id, isChecked));
+    robots.forEach((robot) => state.choices.set(getChoiceKey(robot), isChecked));
     table.querySelectorAll("input").forEach((input) => (input.checked = isChecked));
     updateButton();
   };

@@ -5,6 +5,7 @@ use axum::extract::path::ErrorKind;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use qlease_client::join::JoinError;
 use qlease_client::{ClientError, InputError};
 use qlease_config::ConfigError;
 
@@ -54,6 +55,8 @@ pub(crate) enum ApiError {
     TooManyOperations(usize),
     #[error("the sites are unknown, because no read from a quorum of replicas has finished yet")]
     UnknownSites,
+    #[error("token {id} may still be created, without a file; if it appears, revoke it; {cause}")]
+    UnknownTokenOutcome { id: String, cause: JoinError },
     #[error("{}", .0.body_text())]
     Body(#[from] JsonRejection),
     #[error("the address is invalid: {}", describe_path_error(.0))]
@@ -85,7 +88,7 @@ impl IntoResponse for ApiError {
                 (StatusCode::BAD_REQUEST, "invalid_request")
             }
             Self::Client(ClientError::Rejected(_)) => (StatusCode::FORBIDDEN, "rejected"),
-            Self::UnknownSites | Self::Client(_) => {
+            Self::UnknownSites | Self::UnknownTokenOutcome { .. } | Self::Client(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
             }
         };

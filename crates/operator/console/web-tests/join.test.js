@@ -51,6 +51,7 @@ test("an operator creates a token, resolves a conflict and approves the waiting 
   assert.match((await callApi(`/join-tokens/${id}/waiting`, { token_file: "x" })).result.message, /damaged/);
   await clickLink(id);
   await waitForText("2 keys claim this ID");
+  await clickButton("Select all");
   await page.getByLabel("Select stranger").uncheck();
   // The choice outlasts refreshes.
   for (let refreshCount = 0; refreshCount < 2; refreshCount++) {
@@ -91,6 +92,7 @@ test("a long waiting list is current between its reloads, and right after an app
   await tab.goto(cluster.url);
   await tab.clock.pauseAt(Date.now() + TIMEOUT_MS);
   await tab.goto(page.url());
+  await tab.getByRole("button", { name: "Select all" }).click();
   await tab.getByText("Approve 601 robots").waitFor();
   await tab.clock.runFor(9000);
   assert.equal(await tab.locator("main").getByText("Out of date").count(), 0);

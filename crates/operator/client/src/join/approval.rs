@@ -119,14 +119,19 @@ impl Client {
 impl WaitingList {
     /// Plans the enrolment of `choices`, or of all waiting robots if there are none.
     pub fn plan_approval(&self, choices: &[RobotChoice]) -> Result<ChangePlan, JoinError> {
-        let key_hashes: BTreeMap<_, _> = match choices {
-            [] => self.robots.iter().map(|robot| (&robot.id, None)).collect(),
-            _ => choices
-                .iter()
-                .map(|choice| (&choice.id, choice.key_hash))
-                .collect(),
-        };
-        let record = &self.token.record;
+        let (record, now) = (&self.token.record, qlease_clock::read_wall_time());
+        let mut key_hashes = BTreeMap::new();
+        if choices.is_empty() {
+            // A request with a problem counts too: it may be the robot that a stranger displaces.
+            record.check_approval(now, self.robots.len())?;
+            key_hashes.extend(self.robots.iter().map(|robot| (&robot.id, None)));
+        }
+        for choice in choices {
+            let previous = key_hashes.insert(&choice.id, choice.key_hash);
+            if previous.is_some_and(|key_hash| key_hash != choice.key_hash) {
+                return Err(JoinError::ConflictingChoices(choice.id.clone()));
+            }
+        }
         let mut plan = ChangePlan {
             is_verified: true,
             join_token: Some(record.token.get_key()),
@@ -145,7 +150,7 @@ impl WaitingList {
                 }
             }
         }
-        record.check_approval(qlease_clock::read_wall_time(), plan.changes.len())?;
+        record.check_approval(now, plan.changes.len())?;
         Ok(plan)
     }
 

@@ -40,9 +40,10 @@ export const createTokenListPage = () => ({
   async loadContent() {
     /** @type {Schemas["JoinToken"][]} */
     const tokens = await callApi("/join-tokens");
-    const newestOffer = tokens.map(createDownloadOffer).find(Boolean) ?? "";
+    // The oldest is first, so that a new token moves no link.
+    const offers = tokens.map(createDownloadOffer).filter(Boolean).reverse();
     return [
-      createElement("div", { role: "status" }, newestOffer),
+      createElement("div", { role: "status" }, ...offers),
       createSection("Join tokens", createTokenTable(tokens)),
     ];
   },
@@ -62,6 +63,8 @@ class TokenPage {
   );
   result = createElement("div", { role: "status" });
   selection = new SelectionState();
+  /** @type {Schemas["Report"] | undefined} The approval whose outcome is still unknown. */
+  pendingReport;
 
   /** @param {string} id */
   constructor(id) {
@@ -73,6 +76,7 @@ class TokenPage {
   loadControls = async () => createElement("div", {}, this.fileField, this.result);
 
   async loadContent() {
+    await this.resolveApproval();
     /** @type {[Schemas["Overview"], Schemas["JoinToken"][]]} */
     const [overview, tokens] = await Promise.all([getOverview(), callApi("/join-tokens")]);
     const token = tokens.find(({ id }) => id === this.id);
@@ -110,16 +114,45 @@ class TokenPage {
   /** @param {Schemas["WaitingRobot"][]} selection */
   approveRobots = async (selection) => {
     const robots = selection.map(({ id, key_hash }) => ({ id, key_hash }));
-    const body = { robots, token_file: await this.readFile() };
-    this.result.replaceChildren(...createReport(await this.callTokenApi("approve", body)));
+    this.pendingReport = undefined;
+    this.result.replaceChildren();
+    // A refresh replaces the button's form, so an error there would vanish.
+    try {
+      /** @type {Schemas["Report"]} */
+      const report = await this.callTokenApi("approve", { robots, token_file: await this.readFile() });
+      this.showReport(report);
+    } catch (error) {
+      this.result.replaceChildren(createErrorAlert(error));
+    }
     this.result.scrollIntoView({ block: "nearest" });
     requestRefresh();
   };
+
+  /** @param {Schemas["Report"]} report */
+  showReport(report) {
+    this.pendingReport = report.unknown_count > 0 ? report : undefined;
+    this.result.replaceChildren(...createReport(report));
+  }
+
+  /** Replaces an unknown outcome with the log's, once all its decisions are acknowledged. */
+  async resolveApproval() {
+    const report = this.pendingReport;
+    if (!report) return;
+    /** @type {Schemas["DecisionStatus"][]} */
+    const statuses = await Promise.all(report.decisions.map(({ digest }) => callApi(`/decisions/${digest}`)));
+    if (this.pendingReport !== report || statuses.some(({ state }) => state !== "acknowledged")) return;
+    const entries = statuses
+      .flatMap(({ decision }) => decision?.entries ?? [])
+      .map(({ target, result, error }) => ({ id: target, result, error }));
+    const appliedCount = entries.filter(({ result }) => result === "applied").length;
+    this.showReport({ ...report, decisions: [], entries, applied_count: appliedCount, unknown_count: 0 });
+  }
 
   /** @param {Schemas["JoinToken"]} token */
   createRevocationControl({ state }) {
     const revokeToken = async () => {
       await this.callTokenApi("revoke", {});
+      this.pendingReport = undefined;
       this.result.replaceChildren(
         createAlert("success", "The token is revoked. The robots that it enrolled stay."),
       );
@@ -135,12 +168,13 @@ class TokenPage {
 }
 
 /** @param {Schemas["JoinToken"]} token */
-function createDownloadOffer({ id, state }) {
+function createDownloadOffer({ id, site, state }) {
   const text = sessionStorage.getItem(`join-token/${id}`);
   if (!text || state !== "usable") return "";
   const href = `data:application/octet-stream,${encodeURIComponent(text)}`;
   return createAlert(
     "success",
+    `Token ${id} for site ${site}: `,
     createElement("a", { href, download: `${id}.token` }, "Download the token file"),
     " before you close this tab. On each robot, run ",
     createElement("code", {}, `qlease-agent join ID --token-file ${id}.token`),
@@ -243,7 +277,8 @@ function createWaitingList({ token, robots, warnings }, selection, approveRobots
       isUsable && ready.length > 0
         ? createSelectionTable(ready, columns, selection, {
             formatLabel: (robotCount) => `Approve ${robotCount}`,
-            isPreselected: () => true,
+            // A robot can arrive or change its key just before the click, so none is ticked unseen.
+            isPreselected: () => false,
             submitSelection: approveRobots,
           })
         : createTable(ready, columns, "No robot waits with this token."),
@@ -261,7 +296,15 @@ function createReport(report) {
     ...report.not_applied.map(({ id, message }) => `${id}: ${message}`),
     ...report.entries.flatMap(({ id, error }) => (error ? `${id}: ${error}` : [])),
   ];
-  const summary = `The enrolment of ${formatCount(report.applied_count, "robot")} is acknowledged.`;
+  const summary = [
+    report.applied_count > 0 &&
+      `The enrolment of ${formatCount(report.applied_count, "robot")} is acknowledged.`,
+    report.unknown_count > 0 &&
+      `The outcome for ${formatCount(report.unknown_count, "robot")} is unknown. This page shows it if the approval commits.`,
+    report.applied_count + report.unknown_count === 0 && "No robot was enrolled.",
+  ]
+    .filter(Boolean)
+    .join(" ");
   if (errors.length === 0) return [createAlert("success", summary)];
   return [createAlert("error", summary), createTable(errors, { "Not acknowledged": (error) => error }, "")];
 }

@@ -70,11 +70,18 @@ async fn create_token(
         robot_count_max: request.count,
     };
     let (file, command) = state.client.plan_join_token(terms).await?;
-    state.client.apply_token_command(command, "").await?;
-    Ok(Json(CreatedToken {
-        id: format_token_id(file.secret.compute_token_id()),
-        token_file: file.encode(),
-    }))
+    let id = format_token_id(file.secret.compute_token_id());
+    let signed = state.client.sign_decision(command, "");
+    match state.client.apply_token_decision(&signed).await {
+        Ok(()) => Ok(Json(CreatedToken {
+            id,
+            token_file: file.encode(),
+        })),
+        Err(cause) if cause.is_outcome_unknown() => {
+            Err(ApiError::UnknownTokenOutcome { id, cause })
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 async fn revoke_token(

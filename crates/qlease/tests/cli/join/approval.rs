@@ -107,6 +107,12 @@ fn check_forged_and_conflicting_requests(cluster: &TestCluster) {
     ] {
         output.assert_failure(3, expected);
     }
+    cluster
+        .run_command(&format!(
+            "robot approve twin={} twin={} --token-file shared --yes",
+            key_hashes[2], key_hashes[1]
+        ))
+        .assert_failure(1, "named twice with different key hashes");
     assert_eq!(cluster.list_ids("--label token=shared"), "single");
     cluster.run_for_json(&format!(
         "robot approve twin={} --token-file shared --yes",

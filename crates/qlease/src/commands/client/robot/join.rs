@@ -7,7 +7,7 @@ use qlease_client::join::{
     RobotChoice, TokenReference, TokenTerms, TokenView, WaitingRobot, format_token_id,
 };
 use qlease_config::file::check_absent;
-use qlease_config::{FileAccess, JoinTokenFile, write_file};
+use qlease_config::{FileAccess, JoinTokenFile, OutputKind, resolve_output_file, write_file};
 use qlease_registry::{Command, Labels};
 use serde_json::json;
 
@@ -139,7 +139,7 @@ pub async fn run_command(command: JoinCommand, session: &OperatorSession) -> any
 }
 
 async fn create_token(arguments: CreateArguments, session: &OperatorSession) -> anyhow::Result<()> {
-    let path = &arguments.output_file;
+    let path = &resolve_output_file(&arguments.output_file, OutputKind::Report)?;
     // An empty file, as from mktemp, may be replaced.
     if !path
         .metadata()
@@ -155,14 +155,29 @@ async fn create_token(arguments: CreateArguments, session: &OperatorSession) -> 
         robot_count_max: arguments.count,
     };
     let (file, command) = session.client.plan_join_token(terms).await?;
-    // Checks the path before the token is registered.
-    write_file(path, &[], FileAccess::Private)?;
-    session
-        .client
-        .apply_token_command(command, arguments.decision.get_reason())
-        .await?;
-    write_file(path, file.encode().as_bytes(), FileAccess::Private)?;
     let id = format_token_id(file.secret.compute_token_id());
+    // The file comes first, so that no registered token lacks one.
+    write_file(path, file.encode().as_bytes(), FileAccess::Private)?;
+    let signed = session
+        .client
+        .sign_decision(command, arguments.decision.get_reason());
+    print_note(format_args!("Sending decision {}", signed.compute_digest()));
+    if let Err(error) = session.client.apply_token_decision(&signed).await {
+        let context = if error.is_outcome_unknown() {
+            format!(
+                "{} works once `qlease robot join-token list` shows token {id}",
+                path.display()
+            )
+        } else if let Err(cause) = std::fs::remove_file(path) {
+            format!(
+                "token {id} was not created, and {} remains: {cause}",
+                path.display()
+            )
+        } else {
+            format!("token {id} was not created")
+        };
+        return Err(anyhow::Error::new(error).context(context));
+    }
     let expires_at = qlease_client::format_time(file.expiry);
     let summary = json!({ "id": id, "count": arguments.count, "expires_at": expires_at });
     session.output.print_outcome(&summary, || {
