@@ -34,7 +34,7 @@ from qlease_ros2.messages import (
     create_topic,
 )
 from qlease_ros2.outputs import summarize_status
-from qlease_ros2.surroundings import Verdicts, parse_neighbours
+from qlease_ros2.surroundings import Verdicts, merge_neighbours, parse_neighbours
 from qlease_ros2.velocity import CommandPublisher, VelocityOutput
 
 DOMAIN_ID = 77
@@ -111,6 +111,7 @@ def test_input_limit_survives_a_restart_of_the_adapter(
         return [sample.speed_limit for sample in before.take()] == [0.5]
 
     wait_until(check_limit)
+    wait_until(lambda: "0.5" in (workspace.directory / "limits.json").read_text())
     adapter.process.kill()
     start_adapter(workspace, *options, "--limit-output=after")
     assert wait_until(after.take)[0].speed_limit == 0.5
@@ -371,6 +372,11 @@ def test_only_valid_inputs_give_full_speed(
 def test_malformed_neighbour_message_is_not_an_empty_list(text: str) -> None:
     with pytest.raises(ValueError, match=r"expected|not JSON"):
         parse_neighbours(text)
+
+
+def test_id_is_repeated_only_if_one_source_repeats_it() -> None:
+    sources = [["a", "b", "b", None], ["a", "b", None]]
+    assert merge_neighbours(sources) == ["a", "b", "b", None, None]
 
 
 def test_speed_limit_has_the_cdr_layout_of_the_nav2_message() -> None:

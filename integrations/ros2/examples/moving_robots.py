@@ -71,7 +71,7 @@ class Robot:
         self._sensors.write(String(json.dumps(sensed)))
         self._planner.write(Twist(Vector3(x=PLANNED_SPEED_M_S)))
         for command in self._drive.take_messages():
-            self.speed_m_s = command.linear.x
+            self.speed_m_s = command.linear.x if isinstance(command, Twist) else 0.0
 
     def advance_position(self, time_s: float) -> None:
         elapsed_s = time_s - self.samples[-1].time_s if self.samples else 0.0

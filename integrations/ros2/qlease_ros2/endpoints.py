@@ -1,8 +1,11 @@
 """DDS readers and writers with the delivery behaviour that the adapter's topics share."""
 
 import math
+import struct
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from ctypes import c_int64
+from dataclasses import dataclass
 from typing import Generic
 
 from cyclonedds.builtin import BuiltinDataReader, BuiltinTopicDcpsPublication
@@ -28,6 +31,13 @@ def list_matched_handles(get_handles: Callable[[], list[int]]) -> list[int]:
             return get_handles()
 
 
+@dataclass(frozen=True)
+class UndecodableMessage:
+    """Replaces a message that is truncated, or has a string that is not UTF-8."""
+
+    error: str
+
+
 class Subscription(Generic[Message]):
     """Reads one topic with each of `qos_profiles`."""
 
@@ -40,14 +50,26 @@ class Subscription(Generic[Message]):
     ) -> None:
         dds_topic = create_topic(participant, topic, message_type)
         self.readers = [DataReader(participant, dds_topic, qos) for qos in qos_profiles]
+        self._topic = topic
         self._message_type = message_type
 
-    def take_messages(self) -> list[Message]:
-        samples = [sample for reader in self.readers for sample in reader.take()]
-        return [sample for sample in samples if isinstance(sample, self._message_type)]
+    def take_messages(self) -> list[Message | UndecodableMessage]:
+        messages: list[Message | UndecodableMessage] = []
+        for reader in self.readers:
+            try:
+                messages += [item for item in reader.take() if isinstance(item, self._message_type)]
+            except (ValueError, struct.error) as error:
+                messages.append(UndecodableMessage(f"{self._topic}: cannot decode: {error}"))
+        return messages
 
-    def has_publisher(self) -> bool:
-        return any(list_matched_handles(reader.get_matched_publications) for reader in self.readers)
+    def has_publisher(self, message: Message) -> bool:
+        """Return whether the writer of `message`, a result of `take_messages`, still exists."""
+        # Cyclone DDS returns a sample's handle unsigned, and the matched handles signed.
+        publication_handle = c_int64(vars(message)["sample_info"].publication_handle).value
+        return any(
+            publication_handle in list_matched_handles(reader.get_matched_publications)
+            for reader in self.readers
+        )
 
 
 class StatePublisher(Generic[Message]):

@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import logging
 import math
 import os
 import signal
@@ -15,6 +14,7 @@ from cyclonedds.domain import DomainParticipant
 from qlease_ros2.agent import AgentConnector
 from qlease_ros2.discovery import create_domain
 from qlease_ros2.endpoints import PublisherDirectory
+from qlease_ros2.logs import configure_logging
 from qlease_ros2.messages import Twist, TwistStamped
 from qlease_ros2.outputs import SpeedLimitOutput, StatusOutput
 from qlease_ros2.state import InputLimits
@@ -38,7 +38,7 @@ DOMAIN_ID_MAX = 232
 def main() -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     arguments = parse_arguments()
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    configure_logging()
     try:
         inputs = InputLimits(arguments.limit_input, arguments.state_file)
     except (OSError, ValueError) as error:
@@ -71,7 +71,7 @@ def run_adapter(inputs: InputLimits, arguments: argparse.Namespace) -> None:
         publishers.receive_changes()
         velocity.follow_publishers(publishers)
         now = time.clock_gettime(time.CLOCK_BOOTTIME)
-        verdicts = checker.check_surroundings(now)
+        verdicts = checker.check_surroundings(now, speed_limit.receive_limits())
         velocity.forward_commands(now, verdicts.speed_limit_m_s)
         speed_limit.publish_limit(now, verdicts.speed_limit_m_s)
         bypasses = [

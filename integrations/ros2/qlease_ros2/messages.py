@@ -1,5 +1,6 @@
 """ROS 2 messages as DDS types, and the mapping of ROS 2 topic names."""
 
+import time
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -72,6 +73,10 @@ class TwistStamped(IdlStruct, typename="geometry_msgs::msg::dds_::TwistStamped_"
 @dataclass
 class String(IdlStruct, typename="std_msgs::msg::dds_::String_"):
     data: str
+
+
+def create_header(frame_id: str) -> Header:
+    return Header(Time(*divmod(time.time_ns(), 1_000_000_000)), frame_id)
 
 
 def format_topic_name(ros_name: str) -> str:

@@ -3,7 +3,6 @@
 import json
 import logging
 import math
-import time
 from dataclasses import asdict
 
 from cyclonedds.domain import DomainParticipant
@@ -14,15 +13,9 @@ from qlease_ros2.diagnostic_messages import (
     DiagnosticStatus,
     KeyValue,
 )
-from qlease_ros2.endpoints import StatePublisher, Subscription
+from qlease_ros2.endpoints import StatePublisher, Subscription, UndecodableMessage
 from qlease_ros2.limits import decode_limit, encode_limit
-from qlease_ros2.messages import (
-    LATCHED_INPUT_QOS_PROFILES,
-    Header,
-    SpeedLimit,
-    String,
-    Time,
-)
+from qlease_ros2.messages import LATCHED_INPUT_QOS_PROFILES, SpeedLimit, String, create_header
 from qlease_ros2.state import InputLimits
 from qlease_ros2.surroundings import Verdicts
 
@@ -36,10 +29,6 @@ SPEED_LIMIT_REPEAT_INTERVAL_S = 5.0
 STATUS_REPEAT_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
-
-
-def create_header(frame_id: str) -> Header:
-    return Header(Time(*divmod(time.time_ns(), 1_000_000_000)), frame_id)
 
 
 class SpeedLimitOutput:
@@ -61,12 +50,24 @@ class SpeedLimitOutput:
             for topic in inputs.topics
         }
         self._inputs = inputs
+        self._errors_by_topic: dict[str, str] = {}
 
-    def publish_limit(self, now: float, qlease_limit: float) -> None:
+    def receive_limits(self) -> list[str]:
+        """Return an error for each input whose last message is malformed. Its old limit stays."""
         for topic, subscription in self._subscriptions.items():
             for message in subscription.take_messages():
-                if (limit := decode_limit(message, self._max_speed)) is not None:
+                if isinstance(message, UndecodableMessage):
+                    self._errors_by_topic[topic] = message.error
+                elif (limit := decode_limit(message, self._max_speed)) is None:
+                    self._errors_by_topic[topic] = (
+                        f"{topic}: speed_limit {message.speed_limit} is out of range"
+                    )
+                else:
+                    self._errors_by_topic.pop(topic, None)
                     self._inputs.set_limit(topic, limit)
+        return list(self._errors_by_topic.values())
+
+    def publish_limit(self, now: float, qlease_limit: float) -> None:
         value = encode_limit(min(qlease_limit, self._inputs.get_minimum()), self._max_speed)
         self._publisher.publish_state(
             now, value, lambda: SpeedLimit(create_header(FRAME_ID), False, value)

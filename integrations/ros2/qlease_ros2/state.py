@@ -4,10 +4,14 @@ import json
 import logging
 import math
 import os
+import threading
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
 FORMAT_VERSION = 1
+
+WRITE_RETRY_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -18,38 +22,51 @@ class InputLimits:
     def __init__(self, topics: Sequence[str], path: Path | None) -> None:
         """Raise OSError or ValueError if `path` is unreadable, unwritable or malformed."""
         self.topics = topics
-        self._path = path
         stored = read_limits(path) if path is not None and path.exists() else {}
+        # Replaced and never modified, because the writer thread reads it.
         self._limits = {topic: limit for topic, limit in stored.items() if topic in topics}
-        self._write_limits()
+        self._has_changed = threading.Event()
+        if path is not None:
+            write_limits(path, self._limits)
+            threading.Thread(target=self._write_changes, args=(path,), daemon=True).start()
 
     def get_minimum(self) -> float:
         return min(self._limits.values(), default=math.inf)
 
     def set_limit(self, topic: str, limit: float) -> None:
-        previous = self._limits.pop(topic, math.inf)
-        if limit < math.inf:
-            self._limits[topic] = limit
-        if limit != previous:
-            try:
-                self._write_limits()
-            except OSError as error:
-                logger.error("a restart would lose the limit of %s: %s", topic, error)
+        """Apply `limit` at once. A background thread stores it, so a slow disk delays no check."""
+        if limit != self._limits.get(topic, math.inf):
+            limits = self._limits | {topic: limit}
+            self._limits = {name: value for name, value in limits.items() if value < math.inf}
+            self._has_changed.set()
 
-    def _write_limits(self) -> None:
-        if self._path is None:
-            return
-        temporary_path = Path(f"{self._path}.tmp")
-        with temporary_path.open("w") as file:
-            json.dump({"format_version": FORMAT_VERSION, "limits": self._limits}, file)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self._path)
-        directory_descriptor = os.open(self._path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory_descriptor)
-        finally:
-            os.close(directory_descriptor)
+    def _write_changes(self, path: Path) -> None:
+        logged_error = None
+        while self._has_changed.wait():
+            self._has_changed.clear()
+            try:
+                write_limits(path, self._limits)
+                logged_error = None
+            except OSError as error:
+                if str(error) != logged_error:
+                    logged_error = str(error)
+                    logger.error("a restart would lose the input limits: %s; retrying", error)
+                time.sleep(WRITE_RETRY_INTERVAL_S)
+                self._has_changed.set()
+
+
+def write_limits(path: Path, limits: dict[str, float]) -> None:
+    temporary_path = Path(f"{path}.tmp")
+    with temporary_path.open("w") as file:
+        json.dump({"format_version": FORMAT_VERSION, "limits": limits}, file)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory_descriptor)
+    finally:
+        os.close(directory_descriptor)
 
 
 def read_limits(path: Path) -> dict[str, float]:

@@ -2,14 +2,16 @@
 
 import json
 import math
+from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import qlease
 from cyclonedds.domain import DomainParticipant
 
 from qlease_ros2.agent import AgentConnector
-from qlease_ros2.endpoints import Subscription
+from qlease_ros2.endpoints import Subscription, UndecodableMessage
 from qlease_ros2.messages import BEST_EFFORT_QOS, LATCHED_INPUT_QOS_PROFILES, String
 
 # Holds the 1,024 IDs that a check accepts, and bounds the time spent on parsing.
@@ -52,6 +54,15 @@ def parse_neighbours(text: str) -> tuple[list[str | None], list[str]]:
     raise ValueError('expected {"neighbours": [ID or null, ...], "approaching": [ID, ...]}')
 
 
+def merge_neighbours(sources: Sequence[list[str | None]]) -> list[str | None]:
+    """Repeat an ID only if one source does, because overlapping sensors see the same robot."""
+    counts: Counter[str | None] = Counter()
+    for robot_ids in sources:
+        counts |= Counter(robot_ids)
+    counts[None] = sum(robot_ids.count(None) for robot_ids in sources)
+    return list(counts.elements())
+
+
 class NeighbourInput:
     """One source of neighbours. It ignores latched messages, whose age is unknown."""
 
@@ -60,25 +71,27 @@ class NeighbourInput:
         self._topic = topic
         self._timeout_s = timeout_s
         self._polled_at = self._expires_at = -math.inf
-        self._text = ""
+        self._message: String | UndecodableMessage = String("")
 
     def receive_messages(self, now: float) -> None:
         for message in self._subscription.take_messages():
             # After a suspend, the message can be as old as the previous poll.
-            self._text, self._expires_at = message.data, self._polled_at + self._timeout_s
+            self._message, self._expires_at = message, self._polled_at + self._timeout_s
         self._polled_at = now
 
     def get_robots(self, now: float) -> tuple[list[str | None], list[str]]:
         if now >= self._expires_at:
             raise MissingInputError(f"no message on {self._topic} for {self._timeout_s} s")
+        if isinstance(self._message, UndecodableMessage):
+            raise ValueError(self._message.error)
         try:
-            return parse_neighbours(self._text)
+            return parse_neighbours(self._message.data)
         except ValueError as error:
             raise ValueError(f"{self._topic}: {error}") from error
 
 
 class ZoneInput:
-    """The fixed `zone`, or the last name on `topic` for as long as that has a publisher."""
+    """The fixed `zone`, or the last name on `topic` for as long as its publisher exists."""
 
     def __init__(self, participant: DomainParticipant, topic: str | None, zone: str | None) -> None:
         self._subscription = (
@@ -86,17 +99,23 @@ class ZoneInput:
         )
         self._topic = topic
         self._zone = zone
-        self._error = f"no message on {topic} yet"
+        self._missing_error = f"no message on {topic} yet"
+        self._message: String | UndecodableMessage | None = None
 
     def read_zone(self) -> str:
-        for message in self._subscription.take_messages() if self._subscription else []:
-            self._zone = message.data
-        if self._subscription and self._zone is not None and not self._subscription.has_publisher():
-            # Nobody would report the robot's next change of zone.
-            self._zone, self._error = None, f"the publisher of {self._topic} has exited"
-        if self._zone is None:
-            raise MissingInputError(self._error)
-        return self._zone
+        if self._subscription is None:
+            return self._zone or ""
+        for message in self._subscription.take_messages():
+            self._message = message
+        if self._message is None:
+            raise MissingInputError(self._missing_error)
+        if isinstance(self._message, UndecodableMessage):
+            raise ValueError(self._message.error)
+        if not self._subscription.has_publisher(self._message):
+            # Another publisher that has stated no zone may not know the robot's position.
+            self._message, self._missing_error = None, f"the publisher of {self._topic} has exited"
+            raise MissingInputError(self._missing_error)
+        return self._message.data
 
 
 class SurroundingsChecker:
@@ -112,25 +131,30 @@ class SurroundingsChecker:
         self._zone_input = zone_input
         self._neighbour_inputs = neighbour_inputs
 
-    def check_surroundings(self, now: float) -> Verdicts:
+    def check_surroundings(self, now: float, input_errors: Sequence[str]) -> Verdicts:
+        """`input_errors` describes the malformed messages of the adapter's other inputs."""
         for source in self._neighbour_inputs:
             source.receive_messages(now)
         client, speed_m_s = self._agent.client, self._agent.get_conservative_speed_m_s()
         if client is None:
             return Verdicts(speed_m_s, "agent_unavailable")
-        if self._zone_input is None:
-            motion = client.get_motion()
-            return Verdicts(motion.speed_limit_m_s, motion.reason)
         try:
+            if input_errors:
+                raise ValueError("; ".join(input_errors))
+            if self._zone_input is None:
+                motion = client.get_motion()
+                return Verdicts(motion.speed_limit_m_s, motion.reason)
             return self._check_neighbours(now, client, self._zone_input.read_zone())
-        except MissingInputError as error:
-            return Verdicts(speed_m_s, "missing_input", str(error))
-        except ValueError as error:
-            return Verdicts(speed_m_s, "invalid_input", str(error))
+        except (MissingInputError, ValueError) as error:
+            # An empty zone name fails the check, which the agent reports as `invalid_check`.
+            with suppress(ValueError):
+                client.check_surroundings("", [])
+            reason = "missing_input" if isinstance(error, MissingInputError) else "invalid_input"
+            return Verdicts(speed_m_s, reason, str(error))
 
     def _check_neighbours(self, now: float, client: qlease.Client, zone: str) -> Verdicts:
         inputs = [source.get_robots(now) for source in self._neighbour_inputs]
-        neighbours = [robot_id for robot_ids, _ in inputs for robot_id in robot_ids]
+        neighbours = merge_neighbours([robot_ids for robot_ids, _ in inputs])
         approaching = [robot_id for _, robot_ids in inputs for robot_id in robot_ids]
         result = client.check_surroundings(zone, neighbours, approaching)
         untrusted = [

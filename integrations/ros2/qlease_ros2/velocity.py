@@ -10,9 +10,21 @@ from cyclonedds.pub import DataWriter
 from cyclonedds.qos import Policy, Qos
 from cyclonedds.util import duration
 
-from qlease_ros2.endpoints import PublisherDirectory, Subscription, list_matched_handles
+from qlease_ros2.endpoints import (
+    PublisherDirectory,
+    Subscription,
+    UndecodableMessage,
+    list_matched_handles,
+)
 from qlease_ros2.limits import CommandClamp, clamp_twist
-from qlease_ros2.messages import BEST_EFFORT_QOS, QOS, Twist, TwistStamped, create_topic
+from qlease_ros2.messages import (
+    BEST_EFFORT_QOS,
+    QOS,
+    Twist,
+    TwistStamped,
+    create_header,
+    create_topic,
+)
 
 Command = Twist | TwistStamped
 
@@ -21,6 +33,10 @@ COMMAND_READER_QOS = Qos(Policy.IgnoreLocal.Participant, base=BEST_EFFORT_QOS)
 
 def get_twist(command: Command) -> Twist:
     return command.twist if isinstance(command, TwistStamped) else command
+
+
+def create_zero_command(command_type: type[Command]) -> Command:
+    return TwistStamped(create_header(""), Twist()) if command_type is TwistStamped else Twist()
 
 
 class CommandPublisher:
@@ -87,6 +103,7 @@ class VelocityOutput:
         self._types_by_name = {item.__idl_typename__: item for item in command_types}
         self._wait_set = WaitSet(participant)
         self._subscriptions: dict[tuple[str, str], Subscription[Command]] = {}
+        self._errors_by_topic: dict[str, str] = {}
 
     def follow_publishers(self, publishers: PublisherDirectory) -> None:
         for topic in (self._input_topic, self._output.topic):
@@ -95,8 +112,16 @@ class VelocityOutput:
                     self._create_endpoints(topic, type_name)
 
     def forward_commands(self, now: float, limit: float) -> None:
-        for (topic, _), subscription in self._subscriptions.items():
+        for (topic, type_name), subscription in self._subscriptions.items():
             for command in subscription.take_messages():
+                if isinstance(command, UndecodableMessage):
+                    # It may have been a stop command, so the previous one must not continue.
+                    self._errors_by_topic[topic] = command.error
+                    zero_command = create_zero_command(self._types_by_name[type_name])
+                    self._drive.publish_command(now, zero_command, limit)
+                    self._output.publish_command(now, zero_command, limit)
+                    continue
+                self._errors_by_topic.pop(topic, None)
                 self._drive.publish_command(now, command, limit)
                 twist = get_twist(command)
                 if topic == self._input_topic:
@@ -115,6 +140,7 @@ class VelocityOutput:
             for topic in (self._input_topic, output.topic)
             for name in sorted(publishers.get_type_names(topic) - self._types_by_name.keys())
         ]
+        problems += self._errors_by_topic.values()
         # A participant that reads both topics, such as a recorder, is not the drive.
         output_readers, drive_readers = output.list_subscribers(), drive.list_subscribers()
         possible_drives = output_readers ^ drive_readers

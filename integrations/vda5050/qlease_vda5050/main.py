@@ -20,6 +20,7 @@ from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
 from qlease_vda5050.bridge import PauseBridge
+from qlease_vda5050.logs import configure_logging
 from qlease_vda5050.registry import RegistryError, Vehicle, fetch_revoked_robots
 from qlease_vda5050.retired import RetiredRobots
 
@@ -40,7 +41,7 @@ FetchVehicles = Callable[[], dict[str, Vehicle | None]]
 
 def main() -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    configure_logging()
     arguments = parse_arguments()
     client = Client(CallbackAPIVersion.VERSION2)
     client.username_pw_set(os.environ.get("MQTT_USERNAME"), os.environ.get("MQTT_PASSWORD"))

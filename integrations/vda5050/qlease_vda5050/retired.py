@@ -1,70 +1,160 @@
-"""Finds the vehicles of retired robots, whose records have neither a site nor labels."""
+"""Finds the vehicles of retired and released robots, whose records have no site or labels."""
 
 import json
+import logging
+import math
+import threading
+import time
 from collections import deque
+from itertools import count
+from queue import PriorityQueue
 
 from qlease_vda5050.registry import (
     MANUFACTURER_LABEL,
     SERIAL_NUMBER_LABEL,
+    RegistryError,
     Vehicle,
     list_robots,
     parse_vehicle,
     run_robot_command,
 )
 
-# Bounds the commands of one poll, because the number of retired robots only grows.
-RECHECK_COUNT_MAX = 4
+# Bounds the simultaneous commands, and the rechecks that one poll starts.
+WORKER_COUNT = 4
+
+# How long a poll waits for pending checks before it returns the finished ones.
+RESULT_TIMEOUT_S = 0.5
+
+# The list of the site's robots only orders the checks, and can be large.
+SITE_LIST_INTERVAL_S = 60
 
 # A robot's ID and version. A released ID can be retired again, with a higher version.
 Retirement = tuple[str, int]
 
+logger = logging.getLogger(__name__)
+
 
 class RetiredRobots:
-    """The retired robots of one site. Each robot's history is read until it is available."""
+    """The retired robots of one site. Each robot's history is read until it is available.
+
+    Worker threads check the site's own robots first, and the newest retirements first among equals.
+    """
 
     def __init__(self, program: str, site: str) -> None:
         self._program = program
         self._site = site
-        self._checked: set[Retirement] = set()
+        self._site_robot_ids: set[str] = set()
+        self._site_listed_at = -math.inf
+        self._poll_numbers = count()
+        self._listed: set[Retirement] = set()
+        self._queue: PriorityQueue[tuple[bool, int, Retirement]] = PriorityQueue()
+        # Guards the fields below, and signals each finished check.
+        self._condition = threading.Condition()
+        self._pending_count = 0
+        self._recheck_queue: deque[Retirement] = deque()
         self._vehicles: dict[Retirement, Vehicle | None] = {}
         self._enrolled_again: set[Vehicle] = set()
-        self._recheck_queue: deque[Retirement] = deque()
+        self._logged_messages: dict[Retirement, str | None] = {}
+        self._workers = [
+            threading.Thread(target=self._run_checks, daemon=True) for _ in range(WORKER_COUNT)
+        ]
+        for worker in self._workers:
+            worker.start()
 
     def fetch_vehicles(self) -> dict[str, Vehicle | None]:
-        """Return each retired robot's vehicle by robot ID, unless it was enrolled again."""
-        robots = list_robots(self._program, "--status=retired")
-        retirements = {(robot["id"], robot["version"]) for robot in robots}
-        self._recheck_queue = deque(item for item in self._recheck_queue if item in retirements)
-        for _ in range(min(len(self._recheck_queue), RECHECK_COUNT_MAX)):
-            self._check_retirement(self._recheck_queue[0])
-            self._recheck_queue.popleft()
-        for retirement in retirements - self._checked:
-            self._check_retirement(retirement)
-            self._checked.add(retirement)
-        return {
-            robot_id: vehicle
-            for (robot_id, version), vehicle in self._vehicles.items()
-            if (robot_id, version) in retirements and vehicle not in self._enrolled_again
+        """Return each checked robot's vehicle by robot ID, unless it was enrolled again."""
+        if not all(worker.is_alive() for worker in self._workers):
+            raise RuntimeError("a worker that checks retirements stopped")
+        # In the other order, a release between the two commands would hide its robot.
+        retirements = {
+            (robot["id"], robot["version"])
+            for status in ("retired", "unenrolled")
+            for robot in list_robots(self._program, f"--status={status}")
         }
+        self._schedule_checks(retirements)
+        self._refresh_site_robot_ids()
+        with self._condition:
+            self._condition.wait_for(lambda: self._pending_count == 0, RESULT_TIMEOUT_S)
+            return {
+                robot_id: vehicle
+                for (robot_id, version), vehicle in self._vehicles.items()
+                if (robot_id, version) in retirements and vehicle not in self._enrolled_again
+            }
 
-    def _check_retirement(self, retirement: Retirement) -> None:
-        """Read the state of one retired robot, and queue a recheck if that state can change."""
-        if retirement not in self._vehicles:
+    def _schedule_checks(self, retirements: set[Retirement]) -> None:
+        poll_number = next(self._poll_numbers)
+        with self._condition:
+            due = list(retirements - self._listed)
+            while self._recheck_queue and self._pending_count + len(due) < WORKER_COUNT:
+                if (retirement := self._recheck_queue.popleft()) in retirements:
+                    due.append(retirement)
+                else:
+                    self._listed.discard(retirement)
+            self._listed.update(due)
+            self._pending_count += len(due)
+            for entry in sorted(
+                (item[0] not in self._site_robot_ids, -poll_number, item) for item in due
+            ):
+                self._queue.put(entry)
+
+    def _refresh_site_robot_ids(self) -> None:
+        if time.monotonic() >= self._site_listed_at + SITE_LIST_INTERVAL_S:
+            self._site_listed_at = time.monotonic()
+            robots = list_robots(self._program, f"--site={self._site}")
+            self._site_robot_ids.update(robot["id"] for robot in robots)
+
+    def _run_checks(self) -> None:
+        while True:
+            *_, retirement = self._queue.get()
+            try:
+                needs_recheck = self._check_retirement(retirement)
+            except RegistryError as error:
+                needs_recheck = True
+                self._log_state(retirement, f"cannot be checked: {error}")
+            with self._condition:
+                if needs_recheck:
+                    self._recheck_queue.append(retirement)
+                self._pending_count -= 1
+                self._condition.notify()
+
+    def _check_retirement(self, retirement: Retirement) -> bool:
+        """Read the state of one retired robot, and return whether that state can change."""
+        if retirement in self._vehicles:
+            vehicle = self._vehicles[retirement]
+        else:
             explanation = json.loads(
                 run_robot_command(self._program, "explain", "--", retirement[0])
             )
-            labels = explanation.get("former_labels")
-            if labels is not None:
-                if explanation["former_site"] != self._site:
-                    return
-                self._vehicles[retirement] = parse_vehicle(labels)
-        if vehicle := self._vehicles.get(retirement):
-            if list_robots(
-                self._program,
-                f"--label={MANUFACTURER_LABEL}={vehicle.manufacturer}",
-                f"--label={SERIAL_NUMBER_LABEL}={vehicle.serial_number}",
-            ):
+            site, labels = explanation.get("former_site"), explanation.get("former_labels")
+            if site not in (None, self._site):
+                return False
+            if site is None or labels is None:
+                self._log_state(retirement, "is not paused: its site and labels are unavailable")
+                return True
+            vehicle = parse_vehicle(labels)
+        successor_ids = self._list_active_robot_ids(vehicle) if vehicle else []
+        message = f"is not paused: the active robot {', '.join(successor_ids)} has its labels"
+        self._log_state(retirement, message if successor_ids else None)
+        with self._condition:
+            self._vehicles[retirement] = vehicle
+            if vehicle and successor_ids:
                 self._enrolled_again.add(vehicle)
-            else:
+            elif vehicle:
                 self._enrolled_again.discard(vehicle)
-        self._recheck_queue.append(retirement)
+        return vehicle is not None
+
+    def _list_active_robot_ids(self, vehicle: Vehicle) -> list[str]:
+        robots = list_robots(
+            self._program,
+            f"--site={self._site}",
+            "--status=active",
+            f"--label={MANUFACTURER_LABEL}={vehicle.manufacturer}",
+            f"--label={SERIAL_NUMBER_LABEL}={vehicle.serial_number}",
+        )
+        return [robot["id"] for robot in robots]
+
+    def _log_state(self, retirement: Retirement, message: str | None) -> None:
+        with self._condition:
+            if message and message != self._logged_messages.get(retirement):
+                logger.warning("retired robot %s %s", retirement[0], message)
+            self._logged_messages[retirement] = message

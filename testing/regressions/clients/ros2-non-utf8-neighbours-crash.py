@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Publishes a malformed neighbour ID in Latin-1. The control publishes it in UTF-8."""
 
 import time

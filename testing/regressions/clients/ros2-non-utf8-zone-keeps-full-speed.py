@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Publishes a zone without admission once, in Latin-1. The control publishes it in UTF-8."""
 
 import time

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Kills the zone's publisher, and starts one that has no zone to publish.
 
 The control starts none.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Revokes a neighbour while the adapter stores an input limit on a disk whose fsync takes 3 s."""
 
 import time

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Slows a robot with a malformed neighbour message.
 
 The control does so with an unidentified neighbour.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Retires a vehicle of north whose labels a robot of south has too. In the control, they differ."""
 
 import time

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Retires a vehicle of north just after 1,000 robots of south. The control only revokes those."""
 
 import time
