@@ -80,10 +80,6 @@ def run_benchmarks(workspace: Workspace) -> None:
     print_runs(
         "C surroundings, ns", lambda: measure_c_call_ns(agent, "check_surroundings", peer_ids)
     )
-    print_runs(
-        "C surroundings of 100 entries, ns",
-        lambda: measure_c_call_ns(agent, "check_surroundings", peer_ids * 10),
-    )
     print_runs("Python surroundings, ns", lambda: measure_python_surroundings_ns(agent, peer_ids))
     request = {"method": "check_surroundings", "zone": "zone-0", "neighbours": peer_ids}
     print_runs(

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use qlease_core::zone_names::compute_zone_name_hash;
 use qlease_core::{Digest, MonotonicTime, RobotId, ZoneId};
 use qlease_robot::{DistrustReason, Verdict};
@@ -122,11 +122,22 @@ impl CheckContext<'_> {
         let zone = self.zones.find_zone(zone_name)?;
         let mut valid_until_us = self.motion.valid_until_us;
         let (mut untrusted, mut untrusted_ids) = (Vec::new(), HashSet::new());
+        let mut counts_by_id = HashMap::<&str, usize>::with_capacity(neighbours.len());
+        for robot_id in neighbours.iter().flatten() {
+            *counts_by_id.entry(robot_id).or_default() += 1;
+        }
         for (index, &robot_id) in neighbours.iter().enumerate() {
             let result = match robot_id {
                 None => Err(NeighbourReason::Unidentified),
                 Some(robot_id) if robot_id == self.own_id.as_str() => Err(NeighbourReason::OwnId),
-                Some(robot_id) => self.check_peer(find_peer(robot_id), zone),
+                // At most one of the neighbours that show an ID has its key.
+                Some(robot_id) => self
+                    .check_peer(find_peer(robot_id), zone)
+                    .and_then(|deadline| {
+                        (counts_by_id[robot_id] == 1)
+                            .then_some(deadline)
+                            .ok_or(NeighbourReason::Verdict(DistrustReason::IdentityMismatch))
+                    }),
             };
             match result {
                 Ok(deadline) => valid_until_us = valid_until_us.min(deadline),

@@ -411,8 +411,11 @@ impl RenewalClient {
             .any(|transfer| is_match(transfer.get_query()))
     }
 
-    pub(crate) fn record_slew_offset(&mut self, offset_us: i64) {
-        self.clock.record_slew_offset(offset_us);
+    /// Returns the time that the monotonic clock has lost since the previous report.
+    pub(crate) fn record_slew_offset(&mut self, offset_us: i64) -> Duration {
+        let loss = self.clock.record_slew_offset(offset_us);
+        self.schedule.shorten_lease(loss);
+        loss
     }
 
     fn get_time_due_time(&self) -> MonotonicTime {

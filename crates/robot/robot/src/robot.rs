@@ -168,9 +168,15 @@ impl Robot {
 
     /// Reports how far a time daemon has slewed the monotonic clock, from any fixed origin. Where
     /// one runs, call this before each [`Self::handle_datagram`] and [`Self::handle_timeout`], so
-    /// that a false time source cannot invalidate the bounds on true time (R7).
+    /// that a false time source cannot invalidate the bounds on true time (R7). The deadlines of the
+    /// lease and the key proofs advance by the time that the clock has lost (R4, R9).
     pub fn handle_clock_slew(&mut self, offset_us: i64) {
-        self.renewal.record_slew_offset(offset_us);
+        let loss = self.renewal.record_slew_offset(offset_us);
+        if !loss.is_zero() {
+            self.view
+                .set_valid_until(self.view.get_valid_until() - loss);
+            self.peers.shorten_proofs(loss);
+        }
     }
 
     /// Handles a datagram from a gateway. An error leaves every verdict unchanged.

@@ -6,6 +6,7 @@
 
 mod connection;
 mod entry;
+mod mirror;
 mod sensed_robots;
 mod session;
 mod subscription;

@@ -1,4 +1,4 @@
-//! The local copy of the agent's state, and the thread that keeps it current.
+//! The thread that keeps the local copy of the agent's state current.
 
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
@@ -7,79 +7,16 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGua
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use qlease_clock::read_monotonic_time;
-use qlease_core::{MonotonicTime, RobotId, ZoneId};
-use qlease_robot::{DistrustReason, Verdict};
 
+use super::mirror::Mirror;
 use super::sensed_robots::{SensedRobotSender, SensedRobots};
 use super::session::ApplicationSession;
 use super::{ClientError, Connection, lock_mutex};
-use crate::protocol::{
-    Greeting, Mode, Motion, MotionReason, PeerState, RequestError, Surroundings, Update, ZoneState,
-};
-use crate::surroundings::CheckContext;
+use crate::protocol::{RequestError, Surroundings};
 
 /// The time between attempts to reach a stopped agent: one cycle of a 10 Hz control loop.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The agent's last answers. Each is used only before its deadline.
-#[derive(Debug)]
-pub(super) struct Mirror {
-    pub(super) greeting: Greeting,
-    motion: Motion,
-    pub(super) zones: ZoneState,
-    peers: HashMap<RobotId, PeerState>,
-}
-
-impl Mirror {
-    #[inline]
-    pub(super) fn get_motion(&self) -> Motion {
-        self.get_motion_at(read_monotonic_time())
-    }
-
-    #[inline]
-    fn get_motion_at(&self, now: MonotonicTime) -> Motion {
-        if self.motion.mode == Mode::Normal && now >= self.motion.valid_until_us {
-            self.create_fallback_motion()
-        } else {
-            self.motion
-        }
-    }
-
-    #[inline]
-    pub(super) fn check_peer(&self, robot_id: &str, zone: ZoneId) -> Verdict {
-        match self.peers.get(robot_id) {
-            Some(peer) => peer.check_zone(read_monotonic_time(), zone),
-            None => Verdict::Untrusted(DistrustReason::NoContact),
-        }
-    }
-
-    fn create_fallback_motion(&self) -> Motion {
-        Motion::create_conservative(
-            self.greeting.conservative_speed_m_s,
-            MotionReason::AgentUnavailable,
-        )
-    }
-
-    fn apply_update(&mut self, update: Update) {
-        self.motion = update.motion;
-        if let Some(speed_m_s) = update.conservative_speed_m_s {
-            self.greeting.conservative_speed_m_s = speed_m_s;
-        }
-        if let Some(zones) = update.zones {
-            self.zones = zones;
-        }
-        self.peers.extend(update.peers);
-        self.peers
-            .retain(|_, peer| peer.reason != DistrustReason::NoContact);
-    }
-
-    fn discard_answers(&mut self) {
-        self.motion = self.create_fallback_motion();
-        self.peers.clear();
-    }
-}
 
 #[derive(Debug)]
 pub(super) struct Subscription {
@@ -126,24 +63,12 @@ impl Subscription {
         &self,
         robots: SensedRobots,
     ) -> Result<Surroundings, RequestError> {
-        let mirror = self.read_mirror();
-        let now = read_monotonic_time();
-        let context = CheckContext {
-            now,
-            own_id: &mirror.greeting.robot_id,
-            conservative_speed_m_s: mirror.greeting.conservative_speed_m_s,
-            motion: mirror.get_motion_at(now),
-            zones: &mirror.zones,
-        };
-        let result = robots.validate().and_then(|()| {
-            context.check_surroundings(robots.zone, robots.neighbours, |id| mirror.peers.get(id))
-        });
-        drop(mirror);
+        let result = self.read_mirror().check_surroundings(&robots);
         // A failed check is sent too, so that the agent reports it and looks for new zones.
         if let Ok(mut sender) = self.shared.sender.try_lock()
             && let Ok(Some(stream)) = self.shared.stream.try_lock().as_deref()
         {
-            sender.send_robots(now, stream, robots);
+            sender.send_robots(read_monotonic_time(), stream, robots);
         }
         result
     }
@@ -216,12 +141,5 @@ impl Shared {
 fn open_subscription(socket_path: &Path) -> Result<(Connection, UnixStream, Mirror), ClientError> {
     let (mut connection, greeting) = Connection::open(socket_path)?;
     let (update, stream) = connection.start_subscription()?;
-    let mut mirror = Mirror {
-        motion: update.motion,
-        greeting,
-        zones: ZoneState::default(),
-        peers: HashMap::new(),
-    };
-    mirror.apply_update(update);
-    Ok((connection, stream, mirror))
+    Ok((connection, stream, Mirror::new(greeting, update)))
 }

@@ -78,6 +78,7 @@ impl SharedAgent {
     ) -> Result<Response, RequestError> {
         let agent = &mut *self.lock();
         let (robot, contacts) = (&mut agent.robot, &mut agent.tracker);
+        robot.handle_clock_slew(qlease_clock::read_slew_offset_us());
         match request {
             Request::GetMotion {} => Ok(Response::Motion(agent.get_motion(now))),
             Request::GetStatus {} => Ok(Response::Status(agent.build_status(now))),

@@ -53,8 +53,17 @@ fn run_leased_check(zones: &ZoneState, zone: &str, neighbours: Value) -> Value {
 #[test]
 fn trusted_neighbours_give_no_limit_until_the_first_deadline() {
     assert_eq!(
-        run_leased_check(&create_zones(), "dock", json!(["trusted", "trusted"])),
+        run_leased_check(&create_zones(), "dock", json!(["trusted"])),
         json!({"type": "surroundings", "speed_limit_m_s": null, "untrusted": [], "valid_until_us": 2000})
+    );
+}
+
+#[test]
+fn id_that_two_neighbours_show_is_untrusted() {
+    let untrusted = json!([{"robot_id": "trusted", "reason": "identity_mismatch"}]);
+    assert_eq!(
+        run_leased_check(&create_zones(), "dock", json!(["trusted", "trusted"])),
+        json!({"type": "surroundings", "speed_limit_m_s": 0.3, "untrusted": untrusted, "valid_until_us": 3000})
     );
 }
 

@@ -174,6 +174,15 @@ impl Neighbour {
         self.proof_deadline = deadlines.max().unwrap_or_default();
     }
 
+    pub(super) fn shorten_proofs(&mut self, loss: Duration) {
+        let mailboxes = self.mailboxes.iter_mut();
+        let deadlines = mailboxes
+            .map(|mailbox| &mut mailbox.proof_deadline)
+            .chain(self.newest_proof.as_mut().map(|proof| &mut proof.deadline))
+            .chain([&mut self.proof_deadline]);
+        deadlines.for_each(|deadline| *deadline = *deadline - loss);
+    }
+
     /// R9: a proof never carries over to another key.
     pub(super) fn discard_proofs(&mut self) {
         (0..self.mailboxes.len()).for_each(|gateway| self.retract_proofs(gateway));

@@ -4,6 +4,7 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::cell::OnceCell;
 use core::fmt;
+use core::time::Duration;
 
 use qlease_core::{ClusterId, GrantIndex, MonotonicTime, RobotId, SiteVersion, WallTime};
 use rand::{Rng, RngExt, SeedableRng};
@@ -148,6 +149,13 @@ impl PeerSet {
             if let Some(proof) = &mut neighbour.newest_proof {
                 proof.refresh_gateway = None;
             }
+        }
+    }
+
+    /// Advances the deadline of every key proof by `loss`, which the monotonic clock has lost (R9).
+    pub(crate) fn shorten_proofs(&mut self, loss: Duration) {
+        for neighbour in self.neighbours.iter_mut() {
+            neighbour.shorten_proofs(loss);
         }
     }
 

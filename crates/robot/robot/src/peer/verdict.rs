@@ -43,8 +43,8 @@ pub enum DistrustReason {
     /// the gateways that delivered its key proofs report that.
     #[error("the peer's grant was removed")]
     GrantRemoved,
-    /// Not reported by this version, which binds each key to a robot ID before it uses it.
-    #[error("the peer's grant names another robot")]
+    /// Several neighbours in one check of the surroundings show the peer's ID.
+    #[error("several neighbours show the peer's ID")]
     IdentityMismatch,
     /// The peer has made no key proof in the last 3 s.
     #[error("the peer has not proved possession of its key in the last 3 s")]

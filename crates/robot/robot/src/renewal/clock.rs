@@ -128,10 +128,11 @@ impl QuorumClock {
     }
 
     /// Adds each fall of `offset_us` to the upper bound, and subtracts each rise from the lower one.
-    pub(super) fn record_slew_offset(&mut self, offset_us: i64) {
+    /// Returns the fall.
+    pub(super) fn record_slew_offset(&mut self, offset_us: i64) -> Duration {
         let loss_us = self.slew_offset_us.saturating_sub(offset_us);
         if (0..SLEW_STEP_US_MIN).contains(&loss_us) {
-            return;
+            return Duration::ZERO;
         }
         self.slew_offset_us = offset_us;
         let gain = Duration::from_micros(loss_us.min(0).unsigned_abs());
@@ -141,6 +142,7 @@ impl QuorumClock {
         if let Some(bound) = &mut self.bound {
             bound.latest_time += loss;
         }
+        loss
     }
 
     /// Notes that the nonce of a new measurement is created now.
@@ -183,8 +185,12 @@ impl QuorumClock {
         } else {
             0
         };
-        self.record_signed_time(now.monotonic, median_time);
         measured.latest_time += self.measurement_slew_loss;
+        // The replicas' clocks have stepped back, so the lower bound would postdate every key proof.
+        if self.lower_bound.extrapolate_to(now.monotonic) > measured.extrapolate_to(now.monotonic) {
+            self.lower_bound.earliest_time = WallTime::ZERO;
+        }
+        self.record_signed_time(now.monotonic, median_time);
         let is_first = self.bound.is_none();
         let bounds = self.bound.into_iter().chain([measured]);
         self.bound = bounds.min_by_key(|bound| bound.extrapolate_to(now.monotonic));

@@ -130,6 +130,12 @@ impl Schedule {
         valid_until.and_then(|_| self.pending_scheduled_at.take())
     }
 
+    /// Notes that the lease ends `loss` earlier on the monotonic clock.
+    pub(super) fn shorten_lease(&mut self, loss: Duration) {
+        self.valid_until = self.valid_until - loss;
+        self.renewal_due_at = self.renewal_due_at - loss;
+    }
+
     /// Makes a renewal due soon, at most once in each interval with bursts of two. The delay is random,
     /// because a faulty gateway can cause this in a whole site at once.
     pub(super) fn request_renewal(&mut self, now: MonotonicTime, channel: &mut Channel) {

@@ -21,7 +21,7 @@ use qlease_robot::{
 };
 
 use crate::harness::{CHAIN_LENGTH, Harness};
-use crate::site::{ScriptedSite, get_gateway_address};
+use crate::site::{ScriptedSite, get_gateway_address, get_true_time};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -204,6 +204,25 @@ fn r7_bound_is_measured_again_after_both_clocks_lose_time() {
         "{} ms",
         trace.conservative_ms
     );
+}
+
+#[test]
+fn r4_slew_does_not_extend_the_current_lease() {
+    let mut harness = Harness::new(0, |_| {});
+    harness.clock_offset_ms = -HOUR_MS;
+    harness.robot.handle_clock_slew(0);
+    harness.run_for(3000);
+    let expiry = harness.run_renewal().renewals.last().unwrap().expiry;
+    harness.intercept_replies(|_, _| None);
+    assert_eq!(harness.get_conservative_reason(), None);
+    // The clock loses 10%, the limit of Linux.
+    while get_true_time(harness.now) < expiry {
+        harness.monotonic_lag += Duration::from_micros(100);
+        let offset_us = -(harness.monotonic_lag.as_micros() as i64);
+        harness.robot.handle_clock_slew(offset_us);
+        harness.run_for(1);
+    }
+    assert!(harness.get_conservative_reason().is_some());
 }
 
 #[test]

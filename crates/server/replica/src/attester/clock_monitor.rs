@@ -17,6 +17,10 @@ const AGREEMENT_TOLERANCE: Duration = REPLICA_CLOCK_ERROR.saturating_mul(2);
 /// both clocks equally, so this only has to exceed the time between the two reads.
 const STEP_THRESHOLD: Duration = Duration::from_millis(10);
 
+/// The longest backward step that delays quorum time by its full length. It covers a leap second,
+/// and keeps the correction of a large common error from stopping robots' starts for as long.
+const AWAITED_STEP_MAX: Duration = Duration::from_secs(2);
+
 /// The longest round trip of a usable sample; an intercontinental path fits. A sample that spans a
 /// pause is so uncertain that it would agree with any clock.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(400);
@@ -60,6 +64,8 @@ pub(super) struct ClockMonitor {
     samples: BTreeMap<ReplicaId, ClockSample>,
     is_trusted: bool,
     next_probe_at: MonotonicTime,
+    /// When the wall clock regains the value from which it stepped back while it was trusted.
+    step_recovered_at: Option<MonotonicTime>,
 }
 
 impl ClockMonitor {
@@ -70,6 +76,7 @@ impl ClockMonitor {
             samples: BTreeMap::new(),
             is_trusted: false,
             next_probe_at: now.monotonic,
+            step_recovered_at: None,
         }
     }
 
@@ -85,7 +92,13 @@ impl ClockMonitor {
                 step_us,
                 "wall clock stepped; attesting stops until peers confirm the clock"
             );
-            *self = Self::new(now, self.fault_count);
+            let backward_step = expected.saturating_duration_since(now.wall);
+            let recovered_at = (self.is_trusted && backward_step > AGREEMENT_TOLERANCE)
+                .then(|| now.monotonic + backward_step.min(AWAITED_STEP_MAX));
+            *self = Self {
+                step_recovered_at: self.step_recovered_at.max(recovered_at),
+                ..Self::new(now, self.fault_count)
+            };
         }
         self.samples
             .retain(|_, sample| now.monotonic < sample.received_at + SAMPLE_LIFETIME);
@@ -148,6 +161,13 @@ impl ClockMonitor {
 
     pub(super) fn is_trusted(&self) -> bool {
         self.is_trusted
+    }
+
+    /// Returns when the wall clock passes the expiry of every attestation from before a backward
+    /// step. Quorum time that is signed earlier would extend those leases by the step (R7).
+    pub(super) fn get_time_signing_start(&self, lease_duration: Duration) -> MonotonicTime {
+        self.step_recovered_at
+            .map_or(MonotonicTime::ZERO, |time| time + lease_duration)
     }
 
     pub(super) fn get_samples(&self) -> &BTreeMap<ReplicaId, ClockSample> {

@@ -127,6 +127,31 @@ fn r7_stepped_clock_signs_no_attestation_or_time_until_it_is_corrected() {
 }
 
 #[test]
+fn r7_no_time_that_is_signed_after_a_leap_second_revives_an_earlier_attestation() {
+    let mut cluster = ReplicaCluster::start();
+    let mut set_all_offsets = |offset| {
+        (0..7).for_each(|index| cluster.set_clock_offset(index, offset));
+        cluster.run_millis(1000);
+        cluster.get_time()
+    };
+    set_all_offsets(Duration::from_secs(1));
+    // The returned time, 1 s after the step, is what the clocks read just before the step.
+    let last_expiry = set_all_offsets(Duration::ZERO) + cluster.bundle.timing.get_lease_duration();
+    assert_ne!(
+        cluster.list_attestations(3, cluster.get_time() - Duration::from_millis(900)),
+        []
+    );
+    cluster.outputs[3].other_feed_messages.clear();
+    let nonce_root = Digest([7; 32]);
+    cluster.send_feed_request(3, FeedRequest::GetTime { nonce_root });
+    cluster.run_millis(3200);
+    let [FeedMessage::Time { time, .. }] = &cluster.outputs[3].other_feed_messages[..] else {
+        panic!("expected signed time")
+    };
+    assert!(time.time >= last_expiry);
+}
+
+#[test]
 fn r8_uncommitted_revocation_at_one_replica_stops_its_site_on_all() {
     let mut cluster = ReplicaCluster::start();
     let old_header = cluster.get_attested_header(0);

@@ -48,6 +48,18 @@ fn r9_proof_for_a_time_after_the_upper_bound_is_rejected() {
 }
 
 #[test]
+fn r9_time_that_the_clock_loses_ends_a_key_proof_earlier() {
+    let mut site = Site::with_trusted_pair(2);
+    site.filter = Box::new(|_| false);
+    site.robots[0].handle_clock_slew(0);
+    site.advance_ms(2500);
+    site.renew_lease(0);
+    site.assert_trust(0, 1);
+    site.robots[0].handle_clock_slew(-500_000);
+    site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
+}
+
+#[test]
 fn r9_slewed_clock_does_not_postdate_proofs() {
     let mut site = Site::with_trusted_pair(2);
     site.robots[1].handle_clock_slew(0);
