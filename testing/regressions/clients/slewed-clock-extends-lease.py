@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Cuts off an agent whose clocks lose 10% just after a renewal. In the control, they lose nothing."""
+"""Cuts off an agent whose clocks lose 10% just after a renewal. The control loses nothing."""
 
 import os
 import time
