@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See chat-message-drops-numeric-ids.md."""
 
 import selection_harness as harness

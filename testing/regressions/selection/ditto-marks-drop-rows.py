@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See ditto-marks-drop-rows.md."""
 
 import selection_harness as harness

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See empty-ids-select-whole-site.md."""
 
 import selection_harness as harness

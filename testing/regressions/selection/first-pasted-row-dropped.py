@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See first-pasted-row-dropped.md."""
 
 import selection_harness as harness

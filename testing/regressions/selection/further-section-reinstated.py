@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See further-section-reinstated.md."""
 
 import selection_harness as harness

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See import-calls-differing-revoked-row-unchanged.md."""
 
 import selection_harness as harness

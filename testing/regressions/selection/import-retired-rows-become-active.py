@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See import-retired-rows-become-active.md."""
 
 import selection_harness as harness

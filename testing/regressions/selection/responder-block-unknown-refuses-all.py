@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See responder-block-unknown-refuses-all.md."""
 
 import selection_harness as harness

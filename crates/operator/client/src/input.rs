@@ -1,5 +1,6 @@
 //! Parses robot IDs and labels as operators type and paste them.
 
+mod accounting;
 mod comments;
 mod id_table;
 mod labels;
@@ -11,9 +12,9 @@ use qlease_registry::is_invisible_character;
 pub(crate) use self::comments::{is_comment, is_numbered_reference};
 pub use self::labels::parse_labels;
 pub(crate) use self::labels::{deserialize_labels, format_labels};
-pub(crate) use self::robot_ids::{AnnotatedIds, split_id_text};
+pub(crate) use self::robot_ids::{AnnotatedIds, read_id_list};
 pub use self::robot_ids::{join_id_arguments, split_robot_ids};
-pub(crate) use self::words::{EnrolledWords, find_digitless_words};
+pub(crate) use self::words::{EnrolledWords, find_mentioned_ids, has_digit, list_spellings};
 
 /// The quotation marks of keyboards, word processors and Markdown.
 const QUOTES: [char; 12] = ['"', '\'', '`', '‘', '’', '‚', '“', '”', '„', '«', '»', '´'];

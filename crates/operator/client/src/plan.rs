@@ -1,7 +1,9 @@
 //! Plans a change of selected robots, for the command line, the console and the API.
 //!
 //! Every ID that the operator gives ends in [`ChangePlan::robots`], [`ChangePlan::still_revoked`] or
-//! [`ChangePlan::not_applied`], and an ID that cannot be applied never holds back the others.
+//! [`ChangePlan::not_applied`], or in [`ChangePlan::ignored_ids`] if only a comment or another column
+//! has it. An ID that cannot be applied never holds back the others. Text that is no ID holds back
+//! every change except a revocation and a zone removal.
 
 mod identification;
 mod reinstatement;
@@ -46,6 +48,8 @@ pub struct ChangePlan {
     pub robots: Vec<RobotView>,
     /// The IDs that do not.
     pub not_applied: Vec<UnappliedId>,
+    /// The enrolled IDs that occur only in comments or in other columns of a table.
+    pub ignored_ids: Vec<RobotId>,
     /// The `robots` that already have the requested zones, site or labels. Their entries are still signed.
     pub unchanged_ids: Vec<RobotId>,
     /// The IDs that select a robot with another spelling.
@@ -76,7 +80,8 @@ pub struct UnappliedId {
     pub cause: UnappliedCause,
     /// The cause in words.
     pub message: String,
-    /// The enrolled IDs that are closest to an unknown or invalid one, closest first.
+    /// The enrolled IDs that are closest to an unknown or invalid one, closest first, or those
+    /// that the text mentions.
     pub suggestions: Vec<RobotId>,
 }
 
@@ -88,7 +93,7 @@ pub enum UnappliedCause {
     Invalid,
     /// No robot is enrolled with the ID.
     Unknown,
-    /// Another condition of the selector excludes the robot.
+    /// Another condition of the selector excludes the robot, or text in the list of IDs may.
     Excluded,
     /// Another revocation keeps the robot revoked.
     OtherRevocation,
@@ -198,6 +203,9 @@ impl Client {
                 }
                 robots = self.plan_reinstatement(robots, selector, &mut plan).await?;
             }
+            RobotOperation::Revoke if options.block_unknown_ids => {
+                self.exclude_unblockable_ids(&mut robots, &mut plan).await?
+            }
             RobotOperation::Retire => check_retirement(&robots, selector)?,
             RobotOperation::Release => self.require_rules_version(RulesVersion::V2).await?,
             RobotOperation::UpdateLabels { remove, .. } if !robots.is_empty() => {
@@ -263,6 +271,25 @@ impl Client {
             }
         }
         Ok(Selection { sites, robots })
+    }
+
+    /// Reports the `robots` without an enrolment if the role cannot block them. The cluster would
+    /// refuse the whole decision for one such entry.
+    async fn exclude_unblockable_ids(
+        &self,
+        robots: &mut Vec<(RobotId, RobotRecord)>,
+        plan: &mut ChangePlan,
+    ) -> Result<(), ClientError> {
+        let is_unknown = |record: &RobotRecord| record.enrolment.is_none();
+        if robots.iter().any(|(_, record)| is_unknown(record))
+            && !self.get_role().await?.can_add_trust()
+        {
+            for (robot_id, _) in robots.extract_if(.., |(_, record)| is_unknown(record)) {
+                let message = "robot is not enrolled, and the role of this key cannot block an ID";
+                plan.add_unapplied_id(&robot_id, UnappliedCause::Unknown, message.into());
+            }
+        }
+        Ok(())
     }
 
     /// Under rules version 1, `Revoke` blocks an ID and `Block` does not exist. If the version cannot

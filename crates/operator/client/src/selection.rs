@@ -1,37 +1,65 @@
 //! Selects robots by ID, site, zone, label and revocation, and defines the operations on them.
 
-use std::collections::BTreeSet;
+mod ids;
 
 use qlease_core::{Digest, RobotId, ZoneSet};
 use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus};
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::input::{
-    AnnotatedIds, EnrolledWords, deserialize_labels, find_digitless_words, split_id_text,
-};
-use crate::{
-    Client, ClientError, InputError, RobotView, SiteDirectory, UnappliedCause, UnappliedId,
-};
+pub(crate) use self::ids::{IdRecords, is_row};
+use crate::input::{AnnotatedIds, deserialize_labels};
+use crate::{Client, ClientError, InputError, RobotView, SiteDirectory};
 
 /// Conditions that a robot must meet, all of them. The default value selects every robot.
+///
+/// Deserialization rejects a condition that is present and empty, because ignoring it would widen
+/// the selection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Selector {
     /// IDs, of which the robot has one. Each element is text that [`crate::split_robot_ids`] splits.
+    #[serde(deserialize_with = "deserialize_condition")]
     pub ids: Vec<String>,
     /// The name of the robot's site.
     pub site: Option<String>,
     /// Zones of `site`, of which the robot has at least one.
+    #[serde(deserialize_with = "deserialize_condition")]
     pub zones: Vec<String>,
     /// Labels that the robot has.
-    #[serde(deserialize_with = "deserialize_labels")]
+    #[serde(deserialize_with = "deserialize_label_condition")]
     pub labels: Labels,
     /// The robot's status.
     pub status: Option<RobotStatus>,
     /// A substring of the robot's ID, in any letter case.
+    #[serde(deserialize_with = "deserialize_condition")]
     pub search: String,
     /// Revocations, of which at least one covers the robot.
+    #[serde(deserialize_with = "deserialize_condition")]
     pub revoked_by: Vec<DecisionDigest>,
+}
+
+fn deserialize_condition<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default + PartialEq,
+{
+    reject_empty_condition(T::deserialize(deserializer)?)
+}
+
+fn deserialize_label_condition<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Labels, D::Error> {
+    reject_empty_condition(deserialize_labels(deserializer)?)
+}
+
+fn reject_empty_condition<T: Default + PartialEq, E: Error>(value: T) -> Result<T, E> {
+    if value == T::default() {
+        return Err(E::custom(
+            "condition is empty; give it a value, or omit the field",
+        ));
+    }
+    Ok(value)
 }
 
 /// The robots that a [`Selector`] matched, at the versions that were read.
@@ -119,13 +147,15 @@ impl Client {
             let page = self.get_robot_page(&filter, cursor, limit).await?;
             (page.robots, page.next_cursor)
         } else {
-            let (mut robot_ids, invalid_ids) =
-                self.parse_ids(selector, AnnotatedIds::Select).await?;
-            if let Some(invalid) = invalid_ids.into_iter().next() {
-                return Err(InputError::InvalidId(invalid.message).into());
+            let IdRecords {
+                mut robots,
+                invalid_ids,
+                ..
+            } = self.read_id_records(selector, AnnotatedIds::Select).await?;
+            if let Some(invalid) = invalid_ids.first() {
+                return Err(InputError::InvalidId(invalid.to_string()).into());
             }
-            robot_ids.retain(|id| Some(id) > cursor.as_ref());
-            let mut robots = self.get_robots_with_ids(robot_ids).await?;
+            robots.retain(|(id, _)| Some(id) > cursor.as_ref());
             let is_match = filter.create_predicate();
             robots.retain(|(id, record)| is_match(id, record));
             let next_cursor = (robots.len() > limit).then(|| robots[limit - 1].0.clone());
@@ -136,23 +166,6 @@ impl Client {
             .filter_by_revocation(robots, &selector.revoked_by)
             .await?;
         Ok((Selection { sites, robots }, next_cursor))
-    }
-
-    /// Does [`Selector::parse_ids`], after reading which of the ordinary words are IDs of robots.
-    pub(crate) async fn parse_ids(
-        &self,
-        selector: &Selector,
-        annotated_ids: AnnotatedIds,
-    ) -> Result<(Vec<RobotId>, Vec<UnappliedId>), ClientError> {
-        let texts = selector
-            .ids
-            .iter()
-            .filter(|text| RobotId::new(text).is_err());
-        let words = BTreeSet::from_iter(texts.flat_map(|text| find_digitless_words(text)));
-        let mut robots = self.get_robots_with_ids(Vec::from_iter(words)).await?;
-        robots.retain(|(_, record)| record.status != RobotStatus::Unenrolled);
-        let enrolled = EnrolledWords(robots.into_iter().map(|(id, _)| id).collect());
-        Ok(selector.parse_ids(&enrolled, annotated_ids)?)
     }
 
     /// Pairs each of `robot_ids` with its record, which is the default value for an unknown ID.
@@ -192,9 +205,6 @@ impl Client {
     }
 }
 
-const AMBIGUOUS_ROW_MESSAGE: &str = "this row may be a title, a note, another column or another \
-    section, so it selects no robot; put each ID in a row of its own, or in a column named \"id\"";
-
 impl Selector {
     /// Returns whether there is no condition, so that every robot matches.
     pub fn is_unconditional(&self) -> bool {
@@ -207,40 +217,6 @@ impl Selector {
             ..self.clone()
         }
         .is_unconditional()
-    }
-
-    /// Returns the valid IDs in order and without duplicates, and the invalid ones. Text without any
-    /// ID is an error, because ignoring it would widen the selection.
-    pub(crate) fn parse_ids(
-        &self,
-        enrolled: &EnrolledWords,
-        annotated_ids: AnnotatedIds,
-    ) -> Result<(Vec<RobotId>, Vec<UnappliedId>), InputError> {
-        let words: BTreeSet<_> = self
-            .ids
-            .iter()
-            .flat_map(|text| split_id_text(text, enrolled, annotated_ids))
-            .collect();
-        if words.is_empty() {
-            return Err(InputError::NoIds);
-        }
-        let (mut robot_ids, mut invalid_ids) = (Vec::new(), Vec::new());
-        for word in words {
-            match RobotId::new(&word) {
-                Ok(robot_id) => robot_ids.push(robot_id),
-                Err(error) => invalid_ids.push(UnappliedId {
-                    message: if word.contains([' ', '\t', ',', ';', '|']) {
-                        AMBIGUOUS_ROW_MESSAGE.into()
-                    } else {
-                        error.to_string()
-                    },
-                    id: word,
-                    cause: UnappliedCause::Invalid,
-                    suggestions: Vec::new(),
-                }),
-            }
-        }
-        Ok((robot_ids, invalid_ids))
     }
 
     /// Resolves the names. The filter omits `ids` and `revoked_by`.

@@ -37,14 +37,15 @@ export async function previewDraft(draft, replacedId) {
     );
   /** @type {Schemas["Operation"]} */
   const operation = await callApi("/operations", {
+    // The API rejects an empty condition.
     selector: {
-      ids: draft.ids ? [draft.ids] : [],
+      ids: draft.ids ? [draft.ids] : undefined,
       site: draft.site || undefined,
-      zones: draft.zone ? [draft.zone] : [],
-      labels: draft.labels,
+      zones: draft.zone ? [draft.zone] : undefined,
+      labels: draft.labels?.trim() || undefined,
       status: draft.status || undefined,
-      search: draft.search,
-      revoked_by: digests,
+      search: draft.search || undefined,
+      revoked_by: digests.length > 0 ? digests : undefined,
     },
     change: { action, zones },
     replaces: replacedId,
@@ -73,11 +74,11 @@ export async function loadNewestOperation(id) {
  * @param {string[]} ids
  */
 export function formatIds(ids) {
-  const plainIds = ids.filter((id) => /^[\w.:-]+$/.test(id));
   // Without IDs, the other conditions would select every robot that they match.
-  if (plainIds.length === 0) throw new Error("The last ID cannot be removed. Edit the selection instead.");
-  // The items of a JSON array stay whole, so no word of a note selects a robot.
-  return plainIds.length === ids.length ? ids.join("\n") : JSON.stringify(ids, null, 1);
+  if (!ids.some((id) => /^[\w.:-]+$/.test(id)))
+    throw new Error("The last ID cannot be removed. Edit the selection instead.");
+  // The items of a JSON array stay whole, so none is read as a heading, a header, a comment or a note.
+  return ids.every((id) => /^\w[\w.-]*\d$/.test(id)) ? ids.join("\n") : JSON.stringify(ids, null, 1);
 }
 
 /** @type {(text: string, separator: RegExp) => string[]} */

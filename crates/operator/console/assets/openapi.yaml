@@ -534,7 +534,7 @@ components:
         warnings: { $ref: "#/components/schemas/Names" }
     Selector:
       type: object
-      description: A robot must meet all given conditions. At least one is required.
+      description: A robot must meet all given conditions. At least one is required. A request must omit a condition that would be empty.
       properties:
         ids: { $ref: "#/components/schemas/Names", description: Each item is one ID or a pasted list of IDs }
         site: { type: [string, "null"] }
@@ -586,7 +586,7 @@ components:
     Operation:
       type: object
       required:
-        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
+        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, ignored_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
       properties:
         id: { type: string }
         state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation] }
@@ -599,6 +599,7 @@ components:
         unenrolled_count: { type: integer, description: Given IDs that were never enrolled and may be mistyped }
         is_verified: { type: boolean, description: Whether a quorum confirmed the selection }
         unchanged_ids: { $ref: "#/components/schemas/Names", description: "The robots that already have the requested zones, site or labels" }
+        ignored_ids: { $ref: "#/components/schemas/Names", description: The enrolled IDs that occur only in comments or other columns of the pasted text }
         unverified_ids: { $ref: "#/components/schemas/Names", description: The IDs unless is_verified }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
         still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }

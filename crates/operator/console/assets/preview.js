@@ -17,6 +17,13 @@ import { createStillRevokedTable, UNAPPLIED_COLUMNS } from "./progress.js";
 
 /** @typedef {(id: string, replacements: string[]) => void} ReplaceId */
 
+const LISTED_ID_COUNT_MAX = 20;
+
+/** @param {string[]} ids */
+const formatIdList = (ids) =>
+  ids.slice(0, LISTED_ID_COUNT_MAX).join(", ") +
+  (ids.length > LISTED_ID_COUNT_MAX ? ` and ${ids.length - LISTED_ID_COUNT_MAX} more` : "");
+
 /** @param {Schemas["Operation"]} operation */
 export function describeSelector({ selector }) {
   if (!selector) return createElement("p", {}, "This change was signed earlier and kept on disk.");
@@ -40,16 +47,21 @@ export function describeSelector({ selector }) {
  * @param {ReplaceId | null} replaceId Null if the preview was made elsewhere and cannot be edited.
  */
 export function createFindings(operation, replaceId) {
-  const { corrected_ids: correctedIds, not_applied: notApplied } = operation;
+  const { corrected_ids: correctedIds, not_applied: notApplied, ignored_ids: ignoredIds } = operation;
   const corrections = correctedIds.map(({ given, id }) => `${given} selects ${id}`).join(", ");
   const table = createPagedTable(notApplied, {
     ...UNAPPLIED_COLUMNS,
     ...(replaceId && {
-      "Closest matches": ({ id, suggestions }) =>
-        createRow(
-          ...suggestions.map((match) => createButton(`Use ${match}`, () => replaceId(id, [match]))),
+      "Closest matches": ({ id, suggestions }) => {
+        // A row that mentions several robots is replaced by all of them, so that none is lost.
+        const isMentioned = suggestions.length > 1 && suggestions.every((match) => id.includes(match));
+        const choices =
+          isMentioned && /[\s,;|]/.test(id) ? [suggestions] : suggestions.map((match) => [match]);
+        return createRow(
+          ...choices.map((ids) => createButton(`Use ${formatIdList(ids)}`, () => replaceId(id, ids))),
           createRemoveButton(id, replaceId),
-        ),
+        );
+      },
     }),
   });
   return [
@@ -61,6 +73,12 @@ export function createFindings(operation, replaceId) {
         ),
     describeUnchangedRobots(operation),
     corrections ? createAlert("neutral", `Letter case corrected: ${corrections}.`) : "",
+    ignoredIds.length > 0
+      ? createAlert(
+          "neutral",
+          `Not selected, only in a comment or another column: ${formatIdList(ignoredIds)}.`,
+        )
+      : "",
     ...describeRevocations("Lifts the revocation of", operation.revocations),
     createStillRevokedTable(operation.still_revoked),
     ...(notApplied.length > 0

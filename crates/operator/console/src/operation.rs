@@ -84,6 +84,7 @@ pub(crate) struct Preview {
     #[serde(serialize_with = "serialize_first_robots")]
     pub(crate) robots: Vec<RobotView>,
     unchanged_ids: Vec<RobotId>,
+    ignored_ids: Vec<RobotId>,
     not_applied: Vec<UnappliedId>,
     still_revoked: Vec<StillRevokedRobot>,
     corrected_ids: Vec<CorrectedId>,
@@ -121,6 +122,7 @@ impl Operation {
             is_verified: plan.is_verified,
             robots: plan.robots.clone(),
             unchanged_ids: plan.unchanged_ids.clone(),
+            ignored_ids: plan.ignored_ids.clone(),
             not_applied: plan.not_applied.clone(),
             still_revoked: plan.still_revoked.clone(),
             corrected_ids: plan.corrected_ids.clone(),

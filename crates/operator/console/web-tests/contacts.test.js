@@ -67,6 +67,13 @@ test("contacts on any page are selected and revoked from the list", async () => 
   for (let pageCount = 0; pageCount < 5; pageCount++) await clickButton("Next page");
   await page.getByLabel("Select south-0001").check();
   await clickButton("Revoke 1 robot…");
+  await page.getByLabel("Reason").waitFor();
+  for (const restorePage of [() => page.goBack(), () => page.reload()]) {
+    await restorePage();
+    await waitForText("Revoke 1 robot…");
+    assert.ok(await page.getByLabel("Select south-0001").isChecked());
+  }
+  await clickButton("Revoke 1 robot…");
   await page.getByLabel("Reason").fill("contact");
   await clickButton("Revoke 1 robot");
   await waitForText("✓ acknowledged");

@@ -1,5 +1,6 @@
 //! Recognizes comments in lists and tables.
 
+use super::accounting::IdList;
 use super::words::{is_number, is_separator};
 
 const LINE_MARKERS: [&str; 2] = ["#", "//"];
@@ -39,7 +40,7 @@ pub(super) fn split_comment(line: &str) -> (&str, &str) {
 }
 
 /// Removes each block comment that starts a word and is terminated.
-pub(super) fn remove_block_comments(text: &str) -> String {
+pub(super) fn remove_block_comments(text: &str, list: &mut IdList) -> String {
     let mut text = text.to_owned();
     for (opening, closing) in BLOCK_MARKERS {
         let mut output = String::new();
@@ -52,7 +53,8 @@ pub(super) fn remove_block_comments(text: &str) -> String {
             {
                 output.extend([before, opening]);
                 rest = tail;
-            } else if let Some((_, after)) = tail.split_once(closing) {
+            } else if let Some((comment, after)) = tail.split_once(closing) {
+                list.ignore_text(comment);
                 output += before;
                 rest = after;
             } else {

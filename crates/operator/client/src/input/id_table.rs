@@ -1,14 +1,19 @@
 //! Finds the column of robot IDs in a table with a header.
 
+use std::cell::LazyCell;
+
 use csv::StringRecord;
 use qlease_core::{Digest, RobotId};
 
+use super::accounting::IdList;
 use super::comments::{is_comment, is_numbered_reference};
 use super::words::{EnrolledWords, format_ambiguous_text, has_digit, is_number, split_words};
 use crate::inventory::{DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name, read_records};
 
 /// Replaces the padding of a table that is aligned with spaces.
 const PADDING_DELIMITER: u8 = 0x1f;
+/// Most columns of a table that is read. Choosing the ID column scans all rows for each column.
+const COLUMN_COUNT_MAX: usize = 256;
 
 /// What identifies the ID column, strongest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +36,12 @@ struct Header {
 /// Returns the ID column, or `None` if `text` is not a table with a header.
 ///
 /// A row that may hold IDs outside that column is returned whole, so that the caller reports it.
-pub(super) fn read_id_column(text: &str, enrolled: &EnrolledWords) -> Option<Vec<String>> {
+pub(super) fn read_id_column(
+    text: &str,
+    enrolled: &EnrolledWords,
+    list: &mut IdList,
+) -> Option<Vec<String>> {
+    let text = &replace_ditto_marks(text);
     let unpadded_text = replace_padding(text);
     let read_rows = |delimiter| {
         let is_padded = delimiter == PADDING_DELIMITER;
@@ -52,11 +62,15 @@ pub(super) fn read_id_column(text: &str, enrolled: &EnrolledWords) -> Option<Vec
         .min_by_key(|header| (header.evidence, header.row_index))?;
     let mut preamble = Vec::from_iter(read_rows(header.delimiter));
     let mut body = preamble.split_off(header.row_index);
-    body.retain(|row| *row != header.names);
-    preamble.retain(|row| !is_comment(&row[0]));
+    for names in body.extract_if(.., |row| *row == header.names) {
+        list.ignore_syntax(&join_cells(&names), enrolled);
+    }
+    for comment in preamble.extract_if(.., |row| is_comment(&row[0])) {
+        header.ignore_cells(&comment, list);
+    }
     let mut words = Vec::from_iter(preamble.iter().map(join_cells));
     match header.find_id_column(&body, enrolled) {
-        Some(id_index) => words.extend(header.read_body(&body, id_index, enrolled)),
+        Some(id_index) => words.extend(header.read_body(&body, id_index, enrolled, list)),
         None => words.extend(
             [&header.names]
                 .into_iter()
@@ -79,8 +93,9 @@ pub(super) fn classify_column_name(name: &str) -> Option<ColumnEvidence> {
 
 fn find_header(rows: &[StringRecord], delimiter: u8, enrolled: &EnrolledWords) -> Option<Header> {
     let has_id = |row: &StringRecord| {
-        row.iter()
-            .any(|cell| enrolled.resembles_id(cell) || is_number(cell))
+        row.iter().any(|cell| {
+            enrolled.resembles_id(cell) || is_number(cell) || enrolled.contains_spelling(cell)
+        })
     };
     let first_id_row = rows.iter().position(has_id);
     let headers = rows.iter().enumerate().filter_map(|(row_index, names)| {
@@ -111,10 +126,14 @@ fn find_header(rows: &[StringRecord], delimiter: u8, enrolled: &EnrolledWords) -
 impl Header {
     /// Returns `None` if several columns could be the ID column.
     fn find_id_column(&self, body: &[StringRecord], enrolled: &EnrolledWords) -> Option<usize> {
+        if self.names.len() > COLUMN_COUNT_MAX {
+            return None;
+        }
+        let has_numeric_ids = iter_column(body, 0).any(is_number);
+        let is_id = |cell: &str| enrolled.resembles_id(cell) || has_numeric_ids && is_number(cell);
         let is_candidate = |&index: &usize| match self.evidence {
             ColumnEvidence::Content => {
-                self.is_first_column(index)
-                    || iter_column(body, index).any(|cell| enrolled.resembles_id(cell))
+                self.is_first_column(index) || iter_column(body, index).any(is_id)
             }
             evidence => classify_column_name(&self.names[index]) == Some(evidence),
         };
@@ -127,11 +146,14 @@ impl Header {
         body: &[StringRecord],
         id_index: usize,
         enrolled: &EnrolledWords,
+        list: &mut IdList,
     ) -> Vec<String> {
         let is_ambiguous = self.may_be_list(body, id_index, enrolled);
         let has_ticket_column = id_index > 0 && iter_column(body, 0).all(is_numbered_reference);
         let mut words = Vec::new();
-        if is_ambiguous {
+        // A header without a known column name may be a first row or a greeting.
+        let is_header_guessed = self.evidence == ColumnEvidence::Content;
+        if is_ambiguous || is_header_guessed {
             words.push(format_ambiguous_row(&self.names));
         }
         // A further header starts a table that may have its IDs in another column.
@@ -144,13 +166,13 @@ impl Header {
             body.split_at(body.iter().position(is_header).unwrap_or(body.len()));
         words.extend(other_tables.iter().map(format_ambiguous_row));
         for row in body {
-            words.extend(self.find_quoted_rows(row, id_index, enrolled));
             let id = row.get(id_index).unwrap_or_default();
             if is_comment(&row[0]) && !has_ticket_column {
                 // The marker may be part of another column's value.
                 if id_index > 0 && RobotId::new(id).is_ok() {
                     words.push(format_ambiguous_row(row));
                 }
+                self.ignore_cells(row, list);
             } else if id.is_empty() || !self.has_expected_width(row, id_index) {
                 words.push(format_ambiguous_row(row));
             } else {
@@ -158,6 +180,8 @@ impl Header {
                 if is_ambiguous && row.as_slice() != id {
                     let other_cells = row.iter().filter(|cell| *cell != id).collect();
                     words.push(format_ambiguous_row(&other_cells));
+                } else if !is_header_guessed {
+                    self.ignore_cells(row, list);
                 }
             }
         }
@@ -180,12 +204,12 @@ impl Header {
         let is_caption =
             is_commented || normalize_column_name(&self.names[id_index]).ends_with('s');
         self.names.iter().enumerate().any(|(index, name)| {
-            let has_ids = || index != id_index && iter_column(body, index).any(is_id);
+            let has_ids =
+                LazyCell::new(|| index != id_index && iter_column(body, index).any(is_id));
             // `address1` is a common column name, and `amr-1` is not.
-            (is_caption || name.is_empty() && index > 0 || has_digit(name)) && has_ids()
+            (is_caption || name.is_empty() && index > 0 || has_digit(name)) && *has_ids
                 || split_words(name).any(|(_, word)| {
-                    is_id(word)
-                        && (word.contains('-') || has_ids() || has_same_stem(word, first_id))
+                    is_id(word) && (word.contains('-') || *has_ids || has_same_stem(word, first_id))
                 })
         })
     }
@@ -198,19 +222,12 @@ impl Header {
             || row.iter().any(|cell| cell.parse::<Digest>().is_ok())
     }
 
-    /// Returns the rows that an unclosed quotation mark has made part of a cell of `row`.
-    fn find_quoted_rows(
-        &self,
-        row: &StringRecord,
-        id_index: usize,
-        enrolled: &EnrolledWords,
-    ) -> impl Iterator<Item = String> {
-        let is_row = move |line: &&str| {
-            let cells = Vec::from_iter(line.split(char::from(self.delimiter)));
-            cells.len() >= self.names.len() && enrolled.resembles_id(cells[id_index].trim())
-        };
-        let later_lines = row.iter().flat_map(|cell| cell.lines().skip(1));
-        later_lines.filter(is_row).map(String::from)
+    /// Declares the cells of `row` as ignored. A cell with a line break and a delimiter is not,
+    /// because a stray quotation mark may have made it of several rows.
+    fn ignore_cells(&self, row: &StringRecord, list: &mut IdList) {
+        row.iter()
+            .filter(|cell| !(cell.contains('\n') && cell.contains(char::from(self.delimiter))))
+            .for_each(|cell| list.ignore_text(cell));
     }
 
     fn is_first_column(&self, index: usize) -> bool {
@@ -227,6 +244,20 @@ fn iter_column(rows: &[StringRecord], index: usize) -> impl Iterator<Item = &str
 fn has_same_stem(left: &str, right: &str) -> bool {
     let [left, right] = [left, right].map(|id| id.trim_end_matches(char::is_numeric));
     left.eq_ignore_ascii_case(right)
+}
+
+/// Replaces the double quotes of `text` if each is a cell by itself, which means "as above".
+fn replace_ditto_marks(text: &str) -> String {
+    let is_delimiter = |character| DELIMITERS.map(char::from).contains(&character);
+    let mut cells = text
+        .lines()
+        .flat_map(|line| line.split(is_delimiter))
+        .flat_map(|cell| cell.split("  "));
+    if cells.all(|cell| !cell.contains('"') || cell.trim() == "\"") {
+        text.replace('"', "〃")
+    } else {
+        text.into()
+    }
 }
 
 fn replace_padding(text: &str) -> String {

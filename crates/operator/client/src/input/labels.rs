@@ -1,6 +1,6 @@
 //! The text form of labels in options, forms and CSV files.
 
-use qlease_registry::{LabelError, Labels};
+use qlease_registry::{LabelError, Labels, is_invisible_character};
 use serde::de::{Deserialize, Deserializer, Error};
 use serde_json::Value;
 
@@ -10,14 +10,22 @@ use crate::InputError;
 /// The separators that can also be part of a value.
 const PUNCTUATION: [char; 5] = [',', '|', '，', '；', '、'];
 
+/// Longest text form in bytes. It has room for any quoting and padding of the largest valid labels.
+const TEXT_SIZE_MAX: usize = 4096;
+
 /// Parses `KEY=VALUE` pairs.
 ///
 /// A semicolon or a line break always ends a pair. A comma, a bar or white space ends it if another
 /// `KEY=` follows. A value in double quotes is literal, with `""` for one double quote.
 pub fn parse_labels(text: &str) -> Result<Labels, InputError> {
+    if text.len() > TEXT_SIZE_MAX {
+        return Err(LabelError::TooLong(text.len()).into());
+    }
     let mut pairs = Vec::new();
     for mut rest in text.split([';', '\n', '\r']) {
-        while !clean_text(rest).is_empty() {
+        while rest
+            .contains(|character| !is_separator(character) && !is_invisible_character(character))
+        {
             let (key, tail) = rest
                 .split_once('=')
                 .ok_or_else(|| LabelError::MissingValue(clean_text(rest)))?;

@@ -4,9 +4,12 @@ use qlease_core::{Digest, RobotId};
 use qlease_registry::RobotStatus;
 use serde_json::Value;
 
+use super::accounting::IdList;
 use super::comments::{is_comment, is_numbered_reference, remove_block_comments, split_comment};
 use super::id_table::{classify_column_name, read_id_column};
-use super::words::{EnrolledWords, format_ambiguous_text, is_number, normalize_text, split_words};
+use super::words::{
+    EnrolledWords, format_ambiguous_text, has_digit, is_number, normalize_text, split_words,
+};
 use crate::inventory::PREAMBLE_ROW_COUNT_MAX;
 
 const CONJUNCTIONS: [&str; 4] = ["and", "&", "+", "/"];
@@ -25,7 +28,7 @@ pub(crate) enum AnnotatedIds {
 /// is returned even if it is not a valid ID, so that the caller can report it. Text that may only
 /// mention a robot, such as a title or a note, is returned whole and is never a valid ID.
 pub fn split_robot_ids(text: &str) -> Vec<String> {
-    split_id_text(text, &EnrolledWords::default(), AnnotatedIds::Select)
+    read_id_list(text, &EnrolledWords::default(), AnnotatedIds::Select).items
 }
 
 /// Joins command-line `arguments` into text for [`split_robot_ids`], in which none starts a note.
@@ -42,20 +45,25 @@ pub fn join_id_arguments(arguments: &[String]) -> String {
 }
 
 /// Does [`split_robot_ids`], and takes no word in `enrolled` for prose or a column name.
-pub(crate) fn split_id_text(
+pub(crate) fn read_id_list(
     text: &str,
     enrolled: &EnrolledWords,
     annotated_ids: AnnotatedIds,
-) -> Vec<String> {
+) -> IdList {
+    let mut list = IdList::default();
     if RobotId::new(text).is_ok() {
-        return vec![text.into()];
+        list.items.push(text.into());
+        return list;
     }
     let text = normalize_text(text);
-    let text = remove_code_fence(&text).unwrap_or(&text);
-    read_json_ids(text).unwrap_or_else(|| {
-        let text = remove_block_comments(text);
-        read_id_column(&text, enrolled).unwrap_or_else(|| read_list(&text, enrolled, annotated_ids))
-    })
+    let content = remove_code_fence(&text).unwrap_or(&text);
+    list.items = read_json_ids(content, &mut list).unwrap_or_else(|| {
+        let content = remove_block_comments(content, &mut list);
+        read_id_column(&content, enrolled, &mut list)
+            .unwrap_or_else(|| read_list(&content, enrolled, annotated_ids, &mut list))
+    });
+    list.report_dropped_words(&text, enrolled);
+    list
 }
 
 fn remove_code_fence(text: &str) -> Option<&str> {
@@ -71,7 +79,7 @@ fn remove_code_fence(text: &str) -> Option<&str> {
 
 /// Reads an array of IDs or robots, a page of robots, or the report of a change. Other JSON with
 /// an object is reported, because any of its fields may hold the IDs.
-fn read_json_ids(text: &str) -> Option<Vec<String>> {
+fn read_json_ids(text: &str, list: &mut IdList) -> Option<Vec<String>> {
     let value: Value = serde_json::from_str(text).ok()?;
     let items = value
         .get("robots")
@@ -81,13 +89,18 @@ fn read_json_ids(text: &str) -> Option<Vec<String>> {
     let ids = items
         .as_array()
         .and_then(|items| items.iter().map(read_id).collect());
-    ids.or_else(|| {
+    ids.inspect(|_| list.ignore_text(text)).or_else(|| {
         text.contains('{')
             .then(|| vec![format!("{:.60} ...", value.to_string())])
     })
 }
 
-fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) -> Vec<String> {
+fn read_list(
+    text: &str,
+    enrolled: &EnrolledWords,
+    annotated_ids: AnnotatedIds,
+    list: &mut IdList,
+) -> Vec<String> {
     let is_single_line = !text.contains('\n');
     let mut comments = Vec::new();
     let mut lines = Vec::new();
@@ -100,7 +113,9 @@ fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) 
             || comment.trim_start_matches(['#', '/']).starts_with(' ');
         // A shell may have joined several lines, of which only the first was a comment.
         let is_dropped = is_comment(comment) && is_certain && !is_single_line;
-        if !is_dropped && comment.contains(char::is_alphanumeric) {
+        if is_dropped {
+            list.ignore_text(comment);
+        } else if comment.contains(char::is_alphanumeric) {
             comments.push(format_ambiguous_text(comment.trim()));
         }
         if !content.is_empty() {
@@ -117,22 +132,33 @@ fn read_list(text: &str, enrolled: &EnrolledWords, annotated_ids: AnnotatedIds) 
         .take(PREAMBLE_ROW_COUNT_MAX)
         .position(|pair| classify_column_name(pair[0]).is_some() && !enrolled.0.contains(pair[0]));
     // A row above the header stays whole, so that no word of a title selects a robot.
-    let (preamble, list) = match header_index {
-        Some(index) => (&lines[..index], &lines[index + 1..]),
+    let (preamble, rows) = match header_index {
+        Some(index) => {
+            list.ignore_syntax(lines[index], enrolled);
+            (&lines[..index], &lines[index + 1..])
+        }
         None => lines.split_at(0),
     };
     // The IDs under a further heading, such as `Keep:`, may be those to leave out.
     let has_id = |line: &str| split_words(line).any(|(_, word)| !enrolled.is_prose(word));
-    let is_heading = |line: &str| !has_id(line) && line.contains([':', ']', ' ']);
-    let first_index = list
+    let starts_with_prose = |line: &str| {
+        split_words(line)
+            .take(1)
+            .any(|(_, word)| enrolled.is_prose(word))
+    };
+    let is_heading = |line: &str| {
+        !has_id(line) && line.contains([':', ']', ' '])
+            || line.ends_with(':') && starts_with_prose(line)
+    };
+    let first_index = rows
         .iter()
-        .position(|line| has_id(line))
-        .unwrap_or(list.len());
-    let heading_index = (first_index..list.len()).find(|&index| is_heading(list[index]));
-    let (list, other_sections) = list.split_at(heading_index.unwrap_or(list.len()));
-    let items = list
+        .position(|line| has_id(line) && !is_heading(line))
+        .unwrap_or(rows.len());
+    let heading_index = (first_index..rows.len()).find(|&index| is_heading(rows[index]));
+    let (rows, other_sections) = rows.split_at(heading_index.unwrap_or(rows.len()));
+    let items = rows
         .iter()
-        .flat_map(|line| split_line(line, is_single_line, enrolled, annotated_ids));
+        .flat_map(|line| split_line(line, is_single_line, enrolled, annotated_ids, list));
     let other_rows = other_sections.iter().copied().map(format_ambiguous_text);
     let items = preamble.iter().copied().map(String::from).chain(items);
     items.chain(other_rows).chain(comments).collect()
@@ -143,12 +169,20 @@ fn split_line(
     is_single_line: bool,
     enrolled: &EnrolledWords,
     annotated_ids: AnnotatedIds,
+    list: &mut IdList,
 ) -> Vec<String> {
     // The last line of a truncated preview, such as "... and 12 more", does not name robot 12.
     if line.starts_with("...") {
         return vec![line.into()];
     }
-    let line = remove_list_markers(line);
+    let content = remove_list_markers(line);
+    let markers = line[..line.len() - content.len()].split_whitespace();
+    // A second number, as in `101. 102. 103`, is not an item number.
+    let (numbers, captions): (Vec<_>, Vec<_>) = markers.partition(|marker| has_digit(marker));
+    for marker in numbers.into_iter().take(1).chain(captions) {
+        list.ignore_syntax(marker, enrolled);
+    }
+    let line = content;
     let mut words = Vec::from_iter(split_words(line));
     match (count_robot_rows(&words), &words[..]) {
         (0, [(_, "ID"), (_, "STATUS"), (_, "VERSION"), ..]) => return Vec::new(),
@@ -158,7 +192,14 @@ fn split_line(
                 .iter()
                 .any(|other| word.eq_ignore_ascii_case(other))
         }),
-        (1, [(_, first), ..]) if *first != "ID" => return vec![(*first).into()],
+        (1, [(_, first), (offset, second), ..]) if *first != "ID" => {
+            // A sentence can end with a status and a number, or with a digest, too.
+            let has_cells = !line[..*offset].ends_with(' ');
+            if has_cells || second.parse::<RobotStatus>().is_ok() {
+                list.ignore_text(&line[*offset..]);
+            }
+            return vec![(*first).into()];
+        }
         // A shell has joined the rows, so their first columns cannot be found.
         _ => return vec![line.into()],
     }
@@ -174,11 +215,12 @@ fn split_line(
         [(_, word)] if enrolled.is_prose(word) => word.into(),
         ref note_words => format_ambiguous_text(&line[note_words[0].0..]),
     });
-    words
-        .iter()
-        .map(|&(_, word)| word.into())
-        .chain(note)
-        .collect()
+    let mut items = Vec::from_iter(words.iter().map(|&(_, word)| word.into()));
+    if let Some(note) = note.as_ref().filter(|_| !items.is_empty()) {
+        list.notes.push((String::clone(note), items.clone()));
+    }
+    items.extend(note);
+    items
 }
 
 /// Returns the index of the first of `words` that belongs to a note.

@@ -9,12 +9,19 @@ use super::QUOTES;
 
 /// Separators, brackets and bullets. No robot ID contains one.
 const PUNCTUATION: &str = ",;|、()[]<>•◦‣⁃▪■●○·";
+/// The characters of an ID besides letters and digits.
+const ID_PUNCTUATION: [char; 4] = ['.', ':', '-', '_'];
 
-/// The results of [`find_digitless_words`] that are the IDs of robots. Empty without a quorum.
+/// The words of a text, and their other spellings, that are the IDs of robots. Empty without a quorum.
 #[derive(Default)]
 pub(crate) struct EnrolledWords(pub(crate) BTreeSet<RobotId>);
 
 impl EnrolledWords {
+    /// Returns whether one of the results of [`list_spellings`] for `word` is enrolled.
+    pub(super) fn contains_spelling(&self, word: &str) -> bool {
+        !self.0.is_empty() && list_spellings(word).any(|id| self.0.contains(&id))
+    }
+
     /// Returns whether `word` is enrolled, or is a valid ID with a letter and a digit.
     pub(super) fn resembles_id(&self, word: &str) -> bool {
         self.0.contains(word)
@@ -30,12 +37,41 @@ impl EnrolledWords {
     }
 }
 
-/// Returns the words of `text` for which only the registry shows whether they are IDs.
-pub(crate) fn find_digitless_words(text: &str) -> BTreeSet<RobotId> {
-    split_words(&normalize_text(text))
-        .filter(|(_, word)| !has_digit(word))
-        .filter_map(|(_, word)| RobotId::new(word).ok())
-        .collect()
+/// Returns every word of `text` that is a valid ID, with and without the punctuation around it.
+pub(crate) fn find_mentioned_ids(text: &str) -> BTreeSet<RobotId> {
+    let text = normalize_text(text);
+    let words = text.split(is_outside_id).chain(scan_words(&text));
+    words.filter_map(|word| RobotId::new(word).ok()).collect()
+}
+
+/// Returns `word` if it is a valid ID. A word without a digit resembles prose, whose letter case
+/// varies, so it is also returned in lower case, in upper case and capitalized.
+pub(crate) fn list_spellings(word: &str) -> impl Iterator<Item = RobotId> + use<> {
+    let mut spellings = vec![word.to_owned()];
+    if !has_digit(word)
+        && let Some((initial, rest)) = word.split_at_checked(1)
+    {
+        spellings.extend([
+            word.to_ascii_lowercase(),
+            word.to_ascii_uppercase(),
+            initial.to_ascii_uppercase() + &rest.to_ascii_lowercase(),
+        ]);
+    }
+    spellings
+        .into_iter()
+        .filter_map(|word| RobotId::new(&word).ok())
+}
+
+/// Returns each run of ID characters in `text`, without the punctuation around it. Unlike
+/// [`split_words`], it assumes nothing about the syntax of lists.
+pub(super) fn scan_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(is_outside_id)
+        .map(|word| word.trim_matches(ID_PUNCTUATION))
+        .filter(|word| !word.is_empty())
+}
+
+fn is_outside_id(character: char) -> bool {
+    !character.is_ascii_alphanumeric() && !ID_PUNCTUATION.contains(&character)
 }
 
 /// Returns `text` without typographic variants, and with line feeds as the only line ending.
@@ -72,7 +108,7 @@ pub(super) fn is_number(text: &str) -> bool {
     text.parse::<u64>().is_ok()
 }
 
-pub(super) fn has_digit(text: &str) -> bool {
+pub(crate) fn has_digit(text: &str) -> bool {
     text.bytes().any(|byte| byte.is_ascii_digit())
 }
 

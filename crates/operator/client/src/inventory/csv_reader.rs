@@ -235,7 +235,7 @@ impl Header {
         self.check_quoting(record)?;
         let id = self.parse_cell(record, Column::Id)?;
         let status = match self.get_cell(record, Column::Status) {
-            "" => RobotStatus::Active,
+            "" => self.get_default_status(record)?,
             _ => self.parse_cell(record, Column::Status)?,
         };
         let has_enrolment =
@@ -252,6 +252,21 @@ impl Header {
             status,
             enrolment,
         })
+    }
+
+    /// Returns the status of a row without one, unless an ignored column contradicts it.
+    fn get_default_status(&self, record: &StringRecord) -> Result<RobotStatus, String> {
+        for (index, (name, cell)) in self.names.iter().zip(record).enumerate() {
+            if !self.indexes.values().any(|&known| known == index)
+                && let Ok(RobotStatus::Revoked | RobotStatus::Retired) =
+                    normalize_column_name(cell).parse()
+            {
+                return Err(format!(
+                    "column {name:?} holds {cell:?}, but a row without a status is active; give the status in a column named \"status\""
+                ));
+            }
+        }
+        Ok(RobotStatus::Active)
     }
 
     fn parse_enrolment(&self, record: &StringRecord) -> Result<NamedEnrolment, String> {

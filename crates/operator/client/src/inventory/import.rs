@@ -12,10 +12,10 @@ use super::{
 };
 use crate::{InputError, SiteDirectory};
 
-/// What to do with an active robot whose row differs from its state.
+/// What to do with an enrolled robot whose row differs from its state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExistingRobots {
-    /// Report the row as an error.
+    /// Report the row as an error, or skip it if the robot is revoked.
     Reject,
     /// Apply the row's site, zones, labels, and a revoked status.
     Update,
@@ -125,15 +125,28 @@ impl ImportPlan {
                 row.enrolment.as_ref(),
             )?;
             (changes, &mut self.new_count)
-        } else if record.status == row.status {
-            (Vec::new(), &mut self.unchanged_count)
-        } else {
-            let message = format!("robot {} stays {}", row.id, record.status);
-            self.skipped.push(RowError {
-                line: row.line,
-                message,
-            });
+        } else if record.status != row.status {
+            self.skip_row(row, record, "");
             return Ok(());
+        } else {
+            let actions = match (&record.enrolment, &row.enrolment) {
+                (Some(current), Some(target)) => {
+                    plan_update(current, record.version, target, sites)
+                }
+                (None, Some(_)) if record.status == RobotStatus::Revoked => {
+                    self.skip_row(row, record, ", and without the row's key, site and zones");
+                    return Ok(());
+                }
+                _ => Ok(Vec::new()),
+            };
+            if existing_robots == ExistingRobots::Reject
+                && !actions.as_ref().is_ok_and(Vec::is_empty)
+            {
+                let conflict = actions.err().unwrap_or(Conflict::StateDiffers);
+                self.skip_row(row, record, &format!("; {conflict}"));
+                return Ok(());
+            }
+            (create_changes(&row.id, actions?), &mut self.updated_count)
         };
         if changes.is_empty() {
             self.unchanged_count += 1;
@@ -142,6 +155,13 @@ impl ImportPlan {
             self.changes.extend(changes);
         }
         Ok(())
+    }
+
+    fn skip_row(&mut self, row: &InventoryRow, record: &RobotRecord, details: &str) {
+        self.skipped.push(RowError {
+            line: row.line,
+            message: format!("robot {} stays {}{details}", row.id, record.status),
+        });
     }
 }
 

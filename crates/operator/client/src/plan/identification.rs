@@ -6,7 +6,8 @@ use qlease_core::RobotId;
 use qlease_registry::{EntryError, RobotFilter, RobotRecord, RobotStatus};
 
 use super::{ChangePlan, CorrectedId, REVOCATION_READ_TIMEOUT, UnappliedCause};
-use crate::input::AnnotatedIds;
+use crate::input::{AnnotatedIds, find_mentioned_ids, has_digit};
+use crate::selection::{IdRecords, is_row};
 use crate::{Client, ClientError, Selector};
 
 /// Most robots that one read of a search returns: two of the largest sites.
@@ -46,15 +47,32 @@ impl Client {
         lookup: Lookup,
         plan: &mut ChangePlan,
     ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
-        let robot_ids;
-        (robot_ids, plan.not_applied) = self.parse_ids(selector, lookup.annotated_ids).await?;
-        let (mut robots, unknown_robots): (BTreeMap<_, _>, BTreeMap<_, _>) = self
-            .get_robots_with_ids(robot_ids)
-            .await?
+        let IdRecords {
+            robots,
+            invalid_ids,
+            mentioned_ids,
+        } = self.read_id_records(selector, lookup.annotated_ids).await?;
+        plan.not_applied = invalid_ids;
+        let mut robots = self.match_spellings(robots, lookup, plan).await?;
+        plan.name_unselected_ids(mentioned_ids, &robots);
+        if lookup.annotated_ids == AnnotatedIds::Report {
+            plan.exclude_all_if_ambiguous(&mut robots);
+        }
+        Ok(robots.into_iter().collect())
+    }
+
+    /// Returns the known `robots`, and those that the others spell differently. Adds the rest to `plan`.
+    async fn match_spellings(
+        &self,
+        robots: Vec<(RobotId, RobotRecord)>,
+        lookup: Lookup,
+        plan: &mut ChangePlan,
+    ) -> Result<BTreeMap<RobotId, RobotRecord>, ClientError> {
+        let (mut robots, unknown_robots): (BTreeMap<_, _>, BTreeMap<_, _>) = robots
             .into_iter()
             .partition(|(_, record)| lookup.is_known(record));
         if unknown_robots.is_empty() && plan.not_applied.is_empty() {
-            return Ok(robots.into_iter().collect());
+            return Ok(robots);
         }
 
         let keys = unknown_robots
@@ -100,7 +118,7 @@ impl Client {
         for unapplied in plan.not_applied.iter_mut().take(suggested_id_count) {
             unapplied.suggestions = find_closest_ids(&normalize_id(&unapplied.id), &candidates);
         }
-        Ok(robots.into_iter().collect())
+        Ok(robots)
     }
 
     /// Adds the robots that may resemble one of `keys` to `candidates`, as it reads them.
@@ -174,6 +192,48 @@ impl Client {
             }
         }
         Ok(page.next_cursor)
+    }
+}
+
+impl ChangePlan {
+    /// Names each of `mentioned_ids` that is not in `robots`: as a suggestion for the text that is
+    /// reported with it, or else in `ignored_ids`.
+    fn name_unselected_ids(
+        &mut self,
+        mut mentioned_ids: BTreeSet<RobotId>,
+        robots: &BTreeMap<RobotId, RobotRecord>,
+    ) {
+        mentioned_ids.retain(|id| !robots.contains_key(id));
+        let mut ignored_ids = mentioned_ids.clone();
+        for unapplied in &mut self.not_applied {
+            let mut ids = find_mentioned_ids(&unapplied.id);
+            ids.retain(|id| mentioned_ids.contains(id));
+            for id in &ids {
+                ignored_ids.remove(id);
+            }
+            if unapplied.cause == UnappliedCause::Invalid && !ids.is_empty() {
+                unapplied.suggestions = ids.into_iter().collect();
+            }
+        }
+        self.ignored_ids = ignored_ids.into_iter().collect();
+    }
+
+    /// Moves all `robots` to `not_applied` if that has text other than mistyped IDs. Such text may
+    /// say which robots must not get the change.
+    fn exclude_all_if_ambiguous(&mut self, robots: &mut BTreeMap<RobotId, RobotRecord>) {
+        let mut items = self.not_applied.iter().map(|unapplied| &unapplied.id);
+        let Some(text) = items.find(|item| is_row(item) || !has_digit(item) || item.ends_with(':'))
+        else {
+            return;
+        };
+        let message = format!(
+            "the list also has the text \"{text:.60}\", which may exclude this robot; \
+             delete that text, and the IDs that must not change"
+        );
+        self.corrected_ids.clear();
+        for robot_id in std::mem::take(robots).into_keys() {
+            self.add_unapplied_id(&robot_id, UnappliedCause::Excluded, message.clone());
+        }
     }
 }
 

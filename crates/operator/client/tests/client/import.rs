@@ -95,3 +95,65 @@ async fn an_active_robot_does_not_match_an_unenrolled_row() {
         assert!(plan.errors[0].message.contains("cannot become unenrolled"));
     }
 }
+
+#[tokio::test]
+async fn a_revoked_robot_that_differs_from_its_row_is_not_counted_as_unchanged() {
+    let cluster = MockCluster::start().await;
+    cluster.enrol_robot("a").await;
+    cluster.revoke_robot("a").await;
+    import_rows(&cluster, "b,,,,,revoked", ExistingRobots::Reject).await;
+    for (row, existing_robots, expected_counts) in [
+        (
+            "a,north,dock,KEY_A,,revoked",
+            ExistingRobots::Reject,
+            [1, 0, 0, 0],
+        ),
+        (
+            "a,north,dock,KEY_B,,revoked",
+            ExistingRobots::Reject,
+            [0, 1, 0, 0],
+        ),
+        (
+            "a,north,lift,KEY_A,,revoked",
+            ExistingRobots::Reject,
+            [0, 1, 0, 0],
+        ),
+        (
+            "b,north,lift,KEY_B,,revoked",
+            ExistingRobots::Update,
+            [0, 1, 0, 0],
+        ),
+        (
+            "a,north,dock,KEY_B,,revoked",
+            ExistingRobots::Update,
+            [0, 0, 1, 0],
+        ),
+        (
+            "a,north,lift,KEY_A,model=x,revoked",
+            ExistingRobots::Update,
+            [0, 0, 0, 1],
+        ),
+        (
+            "a,north,lift,KEY_A,model=x,revoked",
+            ExistingRobots::Update,
+            [1, 0, 0, 0],
+        ),
+    ] {
+        let plan = import_rows(&cluster, row, existing_robots).await;
+        let counts = [
+            plan.unchanged_count,
+            plan.skipped.len(),
+            plan.errors.len(),
+            plan.updated_count,
+        ];
+        assert_eq!(counts, expected_counts, "{row}");
+    }
+    assert_eq!(crate::plan::list_active_ids(&cluster), "");
+}
+
+#[test]
+fn a_row_is_not_active_by_default_if_an_ignored_column_says_otherwise() {
+    let text = "id,site,zones,key_hash,State\na,north,,KEY_A,charging\nb,north,,KEY_B,Retired";
+    let inventory = parse_text(text).unwrap();
+    assert_eq!((inventory.rows.len(), inventory.errors[0].line), (1, 3));
+}

@@ -79,7 +79,6 @@ fn comments_and_other_columns_select_nothing() {
         "Name,Notes\nn-1,collided with n-3\nn-2,n-4",
         "Notes\tRobot name\nhit n-3, n-4\tn-1\nn-5\tn-2",
         "Name;Robot\nn-3;n-1\nn-4;n-2",
-        "Vehicle,Remark\nn-1,collided with n-3\nn-2,",
         "Name   Replaced by\nn-1    n-3\nn-2",
         "#,id,contact\n1,n-1,n-3\n2,n-2,n-4",
         "ticket,id\n#17,n-1\n#18,n-2",
@@ -88,8 +87,6 @@ fn comments_and_other_columns_select_nothing() {
         "Robots: n-1, n-2",
         "Name\nn-1\nn-2",
         "n-1\n<# n-3\nn-4 #>\nn-2",
-        "Vehicle,Notes (Q1 2027)\nn-1,n-3 hit it\nn-2,",
-        "Vehicle,Notes\nn-1\nn-2,n-3 hit it",
     ] {
         assert_eq!(split_robot_ids(text), ["n-1", "n-2"], "{text:?}");
     }
@@ -121,7 +118,19 @@ fn text_that_may_only_mention_a_robot_is_reported_whole() {
             &["n-1", "replaced_by:", "... n-3"],
         ),
         ("row,id\n1,n-1\n#2,n-3", &["n-1", "#2 n-3"]),
-        ("id,notes\nn-1,\"bent\nn-2,lost", &["n-2,lost", "n-1"]),
+        ("id,notes\nn-1,\"bent\nn-2,lost", &["n-1", "... n-2"]),
+        (
+            "Vehicle,Remark\nn-1,collided with n-3\nn-2,",
+            &["Vehicle Remark", "n-1", "n-2", "... n-3"],
+        ),
+        (
+            "Vehicle,Notes (Q1 2027)\nn-1,n-3 hit it\nn-2,",
+            &["Vehicle Notes (Q1 2027)", "n-1", "n-2", "... n-3"],
+        ),
+        (
+            "Vehicle,Notes\nn-1\nn-2,n-3 hit it",
+            &["Vehicle Notes", "n-1", "n-2", "... n-3"],
+        ),
         (
             "Robot, n-1, n-2\nn-3, n-4, n-5",
             &["Robot n-1 n-2", "n-3", "n-4 n-5"],

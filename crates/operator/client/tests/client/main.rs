@@ -6,6 +6,7 @@ mod import;
 mod input;
 mod mock_cluster;
 mod offline_backup;
+mod pasted_text;
 mod plan;
 mod quorum;
 mod report;

@@ -15,7 +15,7 @@ import {
   formatCount,
   localizeTimes,
 } from "../dom.js";
-import { formatIds, openPreview } from "../draft.js";
+import { formatIds, getDraft, openPreview, saveDraft } from "../draft.js";
 import { createField, createForm } from "../form.js";
 import { createPagedTable } from "../paging.js";
 import { createPeriodFields, parsePeriod } from "../period.js";
@@ -60,14 +60,16 @@ function createResultSection(id, exposure, overview) {
     To: (contact) => createTime(contact.last_at),
     "Reported by": (contact) => (contact.is_confirmed ? contact.id : `only ${id}`),
   };
+  const selection = loadSelection();
   const table = overview.can_remove_trust
-    ? createSelectionTable(contacts, columns, new SelectionState(), {
+    ? createSelectionTable(contacts, columns, selection, {
         formatLabel: (robotCount) => `Revoke ${robotCount}…`,
         isPreselected: (contact) => statuses[contact.id] === "active",
         submitSelection: (robots) =>
           openPreview({ action: "revoke", ids: formatIds(robots.map((robot) => robot.id)) }),
       })
     : createPagedTable(contacts, columns);
+  for (const type of ["change", "click"]) table.addEventListener(type, () => saveSelection(selection));
   return createSection(
     `${formatCount(contacts.length, "robot")} had a contact`,
     ...warnings.map((warning) => createAlert("warning", warning)),
@@ -80,6 +82,21 @@ function createResultSection(id, exposure, overview) {
     ),
     ...createIdField("Robots whose reports do not cover the period", uncoveredRobots),
   );
+}
+
+/**
+ * Keeps the operator's choices in the history entry, so Back and Reload restore them.
+ * @param {SelectionState} selection
+ */
+const saveSelection = ({ choices, offset }) =>
+  saveDraft({ contact_choices: JSON.stringify([...choices]), contact_offset: String(offset) });
+
+function loadSelection() {
+  const draft = getDraft();
+  const selection = new SelectionState();
+  selection.choices = new Map(JSON.parse(draft?.contact_choices ?? "[]"));
+  selection.offset = Number(draft?.contact_offset ?? 0);
+  return selection;
 }
 
 /** @type {(label: string, ids: string[]) => HTMLElement[]} */

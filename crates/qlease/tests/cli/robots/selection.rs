@@ -141,7 +141,11 @@ fn check_ids_without_digits(cluster: &TestCluster) {
     cluster.write_file("ids", "r2 ada r3\n");
     assert_eq!(cluster.list_ids("--ids-from ids"), "ada r2 r3");
     cluster.write_file("ids", "ada hit bo\n");
-    assert_not_applied(cluster, "revoke --ids-from ids", "hit bo: this row may be");
+    assert_not_applied(
+        cluster,
+        "revoke --ids-from ids",
+        "hit bo: the selection includes ada",
+    );
     assert_eq!(cluster.list_ids("--status revoked"), "ada");
 }
 

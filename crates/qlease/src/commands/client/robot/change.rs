@@ -137,7 +137,7 @@ pub async fn change_robots(
         return print_plan(&plan.await?, session);
     }
     let plan = client.plan_change(&selector, &operation, options).await?;
-    print_notes("revocation to lift", &plan.revocations);
+    print_plan_notes(&plan);
     if let RobotOperation::Move { site, .. } = &operation
         && !client
             .get_gateway_directory()
@@ -165,7 +165,7 @@ pub async fn change_robots(
 
 /// Fails as the change would, as far as the plan shows.
 fn print_plan(plan: &ChangePlan, session: &OperatorSession) -> anyhow::Result<()> {
-    print_notes("revocation to lift", &plan.revocations);
+    print_plan_notes(plan);
     session.output.print_result(&plan.robots, || {
         format_plan(plan, "Selected") + ". Nothing was submitted."
     })?;
@@ -178,6 +178,14 @@ fn print_plan(plan: &ChangePlan, session: &OperatorSession) -> anyhow::Result<()
         );
     }
     Ok(())
+}
+
+fn print_plan_notes(plan: &ChangePlan) {
+    print_notes(
+        "not selected, only in a comment or another column",
+        &plan.ignored_ids,
+    );
+    print_notes("revocation to lift", &plan.revocations);
 }
 
 fn format_plan(plan: &ChangePlan, verb: &str) -> String {
