@@ -1,0 +1,14 @@
+# `site apply` reports only a rejection after it has reopened a retired site
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** exit code 3 means that a change was refused, or applied to all but the named parts (`docs/cli.md`).
+- **Symptom:** the deployment file still listed a retired site. `site apply --yes` exited with 3 and printed only that a
+  gateway key is withdrawn, but it had opened the site again. Zones, which cannot be deleted, are likewise added without
+  a report if a key of the same run is refused.
+- **Cause:** `apply_deployment` in `crates/qlease/src/commands/client/deployment.rs` submits independent decisions, and
+  returns at the first failure before it prints any addition. `plan_site` takes a retired site for a missing one.
+- **Proposed fix:** print the applied additions and name each failed one. Refuse a retired site, or say that it is
+  opened again.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the gateway has a new key).
+- **Test:** `testing/regressions/submission/site-apply-hides-partial-result.py`.
+- Status: open
