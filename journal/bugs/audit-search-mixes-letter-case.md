@@ -8,7 +8,9 @@
   which hides the difference.
 - **Cause:** `SearchRow` and `create_predicate` in `crates/protocol/registry/src/search.rs` compare IDs and names in
   lower case, and `read_matches` in `crates/operator/client/src/audit_search.rs` does not narrow the result.
-- **Proposed fix:** if a robot or operator has exactly the given spelling, let the client drop the other matches.
+- **Fix:** if the robot or a present operator exists as typed, the client drops matches of other spellings. Otherwise
+  the search still ignores letter case, which finds a mistyped name.
+- **Cost:** one more read for each of the two conditions.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the names are `amr-2` and `eve`).
 - **Test:** `testing/regressions/reports/audit-search-mixes-letter-case.py`.
-- Status: open
+- Status: fixed

@@ -7,7 +7,10 @@
   agent loses the unreported contacts too. The same query for the neighbour does warn of the gap.
 - **Cause:** `list_witnesses` in `crates/server/gateway/src/contact_history.rs` removes the subject from the robots whose coverage it returns,
   so `create_exposure` in `crates/operator/client/src/exposure.rs` never examines the subject's gaps or truncated reports.
-- **Proposed fix:** return the subject's coverage, add it to `uncovered_robots`, and name it in a warning of its own.
+- **Fix:** gateways return the subject's own record. If it does not cover the period, or an older gateway omits it, the
+  subject is in `uncovered_robots` and has its own warning. A second model found the same bug as
+  `exposure-hides-gap-of-suspect`.
+- **Cost:** one more record in each answer. The warning is always shown until a site's gateways are upgraded.
 - **Runs:** 2 of 2 with the trigger, 0 of 1 with `--control`.
 - **Script:** `testing/regressions/clients/contacts-hide-gap-in-suspect-reports.py`.
-- Status: open
+- Status: fixed

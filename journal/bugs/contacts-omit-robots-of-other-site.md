@@ -7,7 +7,9 @@
   The default period does the same from an hour after the move. A robot delivered to the wrong warehouse has the same effect, by reading.
 - **Cause:** `find_exposure` in `crates/operator/client/src/exposure.rs` asks only the gateways of the suspect's registered site, unless a
   move or an enrolment lies in the period.
-- **Proposed fix:** always ask all sites for contacts. Count missing coverage only in the sites that the suspect had during the period.
+- **Fix:** the client always asks every configured site. Missing coverage counts in other sites only if the history does
+  not show that the subject stayed in its own.
+- **Cost:** each query reaches all gateways, so one that does not answer delays it by the timeout.
 - **Runs:** 2 of 2 with the trigger, 0 of 1 with `--control`.
 - **Script:** `testing/regressions/clients/contacts-omit-robots-of-other-site.py`.
-- Status: open
+- Status: fixed

@@ -7,7 +7,8 @@
   key, the warning was gone, and the token was still usable.
 - **Cause:** `list_token_authors` in `crates/operator/client/src/join.rs` and `list_operator_warnings` in
   `crates/qlease/src/commands/doctor/cluster.rs` identify the creator by name.
-- **Proposed fix:** compare the fingerprint of the creating decision's author.
+- **Fix:** tokens are matched to operators by the creator's key fingerprint, in `doctor` and in `operator remove`.
+- **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the new key has another name).
 - **Test:** `testing/regressions/reports/doctor-misses-token-of-replaced-key.py`.
-- Status: open
+- Status: fixed

@@ -7,7 +7,8 @@
   retirement.
 - **Cause:** `describe_cause` in `crates/operator/client/src/explain.rs` takes the newest `retire` event, and a repeated
   retirement applies without an effect.
-- **Proposed fix:** take the oldest retirement since the last enrolment or release.
+- **Fix:** the finding names the oldest retirement since the last enrolment or release.
+- **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no second retirement).
 - **Test:** `testing/regressions/reports/explain-names-repeated-retirement.py`.
-- Status: open
+- Status: fixed

@@ -8,8 +8,8 @@
   gets the times of the whole pause.
 - **Cause:** `close_due_interval` in `crates/robot/robot/src/robot/contact_log.rs` reports everything since
   `interval_start` as one complete interval, however long ago it was last called.
-- **Proposed fix:** keep the time of the last call. After a longer gap than a few renewals, end the interval at that
-  time and start a new one.
+- **Fix:** after 10 s without a call, the log ends the interval at the last call, so no report covers the pause.
+- **Cost:** a pause of under 10 s still counts as covered, which is within the stated accuracy of 30 s.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the agent is killed and restarted).
 - **Test:** `testing/regressions/reports/exposure-hides-gap-of-paused-agent.py`.
-- Status: open
+- Status: fixed

@@ -9,7 +9,8 @@
 - **Cause:** `list_witnesses` in `crates/server/gateway/src/contact_history.rs` leaves out the subject, and
   `index_reports` ignores its coverage and truncation. So `create_exposure` in `crates/operator/client/src/exposure.rs`
   cannot check it.
-- **Proposed fix:** return a record with the subject's coverage, and warn if it does not contain the period.
+- **Fix:** that of `contacts-hide-gap-in-suspect-reports`, which is the same bug.
+- **Cost:** see there.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the agent keeps running).
 - **Test:** `testing/regressions/reports/exposure-hides-gap-of-suspect.py`.
-- Status: open
+- Status: fixed

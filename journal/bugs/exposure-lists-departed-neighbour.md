@@ -8,7 +8,9 @@
 - **Cause:** `open_contact` in `crates/robot/agent/src/daemon/contacts.rs` raises a contact from `Approaching` to
   `Near`, but never lowers it, and the list `approaching` renews `sensed_until`. Each contact report includes every
   `Near` contact.
-- **Proposed fix:** keep a separate expiry for `Near`. When it passes, record the contact and lower it to `Approaching`.
+- **Fix:** a contact keeps when it was last listed as a neighbour. Once that expires, a listing as approaching ends the
+  near contact and opens an approaching one.
+- **Cost:** a robot that has passed is treated like any other approaching robot.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the robot is in neither list for 5 s in between).
 - **Test:** `testing/regressions/reports/exposure-lists-departed-neighbour.py`.
-- Status: open
+- Status: fixed

@@ -9,8 +9,8 @@
 - **Cause:** `find_exposure` in `crates/operator/client/src/exposure.rs` asks other sites only if `Explanation::history`
   shows a move. That history ends after 200 events or 8 MiB of log (`crates/protocol/registry/src/query/answer.rs`), and
   is empty if its read fails. The warning about missing gateways covers only the present site.
-- **Proposed fix:** ask all sites unless the history provably reaches back to the start of the period. Warn for each
-  needed site without configured gateways.
+- **Fix:** every site is asked whatever the history holds, and a warning names each site without configured gateways.
+- **Cost:** one more read, for the list of sites.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (one label change, and both sites configured).
 - **Test:** `testing/regressions/reports/exposure-omits-previous-site.py`.
-- Status: open
+- Status: fixed

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Kills the suspect's agent after a contact that only it sensed. In the control, it keeps running."""
 
 import json

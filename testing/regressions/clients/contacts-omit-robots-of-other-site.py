@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """A robot of north senses a suspect that was moved to south earlier. The control omits the move."""
 
 import json

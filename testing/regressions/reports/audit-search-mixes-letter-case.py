@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Searches for amr-1 and for the operator eva, after Eva revoked the other robot AMR-1.
 --control names them amr-2 and eve.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Removes an operator who has a join token, and adds the same name with a new key.
 --control adds the new key under another name.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """An operator of another site retires the retired amr-1 again. --control leaves that out."""
 
 import json

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Pauses the agent of robot-0 for 45 s, and asks about a period within that pause.
 --control kills the agent instead, and starts it again after 45 s.
 """

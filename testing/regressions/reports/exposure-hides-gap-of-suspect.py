@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """The suspect robot-0 names robot-1 as a neighbour, and its agent is killed before its next report.
 --control leaves the agent running.
 """

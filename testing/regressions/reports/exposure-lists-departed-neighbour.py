@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """robot-0 names robot-1 as a neighbour once, and from then on only as approaching.
 --control omits robot-1 from both lists for 5 s in between.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """robot-0 names the suspect in north, and the suspect moves to south. The first query follows 12
 label changes of 3,000 robots, and the second uses a configuration that lists only south's gateway.
 --control has one label change, and lists both sites' gateways.

@@ -5,7 +5,8 @@
 use std::ops::RangeInclusive;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use qlease_registry::{LogFilter, LogMatches, LogSearch, Query, QueryResult, RulesVersion};
+use qlease_core::RobotId;
+use qlease_registry::{LogFilter, LogMatches, LogSearch, Query, QueryResult};
 
 use crate::read::read_result;
 use crate::{AuditFilter, Client, ClientError, DecisionSummary, SiteDirectory};
@@ -21,6 +22,9 @@ pub struct DecisionSearch {
     client: Client,
     sites: SiteDirectory,
     filter: LogFilter,
+    /// The replicas ignore letter case. A name that exists as typed excludes its other spellings.
+    exact_robot_id: Option<RobotId>,
+    exact_operator: Option<String>,
     first_sequence: u64,
     next_sequence: u64,
 }
@@ -34,17 +38,27 @@ impl Client {
     ) -> Result<DecisionSearch, ClientError> {
         let filter = filter.parse_filter(jiff::Timestamp::now())?;
         filter.validate()?;
-        let (mut sites, head, rules_version) = tokio::try_join!(
-            self.list_sites(),
-            self.get_log_head(),
-            self.get_rules_version()
-        )?;
-        if rules_version >= RulesVersion::V3 {
-            sites.extend(self.read_sites(Query::RetiredSites).await?);
+        let (sites, head) = tokio::try_join!(self.get_full_site_directory(), self.get_log_head())?;
+        let (mut exact_robot_id, mut exact_operator) = (None, None);
+        if let Some(robot_id) = &filter.robot_id {
+            let records = self.get_robots(std::slice::from_ref(robot_id)).await?;
+            exact_robot_id = records
+                .iter()
+                .any(Option::is_some)
+                .then(|| robot_id.clone());
+        }
+        if let Some(name) = &filter.operator {
+            let operators = self.get_configuration().await?.operators;
+            exact_operator = operators
+                .into_values()
+                .map(|operator| operator.name)
+                .find(|other| other == name);
         }
         Ok(DecisionSearch {
+            exact_robot_id,
+            exact_operator,
             client: self.clone(),
-            sites: sites.into_iter().collect(),
+            sites,
             filter,
             first_sequence: (*sequences.start()).max(1),
             next_sequence: head.sequence.min(*sequences.end()),
@@ -72,16 +86,35 @@ impl DecisionSearch {
             let ranges = Vec::from_iter(runs.map(|run| run[run.len() - 1]..=run[0]));
             let reads = stream::iter(ranges)
                 .map(|range| self.client.describe_decisions(&self.sites, range));
+            let matches = reads
+                .buffered(CONCURRENT_READ_COUNT_MAX)
+                .try_concat()
+                .await?;
             decisions.extend(
-                reads
-                    .buffered(CONCURRENT_READ_COUNT_MAX)
-                    .try_concat()
-                    .await?,
+                matches
+                    .into_iter()
+                    .filter(|decision| self.has_exact_names(decision)),
             );
             self.next_sequence = candidates.next_sequence;
         }
         decisions.sort_by_key(|decision| std::cmp::Reverse(decision.sequence));
         Ok(decisions)
+    }
+
+    fn has_exact_names(&self, decision: &DecisionSummary) -> bool {
+        let has_robot = |id: &RobotId| {
+            decision
+                .entries
+                .iter()
+                .any(|entry| entry.target == id.as_str())
+        };
+        let has_operator = |name: &String| {
+            decision.author == *name
+                || decision.approved_by.contains(name)
+                || decision.person.as_ref() == Some(name)
+        };
+        self.exact_robot_id.as_ref().is_none_or(has_robot)
+            && self.exact_operator.as_ref().is_none_or(has_operator)
     }
 
     async fn find_candidates(&self, match_count: usize) -> Result<LogMatches, ClientError> {

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 
 use qlease_core::{Digest, RobotId, SiteId, ZoneId, ZoneSet};
-use qlease_registry::{Command, Labels, RobotRecord, RobotStatus, SiteDefinition, SiteSummary};
+use qlease_registry::{
+    Command, Labels, Query, RobotRecord, RobotStatus, RulesVersion, SiteDefinition, SiteSummary,
+};
 use serde::Serialize;
 
 use crate::{Client, ClientError, InputError};
@@ -35,6 +37,17 @@ impl Client {
     /// Reads the names of all sites and zones.
     pub async fn get_site_directory(&self) -> Result<SiteDirectory, ClientError> {
         Ok(self.list_sites().await?.into_iter().collect())
+    }
+
+    /// Also reads the names of retired sites, which roles and the audit log still refer to. The
+    /// result is for descriptions only, because it finds a retired site as if it were open.
+    pub async fn get_full_site_directory(&self) -> Result<SiteDirectory, ClientError> {
+        let (mut sites, rules_version) =
+            tokio::try_join!(self.list_sites(), self.get_rules_version())?;
+        if rules_version >= RulesVersion::V3 {
+            sites.extend(self.read_sites(Query::RetiredSites).await?);
+        }
+        Ok(sites.into_iter().collect())
     }
 }
 

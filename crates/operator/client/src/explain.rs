@@ -65,7 +65,7 @@ impl Client {
     /// Explains the state of `robot_id`, which need not be known.
     pub async fn explain_robot(&self, robot_id: &RobotId) -> Result<Explanation, ClientError> {
         let (sites, record, events, health) = tokio::join!(
-            self.get_site_directory(),
+            self.get_full_site_directory(),
             self.get_robot(robot_id),
             self.get_robot_history(robot_id),
             self.get_cluster_health(),
@@ -124,9 +124,13 @@ impl Finding {
 
 fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option<Finding> {
     let robot_id = &robot.id;
-    let describe_cause = |action| {
-        let event = history.iter().find(|event| event.action == action);
-        event
+    let describe_retirement = || {
+        // A repeated retirement changes nothing, so the cause is the oldest one.
+        history
+            .iter()
+            .take_while(|event| !matches!(event.action, "enrol" | "release"))
+            .filter(|event| event.action == "retire")
+            .last()
             .map(|event| {
                 format!(
                     " by {} at {} with reason {:?}",
@@ -145,7 +149,7 @@ fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option
         ),
         RobotStatus::Retired => Finding::new(
             "retired",
-            format!("The robot was retired{}.", describe_cause("retire")),
+            format!("The robot was retired{}.", describe_retirement()),
             "Retirement is permanent. Enrol the machine with a new ID and a new key.",
         ),
         RobotStatus::Active if robot.zones.is_empty() => Finding::new(

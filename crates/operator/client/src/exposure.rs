@@ -14,7 +14,7 @@ use qlease_core::{RobotId, WallTime};
 use serde::Serialize;
 
 use crate::site_status::UNCONFIRMED_KEY_MESSAGE;
-use crate::{AuditFilter, Client, Explanation, InputError, format_time};
+use crate::{AuditFilter, Client, Explanation, HistoryEvent, InputError, format_time};
 
 const DEFAULT_PERIOD: Duration = Duration::from_hours(1);
 /// A contact that is more recent may not have been reported yet. It allows for two retransmissions.
@@ -83,45 +83,71 @@ impl ExposurePeriod {
 }
 
 impl Client {
-    /// Asks the gateways of the subject's site, or those of all sites if it has none or has entered
-    /// it since the start of `period`.
+    /// Asks the gateways of all sites, because a robot need not be where it is registered. Coverage
+    /// counts only in the subject's site if its history shows that it was there throughout `period`.
     pub async fn find_exposure(&self, subject: &Explanation, period: ExposurePeriod) -> Exposure {
         let (now, since) = (read_wall_time(), format_time(period.since));
-        let has_entered_site = subject
-            .history
+        // The history has a limited length, and is empty if its read failed.
+        let sole_site = subject.robot.site.as_ref().filter(|_| {
+            let is_entry = |event: &HistoryEvent| matches!(event.action, "move" | "enrol");
+            let mut events = subject.history.iter();
+            events
+                .find(|event| is_entry(event) || event.created_at < since)
+                .is_some_and(|event| event.created_at < since)
+        });
+        let (sites, gateways): (Vec<_>, Vec<_>) = self
+            .gateways
             .iter()
-            .any(|event| matches!(event.action, "move" | "enrol") && event.created_at >= since);
-        let own_site = subject.robot.site.as_ref();
-        let gateways = Vec::from_iter(
-            self.gateways
-                .iter()
-                .filter(|(site, _)| has_entered_site || own_site.is_none_or(|own| own == *site))
-                .flat_map(|(_, addresses)| addresses.clone()),
-        );
-        let mut warnings = Vec::new();
-        if gateways.is_empty() || own_site.is_some_and(|site| !self.gateways.contains_key(site)) {
-            warnings.push("The configuration lists no gateways for the robot's site.".into());
-        }
+            .flat_map(|(site, addresses)| {
+                addresses.iter().map(move |address| (site, address.clone()))
+            })
+            .unzip();
         let query = ExposureQuery::ListWitnesses(subject.robot.id.clone(), period.to_ages(now));
-        let results = self
-            .call_gateways::<ExposureResponse>(&gateways, &query, self.timeout)
-            .await;
+        let (results, mut warnings) = tokio::join!(
+            self.call_gateways::<ExposureResponse>(&gateways, &query, self.timeout),
+            self.describe_unconfigured_sites()
+        );
         let mut records = Vec::new();
-        for (address, result) in gateways.iter().zip(results) {
+        for ((site, address), result) in sites.into_iter().zip(&gateways).zip(results) {
             match result.and_then(|response| response.ok_or(UNCONFIRMED_KEY_MESSAGE.into())) {
-                Ok(witnesses) => records.extend(witnesses),
+                Ok(mut witnesses) => {
+                    if sole_site.is_some_and(|sole_site| sole_site != site) {
+                        witnesses
+                            .retain(|(id, record)| describe_contact(now, id, record).is_some());
+                    }
+                    records.extend(witnesses);
+                }
                 Err(error) => warnings.push(format!(
                     "The contacts that gateway {address} holds are missing: {error}."
                 )),
             }
         }
-        create_exposure(now, period, records, warnings)
+        create_exposure(now, period, &subject.robot.id, records, warnings)
+    }
+
+    async fn describe_unconfigured_sites(&self) -> Vec<String> {
+        match self.list_sites().await {
+            Ok(sites) => sites
+                .into_iter()
+                .filter(|site| !self.gateways.contains_key(&site.name))
+                .map(|site| {
+                    format!(
+                        "The contacts in site {} are missing: the configuration lists no gateways for it.",
+                        site.name
+                    )
+                })
+                .collect(),
+            Err(error) => vec![format!(
+                "The configuration may lack the gateways of a site: {error}."
+            )],
+        }
     }
 }
 
 fn create_exposure(
     now: WallTime,
     period: ExposurePeriod,
+    subject: &RobotId,
     records: Vec<(RobotId, WitnessRecord)>,
     mut warnings: Vec<String>,
 ) -> Exposure {
@@ -132,6 +158,7 @@ fn create_exposure(
         merged.own_reports.extend(record.own_reports);
         merged.subject_reports.extend(record.subject_reports);
     }
+    let mut subject_record = witnesses.remove(subject).unwrap_or_default();
     let mut contacts = Vec::from_iter(
         witnesses
             .iter()
@@ -145,15 +172,22 @@ fn create_exposure(
         start_age_s: ages.start_age_s.max(REPORT_DELAY_MAX_S),
     };
     let robot_count = witnesses.len();
-    witnesses.retain(|_, WitnessRecord { coverage, .. }| {
+    let has_gap = |WitnessRecord { coverage, .. }: &mut WitnessRecord| {
         merge_ranges(coverage);
         !coverage.iter().any(|range| range.contains_range(due_range))
-    });
+    };
+    witnesses.retain(|_, record| has_gap(record));
     if !witnesses.is_empty() {
         warnings.push(format!(
             "The list may be incomplete: the reports of {} of {robot_count} robots do not cover the whole period.",
             witnesses.len()
         ));
+    }
+    if has_gap(&mut subject_record) {
+        warnings.push(format!(
+            "The list may be incomplete: the reports of {subject} itself do not cover the whole period, so a robot that only it sensed may be missing."
+        ));
+        witnesses.insert(subject.clone(), subject_record);
     }
     if ages != due_range {
         warnings.push(format!(
@@ -192,6 +226,7 @@ mod tests {
             until: now - Duration::from_secs(60),
         };
         let records = [
+            ("subject", 10, 620),
             ("both", 10, 300),
             ("both", 301, 620),
             ("gap", 10, 300),
@@ -209,9 +244,13 @@ mod tests {
             };
             (id.parse().unwrap(), record)
         });
-        let complete = create_exposure(now, period, records[..2].into(), Vec::new());
+        let subject = "subject".parse().unwrap();
+        let complete = create_exposure(now, period, &subject, records[..3].into(), Vec::new());
         assert!(complete.warnings.is_empty());
-        let exposure = create_exposure(now, period, records.into(), Vec::new());
+        let silent = create_exposure(now, period, &subject, records[1..3].into(), Vec::new());
+        assert_eq!(silent.uncovered_robots, std::slice::from_ref(&subject));
+        assert!(silent.warnings[0].contains("subject itself"));
+        let exposure = create_exposure(now, period, &subject, records.into(), Vec::new());
         let ids = Vec::from_iter(exposure.uncovered_robots.iter().map(RobotId::as_str));
         assert_eq!(ids, ["gap", "started", "stopped"]);
         assert!(exposure.warnings[0].contains("3 of 4 robots"));

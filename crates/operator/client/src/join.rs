@@ -182,13 +182,19 @@ impl Client {
             .collect())
     }
 
-    /// Returns the usable tokens, each with the name of the operator who created it.
-    pub async fn list_token_authors(&self) -> Result<Vec<(TokenView, String)>, ClientError> {
+    /// Returns the usable tokens, each with the key fingerprint and the name of its creator.
+    pub async fn list_token_authors(
+        &self,
+    ) -> Result<Vec<(TokenView, Digest, String)>, ClientError> {
         let mut tokens = self.list_join_tokens().await?;
         tokens.retain(|token| token.state == "usable");
         let reads = stream::iter(tokens).map(|token| async {
             let creation = self.read_log_entry(token.record.sequence).await?;
-            Ok((token, creation.get_author_name().into()))
+            Ok((
+                token,
+                creation.signed.decision.author,
+                creation.get_author_name().into(),
+            ))
         });
         reads
             .buffered(CONCURRENT_QUERY_COUNT_MAX)

@@ -83,8 +83,8 @@ pub enum ExposureQuery {
     ListWitnesses(RobotId, AgeRange) = 0x1c,
 }
 
-/// Each other robot that has a grant or has reported, or `None` unless the replicas have confirmed
-/// that the client's key is an operator's.
+/// Each robot that has a grant or has reported, the subject included, or `None` unless the replicas
+/// have confirmed that the client's key is an operator's.
 pub type ExposureResponse = Option<Vec<(RobotId, WitnessRecord)>>;
 
 /// What a gateway knows about one robot's contacts with the subject.

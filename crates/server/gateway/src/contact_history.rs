@@ -57,8 +57,8 @@ impl ContactHistory {
         }
     }
 
-    /// Describes each of `members` and each robot that has reported, except `subject`. It locks the
-    /// table for one robot at a time, so that it delays no responder.
+    /// Describes each of `members` and each robot that has reported. It locks the table for one robot
+    /// at a time, so that it delays no responder.
     pub(crate) fn list_witnesses(
         &self,
         now: MonotonicTime,
@@ -67,7 +67,6 @@ impl ContactHistory {
         period: AgeRange,
     ) -> Vec<(RobotId, WitnessRecord)> {
         members.extend(self.0.lock().robots.keys().cloned());
-        members.retain(|robot| robot != subject);
         members.sort_unstable();
         members.dedup();
         let mut subject_reports = self.index_reports(now, subject, period);
@@ -224,7 +223,7 @@ mod tests {
         for _ in 0..3 {
             let start = std::time::Instant::now();
             let witnesses = history.list_witnesses(NOW, Vec::new(), &"r0".parse().unwrap(), HOUR);
-            assert_eq!(witnesses.len(), 9_999);
+            assert_eq!(witnesses.len(), 10_000);
             println!("query: {:?}", start.elapsed());
         }
     }

@@ -53,7 +53,7 @@ pub(super) async fn get_operator(
 ) -> ApiResult<OperatorIdentity> {
     let (configuration, sites) = tokio::try_join!(
         state.client.get_configuration(),
-        state.client.get_site_directory()
+        state.client.get_full_site_directory()
     )?;
     let fingerprint = state.client.compute_key_fingerprint();
     let operator = configuration

@@ -55,7 +55,7 @@ async fn list_limits(session: &OperatorSession) -> anyhow::Result<()> {
     let client = &session.client;
     let (usages, sites, configuration) = tokio::try_join!(
         client.list_limit_usage(),
-        client.get_site_directory(),
+        client.get_full_site_directory(),
         client.get_configuration()
     )?;
     let (mut values, mut rows) = (Vec::new(), Vec::new());

@@ -99,13 +99,9 @@ pub async fn run_command(
     match &change {
         ConfigurationChange::SetApprovalThreshold(count) => next.approval_threshold = *count,
         ConfigurationChange::RemoveOperator(fingerprint) => {
-            let name = next
-                .operators
-                .remove(fingerprint)
-                .map(|operator| operator.name);
+            next.operators.remove(fingerprint);
             let warnings =
-                list_token_warnings(&session.client, |author| Some(author) == name.as_deref())
-                    .await;
+                list_token_warnings(&session.client, |author| author == fingerprint).await;
             // The removal of a stolen key must not depend on this read.
             print_notes(
                 "warning",
@@ -159,7 +155,7 @@ async fn list_operators(
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
     print_notes("warning", find_lockout_warning(configuration).as_slice());
-    let sites = session.client.get_site_directory().await?;
+    let sites = session.client.get_full_site_directory().await?;
     let mut rows: Vec<_> = configuration
         .operators
         .iter()

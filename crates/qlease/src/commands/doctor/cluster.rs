@@ -99,12 +99,7 @@ fn check_replicas(health: &ClusterHealth, diagnosis: &mut Diagnosis) {
 
 async fn list_operator_warnings(client: &Client) -> anyhow::Result<Vec<String>> {
     let configuration = client.get_configuration().await?;
-    let is_removed = |name: &str| {
-        configuration
-            .operators
-            .values()
-            .all(|operator| operator.name != name)
-    };
+    let is_removed = |fingerprint: &_| !configuration.operators.contains_key(fingerprint);
     let mut warnings = list_token_warnings(client, is_removed).await?;
     warnings.extend(find_lockout_warning(&configuration));
     Ok(warnings)

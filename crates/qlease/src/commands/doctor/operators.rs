@@ -1,6 +1,7 @@
 //! Warnings about the operators' keys and tokens.
 
 use qlease_client::{Client, ClientError};
+use qlease_core::Digest;
 use qlease_registry::{Configuration, Role};
 
 pub fn find_lockout_warning(configuration: &Configuration) -> Option<String> {
@@ -21,13 +22,13 @@ pub fn format_lockout_warning(
     })
 }
 
-/// Describes the usable join tokens of the operators whose names `is_removed` selects.
+/// Describes the usable join tokens of the operators whose key fingerprints `is_removed` selects.
 pub async fn list_token_warnings(
     client: &Client,
-    is_removed: impl Fn(&str) -> bool,
+    is_removed: impl Fn(&Digest) -> bool,
 ) -> Result<Vec<String>, ClientError> {
     let tokens = client.list_token_authors().await?.into_iter();
-    let warnings = tokens.filter(|(_, author)| is_removed(author)).map(|(token, author)| {
+    let warnings = tokens.filter(|(_, fingerprint, _)| is_removed(fingerprint)).map(|(token, _, author)| {
         format!(
             "join token {0} of site {1} stays usable without its creator {author}; end it with `qlease robot join-token revoke {0}`",
             token.id, token.site

@@ -44,6 +44,8 @@ struct Contact {
     proximity: Proximity,
     owners: Vec<ConnectionId>,
     sensed_until: Option<MonotonicTime>,
+    /// Like `sensed_until`, but only the list of neighbours extends it.
+    near_until: MonotonicTime,
 }
 
 impl ContactTracker {
@@ -59,6 +61,7 @@ impl ContactTracker {
         let omitted_expiry = now + OMITTED_LIFETIME;
         for contact in &mut self.contacts {
             contact.sensed_until = contact.sensed_until.min(Some(omitted_expiry));
+            contact.near_until = contact.near_until.min(omitted_expiry);
         }
         let refused_ids: Vec<_> = neighbours
             .filter(|robot_id| !self.try_sense_robot(robot, now, robot_id, Proximity::Near))
@@ -194,7 +197,12 @@ impl ContactTracker {
         proximity: Proximity,
     ) -> bool {
         self.open_contact(robot, now, robot_id, proximity)
-            .map(|contact| contact.sensed_until = Some(now + IDLE_LIFETIME))
+            .map(|contact| {
+                contact.sensed_until = Some(now + IDLE_LIFETIME);
+                if proximity == Proximity::Near {
+                    contact.near_until = now + IDLE_LIFETIME;
+                }
+            })
             .is_ok()
     }
 
@@ -208,7 +216,17 @@ impl ContactTracker {
         match self.find_index(robot_id) {
             Ok(index) => {
                 let contact = &mut self.contacts[index];
-                if (contact.proximity, proximity) == (Proximity::Approaching, Proximity::Near) {
+                let has_departed = (contact.proximity, proximity)
+                    == (Proximity::Near, Proximity::Approaching)
+                    && contact.owners.is_empty()
+                    && contact.near_until <= now;
+                if has_departed {
+                    // The core reports a near contact in every interval until it ends.
+                    robot.end_contact(contact.handle);
+                }
+                if has_departed
+                    || (contact.proximity, proximity) == (Proximity::Approaching, Proximity::Near)
+                {
                     contact.handle = robot.open_contact(now, robot_id, proximity)?;
                     contact.proximity = proximity;
                 }
@@ -224,6 +242,7 @@ impl ContactTracker {
                     proximity,
                     owners: Vec::new(),
                     sensed_until: None,
+                    near_until: now,
                 };
                 self.contacts.insert(index, contact);
                 Ok(&mut self.contacts[index])

@@ -22,6 +22,8 @@ const REPORT_CONTACT_COUNT_MAX: usize = 256;
 const ENDED_CONTACT_COUNT_MAX: usize = REPORT_CONTACT_COUNT_MAX / 2;
 /// No interval is shorter, so that a missing one is never taken for transmission delay.
 const INTERVAL_DURATION_MIN: Duration = Duration::from_secs(3);
+/// Exceeds any renewal interval, so a longer gap between calls means that the robot was not running.
+const CALL_GAP_MAX: Duration = Duration::from_secs(10);
 /// The most bytes of unacknowledged reports: four minutes at 2.5 new contacts a second.
 const QUEUE_SIZE_MAX: usize = 3 << 10;
 
@@ -29,6 +31,7 @@ const QUEUE_SIZE_MAX: usize = 3 << 10;
 pub(crate) struct ContactLog {
     interval_start: MonotonicTime,
     interval_end: MonotonicTime,
+    last_call_time: MonotonicTime,
     /// Those of the current interval, in ascending order.
     contacts: Vec<RobotIdHash>,
     is_truncated: bool,
@@ -45,6 +48,7 @@ impl ContactLog {
         let [phase, gateway_offset, ..] = RobotIdHash::new(robot_id).0.to_le_bytes();
         Self {
             interval_start: now,
+            last_call_time: now,
             interval_end: now + CONTACT_REPORT_INTERVAL * phase.into() / u8::MAX.into(),
             gateway_offset,
             ..Self::default()
@@ -60,26 +64,31 @@ impl ContactLog {
         }
     }
 
-    /// Queues the report of the current interval if that has ended.
+    /// Queues the report of the current interval if that has ended. No report covers a pause.
     pub(crate) fn close_due_interval<'a>(
         &mut self,
         now: MonotonicTime,
         ongoing_contacts: impl Iterator<Item = &'a RobotId>,
     ) {
         let is_due = now >= self.interval_end || self.contacts.len() >= ENDED_CONTACT_COUNT_MAX;
-        if !is_due || now < self.interval_start + INTERVAL_DURATION_MIN {
+        let last_call_time = core::mem::replace(&mut self.last_call_time, now);
+        let end_time = if now > last_call_time + CALL_GAP_MAX {
+            last_call_time
+        } else if is_due && now >= self.interval_start + INTERVAL_DURATION_MIN {
+            now
+        } else {
             return;
-        }
+        };
         ongoing_contacts.for_each(|robot_id| self.record_contact(robot_id));
         let report = ContactReport {
             report_id: now.as_micros() as u32,
             age_ms: 0,
-            duration_ms: compute_age_ms(now, self.interval_start),
+            duration_ms: compute_age_ms(end_time, self.interval_start),
             is_truncated: core::mem::take(&mut self.is_truncated),
             contacts: core::mem::take(&mut self.contacts).into(),
         };
         (self.interval_start, self.interval_end) = (now, now + CONTACT_REPORT_INTERVAL);
-        self.queue.push_back((now, report));
+        self.queue.push_back((end_time, report));
         while self.compute_queue_size() > QUEUE_SIZE_MAX {
             self.queue.pop_front();
         }
