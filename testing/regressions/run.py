@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the regression scripts side by side. README.md describes them."""
+"""Runs the regression scripts side by side. docs/testing.md describes them."""
 
 import argparse
 import os

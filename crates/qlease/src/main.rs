@@ -35,12 +35,9 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     let log_guard = cli.logging.install_logger();
     let result = commands::run_command(cli.command);
-    drop(log_guard);
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            terminal::print_note(format_args!("error: {error:#}"));
-            exit_code::get_exit_code(&error)
-        }
-    }
+    qlease_terminal::finish_output(log_guard, result.as_ref().err());
+    result.map_or_else(
+        |error| exit_code::get_exit_code(&error),
+        |()| ExitCode::SUCCESS,
+    )
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Fills a replica's disk while nothing reads its full log pipe. --control leaves the pipe empty."""
 
 import os

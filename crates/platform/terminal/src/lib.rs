@@ -9,12 +9,18 @@ pub mod diagnosis;
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use comfy_table::{Table, presets};
 use serde::Serialize;
 
 /// Most items that a preview or an error list shows in text form.
 const LISTED_ITEM_COUNT_MAX: usize = 20;
+
+/// How long an ending process waits for the reader of standard error.
+const EXIT_OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The format of a result on standard output.
 #[allow(missing_docs, reason = "clap would add the comments to `--help`")]
@@ -59,6 +65,20 @@ pub fn print_message(message: impl Display) {
 /// Prints one line on standard error.
 pub fn print_note(note: impl Display) {
     write_standard_error(&format!("{note}\n"));
+}
+
+/// Flushes the log by dropping `log_guard`, and prints the process's fatal `error`, if any. Returns
+/// after [`EXIT_OUTPUT_TIMEOUT`] at the latest, so that a reader that has stopped cannot prevent the exit.
+pub fn finish_output(log_guard: impl Send + 'static, error: Option<&anyhow::Error>) {
+    let note = error.map(|error| format!("error: {error:#}"));
+    let (sender, receiver) = mpsc::channel::<()>();
+    // The wait ends when the sender is dropped, also if the thread cannot start.
+    let _ = thread::Builder::new().spawn(move || {
+        drop(log_guard);
+        note.into_iter().for_each(print_note);
+        drop(sender);
+    });
+    let _ = receiver.recv_timeout(EXIT_OUTPUT_TIMEOUT);
 }
 
 /// Writes `text` to standard error without a line ending.

@@ -22,10 +22,6 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     let log_guard = cli.logging.install_logger();
     let result = run_command(cli.arguments);
-    drop(log_guard);
-    if let Err(error) = result {
-        qlease_terminal::print_note(format_args!("error: {error:#}"));
-        return ExitCode::FAILURE;
-    }
-    ExitCode::SUCCESS
+    qlease_terminal::finish_output(log_guard, result.as_ref().err());
+    result.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
