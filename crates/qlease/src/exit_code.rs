@@ -21,6 +21,9 @@ pub enum CommandError {
     /// Too few replicas are available.
     #[error("{0}")]
     NoQuorum(String),
+    /// A removal is neither acknowledged nor saved. Its code is 1, because 4 and 5 call for a resend.
+    #[error("{0}")]
+    NotSaved(String),
 }
 
 const GENERAL_ERROR: u8 = 1;

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: resend-hides-revocations-after-recovery.py PATH_TO_QLEASE [--control].
 
 The control restarts the old cluster instead.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Enrols an ID between the commit and the receipts of its unverified revocation. --control omits
 the enrolment.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """A console sends a saved revocation with a mistyped ID. --control runs no console."""
 
 import json

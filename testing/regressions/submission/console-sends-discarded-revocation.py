@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Discards a revocation that no replica has while a console runs. --control runs no console."""
 
 import time

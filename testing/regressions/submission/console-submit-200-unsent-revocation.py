@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Repeats submit after the robot gained a zone during an outage. --control omits the admission."""
 
 from submission_harness import (

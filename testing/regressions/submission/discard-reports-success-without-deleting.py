@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Discards a saved revocation on a read-only file system. --control leaves it writable."""
 
 from submission_harness import (

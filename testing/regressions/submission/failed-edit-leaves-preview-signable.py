@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Submits a preview after an edit of it failed. --control makes a valid edit."""
 
 from submission_harness import (

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Uses the keys operator.admin and operator.eva in one directory. --control names them admin.key
 and eva.key.
 """

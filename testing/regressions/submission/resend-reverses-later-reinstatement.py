@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """A reinstatement is signed before a saved revocation and applied after it. --control signs it
 afterwards.
 """

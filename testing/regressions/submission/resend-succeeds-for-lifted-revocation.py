@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """A removed operator resends a revocation that was applied and lifted. --control keeps the
 operator.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes during an outage with a full pending directory, then resends. --control leaves free
 space.
 """

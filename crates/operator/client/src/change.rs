@@ -5,29 +5,33 @@
 
 mod identity;
 mod later_changes;
+mod saved;
 mod state;
 
 use std::collections::BTreeSet;
 use std::mem;
 
-use qlease_config::ConfigError;
 use qlease_core::Digest;
-use qlease_registry::{Decision, DecisionDigest, RobotAction, RobotChange, SignedDecision};
+use qlease_registry::{Decision, EntryError, Outcome, RobotAction, RobotChange, SignedDecision};
 
-use self::identity::get_change_identity;
-pub(crate) use self::later_changes::AppliedEntry;
+pub(crate) use self::identity::get_change_identity;
+pub(crate) use self::later_changes::{AppliedEntry, Baseline};
 pub use self::state::SignedChange;
-use self::state::{AttemptResult, DecisionAttempts, is_unknown_id, only_removes_trust};
+use self::state::{AttemptResult, DecisionAttempts, is_unknown_id};
+use crate::pending::PendingStore;
 use crate::plan::REVOCATION_READ_TIMEOUT;
 use crate::{
-    ChangePlan, ChangeReport, ChangeState, Client, ClientError, DecisionFailure, Progress,
-    RobotOperation, Selector, format_time, read_decision_file,
+    ChangePlan, ChangeReport, ChangeState, Client, ClientError, DecisionFailure, EntryResult,
+    Progress, RobotOperation, Selector, format_time,
 };
 
 /// Why an attempt ended before it had sent every decision and checked every result.
 enum AttemptError {
     NeedsConfirmation(String),
     NoQuorum(ClientError),
+    OtherCluster(String),
+    /// The robots' present state cannot be read, and another attempt would not help.
+    Unverifiable(ClientError),
 }
 
 impl Client {
@@ -36,58 +40,15 @@ impl Client {
     pub fn sign_change(&self, mut plan: ChangePlan, reason: &str) -> SignedChange {
         let changes = mem::take(&mut plan.changes);
         let decisions = self.sign_batches(&changes, plan.join_token, reason);
-        plan.robots = Vec::new();
-        let states = Vec::from_iter(decisions.iter().map(|signed| self.save_decision(signed)));
-        SignedChange {
+        let mut change = SignedChange {
+            states: vec![DecisionAttempts::default(); decisions.len()],
             decisions,
-            states,
+            baseline: Baseline::from_robots(mem::take(&mut plan.robots)),
             plan,
             ..SignedChange::default()
-        }
-    }
-
-    /// Reads the changes in the pending directory, oldest first.
-    pub fn load_pending_changes(&self) -> Vec<Result<SignedChange, ConfigError>> {
-        let paths = match self
-            .pending_store
-            .as_ref()
-            .map(|store| store.list_decision_files())
-        {
-            Some(Ok(paths)) => paths,
-            Some(Err(error)) => return vec![Err(error)],
-            None => return Vec::new(),
         };
-        let (mut files, mut errors) = (Vec::new(), Vec::new());
-        let cluster_id = self.get_trust_bundle().cluster;
-        for path in paths {
-            match read_decision_file(&path) {
-                Ok(signed) if !only_removes_trust(&signed) => errors.push(
-                    ConfigError::from_message(&path, "decision does not only remove trust"),
-                ),
-                // One key can serve several clusters.
-                Ok(signed) if signed.decision.cluster_id != cluster_id => {}
-                Ok(signed) => files.push((signed, path)),
-                Err(error) => errors.push(error),
-            }
-        }
-        let compare_changes = |left: &(SignedDecision, _), right: &(SignedDecision, _)| {
-            get_change_identity(&left.0.decision).cmp(&get_change_identity(&right.0.decision))
-        };
-        files.sort_by(compare_changes);
-        files
-            .chunk_by(|left, right| compare_changes(left, right).is_eq())
-            .map(|files| Ok(SignedChange::from_pending_files(files)))
-            .chain(errors.into_iter().map(Err))
-            .collect()
-    }
-
-    /// Deletes the pending files of `change`. A replica that holds a decision can still commit it.
-    pub fn discard_change(&self, change: &mut SignedChange) {
-        for state in &mut change.states {
-            if let (Some(store), Some(path)) = (&self.pending_store, state.pending_file.take()) {
-                store.remove_file(&path);
-            }
-        }
+        self.save_change(&mut change);
+        change
     }
 
     /// Submits the decisions of `change` that have no final result, and calls `on_progress` for each
@@ -99,73 +60,50 @@ impl Client {
     ) -> ChangeReport {
         let result = self.run_attempt(change, &on_progress).await;
         change.is_repeated = true;
-        if let Some(store) = &self.pending_store {
-            match result {
-                Ok(()) => store.remove_superseded_decisions(
-                    self.get_trust_bundle().cluster,
-                    change.create_superseded_predicate(),
-                ),
-                Err(AttemptError::NeedsConfirmation(_)) => {
-                    store.release_files(change.states.iter().flat_map(|state| &state.pending_file))
-                }
-                Err(AttemptError::NoQuorum(_)) => {}
-            }
-        }
-        if result.is_ok() && !change.has_pending_decision() {
-            self.discard_change(change);
-        }
         let effective_at =
             qlease_clock::read_wall_time() + self.get_trust_bundle().timing.get_revocation_bound();
         let mut report = change.create_report(&format_time(effective_at));
-        let (state, message) = match result {
-            Ok(()) => return report,
-            Err(AttemptError::NeedsConfirmation(cause)) => (ChangeState::NeedsConfirmation, cause),
-            Err(AttemptError::NoQuorum(error)) if report.state.is_pending() => {
-                (report.state, error.to_string())
+        let is_complete = result.is_ok();
+        if let Err(error) = result {
+            let (state, message) = error.into_outcome(report.state);
+            (report.state, report.effective_at) = (state, None);
+            report.decisions[0].error = Some(message);
+        }
+        if let Some(store) = &self.pending_store {
+            if is_complete {
+                self.remove_superseded_changes(store, change);
             }
-            Err(AttemptError::NoQuorum(error)) => (
-                ChangeState::OutcomeUnknown,
-                format!("the decision is committed, but its robots' state is unknown: {error}"),
-            ),
-        };
-        (report.state, report.effective_at) = (state, None);
-        report.decisions[0].error = Some(message);
+            self.update_pending_files(store, change, &mut report);
+        }
         report
     }
 
-    /// Returns this operator's record of why the decision with `digest` can never commit.
-    pub fn find_decision_failure(&self, digest: DecisionDigest) -> Option<DecisionFailure> {
-        self.pending_store.as_ref()?.find_failure(digest)
-    }
-
-    /// Says what this operator's records show about a decision that is not in the log.
-    pub fn describe_uncommitted_decision(&self, digest: DecisionDigest) -> String {
-        let store = self.pending_store.as_ref();
-        if let Some(path) = store.and_then(|store| store.find_decision_file(digest)) {
-            format!(
-                "The decision is not in the log. It is kept in {}; send it with `qlease decision resend`.",
-                path.display()
-            )
-        } else if let Some(DecisionFailure::Refused(failure) | DecisionFailure::NotSent(failure)) =
-            self.find_decision_failure(digest)
+    fn update_pending_files(
+        &self,
+        store: &PendingStore,
+        change: &mut SignedChange,
+        report: &mut ChangeReport,
+    ) {
+        let entries = change.list_applied_entries();
+        if let Some(sequence) = entries
+            .iter()
+            .filter_map(AppliedEntry::get_baseline_sequence)
+            .max()
         {
-            format!("The decision is not in the log, and no replica can commit it: {failure}")
-        } else {
-            "The decision is not in the log. It can still commit only if a replica has accepted it and has not restarted.".into()
+            store.save_known_sequence(self.get_trust_bundle().cluster, sequence);
         }
-    }
-
-    fn save_decision(&self, signed: &SignedDecision) -> DecisionAttempts {
-        let mut state = DecisionAttempts::default();
-        if let Some(store) = &self.pending_store
-            && only_removes_trust(signed)
+        if report.state == ChangeState::Acknowledged
+            || report.state.is_final() && !change.keeps_failure
         {
-            match store.save_decision(signed) {
-                Ok(path) => state.pending_file = Some(path),
-                Err(error) => state.storage_error = Some(error.to_string()),
+            match self.discard_change(change) {
+                Ok(()) => {
+                    (report.decisions.iter_mut()).for_each(|decision| decision.pending_file = None)
+                }
+                Err(error) => tracing::warn!(%error, "cannot delete a finished decision"),
             }
+        } else if !report.state.is_pending() {
+            store.release_files(change.states.iter().flat_map(|state| &state.pending_file));
         }
-        state
     }
 
     async fn run_attempt(
@@ -173,8 +111,11 @@ impl Client {
         change: &mut SignedChange,
         on_progress: &(impl Fn(&SignedDecision, Progress) + Sync),
     ) -> Result<(), AttemptError> {
-        self.check_added_trust(change).await?;
-        self.submit_pending_decisions(change, on_progress).await;
+        let first = change.decisions.first();
+        if let Some(message) = first.and_then(|signed| self.describe_cluster_mismatch(signed)) {
+            return Err(AttemptError::OtherCluster(message));
+        }
+        self.check_and_submit(change, on_progress).await?;
         let is_acknowledged =
             |state: &DecisionAttempts| matches!(state.result, AttemptResult::Acknowledged { .. });
         if !change.plan.is_verified
@@ -188,26 +129,35 @@ impl Client {
             {
                 return Err(AttemptError::NoQuorum(error));
             }
-            self.check_added_trust(change).await?;
-            self.submit_pending_decisions(change, on_progress).await;
+            self.check_and_submit(change, on_progress).await?;
         }
-        if change.is_repeated {
-            match self
-                .list_undone_entries(&change.list_applied_entries())
-                .await
-            {
-                Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
-                // A removed operator can read nothing, so the receipts are all that it will know.
-                result => change.undone_ids = result.unwrap_or_default(),
-            }
-        }
+        let mut entries = change.list_applied_entries();
+        entries.retain(|entry| change.is_repeated || entry.may_have_missed_site(&change.baseline));
+        change.undone_ids = match self.list_undone_entries(&entries).await {
+            Ok(undone_ids) => undone_ids,
+            Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
+            Err(error) => return Err(AttemptError::Unverifiable(error)),
+        };
+        Ok(())
+    }
+
+    /// Submits the pending decisions that are neither discarded nor outdated.
+    async fn check_and_submit(
+        &self,
+        change: &mut SignedChange,
+        on_progress: &(impl Fn(&SignedDecision, Progress) + Sync),
+    ) -> Result<(), AttemptError> {
+        self.resolve_deleted_files(change).await;
+        self.check_added_trust(change).await?;
+        self.submit_pending_decisions(change, on_progress).await;
+        self.resolve_deleted_files(change).await;
         Ok(())
     }
 
     /// Fails if sending the uncommitted decisions of `change` would reverse a later decision.
     ///
     /// Without a quorum it uses the state of f + 1 replicas, which are enough to send a revocation.
-    async fn check_added_trust(&self, change: &SignedChange) -> Result<(), AttemptError> {
+    async fn check_added_trust(&self, change: &mut SignedChange) -> Result<(), AttemptError> {
         if !change.is_repeated || change.is_confirmed || !change.has_pending_decision() {
             return Ok(());
         }
@@ -220,33 +170,40 @@ impl Client {
         }
     }
 
-    async fn compare_with_log(&self, change: &SignedChange) -> Result<(), AttemptError> {
-        let entries = change.list_entries().map(|(entry, _)| entry);
-        let removals = entries
-            .filter(|entry| entry.action.only_removes_trust())
-            .map(|entry| (&entry.robot_id, &entry.action))
-            .collect();
+    async fn compare_with_log(&self, change: &mut SignedChange) -> Result<(), AttemptError> {
         let created_at = change.decisions[0].decision.created_at;
-        let cause = match self.find_added_trust(removals, created_at).await {
-            // The submission reports a refused key.
+        let result = match &change.added_trust {
+            Some(added_trust) => Ok(Some(added_trust.clone())),
+            None => {
+                let entries = change.list_entries().map(|(entry, _)| entry);
+                let removals = entries
+                    .filter(|entry| entry.action.only_removes_trust())
+                    .map(|entry| (&entry.robot_id, &entry.action))
+                    .collect();
+                self.find_added_trust(removals, created_at, &change.baseline)
+                    .await
+            }
+        };
+        let cause = match result {
+            // Replicas that refuse the key for a read apply no new decision of it either.
             Ok(None) | Err(ClientError::Rejected(_)) => return Ok(()),
             Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
-            Ok(Some(added)) => format!("since then {added}"),
+            Ok(Some(added_trust)) => change.added_trust.insert(added_trust).clone(),
             Err(error) => format!("the changes since then are unknown: {error}"),
         };
         for (signed, state) in change.decisions.iter().zip(&change.states) {
-            let digest = signed.compute_digest();
-            if state.is_pending()
-                && self
-                    .find_decision(digest)
-                    .await
-                    .map_err(AttemptError::NoQuorum)?
-                    .is_none()
-            {
-                return Err(AttemptError::NeedsConfirmation(format!(
-                    "the change was signed at {}, and {cause}",
-                    format_time(created_at)
-                )));
+            if !state.is_pending() {
+                continue;
+            }
+            match self.find_decision(signed.compute_digest()).await {
+                Ok(Some(_)) => {}
+                Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
+                Ok(None) | Err(_) => {
+                    return Err(AttemptError::NeedsConfirmation(format!(
+                        "the change was signed at {}, and {cause}",
+                        format_time(created_at)
+                    )));
+                }
             }
         }
         Ok(())
@@ -265,9 +222,11 @@ impl Client {
             .map(|(signed, state)| (signed.clone(), state))
             .unzip();
         let results = self
-            .submit_decisions(&decisions, |index, progress| {
-                on_progress(&decisions[index], progress)
-            })
+            .submit_saved_decisions(
+                &decisions,
+                |index| states[index].pending_file.as_deref(),
+                |index, progress| on_progress(&decisions[index], progress),
+            )
             .await;
         for ((signed, state), result) in decisions.iter().zip(states).zip(results) {
             state.add_result(result);
@@ -294,8 +253,15 @@ impl Client {
         let mut plan = self
             .plan_verified_change(&selector, &RobotOperation::Revoke, change.plan.options)
             .await?;
+        // An ID that was rejected as unknown may have been enrolled since, and then needs a new entry.
+        let not_enrolled = EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled));
+        let final_ids: BTreeSet<_> = change
+            .list_entries()
+            .filter(|(_, result)| *result != not_enrolled)
+            .map(|(entry, _)| &entry.robot_id)
+            .collect();
         plan.changes.retain(|entry| {
-            entry.action != RobotAction::Revoke || !sent_ids.contains(&entry.robot_id)
+            entry.action != RobotAction::Revoke || !final_ids.contains(&entry.robot_id)
         });
         // The corrections need no file: whoever resends the original decisions derives them again.
         let state = DecisionAttempts {
@@ -336,4 +302,25 @@ impl Client {
             decision.sign(&self.signing_key)
         }))
     }
+}
+
+impl AttemptError {
+    /// Returns the state and the message that replace `receipt_state`, which follows from the receipts.
+    fn into_outcome(self, receipt_state: ChangeState) -> (ChangeState, String) {
+        match self {
+            Self::NeedsConfirmation(cause) => (ChangeState::NeedsConfirmation, cause),
+            Self::OtherCluster(cause) => (ChangeState::OtherCluster, cause),
+            Self::NoQuorum(error) | Self::Unverifiable(error) if receipt_state.is_pending() => {
+                (receipt_state, error.to_string())
+            }
+            Self::NoQuorum(error) => (ChangeState::OutcomeUnknown, describe_unknown_state(&error)),
+            Self::Unverifiable(error) => {
+                (ChangeState::Unverifiable, describe_unknown_state(&error))
+            }
+        }
+    }
+}
+
+fn describe_unknown_state(error: &ClientError) -> String {
+    format!("the decision is committed, but its robots' state is unknown: {error}")
 }

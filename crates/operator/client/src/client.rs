@@ -12,7 +12,7 @@ use qlease_registry::{Person, Role};
 use tokio::task::JoinSet;
 
 use crate::ClientError;
-use crate::pending::PendingStore;
+use crate::pending::{PendingStore, get_pending_directory};
 use crate::transport::Transport;
 
 /// The default timeout of one decision or read. It covers two faulty proposers in a row (3 s) and a
@@ -36,6 +36,8 @@ pub struct ClientOptions {
     pub newest_bundle_file: Option<PathBuf>,
     /// Where [`Client::sign_change`] keeps removals of trust until their result is final.
     pub pending_directory: Option<PathBuf>,
+    /// Where version 0.3 kept them. Keys whose file names differ in the extension shared it.
+    pub legacy_pending_directory: Option<PathBuf>,
 }
 
 impl ClientOptions {
@@ -53,6 +55,7 @@ impl ClientOptions {
             timeout: DEFAULT_TIMEOUT,
             newest_bundle_file: None,
             pending_directory: None,
+            legacy_pending_directory: None,
         }
     }
 
@@ -66,7 +69,8 @@ impl ClientOptions {
         Ok(Self {
             gateways: config.gateways.clone(),
             newest_bundle_file: Some(config.get_newest_bundle_file(options.trust_bundle.cluster)),
-            pending_directory: Some(config.key_file.with_extension("pending")),
+            pending_directory: Some(get_pending_directory(&config.key_file)),
+            legacy_pending_directory: Some(config.key_file.with_extension("pending")),
             ..options
         })
     }
@@ -115,7 +119,7 @@ impl Client {
             role: Arc::default(),
             pending_store: options
                 .pending_directory
-                .map(PendingStore::new)
+                .map(|directory| PendingStore::new(directory, options.legacy_pending_directory))
                 .map(Arc::new),
             person: None,
             _tasks: Arc::new(tasks),

@@ -31,6 +31,9 @@ pub struct DecisionStatus {
     pub decision: Option<DecisionSummary>,
     /// The applied entries that a later decision has reversed, if the content is known.
     pub undone: Vec<UnappliedId>,
+    /// Whether it has an entry that only removes trust, if the content is known.
+    #[serde(skip)]
+    pub removes_trust: Option<bool>,
 }
 
 /// How far a decision has come, according to a quorum.
@@ -58,6 +61,7 @@ impl Client {
                 results: Vec::new(),
                 decision: None,
                 undone: Vec::new(),
+                removes_trust: None,
             });
         };
         let (acknowledgement, sites, entry) = tokio::join!(
@@ -75,12 +79,27 @@ impl Client {
             digest,
             state: acknowledgement
                 .map_or(DecisionState::Committed, |_| DecisionState::Acknowledged),
+            removes_trust: (entry.as_ref().ok())
+                .map(|entry| entry.signed.decision.command.removes_trust()),
             results: record.outcomes.iter().map(EntryResult::from).collect(),
             decision: sites
                 .and_then(|sites| Ok(sites.describe_log_entry(&entry?)))
                 .ok(),
             undone,
         })
+    }
+
+    /// Describes the entries of the decision with `digest` that were applied and are no longer in force.
+    pub async fn find_undone_entries(
+        &self,
+        digest: DecisionDigest,
+    ) -> Result<Vec<UnappliedId>, ClientError> {
+        let Some(record) = self.find_decision(digest).await? else {
+            return Ok(Vec::new());
+        };
+        let signed = self.read_log_entry(record.sequence).await?.signed;
+        let entries = AppliedEntry::list_from_decision(&signed, record.sequence, &record.outcomes);
+        self.list_undone_entries(&entries).await
     }
 
     pub(crate) async fn read_log_entry(&self, sequence: u64) -> Result<LogEntry, ClientError> {

@@ -2,19 +2,30 @@
 //!
 //! `DIGEST.decision` holds a signed decision that only removes trust, from before its first send until
 //! its change is final. `DIGEST.failure` holds the cause for which a decision was refused or not sent.
+//! `HASH.context` holds the [`ChangeContext`] that the saved decisions of one change share, and
+//! `CLUSTER_ID.sequence` an audit log sequence that the operator has seen.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::{ConfigError, FileAccess, read_file, write_file};
-use qlease_core::{ClusterId, codec};
-use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
+use qlease_core::{ClusterId, Digest, codec};
+use qlease_registry::{Decision, DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
+use serde::{Deserialize, Serialize};
+
+use crate::UnappliedId;
+use crate::change::{Baseline, get_change_identity};
 
 const DECISION_EXTENSION: &str = "decision";
 const FAILURE_EXTENSION: &str = "failure";
+const CONTEXT_EXTENSION: &str = "context";
+const SEQUENCE_EXTENSION: &str = "sequence";
 /// Most failure records. The oldest ones are deleted.
 const FAILURE_COUNT_MAX: usize = 1000;
 
@@ -33,18 +44,50 @@ pub fn read_decision_file(path: &Path) -> Result<SignedDecision, ConfigError> {
         .map_err(|error| ConfigError::from_message(path, format!("not a signed decision: {error}")))
 }
 
+/// Returns the directory of the key in `key_file`. Any extension but `key` is part of its name.
+pub(crate) fn get_pending_directory(key_file: &Path) -> PathBuf {
+    if key_file
+        .extension()
+        .is_some_and(|extension| extension == "key")
+    {
+        key_file.with_extension("pending")
+    } else {
+        key_file.with_added_extension("pending")
+    }
+}
+
+/// Returns whether `path` certainly does not exist.
+pub(crate) fn is_deleted(path: &Path) -> bool {
+    matches!(path.try_exists(), Ok(false))
+}
+
+/// What a resend needs to know about a change besides its decisions. Version 0.3 saved none.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ChangeContext {
+    pub(crate) block_unknown_ids: bool,
+    /// The IDs for which the change has no entry.
+    pub(crate) not_applied: Vec<UnappliedId>,
+    pub(crate) baseline: Baseline,
+}
+
 #[derive(Debug)]
 pub(crate) struct PendingStore {
     directory: PathBuf,
+    /// A directory that other keys may share. Decisions are read from it, but not written to it.
+    legacy_directory: Option<PathBuf>,
     /// The files that this process wrote and deletes by itself.
     own_files: Mutex<BTreeSet<PathBuf>>,
+    /// The highest audit log sequence that this process has seen.
+    known_sequence: AtomicU64,
 }
 
 impl PendingStore {
-    pub(crate) fn new(directory: PathBuf) -> Self {
+    pub(crate) fn new(directory: PathBuf, legacy_directory: Option<PathBuf>) -> Self {
         Self {
+            legacy_directory: legacy_directory.filter(|legacy| *legacy != directory),
             directory,
             own_files: Mutex::default(),
+            known_sequence: AtomicU64::new(0),
         }
     }
 
@@ -56,20 +99,43 @@ impl PendingStore {
     }
 
     pub(crate) fn find_decision_file(&self, digest: DecisionDigest) -> Option<PathBuf> {
-        Some(self.get_path(digest, DECISION_EXTENSION)).filter(|path| path.exists())
+        self.iter_directories()
+            .map(|directory| directory.join(format!("{digest}.{DECISION_EXTENSION}")))
+            .find(|path| path.exists())
     }
 
     pub(crate) fn list_decision_files(&self) -> Result<Vec<PathBuf>, ConfigError> {
-        self.list_files(DECISION_EXTENSION)
+        let mut paths = Vec::new();
+        for directory in self.iter_directories() {
+            paths.extend(list_files(directory, DECISION_EXTENSION)?);
+        }
+        Ok(paths)
     }
 
-    pub(crate) fn remove_file(&self, path: &Path) {
-        self.lock_own_files().remove(path);
-        if let Err(error) = fs::remove_file(path)
-            && path.exists()
-        {
-            tracing::warn!(path = %path.display(), %error, "cannot delete the record of a decision");
+    pub(crate) fn is_in_legacy_directory(&self, path: &Path) -> bool {
+        path.parent() == self.legacy_directory.as_deref()
+    }
+
+    pub(crate) fn is_own_file(&self, path: &Path) -> bool {
+        self.lock_own_files().contains(path)
+    }
+
+    /// Deletes the decision files in `paths` durably, so that no power failure brings one back.
+    pub(crate) fn remove_decisions<'a>(
+        &self,
+        paths: impl IntoIterator<Item = &'a PathBuf>,
+    ) -> Result<(), ConfigError> {
+        let mut directories = BTreeSet::new();
+        for path in paths {
+            self.lock_own_files().remove(path);
+            remove_file(path)?;
+            directories.extend(path.parent().filter(|directory| !is_deleted(directory)));
         }
+        directories.into_iter().try_for_each(|directory| {
+            File::open(directory)
+                .and_then(|file| file.sync_all())
+                .map_err(|error| ConfigError::new(directory, error))
+        })
     }
 
     /// Records that this process no longer sends the decisions in `paths`.
@@ -80,31 +146,62 @@ impl PendingStore {
         }
     }
 
-    /// Deletes other processes' decisions for `cluster_id` for which `is_superseded` holds.
-    /// Sending one later would revoke a robot that the operator has reinstated since.
-    pub(crate) fn remove_superseded_decisions(
+    /// Saves the `context` of the change that `decision` belongs to.
+    pub(crate) fn save_context(
         &self,
-        cluster_id: ClusterId,
-        is_superseded: impl Fn(&SignedDecision) -> bool,
-    ) {
-        let mut paths = self.list_decision_files().unwrap_or_default();
-        paths.retain(|path| !self.lock_own_files().contains(path));
-        for path in paths {
-            if read_decision_file(&path).is_ok_and(|signed| {
-                signed.decision.cluster_id == cluster_id && is_superseded(&signed)
-            }) {
-                self.remove_file(&path);
-            }
+        decision: &Decision,
+        context: &ChangeContext,
+    ) -> Result<(), ConfigError> {
+        let bytes = serde_json::to_vec(context).expect("all keys of a context are strings");
+        write_file(
+            &self.get_context_path(decision),
+            &bytes,
+            FileAccess::Private,
+        )
+    }
+
+    pub(crate) fn read_context(&self, decision: &Decision) -> Result<ChangeContext, ConfigError> {
+        let path = self.get_context_path(decision);
+        match fs::read(&path) {
+            Ok(bytes) => serde_json::from_slice(&bytes)
+                .map_err(|error| ConfigError::from_message(&path, error)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ChangeContext::default()),
+            Err(error) => Err(ConfigError::new(&path, error)),
         }
+    }
+
+    pub(crate) fn remove_context(&self, decision: &Decision) {
+        remove_record(&self.get_context_path(decision));
+    }
+
+    /// Notes for this process that the audit log has reached `sequence`.
+    pub(crate) fn observe_sequence(&self, sequence: u64) {
+        self.known_sequence.fetch_max(sequence, Ordering::Relaxed);
+    }
+
+    /// Notes the same for later processes. Without the record they only ask more often.
+    pub(crate) fn save_known_sequence(&self, cluster_id: ClusterId, sequence: u64) {
+        let sequence = sequence.max(self.read_known_sequence(cluster_id));
+        let path = self.get_path(cluster_id, SEQUENCE_EXTENSION);
+        if let Err(error) = write_file(&path, &codec::encode(&sequence), FileAccess::Private) {
+            tracing::debug!(%error, "cannot record the audit log sequence");
+        }
+    }
+
+    /// Returns a sequence that the audit log of `cluster_id` has certainly reached.
+    pub(crate) fn read_known_sequence(&self, cluster_id: ClusterId) -> u64 {
+        let saved_sequence = read_record(&self.get_path(cluster_id, SEQUENCE_EXTENSION));
+        let own_sequence = self.known_sequence.load(Ordering::Relaxed);
+        own_sequence.max(saved_sequence.unwrap_or(0))
     }
 
     /// Replaces or deletes the failure record of `digest`. It is informational, so errors are logged.
     pub(crate) fn set_failure(&self, digest: DecisionDigest, failure: Option<DecisionFailure>) {
         let path = self.get_path(digest, FAILURE_EXTENSION);
         let Some(failure) = failure else {
-            return self.remove_file(&path);
+            return remove_record(&path);
         };
-        let mut paths = self.list_files(FAILURE_EXTENSION).unwrap_or_default();
+        let mut paths = list_files(&self.directory, FAILURE_EXTENSION).unwrap_or_default();
         if paths.len() >= FAILURE_COUNT_MAX {
             paths.sort_by_cached_key(|path| {
                 path.metadata()
@@ -113,7 +210,7 @@ impl PendingStore {
             });
             paths[..FAILURE_COUNT_MAX / 2]
                 .iter()
-                .for_each(|path| self.remove_file(path));
+                .for_each(|path| remove_record(path));
         }
         if let Err(error) = write_file(&path, &codec::encode(&failure), FileAccess::Private) {
             tracing::debug!(%error, "cannot record the failure of a decision");
@@ -121,34 +218,62 @@ impl PendingStore {
     }
 
     pub(crate) fn find_failure(&self, digest: DecisionDigest) -> Option<DecisionFailure> {
-        let bytes = read_file(
-            &self.get_path(digest, FAILURE_EXTENSION),
-            REQUEST_SIZE_MAX as u64,
-        )
-        .ok()?;
-        codec::decode(&bytes, REQUEST_SIZE_MAX).ok()
+        read_record(&self.get_path(digest, FAILURE_EXTENSION))
     }
 
-    fn list_files(&self, extension: &str) -> Result<Vec<PathBuf>, ConfigError> {
-        let paths: io::Result<Vec<_>> = fs::read_dir(&self.directory)
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-        match paths {
-            Ok(mut paths) => {
-                paths.retain(|path| path.extension().is_some_and(|other| other == extension));
-                Ok(paths)
-            }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            Err(error) => Err(ConfigError::new(&self.directory, error)),
-        }
+    fn iter_directories(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.directory].into_iter().chain(&self.legacy_directory)
     }
 
-    fn get_path(&self, digest: DecisionDigest, extension: &str) -> PathBuf {
-        self.directory.join(format!("{digest}.{extension}"))
+    fn get_context_path(&self, decision: &Decision) -> PathBuf {
+        let hash = Digest::compute("qlease/change-identity", &get_change_identity(decision));
+        self.get_path(hash, CONTEXT_EXTENSION)
+    }
+
+    fn get_path(&self, name: impl Display, extension: &str) -> PathBuf {
+        self.directory.join(format!("{name}.{extension}"))
     }
 
     fn lock_own_files(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
         self.own_files
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>, ConfigError> {
+    let paths: io::Result<Vec<_>> = fs::read_dir(directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    match paths {
+        Ok(mut paths) => {
+            paths.retain(|path| path.extension().is_some_and(|other| other == extension));
+            Ok(paths)
+        }
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(ConfigError::new(directory, error)),
+    }
+}
+
+fn read_record<T: BorshDeserialize>(path: &Path) -> Option<T> {
+    codec::decode(
+        &read_file(path, REQUEST_SIZE_MAX as u64).ok()?,
+        REQUEST_SIZE_MAX,
+    )
+    .ok()
+}
+
+/// Deletes an informational file, so an error is only logged.
+fn remove_record(path: &Path) {
+    if let Err(error) = remove_file(path)
+        && path.exists()
+    {
+        tracing::warn!(%error, "cannot delete the record of a decision");
+    }
+}
+
+fn remove_file(path: &Path) -> Result<(), ConfigError> {
+    match fs::remove_file(path) {
+        Err(error) if !is_deleted(path) => Err(ConfigError::new(path, error)),
+        _ => Ok(()),
     }
 }

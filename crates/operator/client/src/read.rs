@@ -154,7 +154,11 @@ impl Client {
 
     /// Returns the end of the audit log.
     pub async fn get_log_head(&self) -> Result<LogHead, ClientError> {
-        read_result!(self, Query::LogHead, QueryResult::LogHead(head) => head)
+        let head = read_result!(self, Query::LogHead, QueryResult::LogHead(head) => head)?;
+        if let Some(store) = &self.pending_store {
+            store.observe_sequence(head.sequence);
+        }
+        Ok(head)
     }
 
     pub(crate) async fn run_query(&self, query: Query) -> Result<QueryResult, ClientError> {

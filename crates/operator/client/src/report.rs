@@ -31,7 +31,7 @@ pub struct ChangeReport {
     pub effective_at: Option<String>,
     /// The selected IDs for which the change has no entry, or none that does what was asked.
     pub not_applied: Vec<UnappliedId>,
-    /// The robots that had the requested zones, site or labels before the change.
+    /// The robots that had the requested zones, site or labels when their entry was applied.
     pub unchanged_ids: Vec<RobotId>,
     /// The IDs that selected a robot with another spelling.
     pub corrected_ids: Vec<CorrectedId>,
@@ -60,12 +60,33 @@ pub enum ChangeState {
     OutcomeUnknown,
     /// A removal was not sent again, because trust was added since it was signed.
     NeedsConfirmation,
+    /// A removal is no longer sent, because its saved decision was deleted. A replica that holds the
+    /// decision can still commit it.
+    Discarded,
+    /// A saved removal was not sent, because it was signed for another cluster ID.
+    OtherCluster,
+    /// The change was applied earlier, but whether it is still in force cannot be read.
+    Unverifiable,
 }
 
 impl ChangeState {
     /// Returns whether submitting the change again can change the state.
     pub fn is_pending(self) -> bool {
         matches!(self, Self::NotSent | Self::OutcomeUnknown)
+    }
+
+    /// Returns whether nothing is left to send, even after an operator's confirmation.
+    pub fn is_final(self) -> bool {
+        match self {
+            Self::Acknowledged
+            | Self::Rejected
+            | Self::Refused
+            | Self::Discarded
+            | Self::Unverifiable => true,
+            Self::NotSent | Self::OutcomeUnknown | Self::NeedsConfirmation | Self::OtherCluster => {
+                false
+            }
+        }
     }
 }
 
@@ -139,6 +160,17 @@ impl fmt::Display for EntryResult {
 }
 
 impl ChangeReport {
+    /// Updates the report of an acknowledged change with the entries that are no longer in force.
+    pub fn add_undone_ids(&mut self, undone_ids: Vec<UnappliedId>) {
+        let ids: HashSet<_> = undone_ids.iter().map(|undone| undone.id.as_str()).collect();
+        self.entries
+            .retain(|entry| !ids.contains(entry.id.as_str()));
+        self.applied_count = self.entries.len();
+        self.effective_at.take_if(|_| self.entries.is_empty());
+        self.not_applied.extend(undone_ids);
+        self.update_state(false);
+    }
+
     pub(crate) fn add_entry(
         &mut self,
         change: &RobotChange,

@@ -75,6 +75,7 @@ pub struct Submission {
     inquiry_counts: BTreeMap<ReplicaId, usize>,
     is_key_confirmed: bool,
     is_sent: bool,
+    is_withdrawn: bool,
     is_finished: bool,
     progress: Option<Progress>,
     stage: Stage,
@@ -146,6 +147,7 @@ impl Submission {
             inquiry_counts: BTreeMap::new(),
             is_key_confirmed: true,
             is_sent: true,
+            is_withdrawn: false,
             is_finished: false,
             progress: None,
             events: VecDeque::new(),
@@ -160,6 +162,11 @@ impl Submission {
             has_delivery_probes,
             ..self
         }
+    }
+
+    /// Stops sending the decision. A replica may have it already, so receipts are still collected.
+    pub fn withdraw_decision(&mut self) {
+        self.is_withdrawn = true;
     }
 
     /// Returns the next event.
@@ -182,10 +189,12 @@ impl Submission {
             Arc::new(Request::GetEpochChanges {
                 after: self.bundle.epoch,
             })
-        } else if matches!(
-            deliveries.get(&replica_id),
-            Some(Delivery::Probed | Delivery::Sent)
-        ) {
+        } else if self.is_withdrawn
+            || matches!(
+                deliveries.get(&replica_id),
+                Some(Delivery::Probed | Delivery::Sent)
+            )
+        {
             *self.inquiry_counts.entry(replica_id).or_default() += 1;
             Arc::new(Request::GetReceipt(self.digest))
         } else {
@@ -243,7 +252,7 @@ impl Submission {
             }
             stage.deliveries.insert(replica_id, delivery);
         }
-        self.is_sent |= is_sent && self.is_key_confirmed;
+        self.is_sent |= is_sent && self.is_key_confirmed && !self.is_withdrawn;
         stage.schedule.complete_send(now, replica_id, delay);
     }
 

@@ -1,6 +1,7 @@
 //! Signs decisions, and drives each [`Submission`] over the transport.
 
 use std::mem;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -13,6 +14,7 @@ use qlease_registry::{
 };
 use tokio::sync::SemaphorePermit;
 
+use crate::pending::is_deleted;
 use crate::transport::{ChannelEvent, Lane};
 use crate::{
     Client, ClientError, DecisionFailure, Progress, Submission, SubmissionEvent, SubmissionResult,
@@ -23,6 +25,14 @@ const BATCH_SIZE_MAX: usize = DECISION_SIZE_MAX - 8192;
 /// Most batches of one bulk operation in flight. Each waits out the receipt delay, so this allows
 /// about 100,000 entries a second.
 const CONCURRENT_BATCH_COUNT_MAX: usize = 8;
+
+/// How a caller follows and controls one submission.
+#[derive(Clone, Copy, Default)]
+struct SubmissionHooks<'a> {
+    on_progress: Option<&'a (dyn Fn(Progress) + Sync)>,
+    /// The decision is sent only while this file exists.
+    pending_file: Option<&'a Path>,
+}
 
 impl Client {
     /// Signs and submits `command`. See [`Self::submit_decision`].
@@ -113,7 +123,8 @@ impl Client {
         &self,
         signed: &SignedDecision,
     ) -> Result<Acknowledgement, ClientError> {
-        self.submit_with_progress(signed, None).await
+        self.submit_with_hooks(signed, SubmissionHooks::default())
+            .await
     }
 
     /// Submits `decisions` concurrently, and calls `on_progress` with the index of a decision.
@@ -125,15 +136,30 @@ impl Client {
         decisions: &[SignedDecision],
         on_progress: impl Fn(usize, Progress) + Sync,
     ) -> Vec<Result<Acknowledgement, ClientError>> {
+        self.submit_saved_decisions(decisions, |_| None, on_progress)
+            .await
+    }
+
+    /// Does [`Self::submit_decisions`], but stops sending a decision once the file that
+    /// `get_pending_file` returns for its index is deleted.
+    pub(crate) async fn submit_saved_decisions<'a>(
+        &self,
+        decisions: &[SignedDecision],
+        get_pending_file: impl Fn(usize) -> Option<&'a Path> + Sync,
+        on_progress: impl Fn(usize, Progress) + Sync,
+    ) -> Vec<Result<Acknowledgement, ClientError>> {
+        let get_pending_file = &get_pending_file;
         let (on_progress, has_timed_out) = (&on_progress, &AtomicBool::new(false));
         let submissions = stream::iter(0..decisions.len()).map(|index| async move {
             let signed = &decisions[index];
             if has_timed_out.load(Ordering::Relaxed) && !signed.decision.command.removes_trust() {
                 return Err(ClientError::NotSubmitted);
             }
-            let result = self
-                .submit_with_progress(signed, Some(&|progress| on_progress(index, progress)))
-                .await;
+            let hooks = SubmissionHooks {
+                on_progress: Some(&|progress| on_progress(index, progress)),
+                pending_file: get_pending_file(index),
+            };
+            let result = self.submit_with_hooks(signed, hooks).await;
             if matches!(
                 result,
                 Err(ClientError::OutcomeUnknown { .. } | ClientError::NotSent { .. })
@@ -162,15 +188,15 @@ impl Client {
             None,
             create_submission,
             start_time,
-            None,
+            SubmissionHooks::default(),
         )
         .await
     }
 
-    async fn submit_with_progress(
+    async fn submit_with_hooks(
         &self,
         signed: &SignedDecision,
-        on_progress: Option<&(dyn Fn(Progress) + Sync)>,
+        hooks: SubmissionHooks<'_>,
     ) -> Result<Acknowledgement, ClientError> {
         signed.validate()?;
         let digest = signed.compute_digest();
@@ -216,7 +242,7 @@ impl Client {
                 self.timeout,
                 is_key_confirmed,
             )
-            .with_delivery_probes(on_progress.is_some())
+            .with_delivery_probes(hooks.on_progress.is_some())
         };
         let result = self
             .run_submission(
@@ -225,7 +251,7 @@ impl Client {
                 Some(permit),
                 create_submission,
                 start_time,
-                on_progress,
+                hooks,
             )
             .await;
         if let Err(error @ ClientError::Rejected(_)) = &result {
@@ -241,7 +267,7 @@ impl Client {
         mut permit: Option<SemaphorePermit<'_>>,
         create_submission: impl FnOnce(Arc<TrustBundle>) -> Submission,
         start_time: MonotonicTime,
-        on_progress: Option<&(dyn Fn(Progress) + Sync)>,
+        hooks: SubmissionHooks<'_>,
     ) -> Result<Acknowledgement, ClientError> {
         let mut channel =
             self.transport
@@ -262,12 +288,16 @@ impl Client {
                         {
                             self.transport.window.record_commit(start_time, now);
                         }
-                        if let Some(on_progress) = on_progress {
+                        if let Some(on_progress) = hooks.on_progress {
                             on_progress(progress);
                         }
                     }
                     SubmissionEvent::Finished(result) => break 'submission result,
                 }
+            }
+            let is_transmit_due = submission.poll_timeout() <= now;
+            if is_transmit_due && hooks.pending_file.is_some_and(is_deleted) {
+                submission.withdraw_decision();
             }
             while let Some((replica_id, request)) = submission.poll_transmit(now) {
                 let is_sent = channel.send_request(replica_id, &request);

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use qlease_client::{
-    ChangePlan, ChangeReport, CorrectedId, RevocationSummary, RobotOperation, RobotView, Selector,
-    StillRevokedRobot, UnappliedCause, UnappliedId,
+    ChangePlan, ChangeReport, ChangeState, CorrectedId, RevocationSummary, RobotOperation,
+    RobotView, Selector, StillRevokedRobot, UnappliedCause, UnappliedId,
 };
 use qlease_core::RobotId;
 use qlease_core::signing_key::generate_random_bytes;
@@ -45,6 +45,28 @@ pub(crate) enum OperationState {
     OutcomeUnknown,
     /// A removal is not sent again, because trust was added since it was signed.
     NeedsConfirmation,
+    /// A removal is not sent again, because its saved decision was deleted.
+    Discarded,
+    /// A saved removal is not sent, because it was signed for another cluster ID.
+    OtherCluster,
+    /// Applied earlier, but whether it is still in force cannot be read.
+    Unverifiable,
+}
+
+impl From<ChangeState> for OperationState {
+    fn from(state: ChangeState) -> Self {
+        match state {
+            ChangeState::Acknowledged => Self::Acknowledged,
+            ChangeState::Rejected => Self::Rejected,
+            ChangeState::Refused => Self::Refused,
+            ChangeState::NotSent => Self::NotSent,
+            ChangeState::OutcomeUnknown => Self::OutcomeUnknown,
+            ChangeState::NeedsConfirmation => Self::NeedsConfirmation,
+            ChangeState::Discarded => Self::Discarded,
+            ChangeState::OtherCluster => Self::OtherCluster,
+            ChangeState::Unverifiable => Self::Unverifiable,
+        }
+    }
 }
 
 impl OperationState {
@@ -59,6 +81,8 @@ pub(crate) struct Operation {
     pub(crate) state: OperationState,
     /// Whether an attempt has timed out and the console keeps sending the decisions.
     pub(crate) is_resending: bool,
+    /// Whether the trust that the applied entries removed has ended, even if other IDs were rejected.
+    is_effective: bool,
     #[serde(flatten)]
     pub(crate) preview: Arc<Preview>,
     pub(crate) digests: Vec<DecisionDigest>,
@@ -147,11 +171,27 @@ impl Operation {
         ) && decisions.any(|decision| decision.digest == digest && decision.sequence.is_none())
     }
 
+    /// Returns whether the operation has succeeded and removed trust.
+    pub(crate) fn is_applied_removal(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| {
+            report.state == ChangeState::Acknowledged && report.effective_at.is_some()
+        })
+    }
+
+    /// Reports the entries in `undone_ids` as no longer in force.
+    pub(crate) fn add_undone_ids(&mut self, undone_ids: Vec<UnappliedId>) {
+        if let Some(report) = self.report.as_mut().filter(|_| !undone_ids.is_empty()) {
+            Arc::make_mut(report).add_undone_ids(undone_ids);
+            self.state = report.state.into();
+        }
+    }
+
     fn new(preview: Preview, state: OperationState) -> Self {
         Self {
             id: hex::encode(generate_random_bytes::<16>()),
             state,
             is_resending: false,
+            is_effective: false,
             preview: Arc::new(preview),
             digests: Vec::new(),
             report: None,

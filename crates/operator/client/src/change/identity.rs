@@ -15,7 +15,7 @@ use crate::read::read_result;
 use crate::{Client, ClientError};
 
 /// Returns what the decisions of one change have in common. Older changes sort first.
-pub(super) fn get_change_identity(decision: &Decision) -> (WallTime, Digest, &str) {
+pub(crate) fn get_change_identity(decision: &Decision) -> (WallTime, Digest, &str) {
     (decision.created_at, decision.author, &decision.reason)
 }
 

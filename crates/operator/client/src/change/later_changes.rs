@@ -1,21 +1,57 @@
 //! Compares a change that is sent again with the decisions that were made since it was signed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use qlease_core::{RobotId, WallTime};
 use qlease_registry::{
     DecisionDigest, Outcome, Revocations, RobotAction, RobotChange, RobotRecord, RobotStatus,
     SignedDecision,
 };
+use serde::{Deserialize, Serialize};
 
-use crate::{Client, ClientError, UnappliedCause, UnappliedId, format_time};
+use crate::{Client, ClientError, RobotView, UnappliedCause, UnappliedId, format_time};
+
+/// How long before a removal another entry can be signed and still count as possibly applied after
+/// it, if no version tells their order. It covers an outage and the error of an operator's clock.
+const UNKNOWN_ORDER_DURATION: Duration = Duration::from_secs(24 * 3600);
+
+/// The part of the log that certainly precedes the signature of a change.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Baseline {
+    /// The robots' versions in the preview. A preview without a quorum has none.
+    versions: BTreeMap<RobotId, u64>,
+    /// The highest audit log sequence that the operator's client had seen.
+    pub(super) known_sequence: u64,
+}
 
 /// An entry that the decision with `digest` applied at the audit log `sequence`.
 pub(crate) struct AppliedEntry<'a> {
     change: &'a RobotChange,
     digest: DecisionDigest,
     sequence: u64,
+    /// The robot's version after the entry.
+    version: u64,
+}
+
+impl Baseline {
+    pub(super) fn from_robots(robots: Vec<RobotView>) -> Self {
+        Self {
+            versions: robots
+                .into_iter()
+                .map(|robot| (robot.id, robot.version))
+                .collect(),
+            known_sequence: 0,
+        }
+    }
+
+    /// Returns whether `version` directly follows the one that the preview showed for `robot_id`.
+    pub(super) fn is_next_version(&self, robot_id: &RobotId, version: u64) -> bool {
+        self.versions
+            .get(robot_id)
+            .is_some_and(|previewed| previewed + 1 == version)
+    }
 }
 
 impl<'a> AppliedEntry<'a> {
@@ -28,18 +64,34 @@ impl<'a> AppliedEntry<'a> {
         let changes = signed.decision.command.get_robot_changes().iter();
         changes
             .zip(outcomes)
-            .filter(|(_, outcome)| outcome.is_applied())
-            .map(|(change, _)| Self {
-                change,
-                digest,
-                sequence,
+            .filter_map(|(change, outcome)| match *outcome {
+                Outcome::Applied { version, .. } => Some(Self {
+                    change,
+                    digest,
+                    sequence,
+                    version,
+                }),
+                Outcome::Rejected(_) => None,
             })
             .collect()
+    }
+
+    /// Returns whether this zone removal followed an unseen entry. After a move it removes nothing.
+    pub(super) fn may_have_missed_site(&self, baseline: &Baseline) -> bool {
+        matches!(self.change.action, RobotAction::RemoveZones { .. })
+            && !baseline.is_next_version(&self.change.robot_id, self.version)
+    }
+
+    /// Returns the sequence, if a later removal would ask about this entry unless its baseline has it.
+    pub(super) fn get_baseline_sequence(&self) -> Option<u64> {
+        let action = &self.change.action;
+        (is_reversed_by(action, &RobotAction::Revoke) && !is_enrolment(action))
+            .then_some(self.sequence)
     }
 }
 
 impl Client {
-    /// Describes those of `entries` whose effect a later decision has reversed.
+    /// Describes those of `entries` whose effect another decision has reversed.
     pub(crate) async fn list_undone_entries(
         &self,
         entries: &[AppliedEntry<'_>],
@@ -53,61 +105,182 @@ impl Client {
         let robot_ids = entries.keys().copied().cloned().collect();
         let robots = self.get_robots_with_ids(robot_ids).await?;
         let robot_revocations = self.get_revocations(&robots).await?;
-        let mut undone = Vec::new();
+        let lifted_ids = self
+            .find_lifted_ids(&entries, &robots, &robot_revocations)
+            .await?;
+        let mut undone = self.list_missed_zone_removals(&entries, &robots).await?;
         for ((robot_id, record), revocations) in robots.iter().zip(&robot_revocations) {
             let entry = entries[robot_id];
-            if is_in_force(entry, record, revocations) {
+            if is_in_force(entry, record, revocations) && !lifted_ids.contains(robot_id) {
                 continue;
             }
             let verb = match entry.change.action {
                 RobotAction::Revoke | RobotAction::Block => "lifted",
                 _ => "undone",
             };
-            undone.push(UnappliedId {
-                id: robot_id.to_string(),
-                cause: UnappliedCause::Undone,
-                message: format!(
-                    "applied at log sequence {}, since {verb}; the robot is now {}",
-                    entry.sequence, record.status
-                ),
-                suggestions: Vec::new(),
-            });
+            let message = format!(
+                "applied at log sequence {}, since {verb}; the robot is now {}",
+                entry.sequence, record.status
+            );
+            undone.push(create_undone_id(robot_id, message));
         }
         Ok(undone)
     }
 
-    /// Describes an entry that was signed after `created_at` and that one of `removals` would reverse.
+    /// Finds in the log which of the revocations in `entries` that may be unrecorded were lifted.
+    async fn find_lifted_ids(
+        &self,
+        entries: &BTreeMap<&RobotId, &AppliedEntry<'_>>,
+        robots: &[(RobotId, RobotRecord)],
+        robot_revocations: &[Revocations],
+    ) -> Result<BTreeSet<RobotId>, ClientError> {
+        let cursors = (robots.iter().zip(robot_revocations))
+            .filter(|((robot_id, record), revocations)| {
+                let entry = entries[robot_id];
+                matches!(
+                    entry.change.action,
+                    RobotAction::Revoke | RobotAction::Block
+                ) && record.last_sequence > entry.sequence
+                    && revocations.has_unrecorded
+                    && !is_recorded(entry, revocations)
+            })
+            .map(|((robot_id, record), _)| (robot_id, record.last_sequence))
+            .collect();
+        let mut lifted_ids = BTreeSet::new();
+        self.walk_histories::<()>(cursors, usize::MAX, |later, change, _| {
+            let entry = entries[&change.robot_id];
+            let is_later = later.record.sequence > entry.sequence;
+            let is_lift = match change.action {
+                RobotAction::Reinstate { .. } | RobotAction::Release { .. } => true,
+                RobotAction::LiftRevocation { digest, .. } => digest == entry.digest,
+                _ => false,
+            };
+            lifted_ids.extend((is_later && is_lift).then(|| change.robot_id.clone()));
+            ControlFlow::Continue(is_later && !is_lift)
+        })
+        .await?;
+        Ok(lifted_ids)
+    }
+
+    /// Describes the zone removals whose robot is in another site, with a zone of a removed name.
+    async fn list_missed_zone_removals(
+        &self,
+        entries: &BTreeMap<&RobotId, &AppliedEntry<'_>>,
+        robots: &[(RobotId, RobotRecord)],
+    ) -> Result<Vec<UnappliedId>, ClientError> {
+        let moved_robots = Vec::from_iter(robots.iter().filter_map(|(robot_id, record)| {
+            let enrolment = record.enrolment.as_ref()?;
+            match &entries[robot_id].change.action {
+                RobotAction::RemoveZones { site_id, zones } if *site_id != enrolment.site_id => {
+                    Some((robot_id, enrolment, *site_id, zones))
+                }
+                _ => None,
+            }
+        }));
+        if moved_robots.is_empty() {
+            return Ok(Vec::new());
+        }
+        let sites = self.get_site_directory().await?;
+        let mut missed = Vec::new();
+        for (robot_id, enrolment, site_id, zones) in moved_robots {
+            let granted_names = sites.get_zone_names(Some(enrolment.site_id), &enrolment.zones);
+            let mut names = sites.get_zone_names(Some(site_id), zones);
+            names.retain(|name| granted_names.contains(name));
+            if !names.is_empty() {
+                let message = format!(
+                    "applied to site {} at log sequence {}, but the robot was moved and is admitted to {} in site {}",
+                    sites.get_site_name(site_id),
+                    entries[robot_id].sequence,
+                    names.join(", "),
+                    sites.get_site_name(enrolment.site_id)
+                );
+                missed.push(create_undone_id(robot_id, message));
+            }
+        }
+        Ok(missed)
+    }
+
+    /// Describes an entry that one of `removals` would reverse, and that was or may have been applied
+    /// after they were signed at `created_at`.
+    ///
+    /// Versions and sequences give the order where `baseline` has them. The log holds only the time at
+    /// which an entry was signed, so otherwise a recent entry counts as later.
     pub(super) async fn find_added_trust(
         &self,
         removals: BTreeMap<&RobotId, &RobotAction>,
         created_at: WallTime,
+        baseline: &Baseline,
     ) -> Result<Option<String>, ClientError> {
         let robots = self
             .get_robots_with_ids(removals.keys().copied().cloned().collect())
             .await?;
         let cursors = robots
             .iter()
+            .filter(|(id, record)| match baseline.versions.get(id) {
+                Some(&version) => record.version > version,
+                None => record.last_sequence > baseline.known_sequence,
+            })
             .map(|(id, record)| (id, record.last_sequence))
             .collect();
         self.walk_histories(cursors, usize::MAX, |entry, change, _| {
-            if !is_reversed_by(&change.action, removals[&change.robot_id]) {
+            let Some(expected_version) = change.action.get_expected_version() else {
                 return ControlFlow::Continue(true);
-            }
-            // An older entry that adds trust names a version (R5), so all before it are older too.
-            if entry.signed.decision.created_at <= created_at {
-                return ControlFlow::Continue(false);
+            };
+            let signed_at = entry.signed.decision.created_at;
+            let previewed_version = baseline.versions.get(&change.robot_id);
+            // The entry names a version (R5), so if it is older, all before it are older too.
+            let is_older = match previewed_version {
+                Some(&version) => expected_version < version,
+                None => {
+                    entry.record.sequence <= baseline.known_sequence
+                        || signed_at + UNKNOWN_ORDER_DURATION <= created_at
+                }
+            };
+            let is_order_unknown = previewed_version.is_none() && signed_at <= created_at;
+            // The operator named the ID, so an enrolment that was signed earlier is no news.
+            if is_older
+                || !is_reversed_by(&change.action, removals[&change.robot_id])
+                || is_order_unknown && is_enrolment(&change.action)
+            {
+                return ControlFlow::Continue(!is_older);
             }
             ControlFlow::Break(format!(
-                "{} applied `{}` to {} at {} (log sequence {})",
+                "{} {} applied `{}` to {} (signed at {}, log sequence {})",
+                if is_order_unknown {
+                    "possibly after that"
+                } else {
+                    "since then"
+                },
                 entry.get_author_name(),
                 change.action.get_name(),
                 change.robot_id,
-                format_time(entry.signed.decision.created_at),
+                format_time(signed_at),
                 entry.record.sequence
             ))
         })
         .await
     }
+}
+
+fn create_undone_id(robot_id: &RobotId, message: String) -> UnappliedId {
+    UnappliedId {
+        id: robot_id.to_string(),
+        cause: UnappliedCause::Undone,
+        message,
+        suggestions: Vec::new(),
+    }
+}
+
+fn is_enrolment(action: &RobotAction) -> bool {
+    matches!(
+        action,
+        RobotAction::Enrol { .. } | RobotAction::EnrolRevoked { .. }
+    )
+}
+
+fn is_recorded(entry: &AppliedEntry<'_>, revocations: &Revocations) -> bool {
+    let mut recorded = revocations.recorded.iter();
+    recorded.any(|revocation| revocation.digest == entry.digest)
 }
 
 /// Returns whether `action` adds trust that `removal` takes away.
@@ -130,10 +303,9 @@ fn is_in_force(entry: &AppliedEntry<'_>, record: &RobotRecord, revocations: &Rev
     let is_active = record.status == RobotStatus::Active;
     match &entry.change.action {
         RobotAction::Revoke | RobotAction::Block => {
-            let mut recorded = revocations.recorded.iter();
             record.status == RobotStatus::Retired
                 || revocations.has_unrecorded
-                || recorded.any(|revocation| revocation.digest == entry.digest)
+                || is_recorded(entry, revocations)
         }
         RobotAction::Retire => record.status == RobotStatus::Retired,
         RobotAction::RemoveZones { site_id, zones } => find_zones(*site_id)

@@ -7,9 +7,11 @@ use qlease_registry::{
     Acknowledgement, DecisionDigest, EntryError, Outcome, RobotAction, RobotChange, SignedDecision,
 };
 
-use super::AppliedEntry;
+use super::{AppliedEntry, Baseline};
+use crate::pending::{ChangeContext, is_deleted};
 use crate::{
-    ChangePlan, ChangeReport, ClientError, DecisionReport, EntryResult, UnappliedCause, UnappliedId,
+    ChangePlan, ChangeReport, ChangeState, ClientError, DecisionReport, EntryResult,
+    UnappliedCause, UnappliedId,
 };
 
 /// The signed decisions of one change, with what is known about each.
@@ -21,10 +23,16 @@ pub struct SignedChange {
     pub(super) states: Vec<DecisionAttempts>,
     /// The plan without its robots and entries.
     pub(super) plan: ChangePlan,
+    /// What the operator had seen of the cluster's state.
+    pub(super) baseline: Baseline,
     /// Whether this process or another may have made an attempt.
     pub(super) is_repeated: bool,
     /// Whether the operator wants the change although trust was added since it was signed.
     pub(super) is_confirmed: bool,
+    /// The trust that an attempt has found to be added. A later, stale read must not overrule it.
+    pub(super) added_trust: Option<String>,
+    /// Whether the files stay after a final result other than success.
+    pub(super) keeps_failure: bool,
     /// The applied entries that are no longer in force.
     pub(super) undone_ids: Vec<UnappliedId>,
 }
@@ -36,6 +44,8 @@ pub(super) struct DecisionAttempts {
     pub(super) error: Option<String>,
     pub(super) pending_file: Option<PathBuf>,
     pub(super) storage_error: Option<String>,
+    /// Whether its file was deleted before it was committed.
+    pub(super) is_discarded: bool,
 }
 
 /// The combined result of all attempts.
@@ -62,11 +72,31 @@ impl SignedChange {
         self.is_confirmed = true;
     }
 
-    pub(super) fn from_pending_files(files: &[(SignedDecision, PathBuf)]) -> Self {
+    /// Makes [`Client::submit_change`] leave the files of a change that is not applied in full, because
+    /// no operator may see its report. Call [`Client::discard_change`] once one has.
+    pub fn keep_failure(&mut self) {
+        self.keeps_failure = true;
+    }
+
+    pub(super) fn create_context(&self) -> ChangeContext {
+        ChangeContext {
+            block_unknown_ids: self.plan.options.block_unknown_ids,
+            not_applied: self.plan.not_applied.clone(),
+            baseline: self.baseline.clone(),
+        }
+    }
+
+    pub(super) fn from_pending_files(
+        files: &[(SignedDecision, PathBuf)],
+        context: ChangeContext,
+    ) -> Self {
         let mut change = Self {
             is_repeated: true,
+            baseline: context.baseline,
             ..Self::default()
         };
+        change.plan.options.block_unknown_ids = context.block_unknown_ids;
+        change.plan.not_applied = context.not_applied;
         for (signed, path) in files {
             change.decisions.push(signed.clone());
             // The process that wrote the file may have sent the decision.
@@ -114,10 +144,11 @@ impl SignedChange {
             })
     }
 
-    /// Creates the test of whether an earlier decision would add nothing to this change.
+    /// Creates the test of whether an earlier decision would add nothing to this change. Its second
+    /// argument says whether that decision's change blocks unknown IDs.
     ///
     /// A revocation with another reason does add something: it outlasts the lifting of this one.
-    pub(super) fn create_superseded_predicate(&self) -> impl Fn(&SignedDecision) -> bool {
+    pub(super) fn create_superseded_predicate(&self) -> impl Fn(&SignedDecision, bool) -> bool {
         let applied_entries = self
             .list_entries()
             .filter(|(_, result)| matches!(result, EntryResult::Applied { .. }));
@@ -132,13 +163,14 @@ impl SignedChange {
                 actions.insert(&corrected.given, action);
             }
         }
-        // The revocation of an unknown ID has no effect.
-        for unapplied in &self.plan.not_applied {
-            if unapplied.cause == UnappliedCause::Unknown {
-                actions.insert(&unapplied.id, &RobotAction::Revoke);
-            }
-        }
-        move |earlier| {
+        let unknown_ids: HashSet<_> = self
+            .plan
+            .not_applied
+            .iter()
+            .filter(|unapplied| unapplied.cause == UnappliedCause::Unknown)
+            .map(|unapplied| unapplied.id.as_str())
+            .collect();
+        move |earlier, blocks_unknown_ids| {
             let own = self.decisions.first().map(|signed| &signed.decision);
             if own.is_some_and(|own| own.created_at <= earlier.decision.created_at) {
                 return false;
@@ -146,6 +178,10 @@ impl SignedChange {
             let has_same_reason = own.is_none_or(|own| own.reason == earlier.decision.reason);
             let mut entries = earlier.decision.command.get_robot_changes().iter();
             entries.all(|entry| match actions.get(entry.robot_id.as_str()) {
+                // The revocation of an unknown ID has no effect.
+                _ if unknown_ids.contains(entry.robot_id.as_str()) => {
+                    has_same_reason && !blocks_unknown_ids && entry.action == RobotAction::Revoke
+                }
                 Some(RobotAction::Retire) => true,
                 Some(RobotAction::Revoke | RobotAction::Block) if !has_same_reason => false,
                 action => action == Some(&&entry.action),
@@ -192,16 +228,27 @@ impl SignedChange {
                 .collect(),
             ..ChangeReport::default()
         };
-        for (entry, result) in self.list_entries() {
-            let is_blocked_later = plan.options.block_unknown_ids
-                && entry.action == RobotAction::Revoke
-                && result == not_enrolled;
-            if !replaced_ids.contains(entry.robot_id.as_str()) && !is_blocked_later {
+        let last_indexes: HashMap<_, _> = (self.list_entries().enumerate())
+            .map(|(index, (entry, _))| (&entry.robot_id, index))
+            .collect();
+        let mut undisturbed_ids = HashSet::new();
+        for (index, (entry, result)) in self.list_entries().enumerate() {
+            if let EntryResult::Applied { version } = result
+                && self.baseline.is_next_version(&entry.robot_id, version)
+            {
+                undisturbed_ids.insert(&entry.robot_id);
+            }
+            let is_corrected_later = entry.action == RobotAction::Revoke
+                && result == not_enrolled
+                && index < last_indexes[&entry.robot_id];
+            if !replaced_ids.contains(entry.robot_id.as_str()) && !is_corrected_later {
                 report.add_entry(entry, result, effective_at);
             }
         }
         (report.not_applied, report.corrected_ids) = (plan.not_applied, plan.corrected_ids);
         report.not_applied.extend_from_slice(&self.undone_ids);
+        // The preview describes a robot only if no other entry was applied to it in between.
+        plan.unchanged_ids.retain(|id| undisturbed_ids.contains(id));
         report.unchanged_ids = plan.unchanged_ids;
         report.set_still_revoked(plan.still_revoked);
         report.update_state(
@@ -209,13 +256,16 @@ impl SignedChange {
                 .iter()
                 .all(|state| matches!(state.result, AttemptResult::Refused)),
         );
+        if !self.has_pending_decision() && self.states.iter().any(|state| state.is_discarded) {
+            report.state = ChangeState::Discarded;
+        }
         report
     }
 }
 
 impl DecisionAttempts {
     pub(super) fn is_pending(&self) -> bool {
-        matches!(self.result, AttemptResult::NotSent | AttemptResult::Unknown)
+        !self.is_discarded && matches!(self.result, AttemptResult::NotSent | AttemptResult::Unknown)
     }
 
     pub(super) fn add_result(&mut self, mut result: Result<Acknowledgement, ClientError>) {
@@ -258,6 +308,7 @@ impl DecisionAttempts {
             pending_file: self
                 .pending_file
                 .as_ref()
+                .filter(|path| !is_deleted(path))
                 .map(|path| path.display().to_string()),
             storage_error: self.storage_error.clone(),
         }

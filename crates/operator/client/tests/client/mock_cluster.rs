@@ -41,6 +41,8 @@ pub(crate) struct ClusterState {
     /// The number of signed decisions that reached any replica.
     pub(crate) submission_count: usize,
     pub(crate) request_counts: [usize; 7],
+    /// The number of requests for audit log entries to each replica.
+    pub(crate) log_request_counts: [usize; 7],
     keys: TestCluster,
     pub(crate) records: MemoryRecords,
     epoch_changes: Vec<EpochChange>,
@@ -68,6 +70,7 @@ impl MockCluster {
             registry: Registry::create(&genesis).unwrap().0,
             submission_count: 0,
             request_counts: [0; 7],
+            log_request_counts: [0; 7],
             keys: keys.clone(),
             records: MemoryRecords::default(),
             epoch_changes: Vec::new(),
@@ -171,6 +174,8 @@ impl ClusterState {
     ) -> Option<Response> {
         let behaviour = self.behaviours[index];
         self.request_counts[index] += 1;
+        self.log_request_counts[index] +=
+            usize::from(matches!(request, Request::Query(Query::LogEntries { .. })));
         self.submission_count += usize::from(matches!(request, Request::Submit(_)));
         Some(match (behaviour, request) {
             (Behaviour::Silent, _) => return None,

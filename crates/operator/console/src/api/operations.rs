@@ -8,6 +8,7 @@ use qlease_client::{
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{RobotStatus, encode_reason};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use super::signer::Signer;
 use super::{ApiResult, Body, Path, SharedState};
@@ -23,6 +24,13 @@ pub(super) struct PreviewRequest {
     block_unknown_ids: bool,
     #[serde(default)]
     lift_all_revocations: bool,
+    #[serde(rename = "replaces")]
+    _replaces: Option<String>,
+}
+
+/// The field of a [`PreviewRequest`] that takes effect even if the others are invalid.
+#[derive(Deserialize)]
+struct EditTarget {
     replaces: Option<String>,
 }
 
@@ -34,15 +42,20 @@ pub(super) struct SubmitRequest {
 
 pub(super) async fn create_operation(
     state: SharedState,
-    Body(request): Body<PreviewRequest>,
+    Body(body): Body<Box<RawValue>>,
 ) -> ApiResult<Operation> {
+    let body = body.get().as_bytes();
+    let Json(EditTarget { replaces }) = Json::from_bytes(body)?;
+    let withdrawn = replaces
+        .map(|id| state.operations.withdraw_preview(&id))
+        .transpose()?;
     let PreviewRequest {
         selector,
         change,
         block_unknown_ids,
         lift_all_revocations,
-        replaces,
-    } = request;
+        ..
+    } = Json::from_bytes(body)?.0;
     let plan = state
         .client
         .plan_change(
@@ -56,9 +69,11 @@ pub(super) async fn create_operation(
         .await
         .map_err(describe_plan_error)?;
     let operation = Operation::from_plan(plan, selector, change);
-    state.operations.add_operation(operation.clone())?;
-    if let Some(id) = replaces {
-        state.operations.replace_preview(&id, &operation.id)?;
+    match withdrawn {
+        Some(withdrawn) => state
+            .operations
+            .add_successor(&withdrawn, operation.clone())?,
+        None => drop(state.operations.add_operation(operation.clone())?),
     }
     Ok(Json(operation))
 }
@@ -92,7 +107,8 @@ pub(super) async fn list_revocations(
     Ok(Json(state.client.list_revocations(robot_ids).await?))
 }
 
-/// Answers 200 only if every ID is applied and acknowledged (R3).
+/// Answers 200 only if every ID is applied and acknowledged (R3) and, if the request repeats a
+/// removal, is still in force.
 pub(super) async fn submit_operation(
     state: SharedState,
     Path(id): Path<String>,
@@ -111,24 +127,42 @@ pub(super) async fn submit_operation(
         )));
     }
     let sender = state.operations.find_operation(&id)?;
+    let is_repeated_removal = sender.borrow().is_applied_removal();
     start_submission(
         &sender,
         &state.client.with_person(signer.person),
         request.reason,
     );
     let mut updates = sender.subscribe();
-    let operation = updates
+    let mut operation = updates
         .wait_for(|operation| !operation.state.is_in_progress())
         .await
-        .expect("this function holds a sender");
+        .expect("this function holds a sender")
+        .clone();
+    if is_repeated_removal {
+        let mut undone_ids = Vec::new();
+        for &digest in &operation.digests {
+            undone_ids.extend(state.client.find_undone_entries(digest).await?);
+        }
+        operation.add_undone_ids(undone_ids);
+    }
     let status = match operation.state {
-        OperationState::Rejected | OperationState::Refused => StatusCode::CONFLICT,
+        OperationState::Acknowledged | OperationState::Effective => StatusCode::OK,
+        OperationState::Rejected
+        | OperationState::Refused
+        | OperationState::NeedsConfirmation
+        | OperationState::Discarded
+        | OperationState::OtherCluster
+        | OperationState::Unverifiable => StatusCode::CONFLICT,
         OperationState::Replaced => return Err(ApiError::ReplacedPreview),
         OperationState::NotSent => StatusCode::SERVICE_UNAVAILABLE,
-        OperationState::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
-        _ => StatusCode::OK,
+        OperationState::OutcomeUnknown
+        | OperationState::Previewed
+        | OperationState::Sending
+        | OperationState::Submitted
+        | OperationState::Committed => StatusCode::GATEWAY_TIMEOUT,
     };
-    Ok((status, Json(operation.clone())))
+    Ok((status, Json(operation)))
 }
 
 /// Replaces the message that names options of the command line.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use qlease_client::{ChangeState, Client, Progress, SignedChange};
+use qlease_client::{ChangeReport, ChangeState, Client, EntryResult, Progress, SignedChange};
 use qlease_registry::{DecisionDigest, SignedDecision};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -14,6 +14,8 @@ use super::{Operation, OperationState, OperationTable, Preview};
 /// The pause between two attempts. An attempt retries by itself until it times out.
 const RESEND_DELAY: Duration = Duration::from_millis(100);
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+/// Most IDs whose cause an alert gives.
+const LISTED_CAUSE_COUNT_MAX: usize = 5;
 
 /// Starts the submission unless it has started. It continues if the HTTP client disconnects.
 pub(crate) fn start_submission(
@@ -39,7 +41,7 @@ pub(crate) fn start_submission(
 }
 
 /// Sends the changes that an earlier console or the command line kept on disk, until the future is
-/// dropped. `errors` names the files that cannot be read, and the changes that need confirmation.
+/// dropped. `errors` names the files that cannot be read, and the changes that need an operator.
 pub(crate) async fn resend_kept_changes(
     client: Client,
     table: Arc<OperationTable>,
@@ -82,7 +84,7 @@ pub(crate) async fn resend_kept_changes(
                 .collect(),
         );
         previous_errors = current_errors;
-        for signed in results.into_iter().flatten() {
+        for mut signed in results.into_iter().flatten() {
             let digests = signed.compute_digests();
             if is_signing || digests.iter().all(|digest| known_digests.contains(digest)) {
                 continue;
@@ -98,6 +100,7 @@ pub(crate) async fn resend_kept_changes(
             };
             // If the table is full, the file stays for the next scan.
             if let Ok(operation) = table.add_operation(operation) {
+                signed.keep_failure();
                 tokio::spawn(submit_until_final(operation, client.clone(), signed));
             }
         }
@@ -105,19 +108,46 @@ pub(crate) async fn resend_kept_changes(
     }
 }
 
+/// Describes a saved change that the console cannot finish without an operator.
 fn describe_held_change(
     operation: &Operation,
     kept_digests: &BTreeSet<DecisionDigest>,
 ) -> Option<String> {
-    let decision = operation.report.as_ref()?.decisions.first()?;
-    let (digest, cause) = (decision.digest, decision.error.as_ref()?);
-    (operation.state == OperationState::NeedsConfirmation && kept_digests.contains(&digest)).then(
-        || {
-            format!(
-                "{cause}. If it is still wanted, make the change again with the same reason or run \
+    let report = operation.report.as_ref()?;
+    let mut digests = report.decisions.iter().map(|decision| decision.digest);
+    let digest = digests.find(|digest| kept_digests.contains(digest))?;
+    let cause = describe_failure(report);
+    match report.state {
+        ChangeState::Acknowledged | ChangeState::NotSent | ChangeState::OutcomeUnknown => None,
+        ChangeState::NeedsConfirmation => Some(format!(
+            "{cause}. If it is still wanted, make the change again with the same reason or run \
              `qlease decision resend {digest}`. Otherwise run `qlease decision discard {digest}`."
-            )
-        },
+        )),
+        ChangeState::OtherCluster => Some(format!("{cause}.")),
+        ChangeState::Rejected
+        | ChangeState::Refused
+        | ChangeState::Discarded
+        | ChangeState::Unverifiable => Some(format!(
+            "{cause}. Make the change again where it is still needed. \
+             `qlease decision resend {digest}` shows the whole result and ends this alert."
+        )),
+    }
+}
+
+/// Returns the first error of a decision, or else the first IDs that were not applied.
+fn describe_failure(report: &ChangeReport) -> String {
+    let mut decisions = report.decisions.iter();
+    if let Some(error) = decisions.find_map(|decision| decision.error.clone()) {
+        return error;
+    }
+    let rejections = (report.entries.iter())
+        .filter(|entry| matches!(entry.result, EntryResult::Rejected { .. }))
+        .map(|entry| format!("{}: {}", entry.id, entry.result));
+    let causes = (report.not_applied.iter().map(ToString::to_string)).chain(rejections);
+    format!(
+        "not applied to {} of its IDs: {}",
+        report.not_applied.len() + report.rejected_count,
+        Vec::from_iter(causes.take(LISTED_CAUSE_COUNT_MAX)).join(". ")
     )
 }
 
@@ -148,30 +178,37 @@ async fn submit_until_final(
     };
     let report = loop {
         let report = Arc::new(client.submit_change(&mut signed, &record_progress).await);
-        let (state, is_resending) = match report.state {
-            ChangeState::Acknowledged => (OperationState::Acknowledged, false),
-            ChangeState::Rejected => (OperationState::Rejected, false),
-            ChangeState::Refused => (OperationState::Refused, false),
-            // A change that adds trust must not take effect long after it was reported as not sent.
-            ChangeState::NotSent => (OperationState::NotSent, removes_trust),
-            ChangeState::OutcomeUnknown => (OperationState::OutcomeUnknown, true),
-            ChangeState::NeedsConfirmation => (OperationState::NeedsConfirmation, false),
-        };
+        let state = report.state.into();
+        // A change that adds trust must not take effect long after it was reported as not sent.
+        let is_resending = report.state == ChangeState::OutcomeUnknown
+            || report.state == ChangeState::NotSent && removes_trust;
         operation.send_modify(|operation| {
             (operation.state, operation.is_resending) = (state, is_resending);
             // Verifying the IDs of a revocation can add decisions.
             operation.digests = signed.compute_digests();
             (operation.report, operation.update_time) = (Some(report.clone()), Instant::now());
         });
-        if !is_resending {
+        // The caller has its answer, so nobody may see a later result.
+        signed.keep_failure();
+        let mut decisions = report.decisions.iter();
+        if is_resending {
+            tokio::time::sleep(RESEND_DELAY).await;
+        } else if report.state == ChangeState::NeedsConfirmation
+            && decisions.any(|decision| decision.storage_error.is_none())
+        {
+            // Another process may confirm or discard the saved change.
+            tokio::time::sleep(SCAN_INTERVAL).await;
+        } else {
             break report;
         }
-        tokio::time::sleep(RESEND_DELAY).await;
     };
-    if report.state == ChangeState::Acknowledged {
-        if report.effective_at.is_some() {
-            tokio::time::sleep(client.get_trust_bundle().timing.get_revocation_bound()).await;
-        }
-        operation.send_modify(|operation| operation.state = OperationState::Effective);
+    if report.effective_at.is_some() {
+        tokio::time::sleep(client.get_trust_bundle().timing.get_revocation_bound()).await;
     }
+    operation.send_modify(|operation| {
+        operation.is_effective = report.effective_at.is_some();
+        if report.state == ChangeState::Acknowledged {
+            operation.state = OperationState::Effective;
+        }
+    });
 }

@@ -45,20 +45,39 @@ impl OperationTable {
             .ok_or_else(|| ApiError::NotFound(format!("operation {id:?}")))
     }
 
-    /// Makes the preview `id` impossible to sign. Of a submission and a replacement, only the first succeeds.
-    pub(crate) fn replace_preview(&self, id: &str, successor_id: &str) -> Result<(), ApiError> {
-        let mut result = Ok(());
-        self.find_operation(id)?
-            .send_modify(|operation| match operation.state {
-                OperationState::Previewed => {
-                    operation.state = OperationState::Replaced;
-                    operation.replaced_by = Some(successor_id.into());
-                    operation.unsigned_plan = None;
-                }
-                OperationState::Replaced => result = Err(ApiError::ReplacedPreview),
-                _ => result = Err(ApiError::SignedPreview),
-            });
-        result
+    /// Makes the preview `id` impossible to sign. Of a submission and an edit, only the first succeeds.
+    /// If the edit then fails, the preview has no successor and can be edited again.
+    pub(crate) fn withdraw_preview(&self, id: &str) -> Result<watch::Sender<Operation>, ApiError> {
+        let (sender, mut result) = (self.find_operation(id)?, Ok(()));
+        sender.send_modify(|operation| match operation.state {
+            OperationState::Previewed | OperationState::Replaced
+                if operation.replaced_by.is_none() =>
+            {
+                operation.state = OperationState::Replaced;
+                operation.unsigned_plan = None;
+            }
+            OperationState::Replaced => result = Err(ApiError::ReplacedPreview),
+            _ => result = Err(ApiError::SignedPreview),
+        });
+        result.map(|()| sender)
+    }
+
+    /// Adds `successor` in place of the `withdrawn` preview. Of two edits, only the first succeeds.
+    pub(crate) fn add_successor(
+        &self,
+        withdrawn: &watch::Sender<Operation>,
+        successor: Operation,
+    ) -> Result<(), ApiError> {
+        let id = successor.id.clone();
+        let sender = self.add_operation(successor)?;
+        if withdrawn
+            .send_if_modified(|operation| *operation.replaced_by.get_or_insert(id.clone()) == id)
+        {
+            return Ok(());
+        }
+        self.lock_operations()
+            .retain(|other| !other.same_channel(&sender));
+        Err(ApiError::ReplacedPreview)
     }
 
     pub(crate) fn find_preview(&self, id: &str) -> Result<Arc<Preview>, ApiError> {

@@ -78,7 +78,7 @@ pub async fn run_command(
                 .output
                 .print_outcome(&status, || format_status(&status, session));
             match (status.state, session.client.find_decision_failure(digest)) {
-                (DecisionState::Acknowledged, _) => Ok(check_results(&status.results)?),
+                (DecisionState::Acknowledged, _) => Ok(check_acknowledged_status(&status)?),
                 (DecisionState::NotCommitted, Some(DecisionFailure::Refused(_))) => {
                     Err(CommandError::Rejected("decision was refused".into()).into())
                 }
@@ -235,6 +235,20 @@ async fn describe_proposal(
         escape_text(&decision.reason),
         format_preview(["ACTION", "TARGET", "DETAILS"], rows)
     ))
+}
+
+/// Fails unless every entry was applied and, for a removal, is still in force.
+fn check_acknowledged_status(status: &DecisionStatus) -> Result<(), CommandError> {
+    check_results(&status.results)?;
+    match status.removes_trust {
+        Some(true) if !status.undone.is_empty() => Err(CommandError::Rejected(
+            "the decision was applied, but is no longer in force for every robot".into(),
+        )),
+        Some(_) => Ok(()),
+        None => Err(CommandError::OutcomeUnknown(
+            "the decision was applied, but no replica supplied its content, so it may have been undone".into(),
+        )),
+    }
 }
 
 fn format_status(status: &DecisionStatus, session: &OperatorSession) -> String {

@@ -25,7 +25,10 @@ pub fn list_pending_decisions(session: &OperatorSession) -> anyhow::Result<()> {
             [robot_id] => robot_id.to_string(),
             _ => format_count(robot_ids.len(), "robot"),
         };
-        values.push(json!({ "digest": digest, "created_at": created_at, "action": action, "ids": robot_ids, "reason": reason }));
+        if let Some(mismatch) = session.client.describe_cluster_mismatch(signed) {
+            print_note(format_args!("warning: {mismatch}"));
+        }
+        values.push(json!({ "digest": digest, "cluster_id": signed.decision.cluster_id, "created_at": created_at, "action": action, "ids": robot_ids, "reason": reason }));
         rows.push([
             digest.to_string(),
             created_at,
@@ -46,6 +49,8 @@ pub async fn resend_pending_decisions(
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let (mut changes, load_result) = select_changes(digests, session);
+    // The reports are printed last, and an interruption before that must not lose a rejection.
+    changes.iter_mut().for_each(SignedChange::keep_failure);
     let submissions = stream::iter(&mut changes).map(|change| session.send_change(change));
     let mut reports: Vec<_> = submissions
         .buffered(CONCURRENT_DECISION_COUNT_MAX)
@@ -72,17 +77,29 @@ pub async fn resend_pending_decisions(
     session
         .output
         .print_outcome(&reports, || match reports[..] {
-            [] => "No decision is pending.".into(),
+            [] if load_result.is_ok() => "No decision is pending.".into(),
+            [] => "No decision was sent.".into(),
             _ => reports
                 .iter()
                 .map(format_report)
                 .collect::<Vec<_>>()
                 .join("\n"),
         });
-    let errors = reports
-        .iter()
-        .filter_map(|report| check_report(report).err());
-    if let Some(error) = errors.max_by_key(|error| matches!(error, CommandError::OutcomeUnknown(_)))
+    let mut errors = Vec::new();
+    for (change, report) in changes.iter_mut().zip(&reports) {
+        errors.extend(check_report(report).err());
+        if report.state.is_final()
+            && let Err(error) = session.client.discard_change(change)
+        {
+            print_note(format_args!(
+                "warning: cannot delete a finished decision: {error}"
+            ));
+        }
+    }
+    // The caller repeats the command while any outcome is unknown.
+    if let Some(error) = errors
+        .into_iter()
+        .max_by_key(|error| matches!(error, CommandError::OutcomeUnknown(_)))
     {
         return Err(error.into());
     }
@@ -93,15 +110,23 @@ pub fn discard_pending_decisions(
     digests: &[DecisionDigest],
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    let (mut changes, load_result) = select_changes(digests, session);
+    let (mut changes, mut result) = select_changes(digests, session);
+    let mut discarded = Vec::new();
     for change in &mut changes {
-        session.client.discard_change(change);
+        match session.client.discard_change(change) {
+            Ok(()) => discarded.extend(change.compute_digests()),
+            Err(error) => {
+                print_note(format_args!("warning: {error}"));
+                result = Err(anyhow::anyhow!(
+                    "a decision cannot be deleted, so it can still be sent"
+                ));
+            }
+        }
     }
-    let discarded = Vec::from_iter(changes.iter().flat_map(SignedChange::compute_digests));
     session.output.print_outcome(&discarded, || {
         format!("Discarded {}.", format_count(discarded.len(), "decision"))
     });
-    load_result
+    result
 }
 
 /// Loads the changes that contain one of `digests`, or all if there is none.
@@ -129,7 +154,9 @@ fn load_changes(session: &OperatorSession) -> (Vec<SignedChange>, anyhow::Result
             Ok(change) => changes.push(change),
             Err(error) => {
                 print_note(format_args!("warning: {error}"));
-                load_result = Err(anyhow::anyhow!("a pending decision cannot be read"));
+                load_result = Err(anyhow::anyhow!(
+                    "a pending decision cannot be read or sent with this key"
+                ));
             }
         }
     }

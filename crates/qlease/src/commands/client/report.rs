@@ -99,11 +99,14 @@ pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
                 "note: the decision is kept in {path}; send it again with `qlease decision resend`"
             ));
         }
-        if let Some(error) = &decision.storage_error {
-            print_note(format_args!(
-                "warning: cannot keep the decision on disk, so repeat the command: {error}"
-            ));
-        }
+    }
+    let mut decisions = report.decisions.iter();
+    if report.state.is_pending()
+        && let Some(error) = decisions.find_map(|decision| decision.storage_error.as_ref())
+    {
+        return Err(CommandError::NotSaved(format!(
+            "the change is not acknowledged and cannot be kept on disk, so repeat the command: {error}"
+        )));
     }
     match report.state {
         ChangeState::Acknowledged => Ok(()),
@@ -115,9 +118,21 @@ pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
             "the change was refused and cannot commit".into(),
         )),
         ChangeState::NeedsConfirmation => Err(CommandError::Rejected(
-            "a removal was not sent, because trust was added since it was signed; send it with \
+            "a removal was not sent, because trust was or may have been added since it was signed; send it with \
              `qlease decision resend DIGEST --yes`, or drop it with `qlease decision discard DIGEST`"
                 .into(),
+        )),
+        ChangeState::OtherCluster => Err(CommandError::Rejected(
+            "a removal was not sent, because it was signed for another cluster".into(),
+        )),
+        ChangeState::Unverifiable => Err(CommandError::Rejected(
+            "the change may have been undone; another operator must check its robots".into(),
+        )),
+        ChangeState::Discarded if report.unknown_count > 0 => Err(CommandError::OutcomeUnknown(
+            "the change was discarded, but a replica that already has it can still commit it".into(),
+        )),
+        ChangeState::Discarded => Err(CommandError::Rejected(
+            "the change was discarded before this command sent it".into(),
         )),
         ChangeState::NotSent => Err(CommandError::NoQuorum(format!(
             "{} not sent to any replica",

@@ -113,7 +113,10 @@ impl OperatorSession {
     pub async fn send_change(&self, change: &mut SignedChange) -> ChangeReport {
         let count_entries =
             |signed: &SignedDecision| signed.decision.command.get_robot_changes().len();
-        for signed in &change.decisions {
+        let decisions = change.decisions.iter();
+        for signed in
+            decisions.filter(|signed| self.client.describe_cluster_mismatch(signed).is_none())
+        {
             print_note(format_args!("Sending decision {}", signed.compute_digest()));
         }
         let progress_bar =

@@ -191,6 +191,10 @@ fn check_unsent_revocation(cluster: &TestCluster) {
     let output = cluster.run_command("robot revoke R0 --reason test --yes --timeout 1");
     output.assert_failure(5, "1 change not sent");
     assert!(!output.stderr.contains("Submitted"), "{}", output.stderr);
+    // The runbook repeats a resend while its exit code is 4, so an unsent decision must not give 5.
+    cluster
+        .run_command("decision resend --timeout 1")
+        .assert_failure(4, "is unknown");
 
     cluster.nodes.start_nodes(&replicas).unwrap();
     let digest = cluster.run_for_json("decision pending")[0]["digest"].take();
@@ -231,7 +235,12 @@ fn check_unsent_revocation(cluster: &TestCluster) {
     let reports = cluster.run_for_json("decision resend --yes");
     assert_eq!(reports.as_array().unwrap().len(), 1);
     assert_eq!(cluster.list_ids("--status revoked"), "r0");
+    let digest = reports[0]["decisions"][0]["digest"].as_str().unwrap();
+    cluster.run_for_json(&format!("decision status {digest}"));
     apply_change(cluster, "reinstate r0");
+    cluster
+        .run_command(&format!("decision status {digest}"))
+        .assert_failure(3, "no longer in force");
 }
 
 fn check_rejections_in_audit_list(cluster: &TestCluster) {

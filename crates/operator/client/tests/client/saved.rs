@@ -1,0 +1,275 @@
+//! What a saved change keeps, and what happens to a change between its preview and its receipts.
+
+use std::fs;
+use std::path::Path;
+
+use qlease_client::*;
+use qlease_fixtures::create_site;
+use qlease_registry::limits::RECORDED_REVOCATION_COUNT_MAX;
+use qlease_registry::{Command, RobotStatus, RulesVersion};
+
+use crate::mock_cluster::Behaviour::*;
+use crate::mock_cluster::*;
+use crate::plan::*;
+
+const BLOCK_UNKNOWN_IDS: PlanOptions = PlanOptions {
+    block_unknown_ids: true,
+    lift_all_revocations: false,
+};
+
+/// Plans the revocation of `ids` while four replicas answer.
+async fn plan_without_quorum(cluster: &MockCluster, ids: &str, options: PlanOptions) -> ChangePlan {
+    cluster.lock_state().behaviours[4..].fill(Unavailable);
+    let (client, selector) = (
+        cluster.client.with_timeout(SHORT_TIMEOUT / 10),
+        select_ids(ids),
+    );
+    let plan = client
+        .plan_change(&selector, &RobotOperation::Revoke, options)
+        .await;
+    cluster.lock_state().behaviours.fill(Correct);
+    plan.unwrap()
+}
+
+async fn plan_with_quorum(client: &Client, ids: &str, operation: RobotOperation) -> ChangePlan {
+    let selector = select_ids(ids);
+    let plan = client.plan_verified_change(&selector, &operation, PlanOptions::default());
+    plan.await.unwrap()
+}
+
+/// Resends the only change in `directory` from a new process.
+async fn resend_change(cluster: &MockCluster, directory: &Path) -> ChangeReport {
+    let client = connect_with_pending_directory(cluster, directory);
+    let [change] = client.load_pending_changes().try_into().unwrap();
+    client.submit_change(&mut change.unwrap(), |_, _| ()).await
+}
+
+fn get_status(cluster: &MockCluster, id: &str) -> Option<RobotStatus> {
+    let state = cluster.lock_state();
+    state
+        .registry
+        .get_robot(&id.parse().unwrap())
+        .map(|record| record.status)
+}
+
+#[tokio::test]
+async fn an_id_that_is_enrolled_between_its_rejection_and_the_receipts_is_revoked() {
+    for options in [BLOCK_UNKNOWN_IDS, PlanOptions::default()] {
+        let cluster = start_fleet(RulesVersion::LATEST).await;
+        let plan = plan_without_quorum(&cluster, "new", options).await;
+        let mut change = cluster.client.sign_change(plan, "stolen");
+        cluster.lock_state().apply_decision(&change.decisions[0]);
+        cluster.enrol_robot("new").await;
+        let report = cluster.client.submit_change(&mut change, |_, _| ()).await;
+        assert_eq!(
+            (report.state, report.entries.len()),
+            (ChangeState::Acknowledged, 1)
+        );
+        assert_eq!(get_status(&cluster, "new"), Some(RobotStatus::Revoked));
+    }
+}
+
+#[tokio::test]
+async fn a_resend_blocks_unknown_ids_even_after_a_repetition_that_did_not() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let directory = tempfile::tempdir().unwrap();
+    let connect = || connect_with_pending_directory(&cluster, directory.path());
+    connect().sign_change(
+        plan_without_quorum(&cluster, "new", BLOCK_UNKNOWN_IDS).await,
+        "stolen",
+    );
+
+    let client = connect();
+    let plan = plan_with_quorum(&client, "new", RobotOperation::Revoke).await;
+    let report = client
+        .submit_change(&mut client.sign_change(plan, "stolen"), |_, _| ())
+        .await;
+    assert_eq!(report.state, ChangeState::Rejected);
+
+    let report = resend_change(&cluster, directory.path()).await;
+    assert_eq!(report.state, ChangeState::Acknowledged);
+    assert_eq!(get_status(&cluster, "new"), Some(RobotStatus::Revoked));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_resend_names_the_ids_that_the_preview_left_out() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let directory = tempfile::tempdir().unwrap();
+    let client = connect_with_pending_directory(&cluster, directory.path());
+    for (plan, expected_id) in [
+        (
+            plan_without_quorum(&cluster, "north-01, n#4", PlanOptions::default()).await,
+            "n#4",
+        ),
+        (
+            plan_with_quorum(&client, "north-02, north-O3", RobotOperation::Revoke).await,
+            "north-O3",
+        ),
+    ] {
+        client.sign_change(plan, "stolen");
+        let report = resend_change(&cluster, directory.path()).await;
+        assert_eq!(
+            (report.state, report.applied_count),
+            (ChangeState::Rejected, 1)
+        );
+        assert_eq!(
+            Vec::from_iter(report.not_applied.iter().map(|id| &id.id)),
+            [expected_id]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_without_a_quorum_asks_only_about_a_reinstatement_that_its_client_has_not_seen()
+ {
+    for (is_seen, expected) in [
+        (true, ChangeState::Acknowledged),
+        (false, ChangeState::NeedsConfirmation),
+    ] {
+        let cluster = start_fleet(RulesVersion::LATEST).await;
+        let directory = tempfile::tempdir().unwrap();
+        let connect = || connect_with_pending_directory(&cluster, directory.path());
+        let client = if is_seen {
+            connect()
+        } else {
+            cluster.client.clone()
+        };
+        for operation in [RobotOperation::Revoke, RobotOperation::Reinstate] {
+            apply_operation(&client, select_ids("twin"), operation)
+                .await
+                .unwrap();
+        }
+        let plan = plan_without_quorum(&cluster, "twin", PlanOptions::default()).await;
+        connect().sign_change(plan, "stolen");
+        assert_eq!(
+            resend_change(&cluster, directory.path()).await.state,
+            expected
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_lifted_revocation_is_not_taken_for_one_of_the_unrecorded_ones() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let client = &cluster.client;
+    let revoke_robot = async || {
+        let report = apply_operation(client, select_ids("twin"), RobotOperation::Revoke).await;
+        report.unwrap().decisions[0].digest
+    };
+    let lifted_digest = revoke_robot().await;
+    apply_operation(client, select_ids("twin"), RobotOperation::Reinstate)
+        .await
+        .unwrap();
+    for _ in 0..RECORDED_REVOCATION_COUNT_MAX {
+        revoke_robot().await;
+    }
+    let unrecorded_digest = revoke_robot().await;
+    for (digest, expected_count) in [(lifted_digest, 1), (unrecorded_digest, 0)] {
+        let status = client.get_decision_status(digest).await.unwrap();
+        assert_eq!(status.undone.len(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn a_zone_removal_that_follows_a_move_fails_if_the_robot_has_a_zone_of_that_name() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let client = &cluster.client;
+    let command = Command::CreateSite(create_site("south", ["lift", "dock"]));
+    client.submit_command(command, "").await.unwrap();
+    let zones = vec!["dock".to_owned()];
+    let plan = plan_with_quorum(
+        client,
+        "north-01 north-02",
+        RobotOperation::RemoveZones { zones },
+    )
+    .await;
+    for (id, zone) in [("north-01", "dock"), ("north-02", "lift")] {
+        let (site, zones) = ("south".into(), vec![zone.into()]);
+        apply_operation(client, select_ids(id), RobotOperation::Move { site, zones })
+            .await
+            .unwrap();
+    }
+    let report = client
+        .submit_change(&mut client.sign_change(plan, ""), |_, _| ())
+        .await;
+    assert_eq!(
+        (report.state, report.applied_count),
+        (ChangeState::Rejected, 1)
+    );
+    let [missed] = report.not_applied.try_into().unwrap();
+    assert!(
+        missed.id == "north-01" && missed.message.ends_with("dock in site south"),
+        "{missed}"
+    );
+}
+
+#[tokio::test]
+async fn a_discard_stops_an_attempt_that_is_in_progress() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let directory = tempfile::tempdir().unwrap();
+    let connect = || connect_with_pending_directory(&cluster, directory.path());
+    let plan = plan_with_quorum(&cluster.client, "twin", RobotOperation::Revoke).await;
+    let (sender, other) = (connect().with_timeout(SHORT_TIMEOUT), connect());
+    let mut change = sender.sign_change(plan, "stolen");
+    let submission_count = cluster.lock_state().submission_count;
+
+    // The attempt has passed its first check of the file when it waits for its connections.
+    let mut attempt = Box::pin(sender.submit_change(&mut change, |_, _| ()));
+    assert!(futures::poll!(&mut attempt).is_pending());
+    other
+        .discard_change(&mut other.load_pending_changes().remove(0).unwrap())
+        .unwrap();
+    attempt.await;
+    let report = other.submit_change(&mut change, |_, _| ()).await;
+    assert_eq!(
+        (report.state, report.not_sent_count),
+        (ChangeState::Discarded, 1)
+    );
+    assert_eq!(cluster.lock_state().submission_count, submission_count);
+}
+
+#[tokio::test]
+async fn a_decision_that_version_0_3_saved_in_a_shared_directory_is_resent() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name| directory.path().join(name);
+    let plan = plan_with_quorum(&cluster.client, "twin", RobotOperation::Revoke).await;
+    let signed = cluster
+        .client
+        .sign_change(plan, "stolen")
+        .decisions
+        .remove(0);
+    fs::create_dir(get_path("operator.pending")).unwrap();
+    let name = format!("{}.decision", signed.compute_digest());
+    fs::write(
+        get_path("operator.pending").join(name),
+        qlease_core::codec::encode(&signed),
+    )
+    .unwrap();
+
+    let client = Client::connect(ClientOptions {
+        pending_directory: Some(get_path("operator.ana.pending")),
+        legacy_pending_directory: Some(get_path("operator.pending")),
+        ..cluster.options.clone()
+    })
+    .unwrap();
+    let mut change = client.load_pending_changes().remove(0).unwrap();
+    let report = client.submit_change(&mut change, |_, _| ()).await;
+    assert_eq!(report.state, ChangeState::Acknowledged);
+    assert!(client.load_pending_changes().is_empty());
+}
+
+#[tokio::test]
+async fn log_reads_start_at_the_replica_that_supplied_the_last_page() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    cluster.lock_state().behaviours[..2].fill(Silent);
+    let client = &cluster.client;
+    client.list_decisions(1, 1).await.unwrap();
+    let earlier_count = cluster.lock_state().log_request_counts[0];
+    for sequence in 1..=5 {
+        client.list_decisions(sequence, sequence).await.unwrap();
+    }
+    // On a loaded machine, a late page lets one read go through all replicas.
+    assert!(cluster.lock_state().log_request_counts[0] < earlier_count + 5);
+}
