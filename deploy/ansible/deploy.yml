@@ -82,11 +82,41 @@
     qlease_is_due: "{{ not qlease_waits_for_agents }}"
   tasks: *upgrade_tasks
 
+- name: Find the gateways that can serve the new agents
+  hosts: "{{ 'gateways' if qlease_agent_package_file is defined else '!all' }}"
+  gather_facts: false
+  tasks:
+    # A site's only gateway is upgraded after the agents.
+    - name: Check the readiness of a gateway that has the new peer protocol
+      ansible.builtin.uri:
+        url: http://{{ qlease_gateway.monitoring_address }}/readyz
+        use_proxy: false
+      register: qlease_gateway_readiness
+      failed_when: false
+      check_mode: false
+      when: not qlease_waits_for_agents or not qlease_gateway.other_hosts
+
 - name: Upgrade the agents and restart them together
   hosts: "{{ groups.robots | default('!all') if qlease_agent_package_file is defined else '!all' }}"
   become: true
   gather_subset: ["!all", "!min", local]
   tasks:
+    # A gateway that failed in an earlier play has no result. One that --limit excludes has no qlease_user_id.
+    - name: Require such a gateway at every site
+      ansible.builtin.assert:
+        that: qlease_unserved_sites == []
+        fail_msg: >-
+          The sites {{ qlease_unserved_sites | join(', ') }} have no ready gateway with the new peer protocol, so no agent is upgraded.
+          Repair their gateways, or exclude those and their robots with --limit.
+        quiet: true
+      vars:
+        qlease_gateways: "{{ groups.gateways | map('extract', hostvars) | selectattr('qlease_user_id', 'defined') | list }}"
+        qlease_unserved_sites: >-
+          {{ qlease_gateways | map(attribute='qlease_gateway.site') | difference(qlease_gateways
+             | selectattr('qlease_gateway_readiness.status', 'defined') | selectattr('qlease_gateway_readiness.status', 'eq', 200)
+             | map(attribute='qlease_gateway.site')) }}
+      run_once: true
+
     - name: Upgrade the agent
       ansible.builtin.import_tasks: tasks/update_agent.yml
 

@@ -22,6 +22,11 @@ qlease_lost_bundle_file: "{{ qlease_recovery_directory }}/trust-bundle.toml"
 qlease_lost_cluster_line: cluster = "{{ qlease_lost_cluster }}"
 qlease_selection_file: "{{ qlease_recovery_directory }}/backup.json"
 qlease_selection: "{{ lookup('file', qlease_selection_file) | from_json }}"
+qlease_selection_bundle_file: "{{ qlease_selection.trust_bundle_file | default(qlease_lost_bundle_file) }}"
+qlease_usable_directories: "{{ (qlease_export.stdout | from_json).directories | selectattr('problem', 'none') | list }}"
+qlease_verified_backups: >-
+  {{ (qlease_verification.results | default([]) + qlease_file_verification.results | default([]))
+     | selectattr('rc', 'defined') | selectattr('rc', 'eq', 0) | list }}
 
 # Agents trust each other only through a gateway with their version of the peer protocol.
 qlease_peer_protocol: 2

@@ -4,10 +4,7 @@
   any_errors_fatal: true
   block:
     - name: Require every replica
-      ansible.builtin.assert:
-        that: ansible_play_hosts | length == qlease_replica_hosts | length
-        fail_msg: A new cluster also needs {{ qlease_replica_hosts | difference(ansible_play_hosts) | join(', ') }}
-        quiet: true
+      ansible.builtin.import_tasks: require_replicas.yml
 
     - name: Assemble the trust bundle and the genesis file
       ansible.builtin.command:

@@ -1,35 +1,13 @@
 ---
 # Each replica compacts its own data directory, so that only backups cross the network. The control
 # machine trusts none of them: it verifies each, and selects the longest.
-- name: Check that the cluster is lost
-  delegate_to: localhost
-  become: false
-  run_once: true
-  block:
-    - name: Read the cluster's status
-      ansible.builtin.command:
-        argv: "{{ ['qlease', 'status'] + qlease_operator_options }}"
-      register: qlease_status
-      changed_when: false
-      failed_when: qlease_status.rc not in [0, 5]
+- name: Find the package
+  ansible.builtin.import_tasks: inspect.yml
 
-    - name: Require the right cluster, without a quorum
-      ansible.builtin.assert:
-        that: qlease_health.cluster_id == qlease_lost_cluster and not qlease_health.has_quorum
-        fail_msg: >-
-          Cluster {{ qlease_health.cluster_id }} has {{ qlease_health.ready_count }} ready replicas,
-          expected cluster {{ qlease_lost_cluster }} without a quorum.
-        quiet: true
-      vars:
-        qlease_health: "{{ qlease_status.stdout | from_json }}"
+- name: Install the package, which a new host with a surviving disk lacks
+  ansible.builtin.include_tasks: install_package.yml
+  when: qlease_needs_package
 
-    - name: Keep the trust bundle
-      ansible.builtin.copy:
-        src: "{{ qlease_directory }}/trust-bundle.toml"
-        dest: "{{ qlease_recovery_directory }}/"
-        mode: "644"
-
-# An unreachable replica could hold the last revocation, so it ends the run.
 - name: Read every replica's data directory
   any_errors_fatal: true
   block:
@@ -41,15 +19,21 @@
       become: false
       register: qlease_temporary
 
+    # Data that an earlier run moved aside is current only while the host has no trust bundle.
     - name: Stop the replica, and make a backup if it has a usable log
       ansible.builtin.shell:
         chdir: "{{ qlease_temporary.path }}"
         cmd: |
           set -e
           cat >trust-bundle.toml
-          test -d /var/lib/qlease/data || exit 0
           systemctl stop qlease-replica
-          qlease backup create --data-dir /var/lib/qlease/data --trust-bundle trust-bundle.toml --out backup --output json
+          name=lost-{{ qlease_lost_cluster | quote }}
+          for path in /var/lib/qlease/data /var/lib/qlease/data/"$name"* /var/lib/qlease/"$name"/data*; do
+            test ! -d "$path" || set -- "$@" "$path"
+            test ! -e /etc/qlease/trust-bundle.toml || break
+          done
+          test -n "$*" || exit 0
+          qlease backup create --data-dir "$@" --trust-bundle trust-bundle.toml --out backup --output json
           chmod 644 backup
         stdin: "{{ lookup('file', qlease_lost_bundle_file) }}"
       register: qlease_export
@@ -58,15 +42,17 @@
 
     - name: Say why the data directory is not usable
       ansible.builtin.debug:
-        var: qlease_export.stderr_lines
-      when: qlease_export.rc != 0
+        msg: "{{ qlease_export.stderr_lines if qlease_export.rc != 0 else (qlease_export.stdout | from_json).directories }}"
+      when: qlease_export.rc != 0 or qlease_export.stdout != '' and qlease_usable_directories == []
 
+    # The name has the length, so that no run overwrites a longer backup.
     - name: Fetch the backup
       ansible.builtin.fetch:
         src: "{{ qlease_temporary.path }}/backup"
-        dest: "{{ qlease_recovery_directory }}/{{ inventory_hostname }}.archive"
+        dest: "{{ qlease_recovery_directory }}/{{ inventory_hostname }}-{{ (qlease_export.stdout | from_json).decision_count | int }}.archive"
         flat: true
       become: false
+      register: qlease_fetch
       when: qlease_export.stdout != ''
 
     - name: Delete the temporary directory
@@ -74,24 +60,40 @@
         path: "{{ qlease_temporary.path }}"
         state: absent
 
+- name: Require every replica's result
+  ansible.builtin.import_tasks: require_replicas.yml
+
 - name: Select the longest backup
   delegate_to: localhost
   become: false
   run_once: true
   block:
-    - name: Verify the replicas' backups, and yours
+    - name: List the replicas' backups of this and earlier runs
+      ansible.builtin.find:
+        paths: ["{{ qlease_recovery_directory }}"]
+        patterns: "*.archive"
+      register: qlease_archives
+
+    - name: Verify the replicas' backups
       ansible.builtin.command:
-        argv: "{{ ['qlease', 'backup', 'verify', '--output=json', '--trust-bundle', qlease_lost_bundle_file] + item.files }}"
+        argv: "{{ ['qlease', 'backup', 'verify', '--output=json', '--trust-bundle', item.trust_bundle_file] + item.files }}"
       loop: "{{ lookup('template', 'backup_sources.json.j2') | from_yaml }}"
       register: qlease_verification
       changed_when: false
-      failed_when: qlease_verification.rc != 0 and item.host is none
+      failed_when: false
 
     - name: Require a backup
       ansible.builtin.assert:
-        that: qlease_verification.results | default([]) | selectattr('rc', 'eq', 0) | list != []
-        fail_msg: No data directory is usable. Set qlease_backup_files to the parts of your last backup.
+        that: qlease_verified_backups != []
+        fail_msg: >-
+          No data directory is usable. Set qlease_backup_files to the parts of your last backup, and
+          qlease_backup_trust_bundle_file to the cluster's first trust bundle.
         quiet: true
+
+    - name: Discard the result of an abandoned recovery
+      ansible.builtin.file:
+        path: "{{ qlease_recovery_directory }}/restored.json"
+        state: absent
 
     - name: Record the selection
       ansible.builtin.template:

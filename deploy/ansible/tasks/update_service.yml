@@ -11,6 +11,11 @@
 - name: Install the configuration
   ansible.builtin.import_tasks: configure_service.yml
 
+# The keys, the trust bundle or the package can have changed without the configuration.
+- name: Check that the service can start
+  ansible.builtin.command: qlease config validate /etc/qlease/{{ qlease_service }}.toml
+  changed_when: false
+
 - name: Restart the service
   ansible.builtin.systemd:
     name: qlease-{{ qlease_service }}

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: playbook-breaks-replaced-replica.py PATH_TO_QLEASE [--control].
 
 The control exports the new trust bundle into fleet.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: playbook-continues-after-failed-guard.py PATH_TO_QLEASE [--control].
 
 In the control, every host has Python.

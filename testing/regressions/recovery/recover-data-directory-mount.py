@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: recover-data-directory-mount.py PATH_TO_QLEASE [--control].
 
 In the control, no data directory is a mount point.

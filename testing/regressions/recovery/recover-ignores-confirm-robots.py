@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: recover-ignores-confirm-robots.py PATH_TO_QLEASE [--control].
 
 The control omits the first, interrupted run.

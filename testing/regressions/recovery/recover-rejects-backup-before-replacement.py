@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: recover-rejects-backup-before-replacement.py PATH_TO_QLEASE [--control].
 
 The control makes the backup after the replacement.

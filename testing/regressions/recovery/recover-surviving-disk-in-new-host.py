@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: recover-surviving-disk-in-new-host.py PATH_TO_QLEASE [--control].
 
 In the control, the disk stays in its host.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: runbook-gateway-key-blocks-playbook.py PATH_TO_QLEASE [--control].
 
 The control replaces no key.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: upgrade-with-gateway-down-slows-site.py PATH_TO_QLEASE [--control].
 
 In the control, both gateway hosts are up.

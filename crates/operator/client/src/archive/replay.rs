@@ -50,12 +50,14 @@ pub fn verify_archive(
         Ok(())
     })?;
     let index = parts.len().saturating_sub(1);
+    if previous_end.is_some_and(|(_, bundle)| bundle.cluster == trusted_bundle.cluster) {
+        check_checkpoint_epoch(checkpoint_epoch, trusted_bundle)
+            .map_err(|cause| PartError { index, cause })?;
+    }
     let cause = ArchiveError::UnrelatedTrustBundle(trusted_bundle.epoch);
     let mut replay = replay
         .filter(|_| is_anchored)
         .ok_or(PartError { index, cause })?;
-    check_checkpoint_epoch(checkpoint_epoch, trusted_bundle)
-        .map_err(|cause| PartError { index, cause })?;
     visit_parts(parts, |part| replay.add_part(part))?;
     replay
         .into_archive()

@@ -65,6 +65,16 @@ async fn an_archive_verifies_against_the_bundle_of_each_of_its_epochs_only() {
 }
 
 #[tokio::test]
+async fn an_archive_that_precedes_the_bundle_is_not_taken_for_another_cluster() {
+    let (cluster, _directory, parts) = export_parts().await;
+    let error = verify_archive(&parts[..1], &cluster.client.get_trust_bundle()).unwrap_err();
+    assert!(
+        error.cause.to_string().contains("use an earlier bundle"),
+        "{error:?}"
+    );
+}
+
+#[tokio::test]
 async fn an_altered_truncated_or_extended_part_is_named() {
     let (cluster, _directory, paths) = export_parts().await;
     let parts = Vec::from_iter(paths.iter().map(|path| std::fs::read(path).unwrap()));

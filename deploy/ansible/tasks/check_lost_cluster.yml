@@ -1,0 +1,47 @@
+---
+- name: Require a replica that belongs to no other cluster
+  ansible.builtin.shell: |
+    test ! -e /etc/qlease/trust-bundle.toml || grep -qxF {{ qlease_lost_cluster_line | quote }} /etc/qlease/trust-bundle.toml ||
+      { echo /etc/qlease/trust-bundle.toml is not of cluster {{ qlease_lost_cluster | quote }} >&2; exit 1; }
+  changed_when: false
+  any_errors_fatal: true
+
+- name: Check that the cluster is lost
+  delegate_to: localhost
+  become: false
+  run_once: true
+  block:
+    - name: Copy back the trust bundle that an interrupted run has moved aside
+      ansible.builtin.copy:
+        src: "{{ qlease_lost_bundle_file }}"
+        dest: "{{ qlease_directory }}/trust-bundle.toml"
+        mode: "644"
+        force: false
+      when: qlease_lost_bundle_file is exists
+
+    - name: Read the cluster's status
+      ansible.builtin.command:
+        argv: "{{ ['qlease', 'status'] + qlease_operator_options }}"
+      register: qlease_status
+      changed_when: false
+      failed_when: qlease_status.rc not in [0, 5]
+
+    - name: Require the right cluster, without a quorum
+      ansible.builtin.assert:
+        that: qlease_health.cluster_id == qlease_lost_cluster and not qlease_health.has_quorum
+        fail_msg: >-
+          Cluster {{ qlease_health.cluster_id }} has {{ qlease_health.ready_count }} ready replicas,
+          expected cluster {{ qlease_lost_cluster }} without a quorum.
+        quiet: true
+      vars:
+        qlease_health: "{{ qlease_status.stdout | from_json }}"
+
+    - name: Keep the trust bundle
+      ansible.builtin.copy:
+        src: "{{ qlease_directory }}/trust-bundle.toml"
+        dest: "{{ qlease_recovery_directory }}/"
+        mode: "644"
+
+# An unreachable replica could hold the last revocation.
+- name: Require every replica before any is stopped
+  ansible.builtin.import_tasks: require_replicas.yml

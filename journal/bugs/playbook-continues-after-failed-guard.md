@@ -1,0 +1,9 @@
+# `recover.yml` continued after its quorum check had failed
+
+- **Found by** a model that wrote none of the code.
+- **Symptom:** with one replica's host already failed, the playbook stopped the gateways of a healthy cluster.
+- **Cause:** Ansible ends a run only if all hosts of a play fail within that play.
+- **Fix:** each step that later plays depend on records its success, and a play on all hosts fails every one of them without that record.
+  All replicas must be reachable before any is stopped. In `deploy.yml`, the agents' play depends on the gateways' results in the same way.
+- **Cost:** three short plays on all hosts.
+- **Tests:** `testing/regressions/recovery/playbook-continues-after-failed-guard.py`, and `recover-checks-guards-on-each-run.py`.
