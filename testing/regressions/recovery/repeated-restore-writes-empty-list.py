@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: repeated-restore-writes-empty-list.py PATH_TO_QLEASE [--control].
 
 The control restores once.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: restore-interrupted-blocks-reinstatement.py PATH_TO_QLEASE [--control].
 
 The control does not interrupt the restore.

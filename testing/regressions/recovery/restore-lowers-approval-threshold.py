@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: restore-lowers-approval-threshold.py PATH_TO_QLEASE [--control].
 
 The control creates the new cluster with threshold 2.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: restore-renumbers-zones.py PATH_TO_QLEASE [--control].
 
 The control lists the zones in their order of creation.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: restore-stops-pausing-retired-vehicles.py PATH_TO_QLEASE [--control].
 
 The control keeps the old cluster. Needs mosquitto and paho-mqtt.

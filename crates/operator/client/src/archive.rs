@@ -23,7 +23,7 @@ use qlease_core::{Epoch, VerifyError};
 use qlease_registry::{AuditError, GenesisError, LogHead, ReceiptError};
 
 pub use self::offline::{DirectoryReport, OfflineBackup, SurvivingLog, create_offline_backup};
-pub use self::removals::{Removal, RemovalHistory};
+pub use self::removals::{LastEnrolment, Removal, RemovalHistory};
 pub use self::replay::{VerifiedArchive, verify_archive};
 use crate::ClientError;
 

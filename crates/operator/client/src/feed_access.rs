@@ -65,7 +65,9 @@ impl Client {
         ))
     }
 
-    async fn get_gateway_keys(&self) -> Result<(bool, Vec<GatewayKeyRecord>), ClientError> {
+    pub(crate) async fn get_gateway_keys(
+        &self,
+    ) -> Result<(bool, Vec<GatewayKeyRecord>), ClientError> {
         read_result!(self, Query::GatewayKeys, QueryResult::GatewayKeys { is_required, records } => (is_required, records))
     }
 

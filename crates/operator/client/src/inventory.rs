@@ -17,7 +17,7 @@ pub(crate) use self::csv_reader::{
 };
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
-pub use self::restore::{ActiveRobots, RestoreError, RestorePlan};
+pub use self::restore::{ActiveRobots, RestoreError, RestorePlan, copy_configuration};
 use crate::{InputError, SiteDirectory};
 
 /// The content of a CSV file.

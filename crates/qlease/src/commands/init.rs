@@ -4,6 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use qlease_client::inventory::copy_configuration;
 use qlease_config::file::check_absent;
 use qlease_config::gateway_key::read_gateway_public_file;
 use qlease_config::{
@@ -156,19 +157,6 @@ fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
         gateway_keys: read_gateway_keys(&arguments.gateway_files)?,
         sites: Vec::new(),
     })
-}
-
-fn copy_configuration(backup: &Registry, genesis: &mut Genesis) {
-    let configuration = backup.get_configuration();
-    genesis.trust_bundle.timing = configuration.trust_bundle.timing;
-    genesis.operators = configuration.operators.values().cloned().collect();
-    genesis.approval_threshold = configuration.approval_threshold;
-    genesis.gateway_keys = backup.gateway_keys().iter_keys().cloned().collect();
-    genesis.sites = backup
-        .iter_sites()
-        .filter(|site| !site.is_retired())
-        .map(|site| site.get_definition().clone())
-        .collect();
 }
 
 fn read_administrator(argument: &str) -> anyhow::Result<Operator> {

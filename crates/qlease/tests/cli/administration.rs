@@ -135,8 +135,14 @@ fn a_restore_keeps_each_revocation_and_refuses_a_removed_administrator() {
         .assert_failure(1, "qlease operator remove eva");
     assert_eq!(target.list_ids("--status revoked"), "");
     target.run_for_json("operator remove eva --reason lost --yes");
-    let notes = target.run_command(&restore).assert_success().stderr;
-    assert!(notes.contains("set-threshold 2"), "{notes}");
+    target
+        .run_command(&restore)
+        .assert_failure(1, "set-threshold 2");
+    target.run_for_json(&format!(
+        "operator add ben --public-key {source_path}/ben/operator.pub --role administrator --yes"
+    ));
+    target.run_for_json("operator set-threshold 2 --yes");
+    target.run_command(&restore).assert_success();
     target
         .run_command("robot reinstate r0 --reason patched --yes")
         .assert_failure(3, "stolen [restored");

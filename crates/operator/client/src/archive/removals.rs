@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use qlease_core::{Digest, RobotId, WallTime};
+use qlease_core::{Digest, RobotId, SiteId, WallTime};
 use qlease_registry::{
-    Command, ConfigurationChange, DecisionDigest, Genesis, LogEntry, RobotAction,
+    Command, ConfigurationChange, DecisionDigest, Genesis, Labels, LogEntry, RobotAction,
 };
 
 /// A decision that revoked, blocked or retired robots.
@@ -27,10 +27,20 @@ pub struct Removal {
     pub reason: String,
 }
 
+/// The last key, site and labels of a robot. The registry drops them at its retirement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are those of `Enrolment`")]
+pub struct LastEnrolment {
+    pub key_hash: Digest,
+    pub site_id: SiteId,
+    pub labels: Labels,
+}
+
 /// The removals that are in force after the entries added so far.
 #[derive(Clone, Debug)]
 pub struct RemovalHistory {
     robots: BTreeMap<RobotId, Vec<Arc<Removal>>>,
+    enrolments: BTreeMap<RobotId, LastEnrolment>,
     /// The fingerprints of the current identity keys, by replica ID.
     replica_keys: Vec<Digest>,
     replaced_replica_keys: BTreeSet<Digest>,
@@ -42,6 +52,7 @@ impl RemovalHistory {
         let replicas = genesis.trust_bundle.replicas.iter();
         Self {
             robots: BTreeMap::new(),
+            enrolments: BTreeMap::new(),
             replica_keys: replicas
                 .map(|keys| keys.identity_key.compute_fingerprint())
                 .collect(),
@@ -74,6 +85,7 @@ impl RemovalHistory {
         });
         let changes = command.get_robot_changes().iter().zip(outcomes);
         for (change, _) in changes.filter(|(_, outcome)| outcome.is_applied()) {
+            self.update_enrolment(&change.robot_id, &change.action);
             let mut removals = self.robots.remove(&change.robot_id).unwrap_or_default();
             let is_retired = removals.first().is_some_and(|first| first.is_retirement);
             match change.action {
@@ -94,6 +106,42 @@ impl RemovalHistory {
                 self.robots.insert(change.robot_id.clone(), removals);
             }
         }
+    }
+
+    fn update_enrolment(&mut self, robot_id: &RobotId, action: &RobotAction) {
+        match (action, self.enrolments.get_mut(robot_id)) {
+            (
+                RobotAction::Enrol {
+                    key_hash,
+                    site_id,
+                    labels,
+                    ..
+                }
+                | RobotAction::EnrolRevoked {
+                    key_hash,
+                    site_id,
+                    labels,
+                    ..
+                },
+                _,
+            ) => {
+                let enrolment = LastEnrolment {
+                    key_hash: *key_hash,
+                    site_id: *site_id,
+                    labels: labels.clone(),
+                };
+                self.enrolments.insert(robot_id.clone(), enrolment);
+            }
+            (RobotAction::RotateKey { key_hash, .. }, Some(last)) => last.key_hash = *key_hash,
+            (RobotAction::Move { site_id, .. }, Some(last)) => last.site_id = *site_id,
+            (RobotAction::SetLabels { labels, .. }, Some(last)) => last.labels = labels.clone(),
+            _ => {}
+        }
+    }
+
+    /// Returns the last enrolment of `robot_id`, even if it is retired.
+    pub fn get_last_enrolment(&self, robot_id: &RobotId) -> Option<&LastEnrolment> {
+        self.enrolments.get(robot_id)
     }
 
     /// Iterates over each revoked robot with its revocations, oldest first, and each retired robot

@@ -7,19 +7,25 @@
 //! A backup cannot show the revocations made after it. So by default a robot that it lists as
 //! active is restored as revoked, and a person decides which of them to reinstate.
 
+mod configuration;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use qlease_core::{Digest, ReplicaId, RobotId};
+use qlease_core::{Digest, ReplicaId, RobotId, ZoneSet};
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{
-    Command, DECISION_ENTRY_COUNT_MAX, Decision, Enrolment, EntryError, Outcome, Registry,
-    RobotAction, RobotChange, RobotRecord, RobotStatus, Site,
+    Command, DECISION_ENTRY_COUNT_MAX, Decision, Enrolment, EntryError, Outcome, RobotAction,
+    RobotChange, RobotRecord, RobotStatus,
 };
 
+pub use self::configuration::copy_configuration;
 use super::create_changes;
 use crate::archive::{Removal, RemovalHistory, VerifiedArchive};
-use crate::{Client, ClientError, InputError, SiteDirectory};
+use crate::{Client, ClientError};
+
+/// Ends the reason of a revocation that lasts until an operator confirms the robot.
+const UNCONFIRMED_REASON_SUFFIX: &str = "; revoked until confirmed";
 
 /// Most decisions in flight. Each waits out the receipt delay, so this restores about 300 separate
 /// revocations a second.
@@ -51,6 +57,21 @@ pub enum RestoreError {
         "replica {0} has an identity key that the backup replaced; create the cluster with new keys"
     )]
     ReplacedReplica(ReplicaId),
+    #[error(
+        "approval threshold is {actual}, but the backup's is {expected}; add the administrators, and run `qlease operator set-threshold {expected}`"
+    )]
+    LowerThreshold { expected: u8, actual: u8 },
+    #[error(
+        "site {site:?} has the zones {actual:?}, but the backup numbers them in the order {expected:?}; \
+         create another cluster with that order, or with `qlease init cluster --backup`"
+    )]
+    ReorderedZones {
+        site: String,
+        expected: Vec<String>,
+        actual: Vec<String>,
+    },
+    #[error("the restore of robot {0} was rejected: {1}")]
+    RejectedRobot(RobotId, EntryError),
     #[error("a decision of the restore was rejected: {0}")]
     Rejected(EntryError),
     #[error(transparent)]
@@ -66,53 +87,17 @@ pub struct RestorePlan {
     pub removed_count: usize,
     /// The number of active robots of the backup that the new cluster already knows.
     pub existing_count: usize,
-    /// The robots that are revoked until an operator confirms them.
+    /// The robots that are revoked until an operator confirms them, by this or an earlier restore.
     pub unconfirmed_ids: Vec<RobotId>,
     /// The robots that are revoked because the new cluster trusts them further than the backup.
     pub conflicting_ids: Vec<RobotId>,
     /// The changes of all robots but those of `unconfirmed_ids`.
     pub changes: Vec<RobotChange>,
-    /// The changes of `unconfirmed_ids`, for decisions of their own.
+    /// The changes of `unconfirmed_ids`, for [`Client::restore_unconfirmed_robots`].
     pub unconfirmed_changes: Vec<RobotChange>,
 }
 
 impl Client {
-    /// Checks that this is another cluster, and that it trusts no operator or replica key whose
-    /// removal `archive` records.
-    pub async fn check_restore(&self, archive: &VerifiedArchive) -> Result<(), RestoreError> {
-        let (backup, current) = (
-            archive.registry.get_configuration(),
-            self.get_configuration().await?,
-        );
-        let bundle = &current.trust_bundle;
-        if backup.trust_bundle.cluster == bundle.cluster {
-            return Err(RestoreError::SameCluster);
-        }
-        for (replica_id, keys) in bundle.iter_replica_ids().zip(&bundle.replicas) {
-            if archive
-                .removals
-                .is_replaced_replica_key(&keys.identity_key.compute_fingerprint())
-            {
-                return Err(RestoreError::ReplacedReplica(replica_id));
-            }
-        }
-        let removed = current
-            .operators
-            .into_iter()
-            .filter(|(fingerprint, operator)| {
-                backup.removed_operator_keys.contains(fingerprint)
-                    || backup
-                        .operators
-                        .get(fingerprint)
-                        .is_some_and(|former| former.role != operator.role)
-            });
-        let names = Vec::from_iter(removed.map(|(_, operator)| operator.name));
-        if !names.is_empty() {
-            return Err(RestoreError::RemovedOperators(names));
-        }
-        Ok(())
-    }
-
     /// Restores the sites, the unusable keys, and each revocation and retirement of `archive`. With
     /// the same operator key, a second call repeats no revocation.
     pub async fn restore_removals(
@@ -121,20 +106,56 @@ impl Client {
         reason: &str,
     ) -> Result<(), RestoreError> {
         self.check_restore(archive).await?;
-        let commands = plan_sites_and_keys(&archive.registry, &self.get_site_directory().await?);
-        let decisions = commands
-            .into_iter()
-            .map(|command| self.sign_decision(command, reason).decision);
-        self.apply_decisions(decisions.collect()).await?;
+        self.restore_sites_and_access_keys(&archive.registry, reason)
+            .await?;
+        self.restore_last_enrolments(archive).await?;
         for stage in group_into_stages(&archive.removals) {
             let decisions = stage.iter().flat_map(|(removal, robot_ids)| {
-                robot_ids
-                    .chunks(DECISION_ENTRY_COUNT_MAX / 2)
-                    .map(|chunk| self.create_removal_decision(removal, chunk))
+                robot_ids.chunks(DECISION_ENTRY_COUNT_MAX / 2).map(|chunk| {
+                    self.create_removal_decision(removal, plan_removal(removal, chunk))
+                })
             });
             self.apply_decisions(decisions.collect()).await?;
         }
-        Ok(())
+        self.retire_robot_keys_and_sites(&archive.registry, reason)
+            .await
+    }
+
+    /// Enrols and retires each retired robot in one decision. That puts its last site and labels in
+    /// the audit log, where integrations find the vehicle that they must keep paused.
+    async fn restore_last_enrolments(&self, archive: &VerifiedArchive) -> Result<(), RestoreError> {
+        let history = &archive.removals;
+        let retired_robots =
+            Vec::from_iter(history.iter_robots().filter_map(|(robot_id, removals)| {
+                let retirement = removals.first().filter(|removal| removal.is_retirement)?;
+                Some((robot_id, retirement, history.get_last_enrolment(robot_id)?))
+            }));
+        let robot_ids = Vec::from_iter(retired_robots.iter().map(|(id, ..)| (*id).clone()));
+        let records = self.get_robots(&robot_ids).await?;
+        let mut changes_by_removal: BTreeMap<&Removal, Vec<RobotChange>> = BTreeMap::new();
+        for ((robot_id, retirement, last), current) in retired_robots.into_iter().zip(records) {
+            let current = current.unwrap_or_default();
+            let is_blocked = current.status == RobotStatus::Revoked && current.enrolment.is_none();
+            if current.version == 0 || is_blocked {
+                let enrolment = RobotAction::EnrolRevoked {
+                    expected_version: current.version + 1,
+                    key_hash: last.key_hash,
+                    site_id: last.site_id,
+                    zones: ZoneSet::default(),
+                    labels: last.labels.clone(),
+                };
+                let actions = [RobotAction::Block, enrolment, RobotAction::Retire];
+                let changes = changes_by_removal.entry(retirement).or_default();
+                changes.extend(create_changes(robot_id, actions));
+            }
+        }
+        let decisions = changes_by_removal
+            .into_iter()
+            .flat_map(|(removal, changes)| {
+                let batches = self.sign_robot_changes(changes, "").into_iter();
+                batches.map(|batch| self.create_removal_decision(removal, batch.decision.command))
+            });
+        self.apply_decisions(decisions.collect()).await
     }
 
     /// Plans the enrolments of `archive`. Call it after [`Self::restore_removals`] has succeeded.
@@ -146,34 +167,81 @@ impl Client {
         let backup = &archive.registry;
         let robot_ids = Vec::from_iter(backup.iter_robots().map(|(robot_id, _)| robot_id.clone()));
         let records = self.get_robots(&robot_ids).await?;
-        let sites = self.get_site_directory().await?;
-        let backup_sites = backup.iter_sites().map(Site::create_summary).collect();
         let retired_keys = backup.list_retired_robot_keys();
-        let mut plan = RestorePlan::default();
+        let (mut plan, mut revoked_robots) = (RestorePlan::default(), Vec::new());
         for ((robot_id, record), current) in backup.iter_robots().zip(records) {
-            let record = translate_zones(record, &backup_sites, &sites)?;
-            plan.add_robot(
-                robot_id,
-                &record,
-                &current.unwrap_or_default(),
-                &retired_keys,
-                active_robots,
-            );
+            let current = current.unwrap_or_default();
+            plan.add_robot(robot_id, record, &current, &retired_keys, active_robots);
+            if record.status == RobotStatus::Active
+                && current.status == RobotStatus::Revoked
+                && plan.conflicting_ids.last() != Some(robot_id)
+            {
+                revoked_robots.push((robot_id.clone(), current));
+            }
         }
+        plan.unconfirmed_ids
+            .extend(self.select_unconfirmed_ids(revoked_robots).await?);
+        plan.unconfirmed_ids.sort();
         Ok(plan)
+    }
+
+    /// Applies the `unconfirmed_changes` of a plan. The decisions have the time of the backup's end,
+    /// so those of an interrupted restore and of its repetition form one change that is lifted together.
+    pub async fn restore_unconfirmed_robots(
+        &self,
+        archive: &VerifiedArchive,
+        changes: &[RobotChange],
+        reason: &str,
+    ) -> Result<(), RestoreError> {
+        let reason = format!("{reason}{UNCONFIRMED_REASON_SUFFIX}");
+        let batches = self.sign_robot_changes(changes.into(), &reason);
+        let decisions = Vec::from_iter(batches.into_iter().map(|batch| {
+            let decision = Decision {
+                created_at: archive.last_entry.signed.decision.created_at,
+                ..batch.decision
+            };
+            decision.sign(&self.signing_key)
+        }));
+        let results = self.submit_decisions(&decisions, |_, _| ()).await;
+        for (signed, result) in decisions.iter().zip(results) {
+            check_outcomes(&signed.decision, &result?.record.outcomes)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the IDs of the revoked `robots` whose only revocation awaits a confirmation.
+    async fn select_unconfirmed_ids(
+        &self,
+        robots: Vec<(RobotId, RobotRecord)>,
+    ) -> Result<Vec<RobotId>, ClientError> {
+        let revocations = self.get_revocations(&robots).await?;
+        let mut ids_by_sequence: BTreeMap<u64, Vec<RobotId>> = BTreeMap::new();
+        for ((robot_id, _), revocations) in robots.into_iter().zip(revocations) {
+            if let ([revocation], false) = (&revocations.recorded[..], revocations.has_unrecorded) {
+                ids_by_sequence
+                    .entry(revocation.sequence)
+                    .or_default()
+                    .push(robot_id);
+            }
+        }
+        let mut unconfirmed_ids = Vec::new();
+        for (sequence, robot_ids) in ids_by_sequence {
+            let entry = self.read_log_entry(sequence).await?;
+            if entry
+                .signed
+                .decision
+                .reason
+                .ends_with(UNCONFIRMED_REASON_SUFFIX)
+            {
+                unconfirmed_ids.extend(robot_ids);
+            }
+        }
+        Ok(unconfirmed_ids)
     }
 
     /// The decision depends only on the arguments, the cluster and this operator's key, so it
     /// applies at most once (R5).
-    fn create_removal_decision(&self, removal: &Removal, robot_ids: &[&RobotId]) -> Decision {
-        // No removal but `Block` applies to an ID that was never enrolled.
-        let actions = [
-            Some(RobotAction::Block),
-            removal.is_retirement.then_some(RobotAction::Retire),
-        ];
-        let changes = robot_ids
-            .iter()
-            .flat_map(|robot_id| create_changes(robot_id, actions.iter().flatten().cloned()));
+    fn create_removal_decision(&self, removal: &Removal, command: Command) -> Decision {
         let mut reason = format!(
             "{} [restored; decided by {}]",
             removal.reason, removal.author
@@ -185,21 +253,16 @@ impl Client {
             created_at: removal.created_at,
             author: self.compute_key_fingerprint(),
             reason,
-            command: Command::ChangeRobots(changes.collect()),
+            command,
         }
     }
 
     /// Applies `decisions` in any order, and fails if an entry is rejected.
     async fn apply_decisions(&self, decisions: Vec<Decision>) -> Result<(), RestoreError> {
         let apply_decision = |decision: Decision| async move {
-            let acknowledgement = self
-                .submit_decision(&decision.sign(&self.signing_key))
-                .await?;
-            let mut outcomes = acknowledgement.record.outcomes.iter();
-            outcomes.try_for_each(|outcome| match outcome {
-                Outcome::Applied { .. } => Ok(()),
-                Outcome::Rejected(error) => Err(RestoreError::Rejected(*error)),
-            })
+            let signed = decision.sign(&self.signing_key);
+            let acknowledgement = self.submit_decision(&signed).await?;
+            check_outcomes(&signed.decision, &acknowledgement.record.outcomes)
         };
         stream::iter(decisions)
             .map(Ok)
@@ -282,37 +345,30 @@ impl RestorePlan {
     }
 }
 
-/// Plans the commands that create the sites and zones of `backup` that `sites` lacks, and that
-/// retire its retired robot keys (R5), removed operator keys and withdrawn gateway keys.
-fn plan_sites_and_keys(backup: &Registry, sites: &SiteDirectory) -> Vec<Command> {
-    let mut commands = Vec::from_iter(
-        backup
-            .iter_sites()
-            .filter(|site| !site.is_retired())
-            .filter_map(|site| sites.plan_site(site.get_definition())),
-    );
-    let mut add_commands = |keys: &BTreeSet<Digest>, create_command: fn(Vec<Digest>) -> Command| {
-        let keys = Vec::from_iter(keys.iter().copied());
-        commands.extend(
-            keys.chunks(DECISION_ENTRY_COUNT_MAX)
-                .map(|chunk| create_command(chunk.into())),
-        );
-    };
-    add_commands(&backup.list_retired_robot_keys(), Command::RetireRobotKeys);
-    add_commands(
-        &backup.get_configuration().removed_operator_keys,
-        |operator_keys| Command::RetireAccessKeys {
-            operator_keys,
-            gateway_keys: Vec::new(),
-        },
-    );
-    add_commands(backup.gateway_keys().get_withdrawn_keys(), |gateway_keys| {
-        Command::RetireAccessKeys {
-            operator_keys: Vec::new(),
-            gateway_keys,
+fn plan_removal(removal: &Removal, robot_ids: &[&RobotId]) -> Command {
+    // No removal but `Block` applies to an ID that was never enrolled.
+    let actions = [
+        Some(RobotAction::Block),
+        removal.is_retirement.then_some(RobotAction::Retire),
+    ];
+    let changes = robot_ids
+        .iter()
+        .flat_map(|robot_id| create_changes(robot_id, actions.iter().flatten().cloned()));
+    Command::ChangeRobots(changes.collect())
+}
+
+fn check_outcomes(decision: &Decision, outcomes: &[Outcome]) -> Result<(), RestoreError> {
+    let changes = decision.command.get_robot_changes();
+    for (index, outcome) in outcomes.iter().enumerate() {
+        match (outcome, changes.get(index)) {
+            (Outcome::Applied { .. }, _) => {}
+            (Outcome::Rejected(error), Some(change)) => {
+                return Err(RestoreError::RejectedRobot(change.robot_id.clone(), *error));
+            }
+            (Outcome::Rejected(error), None) => return Err(RestoreError::Rejected(*error)),
         }
-    });
-    commands
+    }
+    Ok(())
 }
 
 /// Groups the removals, each with its robots, so that those of one stage share no robot and each
@@ -334,20 +390,4 @@ fn group_into_stages(history: &RemovalHistory) -> Vec<Vec<(&Removal, Vec<&RobotI
         stages[index].push((removal, robot_ids));
     }
     stages
-}
-
-/// Returns `record` with the zone IDs that its zone names have in `sites`.
-fn translate_zones(
-    record: &RobotRecord,
-    backup_sites: &SiteDirectory,
-    sites: &SiteDirectory,
-) -> Result<RobotRecord, InputError> {
-    let mut record = record.clone();
-    if let Some(Enrolment { site_id, zones, .. }) = &mut record.enrolment {
-        *zones = sites.find_zones(
-            *site_id,
-            &backup_sites.get_zone_names(Some(*site_id), zones),
-        )?;
-    }
-    Ok(record)
 }

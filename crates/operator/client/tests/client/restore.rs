@@ -1,10 +1,10 @@
 //! Restoring a backup in a new cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_client::archive::{ExportOptions, VerifiedArchive, verify_archive};
-use qlease_client::inventory::{ActiveRobots, RestoreError};
-use qlease_core::{Digest, RobotId, SiteId, WallTime};
+use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan, copy_configuration};
+use qlease_core::{Digest, RobotId, SiteId, Timing, WallTime, ZoneSet};
 use qlease_fixtures::{
     TestCluster, create_enrol_action, create_key, create_robot_command, create_site, create_zones,
 };
@@ -16,16 +16,49 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::mock_cluster::*;
 
-/// What must be equal in both clusters: the status, the key, site, zone names and labels, and the
-/// time and first word of the reason of each revocation in force.
-type RobotState = (
-    RobotStatus,
-    Option<(Digest, SiteId, Vec<String>, Labels)>,
-    Vec<(WallTime, String)>,
-);
+/// What must be equal for a robot in both clusters.
+#[derive(Debug, PartialEq)]
+struct RobotState {
+    status: RobotStatus,
+    enrolment: Option<(Digest, SiteId, ZoneSet, Labels)>,
+    /// The time and the first word of the reason of each revocation in force.
+    revocations: Vec<(WallTime, String)>,
+    /// The site and the labels that `robot explain` finds for a retired robot.
+    former_enrolment: (Option<String>, Option<Labels>),
+}
+
+/// What must be equal in both clusters.
+#[derive(Debug, PartialEq)]
+struct RestoredState {
+    robots: BTreeMap<RobotId, RobotState>,
+    retired_robot_keys: BTreeSet<Digest>,
+    /// Each definition, with whether the site is retired.
+    sites: Vec<(SiteDefinition, bool)>,
+    timing: Timing,
+    approval_threshold: u8,
+    operators: BTreeMap<Digest, Operator>,
+    removed_operator_keys: BTreeSet<Digest>,
+    gateway_keys: Vec<GatewayKey>,
+    withdrawn_gateway_keys: BTreeSet<Digest>,
+}
+
+/// The fields of `Registry` that [`RestoredState`] covers.
+const RESTORED_FIELDS: &str =
+    "configuration sites robots used_robot_keys record_counts revocations gateway_keys";
+/// The fields that describe one cluster's log or hosts, and those that `docs/backups.md` says start anew.
+const UNRESTORED_FIELDS: &str = "genesis height log_head operator_addition_count rules_version limit_usage join_tokens gateway_directory";
 
 async fn start_target(seed: u64) -> MockCluster {
     MockCluster::with_keys(TestCluster::new(seed), RulesVersion::LATEST).await
+}
+
+/// Starts a cluster as `qlease init cluster --backup` creates it.
+async fn start_target_from_backup(seed: u64, backup: &VerifiedArchive) -> MockCluster {
+    let target = start_target(seed).await;
+    let mut genesis = target.lock_state().registry.get_genesis().clone();
+    copy_configuration(&backup.registry, &mut genesis);
+    target.lock_state().registry = Registry::create(&genesis).unwrap().0;
+    target
 }
 
 async fn create_backup(cluster: &MockCluster) -> VerifiedArchive {
@@ -46,16 +79,22 @@ async fn restore_backup(
     backup: &VerifiedArchive,
     target: &MockCluster,
     active_robots: ActiveRobots,
-) {
+) -> RestorePlan {
     let client = &target.client;
     client.restore_removals(backup, "").await.unwrap();
     let plan = client
         .plan_enrolment_restore(backup, active_robots)
         .await
         .unwrap();
-    for changes in [plan.changes, plan.unconfirmed_changes] {
-        client.change_robots(changes, "").await.unwrap();
-    }
+    client
+        .change_robots(plan.changes.clone(), "")
+        .await
+        .unwrap();
+    client
+        .restore_unconfirmed_robots(backup, &plan.unconfirmed_changes, "")
+        .await
+        .unwrap();
+    plan
 }
 
 /// Applies `command` without the network, and returns the outcomes unless it is refused.
@@ -147,105 +186,270 @@ fn generate_site_command(rng: &mut ChaCha8Rng) -> Command {
     }
 }
 
-/// Reads the revocations as `robot reinstate` does, by code that a restore does not use.
+/// Adds or removes an operator or a gateway key. Some of these changes are rejected.
+fn change_random_key(rng: &mut ChaCha8Rng, cluster: &MockCluster) {
+    let seed = rng.random_range(10..20);
+    let public_key = create_key(seed).get_public_key().clone();
+    let (name, fingerprint) = (format!("key-{seed}"), public_key.compute_fingerprint());
+    let change_gateway_keys =
+        |change| apply_command(cluster, Command::ChangeGatewayKeys(change), "");
+    match rng.random_range(0..16) {
+        0 | 1 => {
+            let role = [Role::Viewer, Role::Administrator]
+                .choose(rng)
+                .unwrap()
+                .clone();
+            change_configuration(
+                cluster,
+                ConfigurationChange::AddOperator(Operator {
+                    name,
+                    public_key,
+                    role,
+                }),
+            )
+        }
+        2 => change_configuration(cluster, ConfigurationChange::RemoveOperator(fingerprint)),
+        3 | 4 => {
+            let site = ["north", "south"].choose(rng).unwrap();
+            change_gateway_keys(GatewayKeyChange::Add(vec![GatewayKey::new(
+                site,
+                &name,
+                &public_key,
+            )]))
+        }
+        5 => change_gateway_keys(GatewayKeyChange::Withdraw(vec![fingerprint])),
+        _ => Vec::new(),
+    };
+}
+
+async fn generate_cluster(rng: &mut ChaCha8Rng) -> MockCluster {
+    let source = MockCluster::with_rules_version(RulesVersion::V1).await;
+    apply_command(
+        &source,
+        Command::CreateSite(create_site("south", ["bay", "ramp"])),
+        "",
+    );
+    let activation_index = rng.random_range(0..30);
+    for index in 0..rng.random_range(10..90) {
+        if index == activation_index {
+            change_configuration(
+                &source,
+                ConfigurationChange::ActivateRules(RulesVersion::LATEST),
+            );
+        }
+        apply_command(&source, generate_site_command(rng), "");
+        change_random_key(rng, &source);
+        let changes = (0..rng.random_range(1..6))
+            .map(|_| generate_change(rng, &source.lock_state().registry));
+        apply_command(
+            &source,
+            Command::ChangeRobots(changes.collect()),
+            &format!("reason-{index}"),
+        );
+    }
+    if rng.random_ratio(1, 3) {
+        let site_id = SiteId::from_name("south");
+        let registry = source.lock_state().registry.clone();
+        for (robot_id, record) in registry.iter_robots() {
+            if record.get_site_id() == Some(site_id) {
+                let command = create_robot_command(robot_id.as_str(), RobotAction::Retire);
+                apply_command(&source, command, "closure");
+            }
+        }
+        apply_command(&source, Command::RetireSite(site_id), "");
+    }
+    let threshold = rng.random_range(1..=2);
+    change_configuration(
+        &source,
+        ConfigurationChange::SetApprovalThreshold(threshold),
+    );
+    source
+}
+
+/// Reads the robots as `robot reinstate` and `robot explain` do, by code that a restore does not use.
 async fn read_robot_states(cluster: &MockCluster) -> BTreeMap<RobotId, RobotState> {
     let client = &cluster.client;
-    let sites = client.get_site_directory().await.unwrap();
     let mut robots = client.list_robots(&RobotFilter::default()).await.unwrap();
     robots.retain(|(_, record)| record.status != RobotStatus::Unenrolled);
     let revocations = client.get_revocations(&robots).await.unwrap();
-    let state = cluster.lock_state();
-    let states = robots
-        .into_iter()
-        .zip(revocations)
-        .map(|((robot_id, record), revocations)| {
-            let mut zone_names = sites.describe_robot(&robot_id, &record).zones;
-            zone_names.sort();
-            let enrolment = record.enrolment.map(|enrolment| {
-                (
-                    enrolment.key_hash,
-                    enrolment.site_id,
-                    zone_names,
-                    enrolment.labels,
-                )
-            });
-            let revocations = revocations.recorded.iter().map(|revocation| {
-                let decision = find_log_entry(&state.records, revocation.sequence)
-                    .unwrap()
-                    .unwrap()
-                    .signed
-                    .decision;
-                (
-                    decision.created_at,
-                    decision.reason.split(' ').next().unwrap().to_owned(),
-                )
-            });
-            (robot_id, (record.status, enrolment, revocations.collect()))
+    let mut states = BTreeMap::new();
+    for ((robot_id, record), revocations) in robots.into_iter().zip(revocations) {
+        let mut former_enrolment = (None, None);
+        if record.status == RobotStatus::Retired {
+            let explanation = client.explain_robot(&robot_id).await.unwrap();
+            former_enrolment = (explanation.former_site, explanation.former_labels);
+        }
+        let revocations = revocations.recorded.iter().map(|revocation| {
+            let entry = find_log_entry(&cluster.lock_state().records, revocation.sequence);
+            let decision = entry.unwrap().unwrap().signed.decision;
+            (
+                decision.created_at,
+                decision.reason.split(' ').next().unwrap().to_owned(),
+            )
         });
-    states.collect()
+        let enrolment = record.enrolment.map(|enrolment| {
+            let Enrolment {
+                key_hash,
+                site_id,
+                zones,
+                labels,
+                grant_index: _,
+                grant_version: _,
+            } = enrolment;
+            (key_hash, site_id, zones, labels)
+        });
+        let state = RobotState {
+            status: record.status,
+            enrolment,
+            revocations: revocations.collect(),
+            former_enrolment,
+        };
+        states.insert(robot_id, state);
+    }
+    states
+}
+
+async fn read_state(cluster: &MockCluster) -> RestoredState {
+    let robots = read_robot_states(cluster).await;
+    let registry = &cluster.lock_state().registry;
+    let Configuration {
+        trust_bundle,
+        approval_threshold,
+        operators,
+        removed_operator_keys,
+        version: _,
+        next_attestation_keys: _,
+    } = registry.get_configuration().clone();
+    let sites = registry.iter_sites();
+    RestoredState {
+        robots,
+        retired_robot_keys: registry.list_retired_robot_keys(),
+        sites: sites
+            .map(|site| (site.get_definition().clone(), site.is_retired()))
+            .collect(),
+        timing: trust_bundle.timing,
+        approval_threshold,
+        operators,
+        removed_operator_keys,
+        gateway_keys: registry.gateway_keys().iter_keys().cloned().collect(),
+        withdrawn_gateway_keys: registry.gateway_keys().get_withdrawn_keys().clone(),
+    }
 }
 
 #[tokio::test]
-async fn any_history_gives_every_robot_the_same_record_after_a_backup_and_restore() {
-    let mut revocation_count_max = 0;
+async fn each_field_of_the_registry_is_restored_or_known_not_to_be() {
+    let text = format!("{:#?}", MockCluster::start().await.lock_state().registry);
+    let actual = text.lines().filter_map(|line| {
+        let (name, _) = line.strip_prefix("    ")?.split_once(':')?;
+        (!name.starts_with(' ')).then_some(name)
+    });
+    let expected = RESTORED_FIELDS
+        .split(' ')
+        .chain(UNRESTORED_FIELDS.split(' '));
+    assert_eq!(BTreeSet::from_iter(actual), BTreeSet::from_iter(expected));
+}
+
+#[tokio::test]
+async fn a_restore_of_any_history_reproduces_the_whole_state_or_is_refused() {
+    let mut states = Vec::new();
     for seed in 0..20 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let source = MockCluster::with_rules_version(RulesVersion::V1).await;
-        apply_command(
-            &source,
-            Command::CreateSite(create_site("south", ["bay", "ramp"])),
-            "",
-        );
-        let activation_index = rng.random_range(0..30);
-        for index in 0..rng.random_range(10..90) {
-            if index == activation_index {
-                change_configuration(
-                    &source,
-                    ConfigurationChange::ActivateRules(RulesVersion::LATEST),
-                );
-            }
-            apply_command(&source, generate_site_command(&mut rng), "");
-            let changes = (0..rng.random_range(1..6))
-                .map(|_| generate_change(&mut rng, &source.lock_state().registry));
-            apply_command(
-                &source,
-                Command::ChangeRobots(changes.collect()),
-                &format!("reason-{index}"),
-            );
-        }
-        let expected = read_robot_states(&source).await;
-        revocation_count_max = expected
-            .values()
-            .map(|state| state.2.len())
-            .fold(revocation_count_max, usize::max);
+        let source = generate_cluster(&mut rng).await;
+        let expected = read_state(&source).await;
 
         // The second generation restores a backup of the first.
         let mut backup = create_backup(&source).await;
         for generation in 1..=2 {
-            let target = start_target(generation + 1).await;
-            apply_command(
-                &target,
-                Command::CreateSite(create_site("south", ["ramp"])),
-                "",
-            );
+            let target = start_target_from_backup(generation + 1, &backup).await;
             // An interrupted restore, and its repetition.
             target.client.restore_removals(&backup, "").await.unwrap();
             restore_backup(&backup, &target, ActiveRobots::Active).await;
             assert_eq!(
-                read_robot_states(&target).await,
+                read_state(&target).await,
                 expected,
                 "seed {seed}, generation {generation}"
             );
-            let retired_keys = backup.registry.list_retired_robot_keys();
             backup = create_backup(&target).await;
-            assert_eq!(
-                backup.registry.list_retired_robot_keys(),
-                retired_keys,
-                "seed {seed}"
-            );
         }
+
+        // An operator creates this cluster without the backup, and adds operators and gateway keys later.
+        let target = start_target(4).await;
+        let zone_names = *[["bay", "ramp"], ["ramp", "bay"]].choose(&mut rng).unwrap();
+        apply_command(
+            &target,
+            Command::CreateSite(create_site("south", zone_names)),
+            "",
+        );
+        let head = target.lock_state().registry.log_head();
+        let is_reproducible = zone_names[0] == "bay" && expected.approval_threshold == 1;
+        let result = target.client.restore_removals(&backup, "").await;
+        assert_eq!(result.is_ok(), is_reproducible, "seed {seed}: {result:?}");
+        if is_reproducible {
+            restore_backup(&backup, &target, ActiveRobots::Active).await;
+            let actual = RestoredState {
+                operators: expected.operators.clone(),
+                gateway_keys: expected.gateway_keys.clone(),
+                ..read_state(&target).await
+            };
+            assert_eq!(actual, expected, "seed {seed}");
+        } else {
+            assert_eq!(target.lock_state().registry.log_head(), head);
+        }
+        states.push(expected);
     }
-    assert!(revocation_count_max > limits::RECORDED_REVOCATION_COUNT_MAX);
+    let robots = Vec::from_iter(states.iter().flat_map(|state| state.robots.values()));
+    assert!(
+        robots
+            .iter()
+            .any(|robot| robot.revocations.len() > limits::RECORDED_REVOCATION_COUNT_MAX)
+    );
+    assert!(
+        robots
+            .iter()
+            .any(|robot| robot.former_enrolment.1.is_some())
+    );
+    assert!(states.iter().any(|state| state.approval_threshold > 1));
+    assert!(
+        states
+            .iter()
+            .flat_map(|state| &state.sites)
+            .any(|(_, is_retired)| *is_retired)
+    );
+}
+
+#[tokio::test]
+async fn a_repeated_restore_lists_each_unconfirmed_robot_and_adds_to_the_same_change() {
+    let (source, target) = (MockCluster::start().await, start_target(2).await);
+    for id in ["a", "b", "c", "d"] {
+        source.enrol_robot(id).await;
+    }
+    let (backup, client) = (create_backup(&source).await, &target.client);
+    client.restore_removals(&backup, "").await.unwrap();
+    let plan = client
+        .plan_enrolment_restore(&backup, ActiveRobots::Revoked)
+        .await
+        .unwrap();
+    // The interruption omits the two changes of the last robot.
+    client
+        .restore_unconfirmed_robots(&backup, &plan.unconfirmed_changes[..6], "")
+        .await
+        .unwrap();
+    let reinstatement = RobotAction::Reinstate {
+        expected_version: 2,
+    };
+    apply_command(&target, create_robot_command("a", reinstatement), "");
+    target.revoke_robot("b").await;
+
+    let plan = restore_backup(&backup, &target, ActiveRobots::Revoked).await;
+    assert_eq!(
+        Vec::from_iter(plan.unconfirmed_ids.iter().map(RobotId::as_str)),
+        ["c", "d"]
+    );
+    let states = read_robot_states(&target).await;
+    assert_eq!(
+        states[&plan.unconfirmed_ids[0]].revocations,
+        states[&plan.unconfirmed_ids[1]].revocations
+    );
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod offline;
 
 use std::path::PathBuf;
 
+use qlease_client::archive::VerifiedArchive;
 use qlease_client::format_time;
 use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan};
 use qlease_config::file::check_absent;
@@ -14,6 +15,7 @@ use self::offline::OfflineArguments;
 use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
 use super::report::check_report;
 use super::session::{OperatorSession, SessionArguments};
+use crate::exit_code::CommandError;
 use crate::terminal::{Confirmation, format_count, print_note};
 
 #[derive(clap::Subcommand)]
@@ -83,12 +85,6 @@ async fn restore_backup(
     print_note(format_args!(
         "warning: the backup ends at {backup_time} and lacks any later revocation"
     ));
-    let threshold = backup.get_configuration().approval_threshold;
-    if session.client.get_configuration().await?.approval_threshold < threshold {
-        print_note(format_args!(
-            "warning: this cluster needs fewer approvals than the backup's; run `qlease operator set-threshold {threshold}`"
-        ));
-    }
     arguments.confirmation.require_confirmation(|| {
         format!(
             "Restore {} and {}?",
@@ -112,18 +108,20 @@ async fn restore_backup(
         .client
         .plan_enrolment_restore(&archive, active_robots)
         .await?;
-    restore_enrolments(plan, &reason, arguments, &session).await
+    restore_enrolments(&archive, plan, &reason, arguments, &session).await
 }
 
 /// Keeps the type of a client error, which selects the exit code.
 fn convert_error(error: RestoreError) -> anyhow::Error {
     match error {
         RestoreError::Client(error) => error.into(),
+        RestoreError::RejectedRobot(..) => CommandError::Rejected(error.to_string()).into(),
         error => error.into(),
     }
 }
 
 async fn restore_enrolments(
+    archive: &VerifiedArchive,
     plan: RestorePlan,
     reason: &str,
     arguments: &RestoreArguments,
@@ -143,13 +141,12 @@ async fn restore_enrolments(
         write_output_file(path, lines.concat().as_bytes())?;
     }
     let report = session.apply_changes(plan.changes, reason).await;
-    let unconfirmed_report = session
-        .apply_changes(
-            plan.unconfirmed_changes,
-            &format!("{reason}; revoked until confirmed"),
-        )
+    let result = session
+        .client
+        .restore_unconfirmed_robots(archive, &plan.unconfirmed_changes, reason)
         .await;
-    check_report(&report).and(check_report(&unconfirmed_report))?;
+    check_report(&report)?;
+    result.map_err(convert_error)?;
     let unconfirmed_count = plan.unconfirmed_ids.len();
     let summary = json!({
         "active_count": plan.active_count,
