@@ -26,6 +26,14 @@
       ansible.builtin.include_tasks: tasks/check_lost_cluster.yml
       when: not hostvars.localhost.qlease_has_new_cluster
 
+    - name: Require that no replica has returned to the old cluster
+      ansible.builtin.shell: |
+        ! grep -qsxF {{ qlease_lost_cluster_line | quote }} /etc/qlease/trust-bundle.toml ||
+          { echo "this replica has the old trust bundle, but the control machine has that of a new cluster" >&2; exit 1; }
+      changed_when: false
+      any_errors_fatal: true
+      when: hostvars.localhost.qlease_has_new_cluster
+
     - name: Verify your backup
       ansible.builtin.import_tasks: tasks/verify_backup_files.yml
 

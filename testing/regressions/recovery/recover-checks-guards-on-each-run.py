@@ -43,9 +43,15 @@ def reproduce_bug():
         return True, f"a run that resumes after the data was moved restores {statuses}"
 
     exit_code = fleet.run_playbook("recover.yml", "-e", "qlease_confirm_robots=true")
+    if exit_code == 0 or "restored robots as active" not in fleet.describe_first_failure():
+        return True, "recover.yml accepts qlease_confirm_robots=true after a restore as active"
+
+    for host in (2, 5):
+        fleet.run_on_host(host, "cp /var/lib/qlease/lost-*/trust-bundle.toml /etc/qlease")
+    exit_code = fleet.run_playbook("recover.yml")
     return (
-        exit_code == 0 or "restored robots as active" not in fleet.describe_first_failure(),
-        f"with qlease_confirm_robots=true after a restore as active, recover.yml exits with {exit_code}",
+        exit_code == 0 or "has the old trust bundle" not in fleet.describe_first_failure(),
+        f"with a replica that is back in the old cluster, recover.yml exits with {exit_code}",
     )
 
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use qlease_config::ConfigFile;
 use qlease_config::gateway_key::{GATEWAY_PUBLIC_FILE_NAME, read_gateway_public_file};
 use qlease_registry::{Command, GatewayKey, GatewayKeyChange};
@@ -58,11 +58,12 @@ pub async fn apply_deployment(
         decision
             .confirmation
             .require_confirmation(|| format!("{}\nAdd these?", additions.join("\n")))?;
-        check_results(
-            &client
-                .submit_commands(commands, decision.get_reason())
-                .await?,
-        )?;
+        let results = client
+            .submit_commands(commands, decision.get_reason())
+            .await?;
+        for (addition, result) in additions.iter().zip(results) {
+            check_results(&[result]).with_context(|| format!("cannot add {addition}"))?;
+        }
     }
     session
         .output
