@@ -37,6 +37,26 @@ tests:
           - { labels: '{alertname="QleaseReplicaClock"}', value: 1 }
           - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
 
+  - name: replicas attest without their peers or the audit log
+    interval: 1m
+    input_series:
+      - { series: 'qlease_replica_attesting{instance="0"}', values: 1x5 }
+      - { series: 'qlease_replica_attesting{instance="1"}', values: 1x5 }
+      - { series: 'qlease_replica_attesting{instance="2"}', values: 1x5 }
+      - { series: 'qlease_replica_attesting{instance="3"}', values: 1x5 }
+      - { series: 'qlease_replica_attesting{instance="4"}', values: 1x5 }
+      - { series: 'qlease_replica_attesting{instance="5"}', values: 1x5 }
+      - { series: 'qlease_replica_attesting{instance="6"}', values: 1x5 }
+      - { series: 'qlease_replica_ready{instance="4"}', values: 0x5 }
+      - { series: 'qlease_replica_connected_peers{instance="5"}', values: 0x5 }
+      - { series: 'qlease_replica_connected_peers{instance="6"}', values: 3x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="QleaseReplicaDown"}', value: 1 }
+          - { labels: '{alertname="QleaseNoFaultMargin"}', value: 1 }
+
   - name: Prometheus starts, and scrapes the targets one after another
     interval: 1m
     input_series:

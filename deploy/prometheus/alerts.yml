@@ -4,7 +4,7 @@ groups:
   - name: qlease-replicas
     rules:
       - record: qlease:attesting_replicas
-        expr: sum(qlease_replica_attesting) or vector(0)
+        expr: sum(qlease_replica_attesting unless qlease_replica_connected_peers < 4) or vector(0)
       - alert: QleaseReplicasUnmonitored
         expr: (count(up{job="qlease-replica"} or qlease_replica_attesting) or vector(0)) < 7
         for: 2m
@@ -16,7 +16,7 @@ groups:
         expr: qlease:attesting_replicas < 5 and on () count_over_time(up{job="qlease-replica"}[5m]) > 1
         labels: { severity: critical }
         annotations:
-          summary: Fewer than five replicas attest. Robots slow down and revocations may not commit.
+          summary: Fewer than five replicas attest and reach their peers. Robots slow down and revocations may not commit.
       - alert: QleaseNoFaultMargin
         expr: qlease:attesting_replicas == 5
         for: 1m
@@ -24,11 +24,11 @@ groups:
         annotations:
           summary: One more replica failure slows every robot down.
       - alert: QleaseReplicaDown
-        expr: up{job="qlease-replica"} == 0 or qlease_replica_attesting == 0
+        expr: up{job="qlease-replica"} == 0 or qlease_replica_attesting == 0 or qlease_replica_ready == 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: A replica is unreachable or does not attest.
+          summary: A replica is unreachable or not ready.
       - alert: QleaseReplicaClock
         expr: qlease_replica_clock_trusted == 0 and qlease_replica_connected_peers >= 4
         for: 1m

@@ -41,7 +41,13 @@ pub(crate) fn check_file(input: &[u8]) -> bool {
             .try_for_each(|table| view.scan(table, &[], &mut |_, _| ControlFlow::Continue(())))
     });
     if let Err(error) = scan_result {
-        assert!(matches!(error, StorageError::Corrupt(_)), "{error}");
+        assert!(
+            matches!(
+                error,
+                StorageError::Corrupt(_) | StorageError::UnreadableAuditEntry(_)
+            ),
+            "{error}"
+        );
         return false;
     }
     storage

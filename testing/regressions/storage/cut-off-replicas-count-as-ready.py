@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Cuts replicas 5 and 6 off from all peers, and then replica 4. The control cuts no link."""
 
 import time

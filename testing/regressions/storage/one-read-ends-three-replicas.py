@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Flips one bit in a different old audit entry on each of three replicas, and reads the log.
 
 The control flips none.

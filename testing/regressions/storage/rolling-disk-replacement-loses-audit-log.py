@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Replaces each disk once all seven replicas are ready.
 
 The control also waits for the audit log's metric.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Replica 0 fetches the audit log from one lagging and two rolled-back peers.
 
 The control rolls none back.

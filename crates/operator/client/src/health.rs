@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
+use crate::connectivity::{compute_fault_margin, has_connected_quorum};
 use crate::transport::{CallEvent, Lane, sanitize_text};
 
 /// The least time for which a server is awaited, unless the client's timeout is shorter.
@@ -46,10 +47,12 @@ pub struct ReplicaReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// It votes and attests.
+    /// It votes and attests, reaches a quorum of peers, and holds their blocks and the whole audit log.
     Ready,
-    /// It is catching up (R6).
+    /// It is catching up (R6), or fetching the audit log.
     Recovering,
+    /// It attests, but reaches too few peers to commit a block.
+    Disconnected,
     /// It has stopped attesting (R7, R11).
     Stopped,
     /// It answers, but refuses the client's key, so its state is unknown.
@@ -72,11 +75,13 @@ pub struct ClusterHealth {
     pub ready_count: usize,
     /// The number of replicas that a lease or an acknowledgement needs.
     pub quorum_size: usize,
-    /// Whether enough replicas are ready to renew leases and commit decisions.
+    /// Whether enough replicas attest and reach each other to renew leases and commit decisions.
+    /// That includes those that are not ready only because they still fetch data.
     pub has_quorum: bool,
     /// Why the cluster cannot regain a quorum by itself, if more than f replicas report a lost disk.
     pub data_loss: Option<String>,
-    /// How many more replicas may fail. One that more than f others accuse counts as failed.
+    /// How many more replicas may fail, whichever they are, with a quorum of ready ones left that
+    /// reach each other. One that more than f others accuse counts as failed.
     pub tolerable_failure_count: usize,
     /// Each replica, in ID order.
     pub replicas: Vec<ReplicaReport>,
@@ -157,7 +162,8 @@ impl Client {
         if let Some(reply) = reply {
             report.round_trip_ms = Some(reply.round_trip.as_micros() as f64 / 1000.0);
             if let Response::Status(status) = reply.response {
-                return report.with_status(status, reply.round_trip);
+                let fault_count_max = self.get_trust_bundle().get_fault_count_max();
+                return report.with_status(status, reply.round_trip, fault_count_max);
             }
             report.state = ReplicaState::Unknown;
         }
@@ -186,20 +192,55 @@ async fn wait_for_refusal(address: &str) {
 }
 
 impl ReplicaReport {
-    fn with_status(self, status: ReplicaStatus, round_trip: Duration) -> Self {
+    fn with_status(
+        self,
+        status: ReplicaStatus,
+        round_trip: Duration,
+        fault_count_max: usize,
+    ) -> Self {
         let midpoint = qlease_clock::read_wall_time() - round_trip / 2;
-        let state = match (status.is_recovering, &status.attestation_stop_reason) {
-            (true, _) => ReplicaState::Recovering,
-            (false, Some(_)) => ReplicaState::Stopped,
-            (false, None) => ReplicaState::Ready,
+        let disconnected_count = status
+            .peers
+            .iter()
+            .filter(|peer| !peer.is_connected)
+            .count();
+        let (state, problem) = match (status.is_recovering, &status.attestation_stop_reason) {
+            (true, Some(reason)) => (ReplicaState::Recovering, Some(sanitize_text(reason))),
+            (false, Some(reason)) => (ReplicaState::Stopped, Some(sanitize_text(reason))),
+            (_, None) if disconnected_count > fault_count_max => (
+                ReplicaState::Disconnected,
+                Some(format!(
+                    "{disconnected_count} peers are not connected, and a quorum allows {fault_count_max}"
+                )),
+            ),
+            (true, None) => (
+                ReplicaState::Recovering,
+                Some(
+                    "the replica attests, but still fetches the audit log or recent blocks".into(),
+                ),
+            ),
+            (false, None) => (ReplicaState::Ready, None),
         };
         Self {
             state,
-            problem: status.attestation_stop_reason.as_deref().map(sanitize_text),
+            problem,
             clock_offset_ms: Some((status.wall_time.0 as f64 - midpoint.0 as f64) / 1000.0),
             status: Some(status),
             ..self
         }
+    }
+
+    /// Returns whether the replica signs attestations, as it also may while it is not ready.
+    pub fn is_attesting(&self) -> bool {
+        self.status
+            .as_ref()
+            .is_some_and(|status| status.attestation_stop_reason.is_none())
+    }
+
+    /// Returns whether the replica reports that it has no connection to `peer_id`.
+    pub(crate) fn is_disconnected_from(&self, peer_id: ReplicaId) -> bool {
+        let mut peers = self.status.iter().flat_map(|status| &status.peers);
+        peers.any(|peer| peer.replica_id == peer_id && !peer.is_connected)
     }
 }
 
@@ -214,42 +255,50 @@ impl ClusterHealth {
             > self.replicas.len() - self.quorum_size
     }
 
+    /// Returns whether the ready replicas other than `excluded_id` form a quorum.
+    pub fn has_ready_quorum_without(&self, excluded_id: ReplicaId) -> bool {
+        let peers =
+            Vec::from_iter(self.replicas.iter().filter(|replica| {
+                replica.id != excluded_id && replica.state == ReplicaState::Ready
+            }));
+        has_connected_quorum(&peers, self.quorum_size)
+    }
+
     /// Counts the sites that too few replicas attest because a revocation is overdue (R8).
     pub fn count_stalled_sites(&self) -> usize {
         let mut overdue_counts = BTreeMap::<_, usize>::new();
-        for status in self.list_ready_statuses() {
+        for status in self.list_attesting_statuses() {
             for site_id in BTreeSet::from_iter(&status.overdue_sites) {
                 *overdue_counts.entry(site_id).or_default() += 1;
             }
         }
+        let attesting_count = self.list_attesting_statuses().count();
         overdue_counts
             .into_values()
-            .filter(|overdue_count| self.ready_count - overdue_count < self.quorum_size)
+            .filter(|overdue_count| attesting_count - overdue_count < self.quorum_size)
             .count()
     }
 
     /// Finds the replicas that answer the client, but to which `replica` has no connection.
     pub fn find_disconnected_peers(&self, replica: &ReplicaReport) -> Vec<ReplicaId> {
         let is_disconnected = |other: &&ReplicaReport| {
-            let mut peers = replica.status.iter().flat_map(|status| &status.peers);
-            other.status.is_some()
-                && peers.any(|peer| peer.replica_id == other.id && !peer.is_connected)
+            other.status.is_some() && replica.is_disconnected_from(other.id)
         };
         let peers = self.replicas.iter().filter(is_disconnected);
         peers.map(|peer| peer.id).collect()
     }
 
-    /// Counts the replicas that are ready and have no overdue revocation in a site (R8).
+    /// Counts the replicas that attest and have no overdue revocation in a site (R8).
     pub(crate) fn count_attesting_replicas(&self, site_id: SiteId) -> usize {
-        self.list_ready_statuses()
+        self.list_attesting_statuses()
             .filter(|status| !status.overdue_sites.contains(&site_id))
             .count()
     }
 
-    fn list_ready_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
+    fn list_attesting_statuses(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.replicas
             .iter()
-            .filter(|replica| replica.state == ReplicaState::Ready)
+            .filter(|replica| replica.is_attesting())
             .filter_map(|replica| replica.status.as_ref())
     }
 
@@ -318,9 +367,10 @@ impl ClusterHealth {
             .iter()
             .filter(|replica| replica.state == ReplicaState::Ready);
         let ready_count = ready.clone().count();
-        let correct_count = ready
-            .filter(|replica| replica.accused_by.len() <= bundle.get_fault_count_max())
-            .count();
+        let correct = Vec::from_iter(
+            ready.filter(|replica| replica.accused_by.len() <= bundle.get_fault_count_max()),
+        );
+        let attesting = Vec::from_iter(replicas.iter().filter(|replica| replica.is_attesting()));
         let lost_count = replicas
             .iter()
             .filter_map(|replica| replica.problem.as_deref())
@@ -337,8 +387,8 @@ impl ClusterHealth {
             height,
             ready_count,
             quorum_size: bundle.get_quorum_size(),
-            has_quorum: ready_count >= bundle.get_quorum_size(),
-            tolerable_failure_count: correct_count.saturating_sub(bundle.get_quorum_size()),
+            has_quorum: has_connected_quorum(&attesting, bundle.get_quorum_size()),
+            tolerable_failure_count: compute_fault_margin(&correct, bundle.get_quorum_size()),
             replicas,
         }
     }
@@ -347,7 +397,7 @@ impl ClusterHealth {
 #[cfg(test)]
 mod tests {
     use qlease_fixtures::TestCluster;
-    use qlease_registry::Evidence;
+    use qlease_registry::{Evidence, PeerStatus};
 
     use super::*;
 
@@ -357,12 +407,62 @@ mod tests {
                 id: ReplicaId(index),
                 ..ReplicaReport::default()
             }
-            .with_status(statuses(index), Duration::ZERO)
+            .with_status(statuses(index), Duration::ZERO, 2)
         };
         ClusterHealth::new(
             &TestCluster::new(1).bundle,
             (0..7).map(create_report).collect(),
         )
+    }
+
+    fn create_health_without_links(cut_links: &[(u8, u8)]) -> ClusterHealth {
+        create_health(|index| {
+            let peers = (0..7).filter(|peer| *peer != index).map(|peer| PeerStatus {
+                replica_id: ReplicaId(peer),
+                is_connected: !cut_links.contains(&(index.min(peer), index.max(peer))),
+                ..PeerStatus::default()
+            });
+            ReplicaStatus {
+                peers: peers.collect(),
+                ..ReplicaStatus::default()
+            }
+        })
+    }
+
+    #[test]
+    fn lost_links_reduce_the_ready_count_and_the_fault_margin() {
+        let isolate_from = |first_id: u8| {
+            Vec::from_iter((first_id..7).flat_map(|id| (0..id).map(move |peer| (peer, id))))
+        };
+        for (cut_links, expected) in [
+            (vec![], (7, true, 2)),
+            (vec![(0, 1)], (7, true, 1)),
+            (isolate_from(6), (6, true, 1)),
+            (isolate_from(5), (5, true, 0)),
+            (isolate_from(4), (0, false, 0)),
+        ] {
+            let health = create_health_without_links(&cut_links);
+            let actual = (
+                health.ready_count,
+                health.has_quorum,
+                health.tolerable_failure_count,
+            );
+            assert_eq!(actual, expected, "{cut_links:?}");
+        }
+        let health = create_health_without_links(&isolate_from(5));
+        assert_eq!(health.replicas[5].state, ReplicaState::Disconnected);
+        assert!(health.has_ready_quorum_without(ReplicaId(5)));
+        assert!(!health.has_ready_quorum_without(ReplicaId(4)));
+    }
+
+    #[test]
+    fn replicas_without_the_audit_log_keep_the_quorum_but_give_no_margin() {
+        let health = create_health(|index| ReplicaStatus {
+            is_recovering: index < 3,
+            ..ReplicaStatus::default()
+        });
+        assert_eq!((health.ready_count, health.tolerable_failure_count), (4, 0));
+        assert!(health.has_quorum && !health.has_ready_quorum_without(ReplicaId(0)));
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod audit_filter;
 mod audit_search;
 mod change;
 mod client;
+mod connectivity;
 mod directory;
 mod disk_forecast;
 mod error;

@@ -9,7 +9,7 @@ const UNBROKEN_CELL_LENGTH_MAX = 30;
 const TONE_STATES = {
   success: ["normal", "active", "ready", "applied", "acknowledged"],
   warning: ["conservative", "recovering", "committed", "unenrolled", "partly_applied"],
-  error: ["revoked", "rejected", "stopped", "unreachable", "not_enforcing"],
+  error: ["revoked", "rejected", "stopped", "disconnected", "unreachable", "not_enforcing"],
   unknown: ["unknown"],
 };
 

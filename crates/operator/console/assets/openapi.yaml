@@ -400,7 +400,7 @@ components:
       properties:
         id: { type: integer }
         address: { type: string }
-        state: { enum: [ready, recovering, stopped, unreachable, unknown] }
+        state: { enum: [ready, recovering, disconnected, stopped, unreachable, unknown] }
         problem: { type: [string, "null"] }
         lag: { type: [integer, "null"], description: In blocks }
         round_trip_ms: { type: [number, "null"] }

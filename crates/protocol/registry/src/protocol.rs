@@ -153,7 +153,8 @@ pub struct ReplicaStatus {
     pub height: Height,
     /// The replica's wall clock when it answered, in microseconds.
     pub wall_time: WallTime,
-    /// Whether the replica is still catching up (R6).
+    /// Whether the replica lacks blocks (R6) or audit log entries that its peers have. Without an
+    /// `attestation_stop_reason`, it votes and attests meanwhile.
     pub is_recovering: bool,
     /// Why the replica attests no site (R6, R7, R11), or `None` while it attests.
     pub attestation_stop_reason: Option<String>,

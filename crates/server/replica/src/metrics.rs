@@ -34,12 +34,15 @@ define_metrics! {
     epoch: Gauge = "Newest epoch in the log",
     round: Gauge = "Consensus round of the next block",
     active: Gauge = "1 if the replica has recovered and its epoch is certified",
+    ready: Gauge = "1 if /readyz succeeds, so that another replica may fail",
+    recovering: Gauge = "1 while the replica lacks blocks or audit log entries that its peers have",
     attesting: Gauge = "1 if the replica attests",
     clock_trusted: Gauge = "1 if the peers have confirmed the wall clock",
-    audit_log_complete: Gauge = "0 while the replica fetches the audit log after a snapshot",
+    audit_log_complete: Gauge = "0 while the replica fetches or verifies the audit log after a snapshot or damage",
     overdue_sites: Gauge = "Sites that are not attested because a revocation is overdue",
     pending_decisions: Gauge = "Decisions that wait for a block",
     connected_peers: Gauge = "Other replicas with a recent heartbeat",
+    required_peers: Gauge = "Other replicas that a quorum with this one needs",
     gateways: Gauge = "Subscribed gateways",
     disk_capacity_bytes: Gauge = "Used and available bytes of the data directory's file system",
     disk_available_bytes: Gauge = "Bytes that the replica can still write",
@@ -77,6 +80,15 @@ impl Metrics {
                 self.attesting.get() == 1,
                 "not attesting: storage is blocked or the attestation key is missing",
             ),
+            (
+                self.connected_peers.get() >= self.required_peers.get(),
+                "too few peers are connected for a quorum",
+            ),
+            (
+                self.audit_log_complete.get() == 1,
+                "the audit log is incomplete",
+            ),
+            (self.recovering.get() == 0, "catching up with the peers"),
             (self.overdue_sites.get() == 0, "a revocation is overdue"),
         ];
         conditions

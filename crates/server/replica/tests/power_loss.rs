@@ -249,7 +249,11 @@ fn a_damaged_segment_is_reported_unless_only_the_end_of_the_log_is_lost() {
                     assert!(name.starts_with("audit-") || name == last_name, "{name}");
                 }
                 Err(error) => {
-                    assert!(matches!(error, StorageError::Corrupt(_)), "{name}: {error}");
+                    let is_expected = match error {
+                        StorageError::UnreadableAuditEntry(_) => name.starts_with("audit-"),
+                        _ => matches!(error, StorageError::Corrupt(_)),
+                    };
+                    assert!(is_expected, "{name}: {error}");
                     error_count += usize::from(name == last_name);
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use qlease_client::ReplicaState;
 use qlease_config::{OutputKind, read_replica_keys, resolve_output_file, write_newest_bundle};
 use qlease_core::ReplicaId;
 use qlease_registry::ConfigurationChange;
@@ -41,7 +42,6 @@ pub async fn run_command(command: ClusterCommand, session: &OperatorSession) -> 
             proposal,
         } => {
             let (replica_id, keys) = (ReplicaId(id), read_replica_keys(&public_key_file)?);
-            check_quorum_without(replica_id, session).await?;
             (
                 ConfigurationChange::ReplaceReplica { replica_id, keys },
                 proposal,
@@ -72,27 +72,36 @@ pub async fn run_command(command: ClusterCommand, session: &OperatorSession) -> 
             return Ok(());
         }
     };
+    check_epoch_change(&change, session).await?;
     propose_change(change, &configuration, &proposal, session).await
 }
 
-/// A new replica votes only after the others have committed its recovery nonce (R6), so they must
-/// form a quorum without it.
-pub async fn check_quorum_without(
-    replica_id: ReplicaId,
+/// Fails unless the replicas can complete `change`, if it starts a new epoch.
+pub async fn check_epoch_change(
+    change: &ConfigurationChange,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let health = session.client.get_cluster_health().await;
-    let others = health
-        .replicas
-        .iter()
-        .filter(|replica| replica.id != replica_id);
-    let ready_count = others
-        .filter(|replica| replica.state == qlease_client::ReplicaState::Ready)
-        .count();
+    let quorum_size = health.quorum_size;
+    // A new replica votes only after the others have committed its recovery nonce (R6), so they
+    // must form a quorum without it.
+    if let ConfigurationChange::ReplaceReplica { replica_id, .. } = change {
+        let others = health
+            .replicas
+            .iter()
+            .filter(|replica| replica.id != *replica_id);
+        let ready_count = others
+            .filter(|replica| replica.state == ReplicaState::Ready)
+            .count();
+        anyhow::ensure!(
+            health.has_ready_quorum_without(*replica_id),
+            "{ready_count} other replicas are ready, expected at least {quorum_size} that reach each other; replacing replica {replica_id} now would stop the cluster"
+        );
+    }
+    // R11: only a replica that holds its attestation key can sign a closing.
     anyhow::ensure!(
-        ready_count >= health.quorum_size,
-        "{ready_count} other replicas are ready, expected at least {}; replacing replica {replica_id} now would stop the cluster",
-        health.quorum_size
+        health.has_quorum,
+        "fewer than {quorum_size} replicas attest and reach each other, so the epoch could not be closed; starting a new one now would stop the cluster"
     );
     Ok(())
 }

@@ -13,7 +13,7 @@ use qlease_registry::{
 use serde_json::json;
 
 use super::audit::format_decisions;
-use super::cluster::check_quorum_without;
+use super::cluster::check_epoch_change;
 use super::pending::{discard_pending_decisions, list_pending_decisions, resend_pending_decisions};
 use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
@@ -107,10 +107,8 @@ pub async fn run_command(
         DecisionCommand::Submit { file } => {
             let signed = read_proposal(&file, session)?;
             // Replicas may have failed since the proposal. Without a quorum, it would commit as soon as one forms.
-            if let Command::Configure {
-                change: ConfigurationChange::ReplaceReplica { replica_id, .. },
-                ..
-            } = signed.decision.command
+            if let Command::Configure { change, .. } = &signed.decision.command
+                && change.changes_epoch()
                 && session
                     .client
                     .get_decision_status(signed.compute_digest())
@@ -118,7 +116,7 @@ pub async fn run_command(
                     .state
                     == DecisionState::NotCommitted
             {
-                check_quorum_without(replica_id, session).await?;
+                check_epoch_change(change, session).await?;
             }
             let result = session.submit_decision(&signed).await;
             // Any holder of the file may have submitted it before.

@@ -34,7 +34,7 @@ pub async fn list_disk_forecasts(client: &Client, health: &ClusterHealth) -> Vec
     let replicas = health
         .replicas
         .iter()
-        .filter(|replica| matches!(replica.state, ReplicaState::Ready | ReplicaState::Stopped));
+        .filter(|replica| replica.is_attesting() || replica.state == ReplicaState::Stopped);
     client
         .list_disk_forecasts(replicas.map(|replica| replica.id).collect())
         .await

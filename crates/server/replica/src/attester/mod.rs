@@ -334,6 +334,8 @@ impl Attester {
         self.metrics
             .overdue_sites
             .set(self.find_overdue_sites(now.monotonic).count() as u64);
+        let is_ready = self.metrics.check_readiness().is_ok();
+        self.metrics.ready.set(is_ready.into());
         let subscriber_counts = self
             .sites
             .values()

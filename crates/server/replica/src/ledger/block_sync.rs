@@ -20,9 +20,9 @@ use super::peers::Peers;
 use super::state::State;
 use super::transfer::{HEDGE_DELAY, IncomingTransfers, Subject};
 use super::upload_wait::UploadWait;
-use crate::ReplicaError;
 use crate::compact_block::{CompactBlock, ExpansionError, INLINE_SIZE_MAX};
 use crate::message::PeerMessage;
+use crate::storage::StorageError;
 
 /// How long a replica that is one block behind waits for its own consensus instance to commit.
 const COMMIT_WAIT: Duration = Duration::from_millis(15);
@@ -263,7 +263,7 @@ impl BlockSync {
         peer: ReplicaId,
         height: Height,
         known: Option<Vec<Digest>>,
-    ) -> Result<Option<PeerMessage>, ReplicaError> {
+    ) -> Result<Option<PeerMessage>, StorageError> {
         let request = (
             height,
             known

@@ -30,10 +30,17 @@ impl Ledger {
                     .advance_sync(context, peers, &self.mempool, state, now);
             self.snapshot_server
                 .open_due_snapshots(now, state, &*context.storage)?;
-            self.snapshot_server
-                .hash_next_chunks(now, &*context.storage, &mut context.outbox)?;
+            let result =
+                self.snapshot_server
+                    .hash_next_chunks(now, &*context.storage, &mut context.outbox);
+            context.handle_audit_damage(result)?;
         }
         self.commit_blocks(now, Vec::from_iter(completed_block), None)?;
+        if self.can_verify_audit_log()
+            && let Some(registry) = self.phase.get_registry()
+        {
+            self.context.verify_audit_log(registry, now)?;
+        }
         self.update_download(now);
         self.context
             .incoming_transfers
@@ -75,6 +82,11 @@ impl Ledger {
             )
         });
         self.handle_blocks(now, peer, Vec::from_iter(committed))
+    }
+
+    /// The verification waits for the end of a download, which would otherwise be cut short.
+    pub(super) fn can_verify_audit_log(&self) -> bool {
+        self.phase.has_log() && !self.snapshot_installer.is_installing()
     }
 
     fn update_download(&mut self, now: MonotonicTime) {
@@ -138,6 +150,7 @@ impl Ledger {
             );
             self.load_log()?;
         }
+        self.context.audit_verifier.resume_pass();
         self.heartbeat_timer.request_heartbeat();
         Ok(())
     }

@@ -159,7 +159,13 @@ impl Clients {
             index: &scope.context.search_index,
             records: RegistryRecords::new(scope.context.storage.open_view()?),
         };
-        Ok(registry.answer_query(&requester.client.key_hash, query, &records)?)
+        let response = registry.answer_query(&requester.client.key_hash, query, &records)?;
+        drop(records);
+        // The registry gives this response only for want of an audit entry.
+        if let Response::Unavailable(cause) = &response {
+            scope.context.report_audit_damage(cause)?;
+        }
+        Ok(response)
     }
 
     /// An operator who has been removed may still learn the outcome of their own decisions.

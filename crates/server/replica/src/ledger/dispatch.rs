@@ -140,7 +140,8 @@ impl Ledger {
             PeerMessage::GetChunk { index } => {
                 let response =
                     self.snapshot_server
-                        .create_response(peer, index, &*self.context.storage)?;
+                        .create_response(peer, index, &*self.context.storage);
+                let response = self.context.handle_audit_damage(response)?;
                 self.send_peer_response(now, peer, response);
             }
             PeerMessage::Chunk(chunk) => self.handle_chunk(now, peer, chunk)?,
@@ -207,7 +208,8 @@ impl Ledger {
     ) -> Result<(), ReplicaError> {
         let response = self
             .block_sync
-            .create_response(&self.context, now, peer, height, known)?;
+            .create_response(&self.context, now, peer, height, known);
+        let response = self.context.handle_audit_damage(response)?;
         self.send_peer_response(now, peer, response);
         Ok(())
     }

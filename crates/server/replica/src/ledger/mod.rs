@@ -10,6 +10,7 @@
 mod activation;
 mod activity;
 mod agreement;
+mod audit_verifier;
 mod availability;
 mod backoff;
 mod block_space;
@@ -29,6 +30,7 @@ mod evidence;
 mod gateways;
 mod heartbeat;
 mod key_maintenance;
+mod lag;
 mod log_transitions;
 mod mempool;
 mod pacing;
@@ -70,6 +72,7 @@ use self::decision_transfer::DecisionFetcher;
 use self::epoch_sync::EpochSync;
 use self::gateways::Gateways;
 use self::heartbeat::HeartbeatTimer;
+use self::lag::LagMonitor;
 use self::mempool::Mempool;
 use self::peers::Peers;
 use self::phase::Phase;
@@ -95,6 +98,7 @@ pub(crate) struct Ledger {
     reconfiguration: Reconfiguration,
     activity: Activity,
     peers: Peers,
+    lag_monitor: LagMonitor,
     mempool: Mempool,
     holding_reporter: HoldingReporter,
     agreement: Agreement,
@@ -135,6 +139,7 @@ impl Ledger {
             phase: Phase::AwaitingSnapshot,
             activity: Activity::default(),
             peers: Peers::default(),
+            lag_monitor: LagMonitor::default(),
             mempool: Mempool::default(),
             holding_reporter: HoldingReporter::default(),
             agreement: Agreement::default(),
@@ -219,12 +224,19 @@ impl Ledger {
                 );
             }
         }
+        self.lag_monitor.compare_heights(
+            self.phase.get_height(),
+            &self.peers,
+            self.context.options.trust_bundle.get_fault_count_max(),
+            now,
+        );
         status::update_metrics(
             &self.context,
             &self.phase,
             &self.peers,
             &self.mempool,
             self.activity.is_active(),
+            self.is_recovering(),
             now,
         );
         Ok(())
@@ -241,6 +253,8 @@ impl Ledger {
             log.and(self.snapshot_server.poll_timeout()),
             self.snapshot_installer.poll_timeout(),
             self.context.search_index.poll_timeout(),
+            self.can_verify_audit_log()
+                .then(|| self.context.audit_verifier.poll_timeout()),
             self.epoch_sync.poll_timeout(),
             self.decision_fetcher.poll_timeout(),
             self.bulk.poll_timeout(),
@@ -288,7 +302,7 @@ impl Ledger {
             &self.phase,
             &self.peers,
             &self.mempool,
-            self.recovery.get_stage(),
+            self.is_recovering(),
             self.find_inactivity(),
             now,
         )
@@ -383,6 +397,14 @@ impl Ledger {
             &self.recovery,
             &self.reconfiguration,
         )
+    }
+
+    /// Returns whether the replica lacks blocks or audit log entries that its peers have.
+    fn is_recovering(&self) -> bool {
+        !self.phase.has_log()
+            || self.recovery.get_stage() != Stage::Recovered
+            || self.lag_monitor.is_lagging()
+            || !self.context.disk.has_audit_log
     }
 
     fn suspend_signing(&mut self) {

@@ -109,6 +109,18 @@ pub(super) fn decode_record<T: BorshDeserialize>(value: &[u8]) -> Result<T, Stor
         .map_err(|error| StorageError::Corrupt(format!("{}: {error}", std::any::type_name::<T>())))
 }
 
+/// Does [`View::get`], and returns `None` for an unreadable audit entry.
+pub(super) fn read_intact_record(
+    view: &dyn View,
+    table: Table,
+    key: &[u8],
+) -> Result<Option<Vec<u8>>, StorageError> {
+    match view.get(table, key) {
+        Err(StorageError::UnreadableAuditEntry(_)) => Ok(None),
+        result => result,
+    }
+}
+
 /// The registry's tables: a view, and the results of decisions that are not yet committed.
 pub(super) struct RegistryRecords {
     view: Box<dyn View>,
@@ -156,7 +168,7 @@ impl RecordSource for RegistryRecords {
         match (Table::from(table), self.pending_results.get(key)) {
             (Table::Decisions, Some(value)) => Ok(Some(value.clone())),
             (Table::Decisions, None) => find_result(&*self.view, key),
-            (table, _) => self.view.get(table, key),
+            (table, _) => read_intact_record(&*self.view, table, key),
         }
         .map_err(|error| qlease_registry::StorageError::Read(error.to_string()))
     }

@@ -77,16 +77,21 @@ impl SearchIndex {
             return Ok(());
         }
         let view = storage.open_view()?;
-        let (mut read_size, mut writes) = (0, Vec::new());
-        while self.get_last_sequence() < head_sequence
-            && read_size < STEP_READ_SIZE
-            && let Some(value) =
-                view.get(Table::Audit, &encode_log_key(self.get_last_sequence() + 1))?
+        // A failed read must leave the index unchanged, so all reads come first.
+        let (mut read_size, mut values) = (0, Vec::new());
+        let mut sequences = self.get_last_sequence() + 1..=head_sequence;
+        while read_size < STEP_READ_SIZE
+            && let Some(sequence) = sequences.next()
+            && let Some(value) = view.get(Table::Audit, &encode_log_key(sequence))?
         {
             read_size += value.len();
-            writes.extend(self.add_entry(self.get_last_sequence() + 1, &decode_record(&value)?));
+            values.push((sequence, value));
         }
         drop(view);
+        let mut writes = Vec::new();
+        for (sequence, value) in values {
+            writes.extend(self.add_entry(sequence, &decode_record(&value)?));
+        }
         if !writes.is_empty() {
             storage.commit(writes)?;
         }

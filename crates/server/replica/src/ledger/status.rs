@@ -8,14 +8,13 @@ use super::context::Context;
 use super::mempool::Mempool;
 use super::peers::Peers;
 use super::phase::Phase;
-use super::recovery::Stage;
 
 pub(super) fn create_status(
     context: &Context,
     phase: &Phase,
     peers: &Peers,
     mempool: &Mempool,
-    stage: Stage,
+    is_recovering: bool,
     inactivity: Option<Inactivity>,
     now: MonotonicTime,
 ) -> ReplicaStatus {
@@ -35,7 +34,7 @@ pub(super) fn create_status(
             log.state.registry.get_trust_bundle().epoch
         }),
         height: phase.get_height(),
-        is_recovering: log.is_none() || stage != Stage::Recovered,
+        is_recovering,
         attestation_stop_reason: inactivity.map(|reason| reason.to_string()),
         proposer: log.map(|log| log.voter.consensus.get_proposer()),
         pending_decision_count: mempool.iter_decisions().len() as u32,
@@ -51,6 +50,7 @@ pub(super) fn update_metrics(
     peers: &Peers,
     mempool: &Mempool,
     is_active: bool,
+    is_recovering: bool,
     now: MonotonicTime,
 ) {
     context
@@ -58,6 +58,11 @@ pub(super) fn update_metrics(
         .audit_log_complete
         .set(context.disk.has_audit_log.into());
     context.metrics.active.set(is_active.into());
+    context.metrics.recovering.set(is_recovering.into());
+    context
+        .metrics
+        .required_peers
+        .set(context.options.trust_bundle.get_quorum_size() as u64 - 1);
     context.metrics.height.set(phase.get_height().0);
     context
         .metrics

@@ -141,6 +141,15 @@ impl AuditReader {
         let Ok((LOCATION_TAG, position, length)) = borsh::from_slice::<Location>(stored) else {
             return Ok(stored.to_vec());
         };
+        self.read_value(position, length).map_err(|error| {
+            StorageError::UnreadableAuditEntry(match error {
+                StorageError::Corrupt(description) => description,
+                error => error.to_string(),
+            })
+        })
+    }
+
+    fn read_value(&self, position: AuditPosition, length: u32) -> Result<Vec<u8>, StorageError> {
         let mut last_segment = self
             .last_segment
             .lock()

@@ -1,7 +1,8 @@
 //! Durable state of a replica: ordered key-value tables and the consensus vote log.
 //!
 //! [`DiskStorage`] is the only implementation. [`MemoryStorage`] runs it on a simulated disk.
-//! Every [`StorageError`] is fatal: the replica stops before it signs anything else.
+//! Every [`StorageError`] but an unreadable audit entry is fatal: the replica stops before it signs
+//! anything else.
 
 mod audit_log;
 mod commit_log;
@@ -152,6 +153,9 @@ pub enum StorageError {
         "stored data is corrupt: {0}; empty the data directory to rejoin from the other replicas"
     )]
     Corrupt(String),
+    /// One audit entry cannot be read. All other records stay usable.
+    #[error("cannot read an audit log entry: {0}")]
+    UnreadableAuditEntry(String),
 }
 
 impl StorageError {

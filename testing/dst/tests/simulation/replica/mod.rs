@@ -2,6 +2,7 @@
 
 mod activation;
 mod attestation;
+mod audit_log;
 mod bursts;
 mod compact_proposals;
 mod decisions;

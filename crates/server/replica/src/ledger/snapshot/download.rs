@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qlease_core::{Digest, MonotonicTime, ReplicaId};
+use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
 
 use super::server::CHUNK_BYTES;
 use crate::ledger::context::Context;
@@ -31,6 +31,8 @@ const OVERTAKING_COUNT: u32 = 4;
 pub(in crate::ledger) struct Download {
     nonce: Nonce,
     scope: SnapshotScope,
+    /// A manifest of a lower height could lack what the replica needs.
+    height_min: Height,
     /// The first manifest of each peer.
     offers: BTreeMap<ReplicaId, SnapshotManifest>,
     /// The manifest that f + 1 peers offered.
@@ -49,6 +51,7 @@ impl Download {
         Self {
             nonce,
             scope,
+            height_min: Height(0),
             offers: BTreeMap::new(),
             manifest: None,
             missing_chunks: BTreeSet::new(),
@@ -67,9 +70,10 @@ impl Download {
         }
     }
 
-    /// Allows the peers time to hash a history of `decision_count` decisions.
-    pub(in crate::ledger) fn with_history_length(self, decision_count: u64) -> Self {
+    /// Allows the peers time to hash `decision_count` decisions, and requires the blocks up to `height`.
+    pub(in crate::ledger) fn with_history(self, decision_count: u64, height: Height) -> Self {
         Self {
+            height_min: height,
             timeout: FIRST_TIMEOUT + TIMEOUT_PER_DECISION.mul_f64(decision_count as f64),
             ..self
         }
@@ -99,6 +103,7 @@ impl Download {
             return false;
         }
         let is_accepted = self.manifest.is_none()
+            && manifest.height >= self.height_min
             && self
                 .offers
                 .values()
@@ -151,6 +156,10 @@ impl Download {
 
     pub(in crate::ledger) fn is_chunk_missing(&self, index: u32) -> bool {
         self.missing_chunks.contains(&index)
+    }
+
+    pub(in crate::ledger) fn has_manifest(&self) -> bool {
+        self.manifest.is_some()
     }
 
     pub(in crate::ledger) fn is_complete(&self) -> bool {
@@ -240,6 +249,7 @@ impl Download {
     pub(in crate::ledger) fn start_next_attempt(&mut self, now: MonotonicTime, nonce: Nonce) {
         *self = Self {
             timeout: self.timeout.saturating_mul(2).max(FIRST_TIMEOUT),
+            height_min: self.height_min,
             ..Self::new(now, nonce, self.scope)
         };
     }

@@ -12,7 +12,7 @@ use crate::ReplicaError;
 use crate::ledger::context::Context;
 use crate::ledger::peers::Peers;
 use crate::ledger::phase::Phase;
-use crate::ledger::records::{DISK_STATUS, SNAPSHOT_NONCE};
+use crate::ledger::records::{DISK_STATUS, SNAPSHOT_NONCE, read_intact_record};
 use crate::ledger::results::add_result_writes;
 use crate::ledger::transfer::Subject;
 use crate::message::{Nonce, SnapshotChunk, SnapshotManifest, SnapshotRequest, SnapshotScope};
@@ -42,6 +42,11 @@ impl SnapshotInstaller {
             .map(|download| download.create_request(peer))
     }
 
+    /// Returns whether the chunks of an accepted manifest are being fetched.
+    pub(in crate::ledger) fn is_installing(&self) -> bool {
+        self.download.as_ref().is_some_and(Download::has_manifest)
+    }
+
     pub(in crate::ledger) fn cancel_download(&mut self) {
         self.download = None;
     }
@@ -57,7 +62,8 @@ impl SnapshotInstaller {
         let scope = if !phase.has_log() || is_next_block_pruned {
             Some(SnapshotScope::State)
         } else {
-            (context.disk.has_votes && !context.disk.has_audit_log).then_some(SnapshotScope::Audit)
+            (context.disk.has_votes && context.audit_verifier.has_gap())
+                .then_some(SnapshotScope::Audit)
         };
         let has_changed = scope != self.download.as_ref().map(Download::get_scope);
         if has_changed {
@@ -66,7 +72,7 @@ impl SnapshotInstaller {
                 .map_or(0, |log| log.state.registry.log_head().sequence);
             self.download = scope.map(|scope| {
                 Download::new(now, Nonce::generate(&mut context.rng), scope)
-                    .with_history_length(decision_count)
+                    .with_history(decision_count, phase.get_height())
             });
         }
         has_changed
@@ -153,7 +159,6 @@ impl SnapshotInstaller {
         }
         self.download = None;
         context.disk.has_state |= scope == SnapshotScope::State;
-        context.disk.has_audit_log |= scope == SnapshotScope::Audit;
         let view = context.storage.open_view()?;
         let byte_count = size + checkpoint::sum_installed_bytes(&*view, scope)?;
         writes.extend(checkpoint::create_removal(&*view, scope)?);
@@ -181,7 +186,7 @@ fn create_record_writes(
         match table {
             Table::Results => add_result_writes(&mut writes, value, RulesVersion::LATEST)?,
             // The audit segments never free the space of a replaced entry.
-            Table::Audit if view.get(table, &key)?.as_ref() == Some(&value) => {}
+            Table::Audit if read_intact_record(view, table, &key)?.as_ref() == Some(&value) => {}
             _ => writes.push(Write::Put(table, key, value)),
         }
     }
@@ -197,6 +202,7 @@ pub(in crate::ledger) fn clear_state(
     context.disk.minimum_height = context.disk.minimum_height.max(phase.get_height());
     context.disk.has_state = false;
     context.disk.has_audit_log = false;
+    context.audit_verifier = Default::default();
     *phase = Phase::AwaitingSnapshot;
     let tables = SnapshotScope::State
         .get_tables(RulesVersion::LATEST)

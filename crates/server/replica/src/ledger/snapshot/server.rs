@@ -185,7 +185,10 @@ impl SnapshotServer {
             if let Stage::Open(snapshot) = &mut upload.stage
                 && !snapshot.is_complete()
             {
-                snapshot.hash_next_chunk(storage)?;
+                if let Err(error) = snapshot.hash_next_chunk(storage) {
+                    upload.stage = Stage::Expired;
+                    return Err(error);
+                }
                 snapshot.send_complete_manifest(*peer, outbox);
                 self.next_hash_at += HASH_INTERVAL;
             }

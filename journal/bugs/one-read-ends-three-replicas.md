@@ -1,0 +1,14 @@
+# One read of the audit log ended every replica with a damaged entry
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** Three replicas each had a flipped bit in a different old entry. `audit list` ended all three, and the cluster lost its quorum.
+
+**Cause.** Every storage error was fatal, and nothing read old entries until a query went to all replicas at once.
+
+**Fix.** An audit entry that cannot be read, for damage or for lack of file descriptors, has an error of its own. Queries, block requests, snapshots and the search
+index then fail only that read. The replica keeps signing, is not ready, verifies its log and fetches what is invalid. A background pass finds damage before a query does.
+
+**Cost.** The background pass of [the audit gap's fix](stale-manifest-leaves-audit-gap.md).
+
+**Tests.** `testing/regressions/storage/one-read-ends-three-replicas.py`, and `damaged_entries_stop_no_replica_and_are_repaired` in the simulation.
