@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Starts two lagging replicas once without their data directories, and then puts those back.
 
 The control omits that start.

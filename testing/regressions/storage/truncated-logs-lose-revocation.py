@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Truncates the commit log and the vote log of three stopped replicas.
 
 The control truncates only the commit log.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Flips one bit of the salt in the proposer's votes.log during an undecided height.
 
 The control flips none.

@@ -234,7 +234,9 @@ pub struct Progress {
 
 /// A [`Progress`] that only its author can create. Peers store it and show it to the author, who
 /// thereby detects a rollback of its disk, and whom no peer can convince of a false one (R6).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct ProgressMark {
     /// The position.
     pub progress: Progress,

@@ -76,4 +76,16 @@ impl Storage for Disk {
     fn read_vote_log(&mut self) -> Result<VoteRecords, StorageError> {
         self.apply_write(MemoryStorage::read_vote_log)
     }
+
+    fn read_progress_records(&self) -> Result<Vec<Option<Vec<u8>>>, StorageError> {
+        self.contents.read_progress_records()
+    }
+
+    fn write_progress_records(&mut self, records: &[Vec<u8>]) -> Result<(), StorageError> {
+        self.apply_write(|contents| contents.write_progress_records(records))
+    }
+
+    fn sync_progress_records(&mut self, must_wait: bool) -> Result<(), StorageError> {
+        self.apply_write(|contents| contents.sync_progress_records(must_wait))
+    }
 }

@@ -28,7 +28,9 @@ fn failed_replica_rejoins_after_each_remedy() {
     let mut incident = Incident::start("A replica is down");
     incident.set_placeholder("trust-bundle.toml", "replica-3/node-trust-bundle.toml");
 
-    incident.section.cover_passage("| Unreachable or disconnected |", 1);
+    incident
+        .section
+        .cover_passage("| Unreachable or disconnected |", 1);
     incident.cluster.nodes.kill_nodes(&FAULTY);
     wait_for_state(&incident, "unreachable");
     restart_replicas(&incident);

@@ -10,7 +10,7 @@ use super::reconfiguration::Reconfiguration;
 use super::recovery::{Recovery, Stage};
 use crate::event::LedgerEvent;
 
-/// Why a replica signs nothing.
+/// Why a replica attests nothing. With one exception, it does not vote either.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Inactivity {
     #[error("the replica has no state and waits for a snapshot from its peers")]
@@ -24,6 +24,10 @@ pub(super) enum Inactivity {
     Rejoining,
     #[error("the replica is catching up with its peers")]
     CatchingUp,
+    /// The replica still votes: it has all its votes, and a quorum that lost the block together
+    /// must be able to commit it again.
+    #[error("the replica has lost its last blocks, and waits until they are committed again")]
+    LostBlock,
     #[error("the replica waits for a quorum to close the previous epoch")]
     ChangingEpoch,
     #[error("the replica's identity key is not in the trust bundle of the current epoch")]
@@ -50,8 +54,12 @@ impl Activity {
         recovery: &Recovery,
         reconfiguration: &Reconfiguration,
     ) {
-        if find_inactivity(context, phase, recovery, reconfiguration).is_some() {
-            return self.suspend_signing(context, phase);
+        if let Some(reason) = find_inactivity(context, phase, recovery, reconfiguration) {
+            self.suspend_signing(context, phase);
+            if let (Inactivity::LostBlock, Some(log)) = (reason, phase.get_log_mut()) {
+                log.voter.consensus.set_voting_enabled(true);
+            }
+            return;
         }
         let Some(log) = phase.get_log_mut().filter(|_| !self.is_active) else {
             return;
@@ -122,6 +130,9 @@ pub(super) fn find_inactivity(
         }
         Stage::Recovered if reconfiguration.get_keys().has_update_failed() => {
             Some(Inactivity::KeyStoreFailure)
+        }
+        Stage::Recovered if log.state.tip.height < context.progress_record.get_durable_height() => {
+            Some(Inactivity::LostBlock)
         }
         Stage::Recovered => None,
     }

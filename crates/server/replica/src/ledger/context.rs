@@ -12,12 +12,13 @@ use rand_chacha::ChaCha20Rng;
 use super::audit_verifier::{AuditVerifier, Verdict};
 use super::evidence::EvidenceLog;
 use super::phase::Phase;
+use super::progress_record::ProgressRecord;
 use super::records::{DISK_STATUS, DiskStatus};
 use super::search_index::SearchIndex;
 use super::transfer::{IncomingTransfers, Subject};
 use crate::event::{CommittedHeader, LedgerEvent};
 use crate::link::{LinkId, Outbox, encode_frame};
-use crate::message::{PeerMessage, TransferId};
+use crate::message::{PeerMessage, Progress, TransferId};
 use crate::metrics::Metrics;
 use crate::storage::{Storage, StorageError};
 use crate::{ReplicaError, ReplicaOptions};
@@ -28,6 +29,7 @@ pub(super) struct Context {
     pub(super) search_index: SearchIndex,
     pub(super) audit_verifier: AuditVerifier,
     pub(super) disk: DiskStatus,
+    pub(super) progress_record: ProgressRecord,
     pub(super) rng: ChaCha20Rng,
     pub(super) outbox: Outbox,
     pub(super) incoming_transfers: IncomingTransfers,
@@ -55,6 +57,7 @@ impl Context {
             options,
             search_index: SearchIndex::load(&*storage.open_view()?)?,
             audit_verifier: AuditVerifier::default(),
+            progress_record: ProgressRecord::load(&*storage)?,
             storage,
             disk,
             outbox: Outbox::default(),
@@ -68,6 +71,30 @@ impl Context {
         Ok(self
             .storage
             .commit(vec![DISK_STATUS.create_write(&self.disk)])?)
+    }
+
+    /// Returns the position up to which the replica answers for its votes. While it rejoins it has
+    /// signed nothing, so its progress must not count against a directory that is put back.
+    pub(super) fn get_signed_progress(&self, phase: &Phase) -> Progress {
+        let log = phase.get_log().filter(|_| self.disk.has_votes);
+        log.map_or(Progress::default(), |log| log.voter.get_progress())
+    }
+
+    /// Updates the progress record on the disk, and with `must_sync` starts to make it durable.
+    pub(super) fn store_progress(
+        &mut self,
+        phase: &Phase,
+        must_sync: bool,
+    ) -> Result<(), StorageError> {
+        let progress = self.get_signed_progress(phase);
+        self.progress_record.raise_own_progress(progress);
+        let replica_count = self.options.trust_bundle.replicas.len();
+        self.progress_record
+            .write_changes(&mut *self.storage, replica_count)?;
+        if must_sync {
+            self.storage.sync_progress_records(false)?;
+        }
+        Ok(())
     }
 
     pub(super) fn advance_search_index(

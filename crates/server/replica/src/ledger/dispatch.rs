@@ -278,15 +278,23 @@ impl Ledger {
         peer: ReplicaId,
         mut heartbeat: Heartbeat,
     ) -> Result<(), ReplicaError> {
+        // What the logs lack of the recorded progress is known, and was handled when they were loaded.
+        let recorded = self.context.progress_record.get_own_progress();
         if let (Some((_, mark)), Some(log)) = (&heartbeat.echo, self.phase.get_log())
             && self
                 .recovery
-                .detect_rollback(mark, log.voter.get_progress())
+                .detect_rollback(mark, log.voter.get_progress().max(recorded))
         {
             self.start_rejoining(&format!(
                 "replica {peer} proves that this replica was at height {} before",
                 mark.progress.height
             ))?;
+        }
+        // A rejoining replica of an earlier release sends marks although it has signed nothing.
+        if !heartbeat.is_rejoining {
+            self.context
+                .progress_record
+                .raise_mark(peer, heartbeat.progress);
         }
         self.recovery.handle_heartbeat(peer, &heartbeat);
         let peer_position = (heartbeat.open_epoch, heartbeat.height);

@@ -12,7 +12,7 @@ use super::phase::Phase;
 use super::recovery::Recovery;
 use super::snapshot::SnapshotInstaller;
 use crate::link::LinkId;
-use crate::message::{Heartbeat, PeerMessage, Progress};
+use crate::message::{Heartbeat, PeerMessage};
 
 /// The time between heartbeats of an idle replica, and thus between repetitions of a lost message.
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,8 +56,7 @@ pub(super) fn create_heartbeat(
         height: phase.get_height().max(context.disk.minimum_height),
         first_block_height: log.map_or(Height(u64::MAX), |log| log.state.first_block_height),
         open_epoch: epochs.find_open_epoch(),
-        progress: recovery
-            .create_mark(log.map_or(Progress::default(), |log| log.voter.get_progress())),
+        progress: recovery.create_mark(context.get_signed_progress(phase)),
         echo: None,
         snapshot_request: None,
         pending: Vec::new(),
@@ -77,7 +76,8 @@ pub(super) fn send_heartbeat(
     for (peer, missed_digests) in mempool.list_missed_decisions(now, recipients) {
         let mut heartbeat = template.clone();
         heartbeat.pending = missed_digests;
-        heartbeat.echo = peers.get_echo(peer);
+        let mark = context.progress_record.get_mark(peer);
+        heartbeat.echo = peers.get_session(peer).map(|session| (session, mark));
         heartbeat.snapshot_request = installer.create_request(peer);
         context
             .outbox

@@ -4,7 +4,7 @@
 //! Each part owns its state and borrows the [`Context`] for storage and output. Storage calls block,
 //! so the runtime gives the ledger a thread to itself.
 //!
-//! Call [`Ledger::advance`] after a batch of inputs and at [`Ledger::poll_timeout`]. After each call,
+//! Call [`Ledger::advance`] after a batch of inputs and at [`Ledger::poll_timeout`]. Only after it,
 //! drain [`Ledger::poll_event`] and [`Ledger::poll_transmit`]. After an error, drain nothing.
 
 mod activation;
@@ -36,6 +36,7 @@ mod mempool;
 mod pacing;
 mod peers;
 mod phase;
+mod progress_record;
 mod proposal;
 mod proposal_transfer;
 mod reconfiguration;
@@ -156,6 +157,9 @@ impl Ledger {
             heartbeat_timer: HeartbeatTimer::default(),
             has_immediate_work: false,
         };
+        if ledger.context.progress_record.is_lost() {
+            ledger.start_rejoining("the progress record is damaged or missing")?;
+        }
         if ledger.context.disk.has_state {
             ledger.load_log()?;
         } else {
@@ -164,6 +168,11 @@ impl Ledger {
                 "the data directory holds no state; waiting for a snapshot from the other replicas"
             );
         }
+        let context = &mut ledger.context;
+        let replica_count = context.options.trust_bundle.replicas.len();
+        context
+            .progress_record
+            .create_missing_record(&mut *context.storage, replica_count)?;
         Ok(ledger)
     }
 
@@ -207,7 +216,9 @@ impl Ledger {
                 now,
             );
         }
-        if self.heartbeat_timer.poll_heartbeat(now) {
+        let is_heartbeat_due = self.heartbeat_timer.poll_heartbeat(now);
+        self.context.store_progress(&self.phase, is_heartbeat_due)?;
+        if is_heartbeat_due {
             if self.reconfiguration.get_keys().has_update_failed() {
                 self.reconfiguration.update_key_store(&self.context);
             }
@@ -403,6 +414,7 @@ impl Ledger {
     fn is_recovering(&self) -> bool {
         !self.phase.has_log()
             || self.recovery.get_stage() != Stage::Recovered
+            || self.phase.get_height() < self.context.progress_record.get_durable_height()
             || self.lag_monitor.is_lagging()
             || !self.context.disk.has_audit_log
     }

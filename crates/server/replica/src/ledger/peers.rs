@@ -6,7 +6,7 @@ use std::time::Duration;
 use qlease_core::{Epoch, MonotonicTime, ReplicaId};
 
 use super::sessions::{SessionChange, SessionHistory};
-use crate::message::{Heartbeat, Nonce, ProgressMark};
+use crate::message::{Heartbeat, Nonce};
 
 /// A peer counts as disconnected after this long without a heartbeat, which is six intervals.
 pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -18,7 +18,6 @@ const NONCE_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct Peer {
     pub(super) heartbeat: Heartbeat,
     received_at: MonotonicTime,
-    highest_mark: ProgressMark,
     sessions: SessionHistory,
     /// Since when the peer has requested nonces without a block containing one.
     nonce_requested_at: Option<MonotonicTime>,
@@ -45,7 +44,6 @@ impl Peers {
         let peer = self.0.entry(id).or_insert_with(|| Peer {
             heartbeat: heartbeat.clone(),
             received_at: now,
-            highest_mark: heartbeat.progress,
             sessions: SessionHistory::default(),
             nonce_requested_at: None,
             committed_nonce: None,
@@ -57,7 +55,6 @@ impl Peers {
                 })
         });
         peer.nonce_requested_at = is_nonce_pending.then(|| peer.nonce_requested_at.unwrap_or(now));
-        peer.highest_mark = peer.highest_mark.max(heartbeat.progress);
         peer.received_at = now;
         peer.heartbeat = heartbeat;
         peer.sessions.record_session(now, peer.heartbeat.session)
@@ -85,10 +82,8 @@ impl Peers {
         Some(self.0.get(&id)?.heartbeat.open_epoch)
     }
 
-    pub(super) fn get_echo(&self, id: ReplicaId) -> Option<(Nonce, ProgressMark)> {
-        self.0
-            .get(&id)
-            .map(|peer| (peer.heartbeat.session, peer.highest_mark))
+    pub(super) fn get_session(&self, id: ReplicaId) -> Option<Nonce> {
+        Some(self.0.get(&id)?.heartbeat.session)
     }
 
     pub(super) fn list_pending_nonces(&self) -> Vec<PendingNonce> {

@@ -28,6 +28,8 @@ pub(super) const SNAPSHOT_NONCE: RecordKey = RecordKey(Table::Chain, b"download/
 pub(super) const STATE_CHUNKS: RecordKey = RecordKey(Table::Chain, b"download/chunk/");
 /// Each installed chunk of an unfinished download of the audit log.
 pub(super) const AUDIT_CHUNKS: RecordKey = RecordKey(Table::Local, b"download/chunk/");
+/// Exists once the [`ProgressRecord`](super::progress_record::ProgressRecord) is durable.
+pub(super) const PROGRESS_RECORD_MARKER: RecordKey = RecordKey(Table::Local, b"progress");
 /// The last sequence of the search index's newest segment.
 pub(super) const SEARCH_INDEX_END: RecordKey = RecordKey(Table::Local, b"search/1/end");
 
@@ -41,7 +43,8 @@ pub(super) struct DiskStatus {
     pub(super) has_audit_log: bool,
     /// Whether the vote log holds every vote of the owner at an undecided height.
     pub(super) has_votes: bool,
-    /// The height of the state that a snapshot replaced. The replica signs nothing below it.
+    /// The height of the state that a snapshot replaced, or of a block that was lost together with
+    /// its votes. The replica signs nothing below it.
     pub(super) minimum_height: Height,
 }
 

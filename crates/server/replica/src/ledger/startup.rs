@@ -37,10 +37,25 @@ pub(super) fn detect_vote_loss(
             "the data directory was used with another identity key",
         ));
     }
-    if votes.height > height.0 || votes.damaged_height >= Some(height.0) {
+    let unusable_heights = [
+        Some(votes.height).filter(|logged| *logged > height.0),
+        votes.damaged_height,
+        context.progress_record.find_missing_vote(votes),
+    ];
+    let lost_height = unusable_heights.into_iter().flatten().max();
+    let lost_height = lost_height.map(Height).filter(|lost| *lost >= height);
+    let durable_height = context.progress_record.get_durable_height();
+    if lost_height > Some(durable_height) {
         return Ok(Some("the vote log is damaged or newer than the database"));
     }
-    if previous_owner.is_none() {
+    if durable_height >= height {
+        tracing::warn!(%durable_height, "the log lacks blocks that were durable; the replica attests once it has them again");
+    }
+    // Those votes were for decided blocks, so abstaining until they arrive is enough.
+    if lost_height.is_some() {
+        context.disk.minimum_height = context.disk.minimum_height.max(durable_height);
+    }
+    if previous_owner.is_none() || lost_height.is_some() {
         context.store_disk_status()?;
     }
     Ok(None)

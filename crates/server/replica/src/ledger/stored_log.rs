@@ -7,6 +7,7 @@ use qlease_core::{Digest, Epoch, EpochChange, Height};
 use qlease_registry::{LogEntry, Registry};
 
 use super::block_store::{read_blocks, read_log_entry};
+use super::progress_record::ProgressRecord;
 use super::records::{DISK_STATUS, DiskStatus, EPOCH_CHANGES};
 use super::state::State;
 use crate::ReplicaError;
@@ -20,6 +21,8 @@ pub struct StoredLog {
     view: Box<dyn View>,
     status: DiskStatus,
     state: State,
+    /// The height of the last block that was once durable.
+    durable_height: Height,
     storage: DiskStorage,
 }
 
@@ -30,10 +33,12 @@ impl StoredLog {
         let view = storage.open_view()?;
         let status: DiskStatus = DISK_STATUS.read_value(&*view)?.unwrap_or_default();
         let state = status.has_state.then(|| State::load(&*view)).transpose()?;
+        let durable_height = ProgressRecord::load(&storage)?.get_durable_height();
         Ok(state.map(|state| Self {
             view,
             status,
             state,
+            durable_height,
             storage,
         }))
     }
@@ -54,9 +59,9 @@ impl StoredLog {
         self.status.has_votes && self.status.minimum_height <= self.state.tip.height
     }
 
-    /// Returns whether the last commit is unreadable, so that the log may lack an acknowledged decision.
+    /// Returns whether the last commit is unreadable or cut off, so that the log may lack an acknowledged decision.
     pub fn has_dropped_commit(&self) -> bool {
-        self.storage.has_dropped_commit()
+        self.storage.has_dropped_commit() || self.state.tip.height < self.durable_height
     }
 
     /// Lists the certified epoch changes, oldest first.

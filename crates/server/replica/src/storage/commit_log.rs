@@ -2,7 +2,7 @@
 //!
 //! A commit is one frame, whose tag counts the commits. Each frame is synced before the next is
 //! written. Therefore an invalid frame is a torn write if nothing valid follows it, and corruption
-//! otherwise.
+//! otherwise. The ledger's progress record tells a torn last frame from a damaged one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -14,6 +14,7 @@ use super::audit_log::{AUDIT_SEGMENTS, AuditReader, AuditWriter, ResolvingView};
 use super::commit_log::{COMMIT_SEGMENTS, CommitLog, remove_covered_segments};
 use super::database::{CHECKSUM_FILE_NAME, DATABASE_FILE_NAME, Database, DatabaseView};
 use super::directory::{Directory, LockedDirectory, list_file_names};
+use super::progress_file::{PROGRESS_FILE_NAME, ProgressFile};
 use super::read_only::ReadOnlyDirectory;
 use super::task_queue::TaskQueue;
 use super::vote_log::{VOTE_LOG_FILE_NAME, VoteLog};
@@ -55,6 +56,7 @@ const DEFAULT_OPTIONS: StorageOptions = StorageOptions {
 pub struct DiskStorage {
     options: StorageOptions,
     vote_log: VoteLog,
+    progress_file: ProgressFile,
     commit_log: CommitLog,
     audit_writer: AuditWriter,
     audit_reader: Arc<AuditReader>,
@@ -109,7 +111,13 @@ impl DiskStorage {
     pub(crate) fn list_files(directory: &Path) -> Vec<PathBuf> {
         let mut names = list_file_names(directory).unwrap_or_default();
         names.retain(|name| {
-            [DATABASE_FILE_NAME, CHECKSUM_FILE_NAME, VOTE_LOG_FILE_NAME].contains(&name.as_str())
+            [
+                DATABASE_FILE_NAME,
+                CHECKSUM_FILE_NAME,
+                VOTE_LOG_FILE_NAME,
+                PROGRESS_FILE_NAME,
+            ]
+            .contains(&name.as_str())
                 || COMMIT_SEGMENTS
                     .parse_name(name)
                     .or(AUDIT_SEGMENTS.parse_name(name))
@@ -138,6 +146,7 @@ impl DiskStorage {
         })?;
         // R6: the vote log is created before the first record, so a new one after it means lost votes.
         let vote_log = VoteLog::open(&*directory, has_local_records)?;
+        let progress_file = ProgressFile::open(&*directory)?;
         // Makes the entries of the files durable that this or a killed process has created.
         directory
             .sync()
@@ -145,6 +154,7 @@ impl DiskStorage {
         Ok(Self {
             options,
             vote_log,
+            progress_file,
             audit_writer: AuditWriter::open(&*directory, commit_log.get_audit_end())?,
             audit_reader: Arc::new(AuditReader::new(directory.clone())),
             commit_log,
@@ -259,5 +269,18 @@ impl Storage for DiskStorage {
 
     fn read_vote_log(&mut self) -> Result<VoteRecords, StorageError> {
         self.vote_log.read_records()
+    }
+
+    fn read_progress_records(&self) -> Result<Vec<Option<Vec<u8>>>, StorageError> {
+        self.progress_file.read_records()
+    }
+
+    fn write_progress_records(&mut self, records: &[Vec<u8>]) -> Result<(), StorageError> {
+        self.progress_file.write_records(records)
+    }
+
+    fn sync_progress_records(&mut self, must_wait: bool) -> Result<(), StorageError> {
+        self.progress_file
+            .sync_records(self.options.has_threads && !must_wait)
     }
 }

@@ -130,4 +130,16 @@ impl Storage for MemoryStorage {
     fn read_vote_log(&mut self) -> Result<VoteRecords, StorageError> {
         self.use_storage(|storage| storage.read_vote_log())
     }
+
+    fn read_progress_records(&self) -> Result<Vec<Option<Vec<u8>>>, StorageError> {
+        self.use_storage(|storage| storage.read_progress_records())
+    }
+
+    fn write_progress_records(&mut self, records: &[Vec<u8>]) -> Result<(), StorageError> {
+        self.use_storage(|storage| storage.write_progress_records(records))
+    }
+
+    fn sync_progress_records(&mut self, must_wait: bool) -> Result<(), StorageError> {
+        self.use_storage(|storage| storage.sync_progress_records(must_wait))
+    }
 }

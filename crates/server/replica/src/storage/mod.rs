@@ -13,6 +13,7 @@ mod disk;
 mod file;
 mod frame;
 mod memory;
+mod progress_file;
 mod read_only;
 mod segment;
 mod simulated_disk;
@@ -50,6 +51,17 @@ pub trait Storage: Send {
 
     /// Returns the contents of the vote log, once all staged records are durable.
     fn read_vote_log(&mut self) -> Result<VoteRecords, StorageError>;
+
+    /// Returns the progress records by index. A damaged one is `None`.
+    fn read_progress_records(&self) -> Result<Vec<Option<Vec<u8>>>, StorageError>;
+
+    /// Replaces the progress records, of at most 492 bytes each. Until the next sync, a power loss
+    /// may keep an earlier value of any of them.
+    fn write_progress_records(&mut self, records: &[Vec<u8>]) -> Result<(), StorageError>;
+
+    /// Makes the progress records durable. Unless it `must_wait`, it only starts that if no earlier
+    /// sync is running.
+    fn sync_progress_records(&mut self, must_wait: bool) -> Result<(), StorageError>;
 }
 
 /// Receives each key and value of a scan, and decides whether the scan continues.

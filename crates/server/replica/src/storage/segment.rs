@@ -26,7 +26,7 @@ const HEADER_CODEC: FrameCodec = FrameCodec {
 #[derive(Clone, Copy)]
 pub(super) struct SegmentSeries(pub(super) &'static str);
 
-/// A file of frames. The vote log is one too, with its own header and index 0.
+/// A file of frames. The vote log and the progress file are such files too, with index 0.
 #[derive(Clone)]
 pub(super) struct Segment {
     pub(super) index: u32,
@@ -180,10 +180,14 @@ impl Segment {
     }
 
     pub(super) fn write_durably(&self, offset: u64, frames: &[u8]) -> Result<(), StorageError> {
+        self.write_bytes(offset, frames)?;
+        self.sync()
+    }
+
+    pub(super) fn write_bytes(&self, offset: u64, frames: &[u8]) -> Result<(), StorageError> {
         self.file
             .write_bytes(offset, frames)
-            .map_err(self.attach_path())?;
-        self.sync()
+            .map_err(self.attach_path())
     }
 
     pub(super) fn sync(&self) -> Result<(), StorageError> {

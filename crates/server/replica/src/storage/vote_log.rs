@@ -7,7 +7,7 @@
 //! A frame's tag is its height. A new height overwrites the file from its start, so that a sync
 //! changes no file metadata. Each frame is synced before the next is written. Therefore an invalid
 //! frame is a torn write if it is the last of its height, and corruption if a valid one of that height
-//! follows it.
+//! follows it. The ledger's progress record tells a torn last frame from a damaged one.
 
 use super::directory::Directory;
 use super::frame::FRAME_HEADER_BYTES;

@@ -5,6 +5,7 @@ mod attestation;
 mod audit_log;
 mod bursts;
 mod compact_proposals;
+mod damaged_logs;
 mod decisions;
 mod feed_access;
 mod feed_load;

@@ -1,0 +1,148 @@
+//! How far this replica's logs, and those of its peers, are known to have come (R6).
+//!
+//! A log cannot show by itself whether an invalid end is a torn write or damage, or that it was cut
+//! short. This record is written after a log is synced and before anything depends on that, so it
+//! never claims too much: a log that falls short of it is damaged. It is synced in the background.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qlease_core::{Height, ReplicaId, codec};
+
+use super::records::{PROGRESS_RECORD_MARKER, decode_record};
+use crate::message::{Progress, ProgressMark};
+use crate::storage::{Storage, StorageError, VoteRecords};
+
+/// The replica's own progress comes first, twice, so that one damaged sector does not make it rejoin.
+const OWN_COPY_COUNT: usize = 2;
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+struct OwnProgress {
+    /// The height after the last durable block.
+    next_height: Height,
+    /// The last durable vote record.
+    last_vote: Progress,
+}
+
+pub(super) struct ProgressRecord {
+    own: OwnProgress,
+    /// The highest mark of each peer.
+    marks: BTreeMap<ReplicaId, ProgressMark>,
+    /// Whether `own` was read from the disk.
+    has_stored_copy: bool,
+    /// Whether the database says that the record was once durable. Earlier releases had none.
+    must_exist: bool,
+    has_changed: bool,
+}
+
+impl ProgressRecord {
+    pub(super) fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
+        let records = storage.read_progress_records()?;
+        let (copies, marks) = records.split_at(OWN_COPY_COUNT.min(records.len()));
+        let copies = copies.iter().flatten().map(|copy| decode_record(copy));
+        let own = Result::<Vec<OwnProgress>, _>::from_iter(copies)?
+            .into_iter()
+            .max();
+        let mut record = Self {
+            own: own.unwrap_or_default(),
+            marks: BTreeMap::new(),
+            has_stored_copy: own.is_some(),
+            must_exist: PROGRESS_RECORD_MARKER
+                .read_value::<()>(&*storage.open_view()?)?
+                .is_some(),
+            has_changed: true,
+        };
+        for (index, mark) in (0..=u8::MAX).zip(marks) {
+            if let Some(Some(mark)) = mark.as_deref().map(decode_record).transpose()? {
+                record.marks.insert(ReplicaId(index), mark);
+            }
+        }
+        Ok(record)
+    }
+
+    /// Returns whether the record is damaged or missing, so that any part of the logs may be too.
+    pub(super) fn is_lost(&self) -> bool {
+        self.must_exist && !self.has_stored_copy
+    }
+
+    /// Durably creates the record if the disk has none. A loss must be handled first.
+    pub(super) fn create_missing_record(
+        &mut self,
+        storage: &mut dyn Storage,
+        replica_count: usize,
+    ) -> Result<(), StorageError> {
+        if self.must_exist && self.has_stored_copy {
+            return Ok(());
+        }
+        self.write_changes(storage, replica_count)?;
+        storage.sync_progress_records(true)?;
+        (self.must_exist, self.has_stored_copy) = (true, true);
+        storage.commit(vec![PROGRESS_RECORD_MARKER.create_write(&())])
+    }
+
+    /// Returns the furthest position that the logs are known to have reached.
+    pub(super) fn get_own_progress(&self) -> Progress {
+        self.own.last_vote.max(Progress {
+            height: self.own.next_height,
+            vote_record_count: 0,
+        })
+    }
+
+    /// Returns the height of the last block that was once durable.
+    pub(super) fn get_durable_height(&self) -> Height {
+        Height(self.own.next_height.0.saturating_sub(1))
+    }
+
+    /// Returns the height of a once durable vote record that `votes` lacks.
+    pub(super) fn find_missing_vote(&self, votes: &VoteRecords) -> Option<u64> {
+        let logged = Progress {
+            height: Height(votes.height),
+            vote_record_count: votes.records.len() as u64,
+        };
+        (logged < self.own.last_vote).then_some(self.own.last_vote.height.0)
+    }
+
+    /// Records the durable `progress` of this replica's logs.
+    pub(super) fn raise_own_progress(&mut self, progress: Progress) {
+        let previous = self.own;
+        self.own.next_height = previous.next_height.max(progress.height);
+        if progress.vote_record_count > 0 {
+            self.own.last_vote = previous.last_vote.max(progress);
+        }
+        self.has_changed |= self.own != previous;
+    }
+
+    /// Returns the highest mark of `peer`, or one that proves nothing.
+    pub(super) fn get_mark(&self, peer: ReplicaId) -> ProgressMark {
+        self.marks.get(&peer).copied().unwrap_or_default()
+    }
+
+    pub(super) fn raise_mark(&mut self, peer: ReplicaId, mark: ProgressMark) {
+        if mark > self.get_mark(peer) {
+            self.marks.insert(peer, mark);
+            self.has_changed = true;
+        }
+    }
+
+    /// Forgets the mark of a peer whose identity key was replaced.
+    pub(super) fn remove_mark(&mut self, peer: ReplicaId) {
+        self.has_changed |= self.marks.remove(&peer).is_some();
+    }
+
+    /// Writes the record without a sync. That must precede every output that depends on the logs.
+    pub(super) fn write_changes(
+        &mut self,
+        storage: &mut dyn Storage,
+        replica_count: usize,
+    ) -> Result<(), StorageError> {
+        if !std::mem::take(&mut self.has_changed) {
+            return Ok(());
+        }
+        let mut records = vec![codec::encode(&self.own); OWN_COPY_COUNT];
+        let ids = (0..=u8::MAX).take(replica_count).map(ReplicaId);
+        records.extend(ids.map(|id| codec::encode(&self.marks.get(&id))));
+        storage.write_progress_records(&records)
+    }
+}
