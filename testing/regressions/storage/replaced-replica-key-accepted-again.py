@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Replaces replica 3, and then again with its first keys. The control uses new keys both times."""
 
 import shutil

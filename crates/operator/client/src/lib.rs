@@ -10,6 +10,7 @@
 pub mod archive;
 mod audit_filter;
 mod audit_search;
+mod bundle_history;
 mod change;
 mod client;
 mod connectivity;

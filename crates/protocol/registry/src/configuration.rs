@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Digest, PublicKey, ReplicaId, ReplicaKeys, TrustBundle};
+use qlease_core::{Digest, Epoch, PublicKey, ReplicaId, ReplicaKeys, TrustBundle};
 
 use crate::limits::OPERATOR_COUNT_MAX;
 use crate::{ConfigurationChange, EntryError, Operator, Role};
@@ -160,4 +160,45 @@ fn check_lockout(administrator_count: u32, approval_threshold: u8) -> Result<(),
         });
     }
     Ok(())
+}
+
+/// Fails if `change` would make a key valid again that a replica had in one of the `bundles` of the
+/// cluster, and no longer has in `current`. The state holds no earlier bundle, so those who sign or
+/// accept the change check this. Its expected version excludes a later change of the result.
+pub fn check_retired_replica_keys<'a>(
+    change: &ConfigurationChange,
+    current: &TrustBundle,
+    bundles: impl DoubleEndedIterator<Item = &'a TrustBundle>,
+) -> Result<(), RetiredKeyError> {
+    let ConfigurationChange::ReplaceReplica { keys, .. } = change else {
+        return Ok(());
+    };
+    let find_holder = |bundle: &TrustBundle, key: &PublicKey| {
+        let mut replicas = bundle.iter_replica_ids().zip(&bundle.replicas);
+        let holder =
+            replicas.find(|(_, held)| held.identity_key == *key || held.attestation_key == *key);
+        holder.map(|(replica_id, _)| replica_id)
+    };
+    for bundle in bundles.rev() {
+        for key in [&keys.identity_key, &keys.attestation_key] {
+            if let (Some(replica_id), None) = (find_holder(bundle, key), find_holder(current, key))
+            {
+                return Err(RetiredKeyError {
+                    replica_id,
+                    epoch: bundle.epoch,
+                });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A replacement has a key of an earlier epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "replica {replica_id} had one of these keys until epoch {epoch}, and a replaced key is never accepted again; generate new keys with `qlease keygen replica`"
+)]
+pub struct RetiredKeyError {
+    replica_id: ReplicaId,
+    epoch: Epoch,
 }

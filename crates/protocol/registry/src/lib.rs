@@ -47,7 +47,7 @@ pub use authorization::{Rejection, VerifiedDecision};
 pub use backlog::{BACKLOG_SIZE_MAX, ROBOT_CHANGE_SIZE};
 pub use block::{BlockEffects, BlockExecutor};
 pub use command::{Command, ConfigurationChange, RobotAction, RobotChange, SiteDefinition};
-pub use configuration::Configuration;
+pub use configuration::{Configuration, RetiredKeyError, check_retired_replica_keys};
 pub use decision::{Approval, Decision, DecisionDigest, SignedDecision, VerifiedSignatures};
 pub use gateway_keys::{GatewayKey, GatewayKeyChange, GatewayKeyRecord, GatewayKeys};
 pub use genesis::{Genesis, GenesisError};

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use qlease_client::ReplicaState;
 use qlease_config::{OutputKind, read_replica_keys, resolve_output_file, write_newest_bundle};
 use qlease_core::ReplicaId;
-use qlease_registry::ConfigurationChange;
+use qlease_registry::{ConfigurationChange, check_retired_replica_keys};
 use serde_json::json;
 
 use super::decision::{ProposalArguments, propose_change};
@@ -76,7 +76,7 @@ pub async fn run_command(command: ClusterCommand, session: &OperatorSession) -> 
     propose_change(change, &configuration, &proposal, session).await
 }
 
-/// Fails unless the replicas can complete `change`, if it starts a new epoch.
+/// Fails unless the replicas can complete the epoch `change`, and it brings back no replaced key.
 pub async fn check_epoch_change(
     change: &ConfigurationChange,
     session: &OperatorSession,
@@ -103,5 +103,10 @@ pub async fn check_epoch_change(
         health.has_quorum,
         "fewer than {quorum_size} replicas attest and reach each other, so the epoch could not be closed; starting a new one now would stop the cluster"
     );
+    if matches!(change, ConfigurationChange::ReplaceReplica { .. }) {
+        let current = session.client.get_configuration().await?.trust_bundle;
+        let bundles = session.client.list_trust_bundles(current.epoch).await?;
+        check_retired_replica_keys(change, &current, bundles.iter())?;
+    }
     Ok(())
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use qlease_core::MonotonicTime;
 use qlease_core::directory::DirectoryStatement;
 use qlease_registry::{
-    DecisionDigest, DecisionRecord, Query, Rejection, Request, Response, SignedDecision,
-    VerifiedSignatures, find_decision_record,
+    Command, DecisionDigest, DecisionRecord, Query, Rejection, Request, Response, SignedDecision,
+    VerifiedSignatures, check_retired_replica_keys, find_decision_record,
 };
 
 use super::activation::check_activation;
@@ -206,6 +206,16 @@ impl RequestScope<'_> {
         };
         if let Err(cause) = check_activation(self.context, self.peers, now, &signed) {
             return Ok(Some(Response::Unavailable(cause)));
+        }
+        // R3: this is no rejection, because a replica of an earlier release may still propose it.
+        if let Command::Configure { change, .. } = &signed.decision.command
+            && let Err(cause) = check_retired_replica_keys(
+                change,
+                log.state.registry.get_trust_bundle(),
+                self.epochs.iter_bundles(),
+            )
+        {
+            return Ok(Some(Response::Unavailable(cause.to_string())));
         }
         let is_added = match self.mempool.add_decision(
             now,

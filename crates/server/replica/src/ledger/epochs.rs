@@ -54,6 +54,11 @@ impl Epochs {
         &self.certified
     }
 
+    /// Iterates over the known bundles, oldest first.
+    pub(super) fn iter_bundles(&self) -> impl DoubleEndedIterator<Item = &TrustBundle> {
+        self.bundles.values().map(|bundle| &**bundle)
+    }
+
     /// Returns the first known epoch without a certified change.
     pub(super) fn find_open_epoch(&self) -> Epoch {
         self.bundles

@@ -1,8 +1,8 @@
 //! R6, R11: the key of a replaced replica has no part in another replica's recovery.
 
 use qlease_core::{Epoch, ReplicaId, ReplicaKeys, SignatureSuite, SigningKey};
-use qlease_dst::ReplicaCluster;
-use qlease_registry::{Command, ConfigurationChange};
+use qlease_dst::{ALL, ReplicaCluster};
+use qlease_registry::{Command, ConfigurationChange, Response};
 use qlease_replica::keys::{KeyStore, MemoryKeyStore};
 use qlease_replica::message::PeerMessage;
 use qlease_replica::storage::{MemoryStorage, Table};
@@ -118,4 +118,42 @@ fn r11_bundle_that_is_only_in_the_database_is_stored_with_the_keys_at_start() {
         cluster.replicas[0].key_store.get_bundle().unwrap().epoch,
         Epoch(1)
     );
+}
+
+#[test]
+fn r11_no_replica_accepts_a_replacement_with_a_key_of_an_earlier_epoch() {
+    let mut cluster = ReplicaCluster::start();
+    let first_keys = cluster.bundle.replicas.clone();
+    replace_replica(&mut cluster, 3);
+    cluster.run_millis(1000);
+    let new_key = qlease_fixtures::create_key(77).get_public_key().clone();
+    for (identity_key, attestation_key) in [
+        (&first_keys[3].identity_key, &new_key),
+        (&new_key, &first_keys[3].attestation_key),
+        (&first_keys[0].attestation_key, &new_key),
+    ] {
+        let keys = ReplicaKeys {
+            identity_key: identity_key.clone(),
+            attestation_key: attestation_key.clone(),
+        };
+        let change = ConfigurationChange::ReplaceReplica {
+            replica_id: ReplicaId(5),
+            keys,
+        };
+        let id = cluster.submit_command(
+            &ALL,
+            Command::Configure {
+                expected_version: 1,
+                change,
+            },
+        );
+        cluster.run_millis(1000);
+        let refusals = cluster.list_responses(id).filter(|(_, response)| {
+            matches!(response, Response::Unavailable(cause) if cause.contains("until epoch 0"))
+        });
+        assert_eq!(
+            (refusals.count(), cluster.get_status(0).epoch),
+            (ALL.len(), Epoch(1))
+        );
+    }
 }

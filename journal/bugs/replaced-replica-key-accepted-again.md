@@ -1,0 +1,17 @@
+# `replace-replica` accepted the keys of a replica that had been replaced
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** An administrator passed the first `replica.pub` of a replica that had since been replaced as compromised. The command succeeded, and a holder of the old keys became a voter again.
+
+**Cause.** The state knows only current and registered keys.
+
+**Fix.** `replace-replica` and `decision submit` fetch the verified bundle of every epoch, and refuse an identity or attestation key that occurs in an earlier one. Replicas make the same check before they
+take a replacement from a client, which covers earlier releases of the command. The decision names the configuration version, so no concurrent change can outdate the check.
+
+A list of retired keys in the state was proposed. It would have missed all replacements before its activation, and needs a new rules version, which the previous release's operator tools cannot read.
+The checks do not stop a faulty replica from proposing such a replacement, but the administrators must first sign it with an earlier release.
+
+**Cost.** A replacement downloads about 31 kB for each epoch so far.
+
+**Tests.** `testing/regressions/storage/replaced-replica-key-accepted-again.py`, and `r11_no_replica_accepts_a_replacement_with_a_key_of_an_earlier_epoch` in the simulation.
