@@ -5,7 +5,7 @@
 - **Symptom:** the robot's enrolment commits between the command's first two reads. The command prints `note: new-0 selects new-0`, and exits
   with 0 whatever becomes of the revocation: after a timeout with an unknown outcome, and after a rejection because the robot is in another
   site than the operator's. The robot stays active. If the revocation does apply, the JSON result has `applied_count` 0, no entry and no
-  `effective_at`. No option is needed, and the preview has a quorum.
+  `effective_at`. No option is needed, and the preview has a quorum. Recorded histories show the same omission for `admit`, `remove-zones` and `retire`.
 - **Cause:** the first read finds the ID unknown. The search for other spellings then finds the robot, and records the ID as a correction of
   itself (`client/src/plan/identification.rs`, `identify_robots`). `create_report` (`client/src/change/state.rs`) omits every entry whose ID is a
   correction's `given`, and a report without entries counts as acknowledged although its decision is not.
