@@ -111,7 +111,7 @@ paths:
                 change: { $ref: "#/components/schemas/Change" }
                 block_unknown_ids: { type: boolean, description: Also revoke IDs that were never enrolled }
                 lift_all_revocations: { type: boolean, description: Reinstate even robots that several revocations cover }
-                replaces: { type: string, description: The ID of a preview that must never be signed. The status is 410 if it is already signed or replaced. }
+                replaces: { type: string, description: "The ID of a preview that must never be signed, even if this request fails. The status is 410 if it is already signed or has a successor." }
       responses:
         "200": { $ref: "#/components/responses/Operation" }
         default: { $ref: "#/components/responses/Error" }
@@ -143,7 +143,7 @@ paths:
     post:
       operationId: submitOperation
       summary: Sign and submit a preview, and wait for its receipts
-      description: A repeated request signs nothing and returns the current result of the first.
+      description: A repeated request signs nothing and returns the current result of the first. For an applied removal it also checks that the removal is still in force, which needs a quorum.
       parameters: [{ $ref: "#/components/parameters/Id" }]
       requestBody:
         required: true
@@ -152,7 +152,7 @@ paths:
             schema: { type: object, required: [reason], properties: { reason: { type: string, minLength: 1 } } }
       responses:
         "200": { $ref: "#/components/responses/Operation", description: Every ID is applied and acknowledged }
-        "409": { $ref: "#/components/responses/Operation", description: An ID was not applied or the decision was refused }
+        "409": { $ref: "#/components/responses/Operation", description: "An ID was not applied or is no longer in force, or the decision was refused or is not sent again" }
         "503": { $ref: "#/components/responses/Operation", description: The change was not sent }
         "504": { $ref: "#/components/responses/Operation", description: The outcome is unknown. Poll the operation. }
         default: { $ref: "#/components/responses/Error" }
@@ -579,6 +579,9 @@ components:
           author: { type: string }
           reason: { type: string }
           robot_count: { type: integer }
+    CorrectedIds:
+      type: array
+      items: { type: object, required: [given, id], properties: { given: { type: string }, id: { type: string } } }
     EntryResult:
       type: object
       required: [result]
@@ -586,12 +589,13 @@ components:
     Operation:
       type: object
       required:
-        [id, state, is_resending, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, ignored_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
+        [id, state, is_resending, is_effective, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, ignored_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
       properties:
         id: { type: string }
-        state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation] }
-        replaced_by: { type: [string, "null"], description: The ID of the edited preview }
+        state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation, discarded, other_cluster, unverifiable] }
+        replaced_by: { type: [string, "null"], description: "The ID of the edited preview, unless the edit failed or is in progress" }
         is_resending: { type: boolean, description: The first attempt timed out and the console keeps sending the decisions }
+        is_effective: { type: boolean, description: "The trust that the applied entries removed has ended, even if other IDs were rejected" }
         selector: { description: Without ids. Null for a change that was kept on disk., oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Selector" }] }
         change: { description: Null for a change that was kept on disk, oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Change" }] }
         robot_count: { type: integer }
@@ -603,17 +607,17 @@ components:
         unverified_ids: { $ref: "#/components/schemas/Names", description: The IDs unless is_verified }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
         still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }
-        corrected_ids:
-          type: array
-          items: { type: object, required: [given, id], properties: { given: { type: string }, id: { type: string } } }
+        corrected_ids: { $ref: "#/components/schemas/CorrectedIds" }
         revocations: { $ref: "#/components/schemas/Revocations", description: The revocations that a reinstatement lifts }
         digests: { type: array, description: The signed decisions, items: { $ref: "#/components/schemas/Digest" } }
         robots: { type: array, description: The first 100, items: { $ref: "#/components/schemas/Robot" } }
         report: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Report" }] }
     Report:
       type: object
-      required: [applied_count, rejected_count, unknown_count, not_sent_count, reinstated_count, still_revoked, not_applied, effective_at, decisions, entries]
+      required: [applied_count, rejected_count, unknown_count, not_sent_count, reinstated_count, still_revoked, not_applied, unchanged_ids, corrected_ids, effective_at, decisions, entries]
       properties:
+        unchanged_ids: { $ref: "#/components/schemas/Names", description: The robots that were already as requested when their entry was applied }
+        corrected_ids: { $ref: "#/components/schemas/CorrectedIds" }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
         still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }
         reinstated_count: { type: integer }

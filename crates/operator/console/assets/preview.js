@@ -13,7 +13,7 @@ import {
 import { createPagedTable } from "./paging.js";
 import { formatAuthor } from "./pages/audit.js";
 import { formatLabels } from "./pages/robots.js";
-import { createStillRevokedTable, UNAPPLIED_COLUMNS } from "./progress.js";
+import { createStillRevokedTable, describeCorrections, UNAPPLIED_COLUMNS } from "./progress.js";
 
 /** @typedef {(id: string, replacements: string[]) => void} ReplaceId */
 
@@ -48,7 +48,6 @@ export function describeSelector({ selector }) {
  */
 export function createFindings(operation, replaceId) {
   const { corrected_ids: correctedIds, not_applied: notApplied, ignored_ids: ignoredIds } = operation;
-  const corrections = correctedIds.map(({ given, id }) => `${given} selects ${id}`).join(", ");
   const table = createPagedTable(notApplied, {
     ...UNAPPLIED_COLUMNS,
     ...(replaceId && {
@@ -72,7 +71,7 @@ export function createFindings(operation, replaceId) {
           "No quorum answered, so the IDs are not checked. The result will name any that are unknown.",
         ),
     describeUnchangedRobots(operation),
-    corrections ? createAlert("neutral", `Letter case corrected: ${corrections}.`) : "",
+    describeCorrections(correctedIds),
     ignoredIds.length > 0
       ? createAlert(
           "neutral",

@@ -1,7 +1,15 @@
 // The progress and result of a submitted operation.
 
 /** @import { Schemas } from "./api.js" */
-import { createAlert, createBadge, createElement, createLink, createNote, createRow } from "./dom.js";
+import {
+  createAlert,
+  createBadge,
+  createElement,
+  createLink,
+  createNote,
+  createRow,
+  formatCount,
+} from "./dom.js";
 import { createPagedTable } from "./paging.js";
 
 const PROGRESS_STATES = ["submitted", "committed", "acknowledged", "effective"];
@@ -17,9 +25,33 @@ export const UNAPPLIED_COLUMNS = {
 export const createStillRevokedTable = (robots) =>
   createPagedTable(robots, { "Stays revoked": (robot) => robot.id, Cause: UNAPPLIED_COLUMNS.Cause });
 
-/** @param {Schemas["Operation"]} operation */
-export function createProgress(operation) {
+/** @param {Schemas["UnappliedIds"]} undoneIds */
+export function describeUndoneIds(undoneIds) {
+  if (undoneIds.length === 0) return [];
+  return [
+    createAlert("warning", `No longer in force for ${formatCount(undoneIds.length, "robot")}.`),
+    createElement(
+      "div",
+      {},
+      createPagedTable(undoneIds, { "No longer in force": (row) => row.id, Cause: UNAPPLIED_COLUMNS.Cause }),
+    ),
+  ];
+}
+
+/** @param {Schemas["CorrectedIds"]} correctedIds */
+export function describeCorrections(correctedIds) {
+  const corrections = correctedIds.map(({ given, id }) => `${given} selects ${id}`).join(", ");
+  return corrections ? createAlert("neutral", `Letter case corrected: ${corrections}.`) : "";
+}
+
+/**
+ * @param {Schemas["Operation"]} operation
+ * @param {boolean} isInForce Whether a recent read has shown that no applied entry was undone.
+ */
+export function createProgress(operation, isInForce) {
   const { state, change, report } = operation;
+  const corrections = describeCorrections(report?.corrected_ids ?? []);
+  const isRevoked = operation.is_effective && isInForce && change?.action === "revoke";
   if (report && !PROGRESS_STATES.includes(state)) {
     const rejections = report.entries
       .filter((entry) => entry.result === "rejected")
@@ -30,6 +62,11 @@ export function createProgress(operation) {
       storageError && operation.is_resending
         ? createAlert("error", `The change is not kept on disk, so do not stop the console: ${storageError}`)
         : "",
+      operation.is_effective ? createRow(createBadge("✓ effective where applied", "success")) : "",
+      isRevoked
+        ? createNote("No robot trusts the revoked robots any more. Revocation does not stop them.")
+        : "",
+      corrections,
       createPagedTable([...report.not_applied, ...rejections], UNAPPLIED_COLUMNS),
       ...describeLift(report),
     ];
@@ -39,11 +76,11 @@ export function createProgress(operation) {
       ? createBadge(`✓ ${step}`, "success")
       : createBadge(step, "neutral"),
   );
-  const isRevoked = state === "effective" && change?.action === "revoke";
   return [
     createRow(...badges),
     state === "sending" ? createNote("Sending. The replicas have not confirmed the change yet.") : "",
     isRevoked ? createNote("No robot trusts these robots any more. Revocation does not stop them.") : "",
+    corrections,
     ...(report ? describeLift(report) : []),
   ];
 }
@@ -74,6 +111,12 @@ function describeFailure({ state, is_resending: isResending }, report) {
       return `The outcome is unknown: too few receipts have arrived.${applied} ${nextStep}`;
     case "needs_confirmation":
       return `Not sent again: ${report.decisions[0]?.error}.${applied} Make the change again if it is still wanted.`;
+    case "discarded":
+      return `Discarded: this console no longer sends the change. A replica that already has it can still commit it.${applied}`;
+    case "other_cluster":
+      return `Not sent: ${report.decisions[0]?.error}.`;
+    case "unverifiable":
+      return `The change may have been undone: ${report.decisions[0]?.error}.`;
     case "refused":
       return `Refused: the replicas did not accept the change.${applied}`;
     default:

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { createApiClient } from "./api-client.js";
 import { cluster, page, TIMEOUT_MS, waitForText } from "./fixture.js";
 
 test(
@@ -29,5 +30,33 @@ test(
       await page.waitForTimeout(100);
     const revokedIds = cluster.runCommand("robot", "list", "--status", "revoked").map(({ id }) => id);
     assert.deepEqual(revokedIds, ["north-0002"]);
+  },
+);
+
+test(
+  "an operation that needs confirmation ends when a command confirms it",
+  { timeout: 3 * TIMEOUT_MS },
+  async () => {
+    const config = cluster.addOperator("cy", "site-operator", "north");
+    const callApi = await createApiClient(await cluster.startConsole(config));
+    const request = { selector: { ids: ["north-0003"] }, change: { action: "revoke" } };
+    let preview;
+    do preview = (await callApi("/operations", request)).result;
+    while (!preview.is_verified);
+    const submitPreview = () => callApi(`/operations/${preview.id}/submit`, { reason: "suspect" });
+    const waitForState = async (state) => {
+      while ((await callApi(`/operations/${preview.id}`)).result.state !== state)
+        await page.waitForTimeout(100);
+    };
+    cluster.runCommand("robot", "admit", "north-0003", "--to-zone=zone-0", "--timeout=60", "--yes");
+    cluster.signalNodes(cluster.replicas, "SIGKILL");
+    assert.ok([503, 504].includes((await submitPreview()).status));
+    cluster.startNodes(cluster.replicas);
+    await waitForState("needs_confirmation");
+    assert.equal((await submitPreview()).status, 409);
+
+    cluster.runCommand("decision", "resend", "--yes", "--timeout=60", "--config", config);
+    await waitForState("effective");
+    assert.equal((await submitPreview()).status, 200);
   },
 );

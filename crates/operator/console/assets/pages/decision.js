@@ -18,6 +18,7 @@ import { openPreview } from "../draft.js";
 import { createForm } from "../form.js";
 import { createPagedTable } from "../paging.js";
 import { createPermissionNote } from "../permissions.js";
+import { describeUndoneIds } from "../progress.js";
 import { formatAuthor } from "./audit.js";
 
 /** @type {PageFactory} */
@@ -25,15 +26,9 @@ export const createDecisionPage = ({ key: digest }) => ({
   title: `Decision ${digest.slice(0, 12)}`,
   async loadContent() {
     /** @type {Schemas["DecisionStatus"]} */
-    const { state, results, decision, message } = await callApi(`/decisions/${encodeURIComponent(digest)}`);
-    if (message) return [createAlert("warning", message)];
-    const appliedCount = results.filter((entry) => entry.result === "applied").length;
-    const statistics = createStatistics({
-      State: state,
-      Applied: appliedCount,
-      Rejected: results.length - appliedCount,
-    });
-    if (!decision) return [statistics];
+    const status = await callApi(`/decisions/${encodeURIComponent(digest)}`);
+    const { decision, undone = [] } = status;
+    if (!decision) return describeStatus(status);
     const table = createPagedTable(decision.entries, {
       Action: (entry) => formatState(entry.action),
       Target: (entry) => entry.target,
@@ -41,7 +36,7 @@ export const createDecisionPage = ({ key: digest }) => ({
       Details: (entry) => entry.error ?? (entry.details || null),
     });
     return [
-      statistics,
+      ...describeStatus(status),
       createSection(
         "Reason",
         createElement("p", {}, decision.reason),
@@ -52,17 +47,34 @@ export const createDecisionPage = ({ key: digest }) => ({
           createTime(decision.created_at),
         ),
         createNote(`Digest ${decision.digest}`),
-        await createLiftControl(decision),
+        await createLiftControl(decision, undone),
       ),
       createSection("Entries", table),
     ];
   },
 });
 
-/** @param {Schemas["Decision"]} decision */
-async function createLiftControl({ digest, entries }) {
-  if (!entries.some(({ action, result }) => ["revoke", "block"].includes(action) && result === "applied"))
-    return "";
+/** @param {Schemas["DecisionStatus"]} status */
+export function describeStatus({ state, results, message, undone = [] }) {
+  if (message) return [createAlert("warning", message)];
+  const appliedCount = results.filter((entry) => entry.result === "applied").length;
+  return [
+    createStatistics({ State: state, Applied: appliedCount, Rejected: results.length - appliedCount }),
+    ...describeUndoneIds(undone),
+  ];
+}
+
+/**
+ * @param {Schemas["Decision"]} decision
+ * @param {Schemas["UnappliedIds"]} undone
+ */
+async function createLiftControl({ digest, entries }, undone) {
+  const undoneIds = new Set(undone.map(({ id }) => id));
+  const isInForce = entries.some(
+    ({ action, result, target }) =>
+      ["revoke", "block"].includes(action) && result === "applied" && !undoneIds.has(target),
+  );
+  if (!isInForce) return "";
   const previewLift = () => openPreview({ action: "reinstate", revoked_by: digest });
   return (
     createPermissionNote(await getOverview(), { addition: "lift the revocation" }) ||

@@ -3,7 +3,7 @@
 /** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
 /** @import { ReplaceId } from "../preview.js" */
-import { callApi } from "../api.js";
+import { callApi, NotFoundError } from "../api.js";
 import {
   createAlert,
   createBadge,
@@ -11,6 +11,7 @@ import {
   createButtonLink,
   createElement,
   createErrorAlert,
+  createLink,
   createRow,
   createSection,
   formatCount,
@@ -32,12 +33,14 @@ import {
   describeSelector,
   describeUnchangedRobots,
 } from "../preview.js";
-import { createProgress } from "../progress.js";
+import { createProgress, describeUndoneIds } from "../progress.js";
 import { ACTION_NAMES } from "./change.js";
+import { describeStatus } from "./decision.js";
 import { ROBOT_COLUMNS } from "./robots.js";
 
 /** A correction moves other rows under the pointer, so it disables the buttons for the length of a double tap. */
 const CORRECTION_DURATION_MIN_MS = 500;
+const FORGOTTEN_REFRESH_INTERVAL_MS = 2000;
 
 /** @type {PageFactory} */
 export const createOperationPage = ({ key }) => new OperationPage(key);
@@ -58,6 +61,12 @@ class OperationPage {
   correctionError = null;
   /** @type {{ id: string, robots: Schemas["Robot"][], revocations: Schemas["Revocations"] | null } | undefined} */
   selection;
+  /** @type {string[]} The decisions of a removal that is applied, and that a later decision can undo. */
+  appliedDigests = [];
+  /** @type {Schemas["UnappliedIds"] | null} Null unless the last read of the robots' state succeeded. */
+  undoneIds = null;
+  /** Whether the console has no operation with this ID, as after its restart. */
+  isForgotten = false;
 
   /** @param {string} id */
   constructor(id) {
@@ -73,10 +82,38 @@ class OperationPage {
     return correction === this.correction ? content : this.loadContent();
   }
 
+  /** Reads the present state of the operation's decisions, which needs a quorum. */
+  loadFooter = async () => {
+    if (this.isForgotten) return Promise.all(readDigests(this.id).map(createDecisionSection));
+    const digests = this.appliedDigests;
+    try {
+      const undoneIds = [];
+      for (const digest of digests) undoneIds.push(...((await loadStatus(digest)).undone ?? []));
+      this.undoneIds = digests.length > 0 ? undoneIds : null;
+    } catch (error) {
+      this.undoneIds = null;
+      throw error;
+    }
+    return [];
+  };
+
   async createContent() {
-    const { operation, robots, revocations } = await this.loadOperation();
-    const { id, change, digests } = operation;
-    if (operation.state === "replaced") return createReplacementNotice(id);
+    try {
+      return this.createOperationContent(await this.loadOperation());
+    } catch (error) {
+      if (!(error instanceof NotFoundError)) throw error;
+      [this.isForgotten, this.refreshIntervalMs] = [true, FORGOTTEN_REFRESH_INTERVAL_MS];
+      return [createForgottenNotice(readDigests(this.id).length > 0)];
+    }
+  }
+
+  /** @param {Awaited<ReturnType<OperationPage["loadOperation"]>>} loaded */
+  createOperationContent({ operation, robots, revocations }) {
+    const { id, change, digests, report } = operation;
+    if (operation.state === "replaced")
+      return operation.replaced_by ? createReplacementNotice(id) : this.createFailedEditNotice();
+    if (digests.length > 0) saveDigests(id, digests);
+    this.appliedDigests = report?.effective_at ? digests : [];
     const isPreview = operation.state === "previewed";
     const replaceId = isPreview && this.draft ? this.replaceId : null;
     const actionName = change ? (ACTION_NAMES[change.action] ?? change.action) : "Remove trust from";
@@ -86,8 +123,13 @@ class OperationPage {
     );
     const body = isPreview
       ? [...createFindings(operation, replaceId), ...this.createControls(operation, summary)]
-      : [...createProgress(operation), describeUnchangedRobots(operation), createRow(...links)];
-    const unchangedIds = new Set(operation.unchanged_ids);
+      : [
+          ...describeUndoneIds(this.undoneIds ?? []),
+          ...createProgress(operation, this.undoneIds?.length === 0),
+          describeUnchangedRobots({ ...operation, unchanged_ids: report?.unchanged_ids ?? [] }),
+          createRow(...links),
+        ];
+    const unchangedIds = new Set(isPreview ? operation.unchanged_ids : []);
     const table = operation.is_verified
       ? createPagedTable(
           robots,
@@ -205,13 +247,61 @@ class OperationPage {
       if (id !== this.id) throw new Error("The preview has changed. Check it and confirm again.");
       await callApi(`/operations/${id}/submit`, { reason });
     });
+    return [entryCount > 0 ? form : "", this.draft ? this.createEditControl() : ""];
+  }
+
+  createEditControl() {
     const editSelection = () =>
       openWithDraft({ ...this.draft, reason: this.reason, preview_id: this.id }, "change");
+    return createRow(createButton("Edit the selection", editSelection));
+  }
+
+  createFailedEditNotice() {
     return [
-      entryCount > 0 ? form : "",
-      this.draft ? createRow(createButton("Edit the selection", editSelection)) : "",
+      ...(this.correctionError ? [createErrorAlert(this.correctionError)] : []),
+      createAlert(
+        "warning",
+        "This preview can no longer be signed, because an edit of it has begun. That edit has made no new preview.",
+      ),
+      ...(this.draft ? [this.createEditControl()] : []),
     ];
   }
+}
+
+/** @type {(digest: string) => Promise<Schemas["DecisionStatus"]>} */
+const loadStatus = (digest) => callApi(`/decisions/${digest}`);
+
+/**
+ * The tab keeps the digests of an operation, so that its outcome can be found after the console restarts.
+ * @type {(id: string, digests: string[]) => void}
+ */
+const saveDigests = (id, digests) => sessionStorage.setItem(`digests-${id}`, digests.join(" "));
+
+/** @type {(id: string) => string[]} */
+const readDigests = (id) => sessionStorage.getItem(`digests-${id}`)?.split(" ") ?? [];
+
+/** @param {string} digest */
+async function createDecisionSection(digest) {
+  return createSection(
+    `Decision ${digest.slice(0, 12)}`,
+    ...describeStatus(await loadStatus(digest)),
+    createRow(createButtonLink(`decisions/${digest}`, "Open the decision")),
+  );
+}
+
+/** @param {boolean} hasDigests */
+function createForgottenNotice(hasDigests) {
+  const cause =
+    "This operation does not exist in the console, which forgets its operations when it restarts. " +
+    "It still sends saved revocations, zone removals and retirements, but no other change. ";
+  return hasDigests
+    ? createAlert("warning", cause, "The state of its decisions follows.")
+    : createAlert(
+        "warning",
+        cause,
+        "If the operation was signed, its outcome is unknown here. ",
+        createLink("decisions", "Look for it in the audit log."),
+      );
 }
 
 /** @param {string} id */
