@@ -9,9 +9,9 @@
 - **Cause:** the first read finds the ID unknown. The search for other spellings then finds the robot, and records the ID as a correction of
   itself (`client/src/plan/identification.rs`, `identify_robots`). `create_report` (`client/src/change/state.rs`) omits every entry whose ID is a
   correction's `given`, and a report without entries counts as acknowledged although its decision is not.
-- **Proposed fix:** record a correction only if the IDs differ. Omit an entry only if it was rejected as not enrolled and a later entry
-  replaces it. Never report a change as acknowledged while one of its decisions is unknown or unsent.
+- **Fix:** a correction is recorded only if the IDs differ, and a report never omits an entry that is pending or was rejected for another cause
+  than an unknown ID.
+- **Cost:** nothing measurable; one comparison for each corrected ID.
 - **Runs:** with a link that fails after the preview, 3 of 3 with the enrolment during the preview, and 0 of 2 with it before. With a responder
   of another site and no fault, 1 of 1 and 0 of 1.
 - **Test:** `testing/regressions/submission/revoke-succeeds-when-id-corrects-to-itself.py`.
-- **Status:** open

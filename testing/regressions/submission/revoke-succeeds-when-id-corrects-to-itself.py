@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Enrols a robot between two reads of a revocation that then fails, because the link is cut.
 
 --control enrols the robot before the revocation starts.

@@ -241,7 +241,10 @@ impl SignedChange {
             let is_corrected_later = entry.action == RobotAction::Revoke
                 && result == not_enrolled
                 && index < last_indexes[&entry.robot_id];
-            if !replaced_ids.contains(entry.robot_id.as_str()) && !is_corrected_later {
+            // Nothing replaces an entry that is pending, or was rejected for another cause.
+            let is_replaced = replaced_ids.contains(entry.robot_id.as_str())
+                && (result == not_enrolled || matches!(result, EntryResult::Applied { .. }));
+            if !is_replaced && !is_corrected_later {
                 report.add_entry(entry, result, effective_at);
             }
         }

@@ -97,10 +97,13 @@ impl Client {
                 .and_then(BTreeMap::first_key_value)
             {
                 robots.insert(id.clone(), record.clone());
-                plan.corrected_ids.push(CorrectedId {
-                    given: given_id.to_string(),
-                    id: id.clone(),
-                });
+                // The search finds the given ID itself if its robot enrolled after the first read.
+                if *id != given_id {
+                    plan.corrected_ids.push(CorrectedId {
+                        given: given_id.to_string(),
+                        id: id.clone(),
+                    });
+                }
             } else if lookup.accepts_unknown_ids {
                 robots.insert(given_id, record);
             } else {

@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use crate::mock_cluster::MockCluster;
 use crate::plan::select_ids;
 
-const SEED_COUNT: u64 = 16;
+const SEED_COUNT: u64 = 32;
 const STEP_COUNT: usize = 60;
 const ROBOT_IDS: [&str; 3] = ["north-01", "north-02", "north-03"];
 const UNKNOWN_ID: &str = "south-99";
@@ -141,6 +141,9 @@ impl Model {
                 .apply_decision(&change.decisions[0]),
             _ => {}
         }
+        if self.random.random() {
+            self.apply_reinstatement().await;
+        }
         if is_in_console {
             // The first attempt has timed out, so the console's next one is a repetition.
             let changes = load_changes(&client).into_iter();
@@ -164,7 +167,7 @@ impl Model {
         let plan = client.plan_change(&selector, &RobotOperation::Reinstate, options);
         let decisions = client.sign_change(plan.await.unwrap(), "").decisions;
         self.delayed_reinstatements.extend(decisions);
-        if self.random.random() {
+        if self.random.random_ratio(1, 4) {
             self.apply_reinstatement().await;
         }
     }
