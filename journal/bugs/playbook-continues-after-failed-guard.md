@@ -5,5 +5,7 @@
 - **Cause:** Ansible ends a run only if all hosts of a play fail within that play.
 - **Fix:** each step that later plays depend on records its success, and a play on all hosts fails every one of them without that record.
   All replicas must be reachable before any is stopped. In `deploy.yml`, the agents' play depends on the gateways' results in the same way.
-- **Cost:** three short plays on all hosts.
+- **Related:** intact replicas that are cut off from each other, or still fetching the audit log, are not ready. The check therefore also
+  requires that a read fails (`recover-replaces-partitioned-cluster.py`).
+- **Cost:** three short plays on all hosts, and one read's timeout.
 - **Tests:** `testing/regressions/recovery/playbook-continues-after-failed-guard.py`, and `recover-checks-guards-on-each-run.py`.

@@ -36,6 +36,20 @@
       vars:
         qlease_health: "{{ qlease_status.stdout | from_json }}"
 
+    # Replicas that are fetching the audit log, or are cut off from each other, are intact but not ready.
+    - name: Try a read
+      ansible.builtin.command:
+        argv: "{{ ['qlease', 'site', 'list'] + qlease_operator_options }}"
+      register: qlease_read
+      changed_when: false
+      failed_when: qlease_read.rc not in [0, 5]
+
+    - name: Require that no quorum answers
+      ansible.builtin.assert:
+        that: qlease_read.rc != 0
+        fail_msg: A quorum of replicas still has the state of cluster {{ qlease_lost_cluster }}. Repair what `qlease status` reports.
+        quiet: true
+
     - name: Keep the trust bundle
       ansible.builtin.copy:
         src: "{{ qlease_directory }}/trust-bundle.toml"

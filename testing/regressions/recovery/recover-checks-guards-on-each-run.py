@@ -23,6 +23,8 @@ def reproduce_bug():
         return True, "after an abandoned run, recover.yml replaces a healthy cluster"
 
     fleet.delete_data_directories([3, 4])
+    for host in (3, 4):
+        fleet.run_on_host(host, "systemctl start qlease-replica")
     address_file = next(Path("pids").glob("*.4"))
     address_file.rename("hidden-pid")
     exit_code = fleet.run_playbook("recover.yml")
