@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Repeats `join` with an expired token and a damaged join-request.toml.
 
 The control leaves the file intact.

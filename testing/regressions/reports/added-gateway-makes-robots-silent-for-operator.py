@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Publishes a second gateway that operator.toml does not list. --control lists both."""
 
 import time

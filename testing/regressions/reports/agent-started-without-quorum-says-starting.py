@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restarts an agent while three replicas are down, and samples its reason. --control omits the
 restart.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Runs doctor for a running gateway while three replicas are down. --control stops two, which keeps
 the quorum.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Swaps the gateways of two sites of equal version in [gateways]. --control lists them correctly."""
 
 import json

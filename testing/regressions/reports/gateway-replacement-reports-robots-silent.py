@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Publishes gateway 1 instead of gateway 0, which keeps running for the documented minute.
 --control publishes both.
 """

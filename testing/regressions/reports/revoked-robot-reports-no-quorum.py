@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes four robots while one of two gateways has no uplink, and samples their reasons. --control
 keeps the uplink.
 """

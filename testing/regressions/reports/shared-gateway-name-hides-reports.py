@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Publishes one host name that resolves to both gateways. --control gives each gateway its own
 name.
 """

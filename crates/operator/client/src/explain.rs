@@ -64,11 +64,12 @@ pub struct HistoryEvent {
 impl Client {
     /// Explains the state of `robot_id`, which need not be known.
     pub async fn explain_robot(&self, robot_id: &RobotId) -> Result<Explanation, ClientError> {
-        let (sites, record, events, health) = tokio::join!(
+        let (sites, record, events, health, directory) = tokio::join!(
             self.get_full_site_directory(),
             self.get_robot(robot_id),
             self.get_robot_history(robot_id),
             self.get_cluster_health(),
+            self.get_gateway_directory(),
         );
         let sites = sites?;
         let record = record?;
@@ -85,13 +86,13 @@ impl Client {
             .into_iter()
             .map(|event| describe_event(&sites, event))
             .collect();
-        let gateways = robot.site.as_ref().and_then(|site| self.gateways.get(site));
+        let directory = directory?;
+        let gateways = robot
+            .site
+            .as_ref()
+            .map(|site| self.list_site_gateways(site, &directory));
         let site_status = self
-            .fetch_site_status(
-                gateways.map_or(&[], Vec::as_slice),
-                Some(robot_id),
-                self.timeout,
-            )
+            .fetch_site_status(&gateways.unwrap_or_default(), Some(robot_id), self.timeout)
             .await;
         let findings = [
             revocation,

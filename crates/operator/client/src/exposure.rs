@@ -3,6 +3,7 @@
 //! The result is advisory: a Byzantine gateway can omit or invent contacts.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -95,12 +96,11 @@ impl Client {
                 .find(|event| is_entry(event) || event.created_at < since)
                 .is_some_and(|event| event.created_at < since)
         });
+        let directory = self.get_gateway_directory().await.unwrap_or_default();
         let (sites, gateways): (Vec<_>, Vec<_>) = self
             .gateways
-            .iter()
-            .flat_map(|(site, addresses)| {
-                addresses.iter().map(move |address| (site, address.clone()))
-            })
+            .keys()
+            .flat_map(|site| repeat(site).zip(self.list_site_gateways(site, &directory)))
             .unzip();
         let query = ExposureQuery::ListWitnesses(subject.robot.id.clone(), period.to_ages(now));
         let (results, mut warnings) = tokio::join!(
@@ -108,7 +108,10 @@ impl Client {
             self.describe_unconfigured_sites()
         );
         let mut records = Vec::new();
-        for ((site, address), result) in sites.into_iter().zip(&gateways).zip(results) {
+        let results = sites.into_iter().zip(&gateways).zip(results);
+        for ((site, address), result) in
+            results.flat_map(|(gateway, results)| repeat(gateway).zip(results))
+        {
             match result.and_then(|response| response.ok_or(UNCONFIRMED_KEY_MESSAGE.into())) {
                 Ok(mut witnesses) => {
                     if sole_site.is_some_and(|sole_site| sole_site != site) {

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::HostAddress;
+use qlease_core::directory::GatewayDirectory;
 use qlease_core::status::{
     ReportedMode, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest,
     SiteStatusResponse, merge_reports,
 };
 use qlease_core::{RobotId, SiteVersion, codec};
-use qlease_net::{Endpoint, Identity, NetError, Protocol, ServerKey, connect};
+use qlease_net::{Endpoint, Protocol, ServerKey, call_all_addresses};
 use qlease_registry::RobotStatus;
 use serde::Serialize;
 
@@ -122,61 +123,67 @@ impl Client {
             .call_gateways::<SiteStatusResponse>(gateways, &request, timeout)
             .await;
         let mut status = SiteStatus::default();
-        for (address, result) in gateways.iter().zip(results) {
-            let mut gateway = GatewayStatus {
-                address: address.clone(),
-                site_version: None,
-                error: None,
-            };
-            match result {
-                Err(error) => gateway.error = Some(error),
-                Ok(response) => {
-                    gateway.site_version = response.site_version;
-                    gateway.error = response
-                        .robots
-                        .is_none()
-                        .then(|| UNCONFIRMED_KEY_MESSAGE.into());
-                    merge_reports(&mut status.robots, response.robots.unwrap_or_default());
+        for (address, results) in gateways.iter().zip(results) {
+            let (mut versions, mut error) = (Vec::new(), None);
+            for result in results {
+                let robots = result.and_then(|response| {
+                    versions.push(response.site_version);
+                    response.robots.ok_or(UNCONFIRMED_KEY_MESSAGE.into())
+                });
+                match robots {
+                    Ok(robots) => merge_reports(&mut status.robots, robots),
+                    Err(message) => error = Some(message),
                 }
             }
-            status.gateways.push(gateway);
+            status.gateways.push(GatewayStatus {
+                address: address.clone(),
+                site_version: versions.into_iter().max().flatten(),
+                error,
+            });
         }
         status
     }
 
-    /// Sends `request` to all `gateways` at once, and returns the response or the error of each.
+    /// Returns the configured gateways of `site`, and the published ones that they lack.
+    ///
+    /// If no address is in both lists, the operator reaches the same gateways at other addresses,
+    /// unless more are published than configured.
+    pub fn list_site_gateways(&self, site: &str, directory: &GatewayDirectory) -> Vec<HostAddress> {
+        let mut gateways = self.gateways.get(site).cloned().unwrap_or_default();
+        let published = HostAddress::list_published(directory, site);
+        let (listed, unlisted): (Vec<_>, Vec<_>) = published
+            .into_iter()
+            .partition(|address| gateways.contains(address));
+        if !gateways.is_empty() && (!listed.is_empty() || unlisted.len() > gateways.len()) {
+            gateways.extend(unlisted);
+        }
+        gateways
+    }
+
+    /// Sends `request` to all `gateways` at once. For each, it returns the response or the error of
+    /// every host behind its name.
     pub(crate) async fn call_gateways<T: BorshDeserialize>(
         &self,
         gateways: &[HostAddress],
         request: &impl BorshSerialize,
         timeout: Duration,
-    ) -> Vec<Result<T, String>> {
+    ) -> Vec<Vec<Result<T, String>>> {
         let request = &codec::encode(request);
         let calls = gateways.iter().map(|address| async move {
-            let call = call_gateway(address, &self.transport.identity, request);
-            let frame = tokio::time::timeout(timeout, call)
-                .await
-                .map_err(|_| format!("no response within {timeout:?}"))?
-                .map_err(|error| error.to_string())?;
-            codec::decode(&frame, frame.len()).map_err(|error| error.to_string())
+            let endpoint = Endpoint {
+                address: address.to_string(),
+                protocol: Protocol::Status,
+                server_key: ServerKey::Unverified,
+                identity: Some(self.transport.identity.clone()),
+            };
+            let results =
+                call_all_addresses(&endpoint, request, SITE_STATUS_RESPONSE_SIZE_MAX, timeout)
+                    .await;
+            Vec::from_iter(results.into_iter().map(|result| {
+                let frame = result?;
+                codec::decode(&frame, frame.len()).map_err(|error| error.to_string())
+            }))
         });
         futures::future::join_all(calls).await
     }
-}
-
-async fn call_gateway(
-    address: &HostAddress,
-    identity: &Identity,
-    request: &[u8],
-) -> Result<bytes::Bytes, NetError> {
-    let endpoint = Endpoint {
-        address: address.to_string(),
-        protocol: Protocol::Status,
-        server_key: ServerKey::Unverified,
-        identity: Some(identity.clone()),
-    };
-    let connection = connect(&endpoint).await?;
-    let (mut reader, mut writer) = connection.split(SITE_STATUS_RESPONSE_SIZE_MAX);
-    writer.write_frame(request).await?;
-    reader.read_frame().await
 }

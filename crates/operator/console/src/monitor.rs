@@ -79,7 +79,7 @@ impl Snapshot {
 
 pub(crate) struct Monitor {
     client: Client,
-    gateways: BTreeMap<String, (Vec<HostAddress>, ReportTracker)>,
+    gateways: BTreeMap<String, ReportTracker>,
     registry: watch::Receiver<RegistryCache>,
 }
 
@@ -90,8 +90,8 @@ impl Monitor {
         registry: watch::Receiver<RegistryCache>,
     ) -> Self {
         let gateways = gateways
-            .into_iter()
-            .map(|(site, addresses)| (site, (addresses, ReportTracker::default())));
+            .into_keys()
+            .map(|site| (site, ReportTracker::default()));
         Self {
             client: client.with_timeout(POLL_INTERVAL),
             gateways: gateways.collect(),
@@ -114,16 +114,15 @@ impl Monitor {
         samples: VecDeque<Arc<ModeSample>>,
     ) -> Arc<Snapshot> {
         let (client, time_ms, start_time) = (&self.client, read_time_ms(), Instant::now());
-        let reports = self
-            .gateways
-            .iter_mut()
-            .map(|(site, (addresses, tracker))| async move {
-                let mut status = client
-                    .fetch_site_status(addresses, None, POLL_INTERVAL)
-                    .await;
-                tracker.remove_superseded_reports(&mut status, start_time);
-                (site.clone(), status)
-            });
+        let directory = &Arc::clone(&self.registry.borrow().gateway_directory);
+        let reports = self.gateways.iter_mut().map(|(site, tracker)| async move {
+            let addresses = client.list_site_gateways(site, directory);
+            let mut status = client
+                .fetch_site_status(&addresses, None, POLL_INTERVAL)
+                .await;
+            tracker.remove_superseded_reports(&mut status, start_time);
+            (site.clone(), status)
+        });
         let (health, reports) = tokio::join!(client.get_cluster_health(), join_all(reports));
         let mut snapshot = Snapshot {
             time_ms,

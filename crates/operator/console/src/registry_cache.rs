@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_client::{Client, ClientError};
+use qlease_core::directory::GatewayDirectory;
 use qlease_core::{RobotId, SiteId};
 use qlease_registry::{RobotFilter, RobotRecord, SiteSummary};
 use tokio::sync::watch;
@@ -28,6 +29,7 @@ pub(crate) struct RegistryCache {
     /// Why the latest refresh failed.
     pub(crate) read_error: Option<String>,
     pub(crate) sites: Arc<[SiteSummary]>,
+    pub(crate) gateway_directory: Arc<GatewayDirectory>,
     members: Arc<MemberTable>,
     /// The content reflects at least the decisions up to this audit log sequence.
     pub(crate) sequence: Option<u64>,
@@ -49,7 +51,8 @@ impl RegistryCache {
         let time_ms = read_time_ms();
         let head = client.with_timeout(POLL_INTERVAL).get_log_head().await?;
         if self.sequence != Some(head.sequence) {
-            let sites = client.list_sites().await?;
+            let (sites, gateway_directory) =
+                tokio::try_join!(client.list_sites(), client.get_gateway_directory())?;
             let (mut members, records) = match self.list_changed_ids(client, head.sequence).await {
                 Some(ids) => {
                     let records = client.get_robots(&ids).await?;
@@ -67,6 +70,7 @@ impl RegistryCache {
             };
             add_members(&mut members, records);
             (self.sites, self.members) = (sites.into(), members.into());
+            self.gateway_directory = gateway_directory.into();
         }
         (self.sequence, self.time_ms) = (Some(head.sequence), Some(time_ms));
         Ok(())

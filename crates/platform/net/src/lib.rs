@@ -12,6 +12,7 @@
 mod accept;
 mod connection;
 mod error;
+mod fan_out;
 mod frame;
 mod link;
 mod listener;
@@ -23,6 +24,7 @@ mod tls;
 pub use accept::accept_sockets;
 pub use connection::{Connection, Endpoint, Protocol, ServerKey, connect};
 pub use error::{NetError, SendError};
+pub use fan_out::call_all_addresses;
 pub use frame::{BULK_FRAME_SIZE_MIN, FrameReader, FrameWriter};
 pub use link::{Link, LinkConfig, LinkEvent};
 pub use listener::Listener;

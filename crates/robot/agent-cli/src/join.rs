@@ -4,13 +4,17 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use qlease_agent::{AgentConfig, JoinState, StateDirectory, is_join_finished, request_enrolment};
-use qlease_config::{ConfigFile, JoinTokenFile, read_toml, read_trust_bundle};
+use qlease_agent::{
+    AgentConfig, JoinState, StateDirectory, is_join_finished, send_join_request, store_join_request,
+};
+use qlease_config::{
+    ConfigFile, FileAccess, JoinTokenFile, read_toml, read_trust_bundle, write_toml,
+};
 use qlease_core::RobotId;
 use qlease_terminal::OutputFormat;
 
 use crate::{
-    CONFIG_FILE_NAME, SYSTEM_CONFIG_FILE, block_on, select_listen_address, write_agent_files,
+    CONFIG_FILE_NAME, SYSTEM_CONFIG_FILE, block_on, select_listen_address, write_key_and_bundle,
 };
 
 #[derive(clap::Args)]
@@ -74,9 +78,12 @@ fn send_request(
     config: &AgentConfig,
     token: &JoinTokenFile,
 ) -> anyhow::Result<(AgentConfig, JoinState)> {
-    write_agent_files(config_path, config, &token.bundle)?;
+    let state_directory = write_key_and_bundle(config_path, config, &token.bundle)?;
+    // A configuration without a request counts as a finished join, so the request comes first.
+    let request = store_join_request(&state_directory, &config.robot_id, &token.secret)?;
+    write_toml(config_path, config, FileAccess::Public)?;
     let config = AgentConfig::load(config_path)?;
-    let state = block_on(request_enrolment(&config, &token.secret))??;
+    let state = block_on(send_join_request(&config, request))?;
     Ok((config, state))
 }
 

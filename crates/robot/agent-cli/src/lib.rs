@@ -164,7 +164,8 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
     };
     let config_path = arguments.directory.join(CONFIG_FILE_NAME);
     check_absent(&config_path)?;
-    write_agent_files(&config_path, &config, &trust_bundle)?;
+    write_key_and_bundle(&config_path, &config, &trust_bundle)?;
+    write_toml(&config_path, &config, FileAccess::Public)?;
     Ok(config_path)
 }
 
@@ -179,24 +180,26 @@ fn select_listen_address(gateways: &[HostAddress]) -> SocketAddr {
     }
 }
 
-/// Writes `config`, whose paths are relative to `config_path`, its trust bundle and a key.
-fn write_agent_files(
+/// Writes the trust bundle and a key for `config`, whose paths are relative to `config_path`. Returns
+/// the state directory.
+fn write_key_and_bundle(
     config_path: &Path,
     config: &AgentConfig,
     trust_bundle: &TrustBundle,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<PathBuf> {
     config.validate().map_err(anyhow::Error::msg)?;
     // The agent usually runs as another user. The key and its directory have modes of their own.
     umask(Mode::S_IWGRP | Mode::S_IWOTH);
     let directory = config_path.with_file_name("");
     let bundle_path = directory.join(&config.trust_bundle_file);
     write_newest_bundle(&bundle_path, trust_bundle)?;
-    match StateDirectory::generate_key(&directory.join(&config.state_directory)) {
+    let state_directory = directory.join(&config.state_directory);
+    match StateDirectory::generate_key(&state_directory) {
         // The existing key may be enrolled.
         Err(error) if error.cause.kind() == ErrorKind::AlreadyExists => {}
         result => result?,
     }
-    Ok(write_toml(config_path, config, FileAccess::Public)?)
+    Ok(state_directory)
 }
 
 /// Returns the trust bundle file and the gateways.

@@ -1,14 +1,15 @@
 //! The robot's join request, which the agent repeats until it has a lease. The token is not stored.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use qlease_config::file::FormatVersion;
 use qlease_config::{ConfigError, FileAccess, read_toml, write_toml};
-use qlease_core::Digest;
 use qlease_core::discovery::{DiscoveryQuery, LookupResult};
 use qlease_core::join::{JoinRequest, JoinSecret};
+use qlease_core::{Digest, RobotId};
 use serde::{Deserialize, Serialize};
 
 use crate::discovery::DiscoveryClient;
@@ -62,33 +63,35 @@ struct RequestFile {
     request: JoinRequest,
 }
 
-/// Stores a join request for the key in `config.state_directory`, and sends it to the gateways once.
-pub async fn request_enrolment(
-    config: &AgentConfig,
+/// Stores a join request of `robot_id` for the key in `state_directory`.
+pub fn store_join_request(
+    state_directory: &Path,
+    robot_id: &RobotId,
     secret: &JoinSecret,
-) -> Result<JoinState, ConfigError> {
-    let key_hash = StateDirectory::read_key(&config.state_directory)?.get_key_hash();
+) -> Result<JoinRequest, ConfigError> {
+    let key_hash = StateDirectory::read_key(state_directory)?.get_key_hash();
     let file = RequestFile {
         format_version: FormatVersion,
-        request: secret.create_request(config.robot_id.clone(), key_hash),
+        request: secret.create_request(robot_id.clone(), key_hash),
     };
     write_toml(
-        &get_request_path(&config.state_directory),
+        &get_request_path(state_directory),
         &file,
         FileAccess::Public,
     )?;
-    Ok(send_request(config, file.request).await)
+    Ok(file.request)
 }
 
 /// Returns whether no join request waits: the agent has deleted it, or a gateway has the robot's grant.
 pub async fn is_join_finished(config: &AgentConfig) -> bool {
-    match read_request(&config.state_directory) {
-        Some(request) => send_request(config, request).await == JoinState::Enrolled,
-        None => true,
+    match read_toml::<RequestFile>(&get_request_path(&config.state_directory)) {
+        Ok(file) => send_join_request(config, file.request).await == JoinState::Enrolled,
+        Err(error) => error.cause.kind() == ErrorKind::NotFound,
     }
 }
 
-async fn send_request(config: &AgentConfig, request: JoinRequest) -> JoinState {
+/// Sends `request` to the gateways once.
+pub async fn send_join_request(config: &AgentConfig, request: JoinRequest) -> JoinState {
     let Ok(mut client) = DiscoveryClient::open(config.listen_address).await else {
         return JoinState::GatewayUnreachable;
     };

@@ -33,7 +33,7 @@ pub use client::{AgentClient, ClientError, Connection, EntryChallenge};
 pub use config::AgentConfig;
 pub use daemon::{AgentError, ContactTracker, run_agent, run_agent_from_file};
 pub use gateways::{GatewayAddressError, GatewayResolver, bind_udp_socket};
-pub use join::{JoinState, is_join_finished, request_enrolment};
+pub use join::{JoinState, is_join_finished, send_join_request, store_join_request};
 pub use probe::{GatewayProbe, ProbeError, probe_gateways};
 pub use source_port::SourcePort;
 pub use startup::{StartupReport, check_startup};

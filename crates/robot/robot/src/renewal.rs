@@ -144,8 +144,15 @@ impl RenewalClient {
         }
         self.schedule
             .advance_phase(now, outbox, self.failure_reason);
-        self.transfers
-            .retain(|transfer| now < compute_transfer_deadline(transfer));
+        for transfer in self
+            .transfers
+            .extract_if(.., |transfer| now >= compute_transfer_deadline(transfer))
+        {
+            // Without quorum time no lease is requested, so no other refusal shows the missing quorum.
+            if !self.clock.has_bound() && transfer.has_refusal(RefusalReason::Pending) {
+                self.failure_reason = ConservativeReason::NoQuorum;
+            }
+        }
         if self.get_time_due_time() <= now {
             let nonce = TimeNonce(self.channel.random.random());
             self.clock.begin_measurement();
@@ -264,6 +271,12 @@ impl RenewalClient {
 
     fn handle_refusal(&mut self, now: MonotonicTime, reason: RefusalReason) {
         match reason {
+            // Only a gateway with a fresh certificate denies a grant, so there is a quorum.
+            RefusalReason::Unchanged | RefusalReason::NotReady
+                if self
+                    .transfers
+                    .iter()
+                    .any(|transfer| transfer.has_refusal(RefusalReason::NoGrant)) => {}
             RefusalReason::Unchanged | RefusalReason::NotReady => {
                 self.failure_reason = ConservativeReason::NoQuorum
             }

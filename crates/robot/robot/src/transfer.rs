@@ -19,7 +19,7 @@ pub(crate) use self::channel::{Channel, GatewayLink, GatewayMapping};
 use self::exchange::{Exchange, State};
 use crate::event::Outbox;
 use crate::traffic::policy::{
-    BACKUP_DELAY, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, RECOVERY_SPREAD, RENEWAL_TIMEOUT,
+    BACKUP_DELAY, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, RECOVERY_SPREAD,
     SECOND_DOWNLOAD_ROUND_TRIP_COUNT,
 };
 
@@ -97,9 +97,7 @@ impl Transfer {
     }
 
     pub(crate) fn is_every_gateway_unreachable(&self) -> bool {
-        self.exchanges
-            .iter()
-            .all(|exchange| exchange.timeout_count >= RENEWAL_TIMEOUT.backoff_threshold)
+        self.exchanges.iter().all(Exchange::is_unreachable)
     }
 
     #[cfg(feature = "udp")]
@@ -107,6 +105,13 @@ impl Transfer {
         self.exchanges
             .iter()
             .all(|exchange| exchange.latest_refusal == Some(RefusalReason::NoGrant))
+    }
+
+    /// Returns whether `reason` is the latest refusal of some gateway that still answers.
+    pub(crate) fn has_refusal(&self, reason: RefusalReason) -> bool {
+        self.exchanges
+            .iter()
+            .any(|exchange| exchange.latest_refusal == Some(reason) && !exchange.is_unreachable())
     }
 
     /// Finds the index of the gateway to which this transfer sent `request_id`.

@@ -1,6 +1,7 @@
 //! Reads join requests from untrusted gateways, and keeps those that a token's secret authenticates.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::time::Duration;
 
 use qlease_config::HostAddress;
@@ -32,7 +33,11 @@ impl Client {
         let query = JoinQuery::ListRequests(secret.compute_token_id());
         let results = self.call_gateways(gateways, &query, GATEWAY_TIMEOUT).await;
         let (mut verified, mut has_answer) = (VerifiedRequests::default(), false);
-        for (address, result) in gateways.iter().zip(results) {
+        let results = gateways
+            .iter()
+            .zip(results)
+            .flat_map(|(address, results)| repeat(address).zip(results));
+        for (address, result) in results {
             let result = result.and_then(|response| match response {
                 JoinRequestList::Requests(requests) => Ok(requests),
                 JoinRequestList::Withheld => Err(UNCONFIRMED_KEY_MESSAGE.into()),

@@ -1,14 +1,17 @@
 //! Checks of the gateways that an operator's configuration lists for each site.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::time::Duration;
 
 use futures::future::join_all;
 use qlease_client::{Client, GatewayStatus};
-use qlease_config::OperatorConfig;
+use qlease_config::{HostAddress, OperatorConfig};
 use qlease_core::SiteVersion;
+use qlease_robot::ConservativeReason;
+use qlease_robot::udp::FetchError;
 
-use super::gateway::create_probe_robot_id;
+use super::gateway::{check_gateway_address, create_probe_robot_id};
 use super::{Diagnosis, Outcome, Severity};
 
 /// What the gateways answered, and the version of each site afterwards if it could be read.
@@ -24,9 +27,11 @@ pub(super) async fn check_sites(
     timeout: Duration,
     diagnosis: &mut Diagnosis,
 ) {
-    let first = observe_sites(client, config, has_quorum, timeout).await;
-    // A status response names no site, but its version must be the site's. After a recent change, a
-    // gateway may serve the previous version until that certificate expires.
+    let (first, foreign_gateways) = tokio::join!(
+        observe_sites(client, config, has_quorum, timeout),
+        list_foreign_gateways(client, config)
+    );
+    // After a recent change, a gateway may serve the previous version until that certificate expires.
     let mut second = None;
     if first.has_version_difference() {
         let lease_duration_ms = client.get_trust_bundle().timing.lease_duration_ms;
@@ -47,10 +52,17 @@ pub(super) async fn check_sites(
             );
         }
     }
+    let check_service = |site: &str, gateway: &GatewayStatus| {
+        let outcome = check_version(site, gateway, &first, last)?;
+        if foreign_gateways.contains(&(site, &gateway.address)) {
+            return Err("the gateway serves another site".into());
+        }
+        Ok(outcome)
+    };
     for gateways in last.gateways.chunk_by(|left, right| left.0 == right.0) {
         let is_served = gateways
             .iter()
-            .any(|(site, gateway)| check_version(site, gateway, &first, last).is_ok());
+            .any(|(site, gateway)| check_service(site, gateway).is_ok());
         for (site, gateway) in gateways {
             let is_cut_off = has_quorum
                 && gateway.error.is_none()
@@ -59,7 +71,7 @@ pub(super) async fn check_sites(
             let outcome = gateway
                 .error
                 .clone()
-                .map_or_else(|| check_version(site, gateway, &first, last), Err);
+                .map_or_else(|| check_service(site, gateway), Err);
             diagnosis.add_check(
                 format!("gateway {}", gateway.address),
                 outcome.map_err(|problem| format!("site {site}: {problem}")),
@@ -68,6 +80,28 @@ pub(super) async fn check_sites(
             );
         }
     }
+}
+
+/// Returns the configured gateways that refuse a lease request as one for another site. A status
+/// response names no site. No answer proves nothing, because the operator's host need not reach UDP ports.
+async fn list_foreign_gateways<'a>(
+    client: &Client,
+    config: &'a OperatorConfig,
+) -> Vec<(&'a str, &'a HostAddress)> {
+    let bundle = &client.get_trust_bundle();
+    let gateways = config
+        .gateways
+        .iter()
+        .flat_map(|(site, addresses)| repeat(site.as_str()).zip(addresses));
+    let checks = gateways.map(|(site, address)| async move {
+        let error = check_gateway_address(site, address, bundle).await.err()?;
+        matches!(
+            error.downcast_ref(),
+            Some(FetchError::Unavailable(ConservativeReason::UnknownSite))
+        )
+        .then_some((site, address))
+    });
+    join_all(checks).await.into_iter().flatten().collect()
 }
 
 async fn observe_sites<'a>(

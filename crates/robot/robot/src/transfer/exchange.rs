@@ -97,6 +97,10 @@ impl Exchange {
             )
     }
 
+    pub(super) fn is_unreachable(&self) -> bool {
+        self.timeout_count >= RENEWAL_TIMEOUT.backoff_threshold
+    }
+
     /// Sends a probe, or else a request for the fragments that are missing.
     pub(super) fn send_request(
         &mut self,

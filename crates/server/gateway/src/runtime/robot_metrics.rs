@@ -4,11 +4,12 @@
 //! of all, as the console does, and counts each robot's newest.
 
 use std::collections::BTreeMap;
-use std::error::Error;
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use qlease_clock::read_monotonic_time;
 use qlease_core::directory::{SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory};
@@ -20,14 +21,15 @@ use qlease_core::{RobotId, codec};
 use qlease_monitoring::prometheus_client::collector::Collector;
 use qlease_monitoring::prometheus_client::encoding::DescriptorEncoder;
 use qlease_monitoring::prometheus_client::metrics::MetricType;
-use qlease_net::{Endpoint, Identity, Protocol, ServerKey, connect};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use qlease_net::{Endpoint, Identity, Protocol, ServerKey, call_all_addresses};
+use tokio::time::{Instant, sleep};
 
 use super::Shared;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a gateway is still polled after its address is withdrawn. Robots have left it by then.
+const FORMER_GATEWAY_LIFETIME: Duration = Duration::from_mins(3);
 
 type Reports = Vec<(RobotId, ReportedStatus)>;
 
@@ -63,8 +65,15 @@ impl RobotMetrics {
         while shared.check_readiness().is_err() {
             sleep(POLL_TIMEOUT).await;
         }
+        let mut expiries = BTreeMap::new();
         loop {
-            let answers = fetch_all_reports(self.list_addresses(&shared), &identity).await;
+            let expiry = Instant::now() + FORMER_GATEWAY_LIFETIME;
+            expiries.extend(self.list_addresses(&shared).into_iter().zip(repeat(expiry)));
+            expiries.retain(|_, expiry| Instant::now() < *expiry);
+            let polls = expiries
+                .keys()
+                .map(|address| fetch_reports(address, &identity));
+            let answers = Vec::from_iter(join_all(polls).await.into_iter().flatten());
             let is_complete = !answers.is_empty() && answers.iter().all(Option::is_some);
             let now = read_monotonic_time();
             let sessions = shared.status_table.lock().get_sessions();
@@ -112,36 +121,27 @@ impl Collector for RobotMetrics {
     }
 }
 
-/// Returns `None` for each gateway that gives no reports.
-async fn fetch_all_reports(addresses: Vec<String>, identity: &Identity) -> Vec<Option<Reports>> {
-    let tasks = addresses.into_iter().map(|address| {
-        let endpoint = Endpoint {
-            address,
-            protocol: Protocol::Status,
-            server_key: ServerKey::Unverified,
-            identity: Some(identity.clone()),
-        };
-        async move {
-            timeout(POLL_TIMEOUT, fetch_reports(&endpoint))
-                .await
-                .unwrap_or_else(|elapsed| Err(elapsed.into()))
-                .inspect_err(
-                    |error| tracing::debug!(endpoint.address, %error, "status poll failed"),
-                )
-                .ok()?
-        }
-    });
-    JoinSet::from_iter(tasks).join_all().await
-}
-
-async fn fetch_reports(
-    endpoint: &Endpoint,
-) -> Result<Option<Reports>, Box<dyn Error + Send + Sync>> {
+/// Returns the reports of each gateway behind `address`, or `None` for one that gives none.
+async fn fetch_reports(address: &str, identity: &Identity) -> Vec<Option<Reports>> {
+    let endpoint = Endpoint {
+        address: address.into(),
+        protocol: Protocol::Status,
+        server_key: ServerKey::Unverified,
+        identity: Some(identity.clone()),
+    };
     let size_max = SITE_STATUS_RESPONSE_SIZE_MAX;
-    let (mut reader, mut writer) = connect(endpoint).await?.split(size_max);
     let request = codec::encode(&SiteStatusRequest { robot: None });
-    writer.write_frame(&request).await?;
-    Ok(codec::decode::<SiteStatusResponse>(&reader.read_frame().await?, size_max)?.robots)
+    let results = call_all_addresses(&endpoint, &request, size_max, POLL_TIMEOUT).await;
+    Vec::from_iter(results.into_iter().map(|result| {
+        result
+            .and_then(|frame| {
+                codec::decode::<SiteStatusResponse>(&frame, size_max)
+                    .map_err(|error| error.to_string())
+            })
+            .inspect_err(|error| tracing::debug!(address, error, "status poll failed"))
+            .ok()?
+            .robots
+    }))
 }
 
 /// Counts `members`, which have a grant, and the robots without one that still report.
