@@ -29,6 +29,10 @@ pub const V2_PAYLOAD_DECISION_COUNT_MAX: usize = 512;
 /// The most digests in one announcement, 4 kB. Later decisions follow as earlier ones commit.
 pub const ANNOUNCEMENT_COUNT_MAX: usize = 128;
 
+/// Added to a sequence, gives the index of a chunk with the audit log entries from there on. No
+/// snapshot has such a chunk, so replicas of earlier releases ignore the request.
+pub const AUDIT_ENTRIES_FLAG: u32 = 1 << 31;
+
 /// A message from one replica to another. Any message may be lost; the protocol repeats it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -51,7 +55,7 @@ pub enum PeerMessage {
     Manifest(SnapshotManifest),
     /// Requests one chunk of the snapshot that the receiver holds for the sender.
     GetChunk {
-        /// The index in [`SnapshotManifest::chunk_hashes`].
+        /// The index in [`SnapshotManifest::chunk_hashes`], or one with [`AUDIT_ENTRIES_FLAG`].
         index: u32,
     },
     /// The answer to [`Self::GetChunk`].

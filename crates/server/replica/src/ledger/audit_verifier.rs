@@ -71,7 +71,13 @@ impl AuditVerifier {
 
     /// Continues the pass at once, because the log has received entries.
     pub(super) fn resume_pass(&mut self) {
-        (self.has_gap, self.next_step_at) = (false, MonotonicTime::ZERO);
+        self.next_step_at = MonotonicTime::ZERO;
+    }
+
+    /// Lets the pass decide again whether a download is needed.
+    pub(super) fn handle_download_end(&mut self) {
+        self.has_gap = false;
+        self.resume_pass();
     }
 
     pub(super) fn poll_timeout(&self) -> MonotonicTime {

@@ -39,7 +39,7 @@ impl Ledger {
         if self.can_verify_audit_log()
             && let Some(registry) = self.phase.get_registry()
         {
-            self.context.verify_audit_log(registry, now)?;
+            self.context.verify_audit_log(registry, &self.peers, now)?;
         }
         self.update_download(now);
         self.context
@@ -150,7 +150,7 @@ impl Ledger {
             );
             self.load_log()?;
         }
-        self.context.audit_verifier.resume_pass();
+        self.context.audit_verifier.handle_download_end();
         self.heartbeat_timer.request_heartbeat();
         Ok(())
     }

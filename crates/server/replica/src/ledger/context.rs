@@ -1,15 +1,14 @@
 //! What all parts of the ledger share: its options, its storage and its outputs.
 
 use std::collections::VecDeque;
-use std::fmt::Display;
 use std::sync::Arc;
 
 use qlease_core::{Height, MonotonicTime, ReplicaId};
-use qlease_registry::Registry;
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
-use super::audit_verifier::{AuditVerifier, Verdict};
+use super::audit_repair::AuditRepair;
+use super::audit_verifier::AuditVerifier;
 use super::evidence::EvidenceLog;
 use super::phase::Phase;
 use super::progress_record::ProgressRecord;
@@ -28,6 +27,7 @@ pub(super) struct Context {
     pub(super) storage: Box<dyn Storage>,
     pub(super) search_index: SearchIndex,
     pub(super) audit_verifier: AuditVerifier,
+    pub(super) audit_repair: AuditRepair,
     pub(super) disk: DiskStatus,
     pub(super) progress_record: ProgressRecord,
     pub(super) rng: ChaCha20Rng,
@@ -57,6 +57,7 @@ impl Context {
             options,
             search_index: SearchIndex::load(&*storage.open_view()?)?,
             audit_verifier: AuditVerifier::default(),
+            audit_repair: AuditRepair::default(),
             progress_record: ProgressRecord::load(&*storage)?,
             storage,
             disk,
@@ -108,56 +109,6 @@ impl Context {
             .search_index
             .advance_index(&mut *self.storage, head_sequence, now);
         self.handle_audit_damage(result)
-    }
-
-    /// Does one step of verifying the audit log, and stores the result if it has changed.
-    pub(super) fn verify_audit_log(
-        &mut self,
-        registry: &Registry,
-        now: MonotonicTime,
-    ) -> Result<(), ReplicaError> {
-        let was_complete = self.disk.has_audit_log;
-        let verifier = &mut self.audit_verifier;
-        match verifier.verify_next_entries(&*self.storage, registry, was_complete, now)? {
-            Verdict::Complete if !was_complete => {
-                tracing::info!("the audit log is complete");
-                self.disk.has_audit_log = true;
-                self.store_disk_status()
-            }
-            Verdict::InvalidEntry(sequence) if was_complete => {
-                self.store_audit_damage(format_args!("entry {sequence} is missing or invalid"))
-            }
-            Verdict::Complete | Verdict::InvalidEntry(_) | Verdict::Undecided => Ok(()),
-        }
-    }
-
-    /// Returns the default value in place of an unreadable audit entry's error, and starts the repair.
-    pub(super) fn handle_audit_damage<T: Default>(
-        &mut self,
-        result: Result<T, StorageError>,
-    ) -> Result<T, ReplicaError> {
-        match result {
-            Err(error @ StorageError::UnreadableAuditEntry(_)) => {
-                self.report_audit_damage(error)?;
-                Ok(T::default())
-            }
-            result => Ok(result?),
-        }
-    }
-
-    /// Verifies the whole audit log again, if it counts as complete although a read has failed.
-    pub(super) fn report_audit_damage(&mut self, cause: impl Display) -> Result<(), ReplicaError> {
-        if !self.disk.has_audit_log {
-            return Ok(());
-        }
-        self.audit_verifier = AuditVerifier::default();
-        self.store_audit_damage(cause)
-    }
-
-    fn store_audit_damage(&mut self, cause: impl Display) -> Result<(), ReplicaError> {
-        tracing::error!(%cause, "the audit log is damaged; repairing it from the other replicas");
-        self.disk.has_audit_log = false;
-        self.store_disk_status()
     }
 
     pub(super) fn list_peer_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {

@@ -7,11 +7,13 @@ use super::availability::send_holdings;
 use super::clients::{RequestOutcome, RequestScope};
 use super::evidence::Violation;
 use super::sessions::SessionChange;
-use super::{Ledger, decision_transfer, proposal_transfer};
+use super::{Ledger, audit_repair, decision_transfer, proposal_transfer};
 use crate::ReplicaError;
 use crate::event::{LedgerEvent, Requester};
 use crate::input::LedgerInput;
-use crate::message::{ANNOUNCEMENT_COUNT_MAX, Heartbeat, PeerMessage, Segment, SnapshotScope};
+use crate::message::{
+    ANNOUNCEMENT_COUNT_MAX, AUDIT_ENTRIES_FLAG, Heartbeat, PeerMessage, Segment, SnapshotScope,
+};
 
 impl Ledger {
     pub(crate) fn handle_input(
@@ -137,6 +139,13 @@ impl Ledger {
                 self.handle_compact_block(now, peer, certificate, compact)?
             }
             PeerMessage::Manifest(manifest) => self.handle_manifest(now, peer, &manifest)?,
+            PeerMessage::GetChunk { index } if index >= AUDIT_ENTRIES_FLAG => {
+                let view = self.context.storage.open_view()?;
+                self.send_peer_response(now, peer, audit_repair::create_response(&*view, index)?);
+            }
+            PeerMessage::Chunk(chunk) if chunk.index >= AUDIT_ENTRIES_FLAG => {
+                audit_repair::store_entries(&mut self.context, peer, chunk)?
+            }
             PeerMessage::GetChunk { index } => {
                 let response =
                     self.snapshot_server

@@ -10,6 +10,8 @@
 mod activation;
 mod activity;
 mod agreement;
+mod audit_repair;
+mod audit_status;
 mod audit_verifier;
 mod availability;
 mod backoff;

@@ -2,7 +2,7 @@
 
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{Query, Request, Response, encode_log_key};
-use qlease_replica::message::PeerMessage;
+use qlease_replica::message::{AUDIT_ENTRIES_FLAG, PeerMessage};
 use qlease_replica::storage::{MemoryStorage, Storage, Table, Write};
 
 use super::create_enrolment;
@@ -28,7 +28,11 @@ fn wait_until_recovered(cluster: &mut ReplicaCluster, indexes: &[usize]) {
 
 /// Flips one bit of the entry with `sequence` on the disk of the replica `index`, and restarts it.
 fn damage_entry(cluster: &mut ReplicaCluster, index: usize, sequence: u64) {
-    let value = &cluster.read_table(index, Table::Audit)[&encode_log_key(sequence)[..]];
+    let view = cluster.replicas[index].disk.contents.open_view().unwrap();
+    let value = &view
+        .get(Table::Audit, &encode_log_key(sequence))
+        .unwrap()
+        .unwrap();
     let mut files = cluster.replicas[index].disk.contents.read_files().unwrap();
     let segments = files
         .iter_mut()
@@ -146,4 +150,58 @@ fn replica_that_stays_behind_its_peers_is_recovering() {
     assert!(cluster.get_status(6).is_recovering && cluster.get_status(6).height == height);
     cluster.remove_filter();
     wait_until_recovered(&mut cluster, &[6]);
+}
+
+#[test]
+fn one_intact_copy_of_each_entry_repairs_all_replicas_despite_false_copies() {
+    let mut cluster = create_cluster_with_log();
+    let expected = cluster.read_table(0, Table::Audit);
+    for index in ALL {
+        for sequence in (1..ENTRY_COUNT).filter(|sequence| *sequence as usize % 5 + 2 != index) {
+            damage_entry(&mut cluster, index, sequence);
+        }
+    }
+    let other_value = expected[&encode_log_key(ENTRY_COUNT)[..]].clone();
+    cluster.filter = Box::new(move |sender, _, message| {
+        match (sender, message) {
+            (0, PeerMessage::Chunk(chunk)) => chunk.records[0].1[50] ^= 1,
+            (1, PeerMessage::Chunk(chunk)) => chunk.records[0].1.clone_from(&other_value),
+            _ => {}
+        }
+        true
+    });
+    cluster.run_millis(1);
+    wait_until_recovered(&mut cluster, &ALL);
+    for index in ALL {
+        assert!(
+            cluster.read_table(index, Table::Audit) == expected,
+            "replica {index}"
+        );
+    }
+}
+
+#[test]
+fn empty_disk_gets_the_audit_log_from_a_single_peer_and_damage_is_repaired_by_earlier_releases() {
+    for has_old_peers in [false, true] {
+        let mut cluster = create_cluster_with_log();
+        cluster.filter = Box::new(move |sender, _, message| match message {
+            PeerMessage::GetChunk { index } if has_old_peers => *index < AUDIT_ENTRIES_FLAG,
+            PeerMessage::Manifest(manifest) if !has_old_peers => {
+                sender == 0 || manifest.chunk_hashes.len() > 1
+            }
+            PeerMessage::Chunk(chunk) if !has_old_peers => {
+                sender == 0 || chunk.table != Table::Audit
+            }
+            _ => true,
+        });
+        if has_old_peers {
+            damage_entry(&mut cluster, 6, 2);
+        } else {
+            cluster.replicas[6].disk.contents = MemoryStorage::default();
+            cluster.start_nodes(&[6]);
+        }
+        cluster.run_millis(1);
+        wait_until_recovered(&mut cluster, &[6]);
+        assert!(cluster.read_table(6, Table::Audit) == cluster.read_table(0, Table::Audit));
+    }
 }

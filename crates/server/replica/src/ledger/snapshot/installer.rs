@@ -9,6 +9,7 @@ use qlease_registry::RulesVersion;
 use super::checkpoint;
 use super::download::Download;
 use crate::ReplicaError;
+use crate::ledger::audit_repair::RepairMethod;
 use crate::ledger::context::Context;
 use crate::ledger::peers::Peers;
 use crate::ledger::phase::Phase;
@@ -62,7 +63,9 @@ impl SnapshotInstaller {
         let scope = if !phase.has_log() || is_next_block_pruned {
             Some(SnapshotScope::State)
         } else {
-            (context.disk.has_votes && context.audit_verifier.has_gap())
+            (context.disk.has_votes
+                && context.audit_verifier.has_gap()
+                && context.audit_repair.method != RepairMethod::Entries)
                 .then_some(SnapshotScope::Audit)
         };
         let has_changed = scope != self.download.as_ref().map(Download::get_scope);
@@ -98,6 +101,10 @@ impl SnapshotInstaller {
         }
         if download.has_failed(now, context.options.trust_bundle.get_fault_count_max()) {
             tracing::warn!(scope = ?download.get_scope(), "snapshot transfer makes no progress; requesting a new manifest");
+            if download.get_scope() == SnapshotScope::Audit && !download.has_manifest() {
+                // Fewer than f + 1 peers may have the whole log.
+                context.audit_repair.method = RepairMethod::Both;
+            }
             download.start_next_attempt(now, Nonce::generate(&mut context.rng));
         }
         download.request_chunks(context, peers, now);
@@ -202,7 +209,7 @@ pub(in crate::ledger) fn clear_state(
     context.disk.minimum_height = context.disk.minimum_height.max(phase.get_height());
     context.disk.has_state = false;
     context.disk.has_audit_log = false;
-    context.audit_verifier = Default::default();
+    (context.audit_verifier, context.audit_repair) = Default::default();
     *phase = Phase::AwaitingSnapshot;
     let tables = SnapshotScope::State
         .get_tables(RulesVersion::LATEST)

@@ -3,7 +3,7 @@
 use qlease_core::{Digest, Height};
 use qlease_registry::DecisionDigest;
 
-use crate::message::PeerMessage;
+use crate::message::{AUDIT_ENTRIES_FLAG, PeerMessage};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(in crate::ledger) enum Subject {
@@ -12,6 +12,8 @@ pub(in crate::ledger) enum Subject {
     /// The block at this height, without the decisions with these hashes or else without any.
     CompactBlock(Height, Vec<Digest>),
     Chunk(u32),
+    /// The audit log entries from this sequence on.
+    AuditEntries(u32),
     Decisions(Vec<DecisionDigest>),
     BulkDecision(DecisionDigest),
     Proposal {
@@ -27,6 +29,9 @@ impl Subject {
             Self::Blocks(first_height) => PeerMessage::GetBlocks { first_height },
             Self::CompactBlock(height, known) => PeerMessage::GetCompactBlock { height, known },
             Self::Chunk(index) => PeerMessage::GetChunk { index },
+            Self::AuditEntries(sequence) => PeerMessage::GetChunk {
+                index: AUDIT_ENTRIES_FLAG + sequence,
+            },
             Self::Decisions(digests) => PeerMessage::GetDecisions(digests),
             Self::BulkDecision(digest) => PeerMessage::GetDecisions(vec![digest]),
             Self::Proposal {
