@@ -10,6 +10,7 @@
         qlease_status.rc == 0 and (qlease_status.stdout | from_json).tolerable_failure_count
         - ((qlease_status.stdout | from_json).replicas[qlease_replica.id].state == 'ready') | int
         >= qlease_fault_margin_min | int
+        and (qlease_status.stdout | from_json).ready_count >= (qlease_status.stdout | from_json).quorum_size
       retries: "{{ qlease_retry_count }}"
       delay: 1
       delegate_to: localhost

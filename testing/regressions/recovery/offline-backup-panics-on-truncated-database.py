@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: offline-backup-panics-on-truncated-database.py PATH_TO_QLEASE [--control].
 
 The control truncates no file.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Runs init replica on three full disks, frees the space and repeats it.
 
 In the control no disk is full.

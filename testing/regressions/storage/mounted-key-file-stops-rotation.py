@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Rotates keys while attestation.key of three replicas is a read-only bind mount.
 
 The control mounts nothing.

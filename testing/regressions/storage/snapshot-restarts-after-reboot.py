@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Stops a replica for 65 s in the middle of its state download. The control stops it for 2 s."""
 
 import signal

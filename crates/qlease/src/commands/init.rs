@@ -14,7 +14,8 @@ use qlease_config::{
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ClusterId, Epoch, Timing, TrustBundle, codec};
 use qlease_registry::{GatewayKey, Genesis, Operator, Registry, Role, RulesVersion};
-use qlease_replica::keys::{FileKeyStore, KeyStore};
+use qlease_replica::keys::FileKeyStore;
+use qlease_replica::{ReplicaError, StoredLog};
 
 use super::client::archive::verify_files;
 use crate::terminal::{print_message, print_note};
@@ -193,8 +194,8 @@ fn initialize_replica(config_file: &Path, genesis_file: &Path) -> anyhow::Result
         config.trust_bundle_file.display()
     );
     qlease_replica::check_startup(&config)?;
-    let marker_file = config.attestation_key_file.with_extension("initialized");
-    if marker_file.try_exists()? || has_changed_keys(&config)? {
+    let key_store = FileKeyStore::open(&config.attestation_key_file)?;
+    if key_store.has_been_initialized()? {
         print_note(format_args!(
             "Replica {} was initialized before, so {} is unchanged. If it is empty, the replica recovers from its peers when it starts.",
             config.id,
@@ -202,11 +203,12 @@ fn initialize_replica(config_file: &Path, genesis_file: &Path) -> anyhow::Result
         ));
         return Ok(());
     }
-    // R6: the marker precedes the data. A crash between the two leaves an empty disk, which is safe.
-    let marker = "# Prevents `qlease init replica` from resetting this replica's votes.\nformat_version = 1\n";
-    write_file(&marker_file, marker.as_bytes(), FileAccess::Public)?;
-    qlease_replica::create_data_directory(&config.data_directory, &genesis)
-        .context("initialization failed; the replica recovers from its peers when it starts")?;
+    // The data precedes the marker, so that a failed or interrupted run can be repeated.
+    match qlease_replica::create_data_directory(&config.data_directory, &genesis) {
+        Err(ReplicaError::DataDirectoryInUse(path)) if holds_unused_genesis(&path, &genesis)? => {}
+        result => result.context("initialization failed; remove the cause and repeat it")?,
+    }
+    key_store.mark_initialized()?;
     print_message(format_args!(
         "Created {} with genesis hash {}",
         config.data_directory.display(),
@@ -215,11 +217,9 @@ fn initialize_replica(config_file: &Path, genesis_file: &Path) -> anyhow::Result
     Ok(())
 }
 
-/// Detects a replica that has run without a marker, which version 0.1 did not write. A replica
-/// generates its next attestation key as soon as it is active (R11).
-fn has_changed_keys(config: &ReplicaConfig) -> anyhow::Result<bool> {
-    let key_store = FileKeyStore::open(&config.attestation_key_file)?;
-    Ok(key_store.list_keys().len() != 1
-        || key_store.get_bundle().is_some()
-        || !config.attestation_key_file.exists())
+/// Returns whether `data_directory` was created from `genesis`, and no replica has started with it.
+fn holds_unused_genesis(data_directory: &Path, genesis: &Genesis) -> anyhow::Result<bool> {
+    Ok(StoredLog::open(data_directory)?.is_some_and(|log| {
+        log.get_owner().is_none() && log.get_registry().get_genesis() == genesis
+    }))
 }

@@ -197,6 +197,9 @@ fn emptied_disk_is_never_initialized_again() {
     create_cluster_files(directory);
     assert!(initialize_replica());
     assert!(initialize_replica());
+    // A run that is interrupted after the data leaves no marker.
+    fs::remove_file(directory.join("0/attestation.initialized")).unwrap();
+    assert!(initialize_replica());
     fs::remove_dir_all(&data_directory).unwrap();
     assert!(!initialize_replica());
 

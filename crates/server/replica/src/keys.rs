@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use qlease_config::{
-    ConfigError, read_signing_key, read_trust_bundle, write_signing_key, write_trust_bundle,
+    ConfigError, FileAccess, read_signing_key, read_trust_bundle, write_file, write_signing_key,
+    write_trust_bundle,
 };
 use qlease_core::{Digest, PublicKey, ReplicaId, SignatureSuite, SigningKey, TrustBundle};
 
@@ -91,6 +92,34 @@ impl FileKeyStore {
         matches!(&self.keys[..], [(path, _)] if *path == self.first_key_path)
     }
 
+    /// Returns whether a data directory was completed for these keys, or a replica has run with them.
+    ///
+    /// Version 0.1 wrote no marker, but a replica generates its next key as soon as it is active (R11).
+    pub fn has_been_initialized(&self) -> Result<bool, ConfigError> {
+        let path = self.get_marker_path();
+        let has_marker = path
+            .try_exists()
+            .map_err(|cause| ConfigError::new(&path, cause))?;
+        Ok(has_marker || !self.has_only_first_key() || self.bundle.is_some())
+    }
+
+    /// R6: records that a data directory exists, which must be durable before the replica signs.
+    pub fn mark_initialized(&self) -> Result<(), ConfigError> {
+        if self.has_been_initialized()? {
+            return Ok(());
+        }
+        let marker = "# Prevents `qlease init replica` from resetting this replica's votes.\nformat_version = 1\n";
+        write_file(
+            &self.get_marker_path(),
+            marker.as_bytes(),
+            FileAccess::Public,
+        )
+    }
+
+    fn get_marker_path(&self) -> PathBuf {
+        self.first_key_path.with_extension("initialized")
+    }
+
     pub(crate) fn get_directory(&self) -> &Path {
         self.first_key_path.parent().unwrap_or(Path::new("/"))
     }
@@ -164,10 +193,15 @@ impl KeyStore for FileKeyStore {
         // The rename must not replace a key that an earlier failure left at the erasure path.
         self.finish_erasure()?;
         let (path, _) = &self.keys[index];
-        if let Err(cause) = fs::rename(path, self.get_erasure_path())
-            && cause.kind() != ErrorKind::NotFound
-        {
-            return Err(ConfigError::new(path, cause));
+        match fs::rename(path, self.get_erasure_path()) {
+            // Overwriting a mount point would leave a damaged file under the name of a key.
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                tracing::warn!(%error, path = %path.display(), "the retired attestation key is a mount point and is only dropped from memory; delete the secret that supplied it");
+            }
+            Err(cause) if cause.kind() != ErrorKind::NotFound => {
+                return Err(ConfigError::new(path, cause));
+            }
+            _ => {}
         }
         self.finish_erasure()?;
         self.keys.remove(index);

@@ -58,11 +58,12 @@ fn damage_to_any_page_is_reported_or_changes_no_record() {
     let crashed_files = read_files();
     drop(storage);
     let files_without_checksums = [fs::read(&path).unwrap(), Vec::new()];
-    let damages: [fn(&mut Vec<u8>, usize); 4] = [
+    let damages: [fn(&mut Vec<u8>, usize); 5] = [
         |bytes, offset| bytes[offset..][..PAGE_BYTES].fill(0xa5),
         |bytes, offset| bytes[offset + 13] ^= 0x40,
         |bytes, offset| bytes[offset + 2000] ^= 1,
         |bytes, offset| bytes.truncate(offset + 100),
+        |bytes, offset| bytes.truncate(offset.max(PAGE_BYTES)),
     ];
     let mut error_count = 0;
     for [contents, checksums] in [crashed_files, read_files(), files_without_checksums] {

@@ -139,19 +139,9 @@ impl Ledger {
                 self.handle_compact_block(now, peer, certificate, compact)?
             }
             PeerMessage::Manifest(manifest) => self.handle_manifest(now, peer, &manifest)?,
-            PeerMessage::GetChunk { index } if index >= AUDIT_ENTRIES_FLAG => {
-                let view = self.context.storage.open_view()?;
-                self.send_peer_response(now, peer, audit_repair::create_response(&*view, index)?);
-            }
+            PeerMessage::GetChunk { index } => self.send_chunk(now, peer, index)?,
             PeerMessage::Chunk(chunk) if chunk.index >= AUDIT_ENTRIES_FLAG => {
                 audit_repair::store_entries(&mut self.context, peer, chunk)?
-            }
-            PeerMessage::GetChunk { index } => {
-                let response =
-                    self.snapshot_server
-                        .create_response(peer, index, &*self.context.storage);
-                let response = self.context.handle_audit_damage(response)?;
-                self.send_peer_response(now, peer, response);
             }
             PeerMessage::Chunk(chunk) => self.handle_chunk(now, peer, chunk)?,
             PeerMessage::OpenTransfer { id, credit } => {
@@ -218,6 +208,23 @@ impl Ledger {
         let response = self
             .block_sync
             .create_response(&self.context, now, peer, height, known);
+        let response = self.context.handle_audit_damage(response)?;
+        self.send_peer_response(now, peer, response);
+        Ok(())
+    }
+
+    fn send_chunk(
+        &mut self,
+        now: MonotonicTime,
+        peer: ReplicaId,
+        index: u32,
+    ) -> Result<(), ReplicaError> {
+        let storage = &*self.context.storage;
+        let response = if index >= AUDIT_ENTRIES_FLAG {
+            audit_repair::create_response(&*storage.open_view()?, index)
+        } else {
+            self.snapshot_server.create_response(peer, index, storage)
+        };
         let response = self.context.handle_audit_damage(response)?;
         self.send_peer_response(now, peer, response);
         Ok(())

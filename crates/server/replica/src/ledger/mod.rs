@@ -84,6 +84,7 @@ use self::reconfiguration::Reconfiguration;
 use self::recovery::{Recovery, Stage};
 use self::snapshot::{SnapshotInstaller, SnapshotServer};
 pub use self::state::initialize_storage;
+pub(crate) use self::state::is_initialized;
 pub use self::stored_log::StoredLog;
 use self::transfer::OutgoingTransfers;
 use crate::event::{Deadlines, LedgerEvent, REVOCATION_DEADLINE, Requester};

@@ -36,10 +36,10 @@ pub fn initialize_storage(
     storage: &mut dyn Storage,
     genesis: &Genesis,
 ) -> Result<bool, ReplicaError> {
-    let view = storage.open_view()?;
-    if DISK_STATUS.read_value::<DiskStatus>(&*view)?.is_some() {
+    if is_initialized(storage)? {
         return Ok(false);
     }
+    let view = storage.open_view()?;
     let changes = Registry::create(genesis)?.1.changes;
     let mut writes = RegistryRecords::new(view).create_writes(changes, genesis.rules_version)?;
     let status = DiskStatus {
@@ -55,6 +55,12 @@ pub fn initialize_storage(
     ]);
     storage.commit(writes)?;
     Ok(true)
+}
+
+/// Returns whether `storage` has a first state, or a replica has begun to fetch one.
+pub(crate) fn is_initialized(storage: &dyn Storage) -> Result<bool, StorageError> {
+    let status = DISK_STATUS.read_value::<DiskStatus>(&*storage.open_view()?)?;
+    Ok(status.is_some())
 }
 
 pub(super) struct State {

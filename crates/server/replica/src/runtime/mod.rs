@@ -33,7 +33,7 @@ use self::startup::load_startup_files;
 pub use self::startup::{StartupReport, check_startup};
 use self::workers::{Context, LedgerChannels, run_attester, run_ledger};
 use crate::attester::Attester;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, is_initialized};
 use crate::storage::DiskStorage;
 use crate::{ReplicaError, initialize_storage};
 
@@ -85,6 +85,10 @@ pub async fn run_until(
     })?;
     // The lock of the data directory excludes a second process from here on.
     key_store.finish_erasure()?;
+    // `qlease init replica` may have been interrupted between the data and the marker.
+    if is_initialized(&storage)? {
+        key_store.mark_initialized()?;
+    }
     let identity = Identity::new(&options.identity_key)?;
     let listener = Listener::bind(config.listen_address, &identity).await?;
     let feed_socket = FeedSocket::bind(listener.get_local_address(), options.seed).await

@@ -1,6 +1,7 @@
 //! The redb database that holds the last checkpoint of the tables.
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -220,10 +221,16 @@ fn open_database(file: VerifiedFile) -> Result<redb::Database, redb::Error> {
 }
 
 fn open_verified_file(file: &Arc<VerifiedFile>) -> Result<redb::Database, redb::Error> {
-    let database = redb::Builder::new()
-        .set_cache_size(CACHE_BYTES)
-        .set_check_integrity_on_open(!file.has_complete_checksums())
-        .create_with_backend(Backend(file.clone()))?;
+    let create_database = || {
+        redb::Builder::new()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(!file.has_complete_checksums())
+            .create_with_backend(Backend(file.clone()))
+    };
+    // After a crash redb takes its layout from the file's length, and asserts that the pages fit it.
+    let database = catch_unwind(AssertUnwindSafe(create_database)).map_err(|_| {
+        redb::Error::Corrupted("the file is truncated, or its pages are inconsistent".into())
+    })??;
     file.mark_checksums_complete()?;
     Ok(database)
 }

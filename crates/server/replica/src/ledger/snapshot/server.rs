@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_core::{Height, MonotonicTime, ReplicaId};
 use qlease_registry::encode_log_key;
 
 use crate::ledger::state::State;
@@ -30,6 +30,10 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A view keeps the database from reusing pages, so it is closed after this long without its
 /// requester's heartbeats. That allows the requester a restart or a short outage.
 const VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Only later blocks make a view cost space, so it never expires before this many: about those of
+/// [`VIEW_IDLE_TIMEOUT`] in a burst. A quiet cluster thus keeps it for a reboot or a long outage.
+const VIEW_BLOCK_COUNT_MIN: u64 = 256;
 
 /// A requester cannot extend the life of a view beyond this much for each chunk: about 2 Mbit/s.
 const VIEW_LIFETIME_PER_CHUNK: Duration = Duration::from_secs(4);
@@ -163,7 +167,9 @@ impl SnapshotServer {
                         requested_at: now,
                     });
                 }
-                Stage::Open(snapshot) if snapshot.has_expired(now) => *stage = Stage::Expired,
+                Stage::Open(snapshot) if snapshot.has_expired(now, state.tip.height) => {
+                    *stage = Stage::Expired
+                }
                 _ => {}
             }
         }
@@ -228,8 +234,9 @@ impl SnapshotServer {
 }
 
 impl Snapshot {
-    fn has_expired(&self, now: MonotonicTime) -> bool {
+    fn has_expired(&self, now: MonotonicTime, height: Height) -> bool {
         matches!(self.source, Source::View(_))
+            && height.0 >= self.manifest.height.0 + VIEW_BLOCK_COUNT_MIN
             && now >= self.expires_at.min(self.requested_at + VIEW_IDLE_TIMEOUT)
     }
 
