@@ -8,6 +8,7 @@
 
 **Fix.** `replace-replica` and `decision submit` fetch the verified bundle of every epoch, and refuse an identity or attestation key that occurs in an earlier one. Replicas make the same check before they
 take a replacement from a client, which covers earlier releases of the command. The decision names the configuration version, so no concurrent change can outdate the check.
+The first version also held back a repeated replacement, whose identity key is still current, so that it never got a result. The simulation found that. It now commits and is rejected, as before.
 
 A list of retired keys in the state was proposed. It would have missed all replacements before its activation, and needs a new rules version, which the previous release's operator tools cannot read.
 The checks do not stop a faulty replica from proposing such a replacement, but the administrators must first sign it with an earlier release.

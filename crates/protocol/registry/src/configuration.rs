@@ -179,15 +179,20 @@ pub fn check_retired_replica_keys<'a>(
             replicas.find(|(_, held)| held.identity_key == *key || held.attestation_key == *key);
         holder.map(|(replica_id, _)| replica_id)
     };
+    let new_keys = [&keys.identity_key, &keys.attestation_key];
+    // Applying the change rejects it, which gives a repeated replacement a definite result.
+    if new_keys
+        .iter()
+        .any(|key| find_holder(current, key).is_some())
+    {
+        return Ok(());
+    }
     for bundle in bundles.rev() {
-        for key in [&keys.identity_key, &keys.attestation_key] {
-            if let (Some(replica_id), None) = (find_holder(bundle, key), find_holder(current, key))
-            {
-                return Err(RetiredKeyError {
-                    replica_id,
-                    epoch: bundle.epoch,
-                });
-            }
+        if let Some(replica_id) = new_keys.iter().find_map(|key| find_holder(bundle, key)) {
+            return Err(RetiredKeyError {
+                replica_id,
+                epoch: bundle.epoch,
+            });
         }
     }
     Ok(())
