@@ -183,5 +183,6 @@ class Console:
                 fields[name] = value.strip()
                 if not line.strip() and fields.pop("event", None) == "decision":
                     self._last_event_id = fields["id"]
-                    event = {"id": int(fields["id"]), **json.loads(fields["data"])}
+                    sequence = int(fields["id"].partition("-")[0])
+                    event = {"id": sequence, **json.loads(fields["data"])}
                     self._writer.record_event("stream_event", start_us, {}, event)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: event-stream-silent-after-recovery.py PATH_TO_QLEASE [--control].
 
 The control restarts only the console.

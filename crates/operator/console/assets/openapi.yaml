@@ -261,10 +261,10 @@ paths:
       description: A shared console ends the stream after 30 s, so that its proxy checks the session again.
       parameters:
         - { name: after, in: query, description: Start after this sequence instead of now, schema: { type: integer, minimum: 0 } }
-        - { name: Last-Event-ID, in: header, description: Overrides after, schema: { type: integer, minimum: 0 } }
+        - { name: Last-Event-ID, in: header, description: "An event's ID, or a sequence. Overrides after", schema: { type: string } }
       responses:
         "200":
-          description: Each `decision` event has its sequence as ID and a Decision as data
+          description: Each `decision` event has `SEQUENCE-CLUSTER` as ID and a Decision as data
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
 
@@ -301,7 +301,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: { enum: [invalid_request, invalid_token, missing_person, signer_changed, outdated_preview, forbidden_origin, rejected, not_found, too_many_operations, unavailable] }
+        code: { enum: [invalid_request, invalid_token, missing_person, signer_changed, outdated_preview, forbidden_origin, rejected, not_found, too_many_operations, unknown_event, unavailable] }
         message: { type: string }
     ModeCounts:
       type: object

@@ -47,6 +47,8 @@ pub(crate) enum ApiError {
     ReplacedPreview,
     #[error("this preview was signed before the edit, so the edit has no effect")]
     SignedPreview,
+    #[error("{0}; a recovery starts a new log, so follow it with after=0 and no Last-Event-ID")]
+    UnknownEvent(String),
     #[error("{0} does not exist")]
     NotFound(String),
     #[error("{0}")]
@@ -77,6 +79,7 @@ impl IntoResponse for ApiError {
             Self::MissingPerson => (StatusCode::UNAUTHORIZED, "missing_person"),
             Self::SignerChanged => (StatusCode::PRECONDITION_FAILED, "signer_changed"),
             Self::ReplacedPreview | Self::SignedPreview => (StatusCode::GONE, "outdated_preview"),
+            Self::UnknownEvent(_) => (StatusCode::GONE, "unknown_event"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::TooManyOperations(_) => (StatusCode::TOO_MANY_REQUESTS, "too_many_operations"),
             Self::Body(rejection) => (rejection.status(), "invalid_request"),

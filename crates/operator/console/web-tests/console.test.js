@@ -175,6 +175,22 @@ test(
   },
 );
 
+test("the event stream resumes only from an ID of its own log", { timeout: TIMEOUT_MS }, async () => {
+  const resumeStream = async (id) => {
+    const stream = await sendRequest("/events", { "Last-Event-ID": id });
+    const { value: line } = await createInterface(stream)[Symbol.asyncIterator]().next();
+    stream.destroy();
+    return [stream.statusCode, line];
+  };
+  const [, firstLine] = await resumeStream(1);
+  const [, id, clusterId] = firstLine.match(/^id: ?(1-(\w+))$/);
+  assert.deepEqual(await resumeStream(id), [200, firstLine]);
+  for (const unknownId of [`1-${"0".repeat(clusterId.length)}`, 1e9]) {
+    const [status, body] = await resumeStream(unknownId);
+    assert.deepEqual([status, JSON.parse(body).code], [410, "unknown_event"]);
+  }
+});
+
 test("without a quorum the console says so and never reports success (R3)", async () => {
   const submitPath = await previewOperation(["north-0042"], { action: "revoke" });
   cluster.signalThreeReplicas("SIGSTOP");

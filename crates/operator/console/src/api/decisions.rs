@@ -23,6 +23,8 @@ use crate::error::ApiError;
 use crate::operation::OperationState;
 
 const EVENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A read of the log's head can briefly lack a decision that an earlier read had.
+const HEAD_READ_COUNT_MAX: usize = 5;
 /// A proxy checks a session only at the start of a request, so a shared console ends each stream.
 const SHARED_STREAM_DURATION: Duration = Duration::from_secs(30);
 /// Bounds the memory of a stream that resumes far behind.
@@ -136,17 +138,30 @@ pub(super) async fn get_decision(state: SharedState, Path(text): Path<String>) -
     Ok(Json(body))
 }
 
-/// An event's ID is its audit log sequence, so a stream resumes even on another console.
+/// An event's ID is `SEQUENCE-CLUSTER`, so a stream resumes even on another console, but never in
+/// the log of a recovered cluster, whose sequences start anew.
 pub(super) async fn stream_events(
     state: SharedState,
     Extension(signer): Extension<Signer>,
     Query(query): Query<EventQuery>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
-    let after = match parse_last_event_id(&headers)?.or(query.after) {
-        Some(sequence) => sequence,
+    let cluster_id = state.client.get_trust_bundle().cluster;
+    let position = parse_last_event_id(&headers)?.or(query.after.map(|sequence| (sequence, None)));
+    let after = match position {
+        Some((sequence, Some(actual))) if actual == cluster_id.to_string() => sequence,
+        Some((_, Some(actual))) => {
+            return Err(ApiError::UnknownEvent(format!(
+                "Last-Event-ID is of cluster {actual:?}, expected cluster {cluster_id}"
+            )));
+        }
+        Some((sequence, None)) => {
+            check_sequence(&state.client, sequence).await?;
+            sequence
+        }
         None => state.client.get_log_head().await?.sequence,
     };
+    let format_id = move |sequence| format!("{sequence}-{cluster_id}");
     let batches = stream::unfold(
         (state.client.clone(), after),
         |(client, after)| async move {
@@ -161,14 +176,14 @@ pub(super) async fn stream_events(
             }
         },
     );
-    let events = batches.flatten().map(|decision| {
+    let events = batches.flatten().map(move |decision| {
         Event::default()
             .event("decision")
-            .id(decision.sequence.to_string())
+            .id(format_id(decision.sequence))
             .json_data(decision)
     });
     // The first ID lets a client resume without a gap even if it has received no decision.
-    let start = stream::iter([Ok(Event::default().id(after.to_string()))]);
+    let start = stream::iter([Ok(Event::default().id(format_id(after)))]);
     let duration = signer
         .person
         .map_or(Duration::MAX, |_| SHARED_STREAM_DURATION);
@@ -202,16 +217,36 @@ fn encode_csv(decisions: &[DecisionSummary]) -> Vec<u8> {
     bytes
 }
 
-fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {
+/// Returns the sequence, and the cluster unless the ID is only a number, as those of release 0.3 are.
+fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<(u64, Option<&str>)>, ApiError> {
     let Some(value) = headers.get("last-event-id") else {
         return Ok(None);
     };
-    let sequence = value.to_str().ok().and_then(|text| text.parse().ok());
-    sequence.map(Some).ok_or_else(|| {
+    let position = value
+        .to_str()
+        .ok()
+        .and_then(|text| match text.split_once('-') {
+            Some((sequence, cluster)) => Some((sequence.parse().ok()?, Some(cluster))),
+            None => Some((text.parse().ok()?, None)),
+        });
+    position.map(Some).ok_or_else(|| {
         ApiError::InvalidRequest(format!(
-            "Last-Event-ID is {value:?}, expected a sequence number"
+            "Last-Event-ID is {value:?}, expected the ID of an event or a sequence number"
         ))
     })
+}
+
+/// Rejects a `sequence` beyond the log's head, which can only be from another cluster.
+async fn check_sequence(client: &Client, sequence: u64) -> Result<(), ApiError> {
+    for _ in 0..HEAD_READ_COUNT_MAX {
+        if sequence == 0 || sequence <= client.get_log_head().await?.sequence {
+            return Ok(());
+        }
+        tokio::time::sleep(EVENT_POLL_INTERVAL).await;
+    }
+    Err(ApiError::UnknownEvent(format!(
+        "sequence {sequence} is beyond the end of this cluster's audit log"
+    )))
 }
 
 async fn read_decisions_after(
