@@ -120,7 +120,8 @@ fn restored_cluster_serves_only_confirmed_robots() {
     robot.wait_for_lease(false);
     incident.run_in_terminal("qlease status", 5);
 
-    incident.section.cover_passage("1. Shut down", 1);
+    // The `restore` tests of the client and of the command line check the refusals.
+    incident.section.cover_passage("1. Shut down", 2);
     let old_directory = { incident.cluster }.directory;
     incident.cluster = TestCluster::start_without_site();
     incident.wait_for_all_replicas();
@@ -143,6 +144,7 @@ fn restored_cluster_serves_only_confirmed_robots() {
     incident.set_placeholder("unconfirmed.txt", "second.txt");
     incident.run_command("qlease backup restore", 0);
     incident.placeholders.clear();
+    incident.run_in_terminal("cmp unconfirmed.txt second.txt", 0);
     assert_eq!(incident.cluster.list_ids("--status active"), "");
 
     // The `restore` tests of the client and of the command line check this passage.
