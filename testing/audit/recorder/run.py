@@ -183,9 +183,13 @@ class Run:
 
     def _record_final_state(self) -> None:
         cli, directory = self.cli, self.deployment.directory
-        # This decision follows every pending one, so the log is stable afterwards.
+        # The revocation follows every pending decision, so the retirement expects the current
+        # version, and the log is stable afterwards.
         wait_until(
-            lambda: cli.change_status(CONTENDED_IDS[-1], "retire") == "acknowledged",
+            lambda: all(
+                cli.change_status(CONTENDED_IDS[-1], action) == "acknowledged"
+                for action in ("revoke", "retire")
+            ),
             RECOVERY_TIMEOUT_S,
         )
         cli.export_bundle()

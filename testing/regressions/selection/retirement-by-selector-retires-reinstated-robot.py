@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """See retirement-by-selector-retires-reinstated-robot.md."""
 
 import selection_harness as harness

@@ -292,16 +292,26 @@ impl Client {
         Ok(())
     }
 
-    /// Under rules version 1, `Revoke` blocks an ID and `Block` does not exist. If the version cannot
-    /// be read, the submission reports that.
+    /// Replaces the actions that the active rules lack. Under version 1, `Revoke` blocks an ID.
+    /// Before version 4, a retirement has no precondition. If the version cannot be read, the
+    /// submission reports that.
     async fn adapt_to_rules_version(&self, changes: &mut [RobotChange]) {
-        let blocks: Vec<_> = changes
-            .iter_mut()
-            .filter(|change| change.action == RobotAction::Block)
-            .collect();
-        if !blocks.is_empty() && matches!(self.get_rules_version().await, Ok(RulesVersion::V1)) {
-            for change in blocks {
-                change.action = RobotAction::Revoke;
+        let get_predecessor = |action: &RobotAction| match action {
+            RobotAction::Block => Some(RobotAction::Revoke),
+            RobotAction::RetireInactive { .. } => Some(RobotAction::Retire),
+            _ => None,
+        };
+        if changes
+            .iter()
+            .any(|change| get_predecessor(&change.action).is_some())
+            && let Ok(rules_version) = self.get_rules_version().await
+        {
+            for RobotChange { action, .. } in changes {
+                if action.get_rules_version() > rules_version
+                    && let Some(predecessor) = get_predecessor(action)
+                {
+                    *action = predecessor;
+                }
             }
         }
     }

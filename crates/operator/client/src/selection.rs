@@ -252,8 +252,8 @@ impl Selection {
 }
 
 impl RobotOperation {
-    /// An action that adds trust expects the version in `record`, so it fails if the robot has changed
-    /// since the preview (R5).
+    /// An action that adds trust, or retires a robot that is not active, expects the version in
+    /// `record`. It fails if the robot has changed since the preview (R5).
     pub(crate) fn plan_action(
         &self,
         sites: &SiteDirectory,
@@ -293,7 +293,8 @@ impl RobotOperation {
                     zones: sites.find_zones(site_id, zones)?,
                 }
             }
-            Self::Retire => RobotAction::Retire,
+            Self::Retire if record.status == RobotStatus::Active => RobotAction::Retire,
+            Self::Retire => RobotAction::RetireInactive { expected_version },
             Self::Release => RobotAction::Release { expected_version },
             Self::RotateKey { key_hash } => RobotAction::RotateKey {
                 expected_version,

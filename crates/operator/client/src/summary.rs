@@ -249,7 +249,8 @@ impl SiteDirectory {
             | RobotAction::Block
             | RobotAction::Release { .. }
             | RobotAction::Reinstate { .. }
-            | RobotAction::Retire => String::new(),
+            | RobotAction::Retire
+            | RobotAction::RetireInactive { .. } => String::new(),
         }
     }
 

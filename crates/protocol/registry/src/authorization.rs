@@ -191,6 +191,7 @@ impl Registry {
                                 .any(|zone_id| enrolment.zones.contains(zone_id))
                     }
                     RobotAction::Retire => !is_bulk_retirement,
+                    RobotAction::RetireInactive { .. } => false,
                     _ => true,
                 };
                 has_effect.then_some(enrolment.site_id)

@@ -417,13 +417,14 @@ impl<'a> BlockExecutor<'a> {
         let mut rejected_ids = BTreeSet::new();
         let mut outcomes = Vec::with_capacity(changes.len());
         for change in changes {
-            let result =
-                if !change.action.only_removes_trust() && rejected_ids.contains(&change.robot_id) {
-                    Err(EntryError::EarlierEntryRejected)
-                } else {
-                    self.registry
-                        .apply_robot_change(change, context, &mut self.pending)
-                };
+            let result = if change.action.get_expected_version().is_some()
+                && rejected_ids.contains(&change.robot_id)
+            {
+                Err(EntryError::EarlierEntryRejected)
+            } else {
+                self.registry
+                    .apply_robot_change(change, context, &mut self.pending)
+            };
             if result.is_err() {
                 rejected_ids.insert(&change.robot_id);
             }

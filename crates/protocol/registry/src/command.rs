@@ -132,7 +132,7 @@ pub struct RobotChange {
 /// A change to one robot. Every applied action advances the robot's version by one.
 ///
 /// An action that can add trust applies only at its `expected_version`, which is 0 for an unknown
-/// ID. An action that only removes trust has no precondition (R5).
+/// ID. An action that removes trust from an active robot has no precondition (R5).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are those of `Enrolment`")]
 pub enum RobotAction {
@@ -193,10 +193,12 @@ pub enum RobotAction {
         zones: ZoneSet,
         labels: Labels,
     },
+    /// Does `Retire` for a revoked or retired robot that has not changed since `expected_version`.
+    RetireInactive { expected_version: u64 },
 }
 
 impl RobotAction {
-    /// Returns the precondition, or `None` if the action only removes trust.
+    /// Returns the precondition, or `None` if the action applies at any version.
     pub fn get_expected_version(&self) -> Option<u64> {
         match self {
             Self::RemoveZones { .. } | Self::Revoke | Self::Retire | Self::Block => None,
@@ -211,6 +213,7 @@ impl RobotAction {
             }
             | Self::Reinstate { expected_version }
             | Self::Release { expected_version }
+            | Self::RetireInactive { expected_version }
             | Self::LiftRevocation {
                 expected_version, ..
             }
@@ -228,7 +231,7 @@ impl RobotAction {
 
     /// Returns whether the action only removes trust.
     pub fn only_removes_trust(&self) -> bool {
-        self.get_expected_version().is_none()
+        self.get_expected_version().is_none() || matches!(self, Self::RetireInactive { .. })
     }
 
     /// Returns whether the action can invalidate a grant, which peers then trust for up to the
@@ -238,6 +241,7 @@ impl RobotAction {
             Self::RemoveZones { .. }
             | Self::Revoke
             | Self::Retire
+            | Self::RetireInactive { .. }
             | Self::Block
             | Self::Move { .. }
             | Self::RotateKey { .. } => true,
@@ -260,7 +264,7 @@ impl RobotAction {
             Self::Revoke => "revoke",
             Self::Reinstate { .. } => "reinstate",
             Self::Move { .. } => "move",
-            Self::Retire => "retire",
+            Self::Retire | Self::RetireInactive { .. } => "retire",
             Self::RotateKey { .. } => "rotate_key",
             Self::SetLabels { .. } => "set_labels",
             Self::Block => "block",

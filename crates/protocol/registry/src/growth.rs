@@ -73,7 +73,7 @@ impl Registry {
             _ if *context.role == Role::Administrator => Ok(()),
             RulesVersion::V1 if !context.is_growth_limited => Ok(()),
             RulesVersion::V1 => self.check_cluster_limits(record, action),
-            RulesVersion::V2 | RulesVersion::V3 => {
+            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => {
                 self.check_scoped_limits(context.author, record, action)
             }
         }
@@ -90,9 +90,9 @@ impl Registry {
             return None;
         }
         match action {
-            RobotAction::RotateKey { .. } | RobotAction::Retire => {
-                record.get_site_id().map(LimitScope::Site)
-            }
+            RobotAction::RotateKey { .. }
+            | RobotAction::Retire
+            | RobotAction::RetireInactive { .. } => record.get_site_id().map(LimitScope::Site),
             RobotAction::Block if record.status == RobotStatus::Unenrolled => {
                 Some(LimitScope::Operator(context.author))
             }

@@ -176,7 +176,7 @@ impl Registry {
                 }
                 enrolment.zones = zones.clone();
             }
-            RobotAction::Retire => {
+            RobotAction::Retire | RobotAction::RetireInactive { .. } => {
                 record.status = RobotStatus::Retired;
                 record.enrolment = None;
             }
@@ -275,7 +275,10 @@ fn check_permission(
 ) -> Result<(), EntryError> {
     let needs_administrator = matches!(
         action,
-        RobotAction::Reinstate { .. } | RobotAction::LiftRevocation { .. } | RobotAction::Retire
+        RobotAction::Reinstate { .. }
+            | RobotAction::LiftRevocation { .. }
+            | RobotAction::Retire
+            | RobotAction::RetireInactive { .. }
     ) && record.status != RobotStatus::Retired
         || matches!(
             action,
@@ -327,7 +330,12 @@ fn check_precondition(record: &RobotRecord, action: &RobotAction) -> Result<(), 
         {
             Err(EntryError::NotReleasable)
         }
-        (_, RobotStatus::Retired) if !matches!(action, RobotAction::Release { .. }) => {
+        (_, RobotStatus::Retired)
+            if !matches!(
+                action,
+                RobotAction::Release { .. } | RobotAction::RetireInactive { .. }
+            ) =>
+        {
             Err(EntryError::Retired)
         }
         (RobotAction::Enrol { .. } | RobotAction::Admit { .. }, RobotStatus::Revoked) => {
@@ -340,7 +348,8 @@ fn check_precondition(record: &RobotRecord, action: &RobotAction) -> Result<(), 
         (
             RobotAction::Reinstate { .. }
             | RobotAction::LiftRevocation { .. }
-            | RobotAction::EnrolRevoked { .. },
+            | RobotAction::EnrolRevoked { .. }
+            | RobotAction::RetireInactive { .. },
             RobotStatus::Active | RobotStatus::Unenrolled,
         ) => Err(EntryError::NotRevoked),
         _ if expected != record.version => Err(EntryError::VersionConflict {

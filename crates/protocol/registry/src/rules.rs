@@ -50,11 +50,13 @@ pub enum RulesVersion {
     /// Lets a restore keep each revocation and each removed key.
     /// Gateway addresses have a precondition, and sites can be retired.
     V3 = 3,
+    /// A retirement can name the version that it expects.
+    V4 = 4,
 }
 
 impl RulesVersion {
     /// The newest version of this build. A new cluster starts with it.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 }
 
 impl From<RulesVersion> for u8 {
@@ -129,6 +131,7 @@ impl RobotAction {
             | Self::SetLabels { .. } => RulesVersion::V1,
             Self::Block | Self::LiftRevocation { .. } | Self::Release { .. } => RulesVersion::V2,
             Self::EnrolRevoked { .. } => RulesVersion::V3,
+            Self::RetireInactive { .. } => RulesVersion::V4,
         }
     }
 }

@@ -152,7 +152,7 @@ fn a_restore_keeps_each_revocation_and_refuses_a_removed_administrator() {
 #[test]
 fn an_administrator_sees_and_resets_the_usage_of_a_limit() {
     let cluster = TestCluster::start();
-    assert_eq!(cluster.run_for_json("rules status")["active_version"], 3);
+    assert_eq!(cluster.run_for_json("rules status")["active_version"], 4);
     cluster.import_robots();
     cluster.create_operator_files("eva");
     cluster.run_for_json(

@@ -91,7 +91,9 @@ impl RemovalHistory {
             match change.action {
                 RobotAction::Reinstate { .. } | RobotAction::Release { .. } => removals.clear(),
                 _ if is_retired => {}
-                RobotAction::Retire => removals = vec![retirement.clone()],
+                RobotAction::Retire | RobotAction::RetireInactive { .. } => {
+                    removals = vec![retirement.clone()]
+                }
                 RobotAction::Revoke | RobotAction::Block
                     if removals.last() != Some(&revocation) =>
                 {

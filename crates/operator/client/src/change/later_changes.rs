@@ -307,7 +307,9 @@ fn is_in_force(entry: &AppliedEntry<'_>, record: &RobotRecord, revocations: &Rev
                 || revocations.has_unrecorded
                 || is_recorded(entry, revocations)
         }
-        RobotAction::Retire => record.status == RobotStatus::Retired,
+        RobotAction::Retire | RobotAction::RetireInactive { .. } => {
+            record.status == RobotStatus::Retired
+        }
         RobotAction::RemoveZones { site_id, zones } => find_zones(*site_id)
             .is_none_or(|current| !zones.iter().any(|zone_id| current.contains(zone_id))),
         RobotAction::Reinstate { .. } => is_active || record.status == RobotStatus::Unenrolled,

@@ -182,7 +182,7 @@ impl SignedChange {
                 _ if unknown_ids.contains(entry.robot_id.as_str()) => {
                     has_same_reason && !blocks_unknown_ids && entry.action == RobotAction::Revoke
                 }
-                Some(RobotAction::Retire) => true,
+                Some(RobotAction::Retire | RobotAction::RetireInactive { .. }) => true,
                 Some(RobotAction::Revoke | RobotAction::Block) if !has_same_reason => false,
                 action => action == Some(&&entry.action),
             })

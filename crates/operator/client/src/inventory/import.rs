@@ -117,13 +117,14 @@ impl ImportPlan {
             }
             (create_changes(&row.id, actions), &mut self.updated_count)
         } else if record.status == RobotStatus::Unenrolled {
-            let changes = plan_creation(
+            let mut changes = plan_creation(
                 sites,
                 &row.id,
                 record.version,
                 row.status,
                 row.enrolment.as_ref(),
             )?;
+            bind_retirement(&mut changes, record.version);
             (changes, &mut self.new_count)
         } else if record.status != row.status {
             self.skip_row(row, record, "");
@@ -163,6 +164,27 @@ impl ImportPlan {
             message: format!("robot {} stays {}{details}", row.id, record.status),
         });
     }
+}
+
+/// Makes the retirement that ends the `changes` of an unenrolled ID apply only to the robot that
+/// they create. That robot is revoked first, because a decision retires at most one active robot.
+fn bind_retirement(changes: &mut Vec<RobotChange>, version: u64) {
+    let Some(RobotChange { robot_id, .. }) =
+        changes.pop_if(|last| last.action == RobotAction::Retire)
+    else {
+        return;
+    };
+    if changes
+        .iter()
+        .all(|change| change.action != RobotAction::Block)
+    {
+        changes.extend(create_changes(&robot_id, [RobotAction::Revoke]));
+    }
+    let expected_version = version + changes.len() as u64;
+    changes.extend(create_changes(
+        &robot_id,
+        [RobotAction::RetireInactive { expected_version }],
+    ));
 }
 
 fn plan_update(

@@ -2,6 +2,7 @@
 
 use qlease_client::Selector;
 use qlease_client::inventory::{ExistingRobots, ImportPlan, plan_import};
+use qlease_registry::{RobotStatus, RulesVersion};
 
 use crate::csv::parse_text;
 use crate::mock_cluster::{MockCluster, apply_changes};
@@ -156,4 +157,33 @@ fn a_row_is_not_active_by_default_if_an_ignored_column_says_otherwise() {
     let text = "id,site,zones,key_hash,State\na,north,,KEY_A,charging\nb,north,,KEY_B,Retired";
     let inventory = parse_text(text).unwrap();
     assert_eq!((inventory.rows.len(), inventory.errors[0].line), (1, 3));
+}
+
+#[tokio::test]
+async fn several_retired_rows_with_keys_leave_no_robot_active() {
+    for rules_version in [RulesVersion::V3, RulesVersion::LATEST] {
+        let cluster = MockCluster::with_rules_version(rules_version).await;
+        let rows = "a,north,dock,KEY_A,,retired\nb,north,dock,KEY_B,,retired\nc,,,,,retired";
+        import_rows(&cluster, rows, ExistingRobots::Reject).await;
+        let plan = import_rows(&cluster, rows, ExistingRobots::Reject).await;
+        assert_eq!(plan.unchanged_count, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_retired_row_does_not_retire_a_robot_that_was_enrolled_since_the_plan() {
+    for row in ["a,north,dock,KEY_B,retired", "a,,,,retired"] {
+        let cluster = MockCluster::start().await;
+        let inventory = parse_text(&format!("id,site,zones,key_hash,status\n{row}")).unwrap();
+        let sites = cluster.client.get_site_directory().await.unwrap();
+        let plan = plan_import(inventory, vec![None], &sites, ExistingRobots::Reject);
+        cluster.enrol_robot("a").await;
+        apply_changes(&cluster.client, plan.changes).await;
+        let record = cluster
+            .client
+            .get_robot(&"a".parse().unwrap())
+            .await
+            .unwrap();
+        assert_eq!(record.status, RobotStatus::Revoked, "{row}");
+    }
 }

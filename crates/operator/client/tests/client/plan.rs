@@ -265,3 +265,44 @@ async fn two_senders_of_a_pending_revocation_revoke_a_corrected_id_once() {
     assert_eq!(list_active_ids(&cluster), "Twin north-02 north-03 twin");
     assert_eq!(reports[0].decisions, reports[1].decisions);
 }
+
+#[tokio::test]
+async fn a_retirement_spares_a_robot_that_has_changed_since_the_preview() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let client = &cluster.client;
+    cluster.revoke_robot("north-01").await;
+    let plan_retirement = async || {
+        let selector = select_ids("north-01");
+        let plan = client.plan_change(&selector, &RobotOperation::Retire, PlanOptions::default());
+        client.sign_change(plan.await.unwrap(), "")
+    };
+    let mut outdated_changes = [plan_retirement().await, plan_retirement().await];
+    let operations = [RobotOperation::Reinstate, RobotOperation::Revoke];
+    for (change, operation) in outdated_changes.iter_mut().zip(operations) {
+        apply_operation(client, select_ids("north-01"), operation)
+            .await
+            .unwrap();
+        let report = client.submit_change(change, |_, _| ()).await;
+        assert_eq!((report.applied_count, report.rejected_count), (0, 1));
+    }
+    // Retiring a retired robot succeeds too.
+    for _ in 0..2 {
+        let report = client
+            .submit_change(&mut plan_retirement().await, |_, _| ())
+            .await;
+        assert_eq!(report.state, ChangeState::Acknowledged);
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_robot_can_be_retired_under_earlier_rules() {
+    let cluster = start_fleet(RulesVersion::V3).await;
+    cluster.revoke_robot("north-01").await;
+    let report = apply_operation(
+        &cluster.client,
+        select_ids("north-01"),
+        RobotOperation::Retire,
+    )
+    .await;
+    assert_eq!(report.unwrap().state, ChangeState::Acknowledged);
+}

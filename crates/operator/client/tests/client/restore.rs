@@ -161,6 +161,9 @@ fn generate_change(rng: &mut ChaCha8Rng, registry: &Registry) -> RobotChange {
             labels,
         },
         15 => RobotAction::RemoveZones { site_id, zones },
+        16 if expected_version.is_multiple_of(2) => {
+            RobotAction::RetireInactive { expected_version }
+        }
         16 => RobotAction::Retire,
         17 => RobotAction::Release { expected_version },
         18 => RobotAction::Admit {
