@@ -2,6 +2,7 @@
 """Run the cases of tables.toml, and rewrite the tables of their pages in docs/performance.
 
 A report in the output directory is used again, unless its load generator fell behind.
+A report with a violation is an error, and stays in the directory.
 """
 
 import argparse
@@ -36,7 +37,9 @@ def collect_reports(names: set[str], arguments: argparse.Namespace) -> dict[str,
         case = resolve_case(name + "+virtual" * arguments.virtual_time)
         path = get_report_path(case, seed, arguments.output_directory)
         report: Report = json.loads(path.read_text()) if path.exists() else {}
-        if report and not (report["violation_count"] or report["generator"]["fell_behind"]):
+        if report and report["violation_count"]:
+            raise RuntimeError(f"{path} has violation_count = {report['violation_count']}")
+        if report and not report["generator"]["fell_behind"]:
             return report
         print(f"running {name} with seed {seed}", flush=True)
         return run_case(case, seed, arguments.program, arguments.output_directory)

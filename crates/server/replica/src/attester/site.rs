@@ -311,3 +311,36 @@ impl SiteAttester {
         is_covered
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qlease_core::ReplicaId;
+    use qlease_fixtures::TestCluster;
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha20Rng;
+
+    use super::*;
+
+    #[test]
+    fn discarded_chain_of_an_unchanged_header_restarts_only_after_the_delay() {
+        let cluster = TestCluster::new(1);
+        let signer = EpochSigner {
+            replica: ReplicaId(0),
+            bundle: Arc::new(cluster.bundle),
+            attestation_key: cluster.attestation_keys[0].clone(),
+        };
+        let schedule = AttestationSchedule::new(25, 2000);
+        let mut site = SiteAttester::new(SiteId::from_name("north"), schedule);
+        site.subscribers.insert(LinkId::Replica(ReplicaId(1)));
+        site.set_header(Digest([1; 32]), Height(1));
+        let (mut rng, mut outbox) = (ChaCha20Rng::from_seed([0; 32]), Outbox::default());
+        let signing_times_ms = (1000..1300).step_by(25).filter(|&time_ms| {
+            site.discard_chain();
+            let now = WallTime::from_millis(time_ms);
+            site.attest_header(now, &signer, &mut rng, &mut outbox)
+        });
+        assert_eq!(Vec::from_iter(signing_times_ms), [1000, 1100, 1200]);
+    }
+}
