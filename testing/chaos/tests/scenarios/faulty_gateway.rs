@@ -5,7 +5,7 @@ use crate::field_runs::{run_seed, run_seeds};
 use crate::harness::Report;
 
 /// Returns the overrides of `incident` in which gateway `index` has `fault` from 4 s.
-fn create_overrides(robot_count: u32, index: usize, fault: &str) -> String {
+pub(crate) fn create_overrides(robot_count: u32, index: usize, fault: &str) -> String {
     let revocation_count = robot_count / 3;
     format!(
         "duration_s = 22
@@ -68,20 +68,26 @@ fn false_notices_cost_one_repair_of_each_contact() {
     check_behaviour("false_notices", 3.0);
 }
 
-/// The failover itself can fill this channel for a second or two. A congested boot can leave the robots
-/// at either gateway, so each has the fault in turn.
+pub(crate) const DENSE_FAILOVER_FAULTS: [&str; 5] = [
+    "kind = 'kill'",
+    "kind = 'kill', duration_s = 0.2",
+    "kind = 'byzantine_gateways', behaviours = ['withhold_relayed']",
+    "kind = 'byzantine_gateways', behaviours = ['delay_replies']",
+    "kind = 'byzantine_gateways', behaviours = ['false_notices']",
+];
+
+/// Only a failover from a dead gateway keeps full speed on this channel; `field_misses` has the others.
+/// A congested boot can leave the robots at either gateway, so each has the fault in turn.
 #[test]
 fn dense_access_point_keeps_full_speed_in_an_incident_after_a_failover() {
     let radio = "network.radio.robots_per_access_point = 250";
-    for fault in [
-        "kind = 'kill'",
-        "kind = 'kill', duration_s = 0.2",
-        "kind = 'byzantine_gateways', behaviours = ['withhold_relayed']",
-        "kind = 'byzantine_gateways', behaviours = ['delay_replies']",
-        "kind = 'byzantine_gateways', behaviours = ['false_notices']",
-    ] {
+    for fault in DENSE_FAILOVER_FAULTS {
         for index in 0..2 {
             let report = run_seed("dense", radio, &create_overrides(250, index, fault), 1);
+            if fault == "kind = 'kill'" {
+                report.assert_at_most("windows/failover/degraded_percent", 0.1);
+                report.assert_at_most("windows/failover/worst_site_renewal_p99_ms", 300.0);
+            }
             report.assert_at_most("windows/later/degraded_percent", 0.1);
             report.assert_at_most("windows/later/worst_site_renewal_p99_ms", 300.0);
         }

@@ -1,25 +1,25 @@
 //! P5 and degraded time in `scenarios/field`. The fleets have few access points, but each has its full
 //! number of robots, and the same share of them is revoked.
 
-use crate::field_runs::{NO_FAULTS, run_seed, run_seeds};
+use crate::field_runs::{NO_FAULTS, map_seeds, run_seed, run_seeds};
 use crate::harness::Report;
 
 const P99: &str = "worst_site_renewal_p99_ms";
 const DEGRADED: &str = "degraded_percent";
 
-const DENSE_RADIO: &str = "network.radio.robots_per_access_point = 250";
+pub(crate) const DENSE_RADIO: &str = "network.radio.robots_per_access_point = 250";
 const ROAMING_RADIO: &str = "network.radio = { roaming_gap_max_ms = 1000, loss_percent = 2 }";
-const THIN_UPLINK: &str = "network.uplink.capacity_mbit_s = 2";
+pub(crate) const THIN_UPLINK: &str = "network.uplink.capacity_mbit_s = 2";
 const INTERCONTINENTAL_LINKS: &str = "network.wan.round_trip_ms = [[160, 105, 225, 4]]";
 
 /// The feed's load does not depend on the neighbours, which are most of a run's cost.
-const NO_NEIGHBOURS: &str = "neighbours.mean_count = 0";
+pub(crate) const NO_NEIGHBOURS: &str = "neighbours.mean_count = 0";
 
 fn resize_site(robot_count: u32) -> String {
     format!("sites = [{{ name = 'a', robot_count = {robot_count}, zone_count = 20 }}]\n")
 }
 
-fn resize_incident(robot_count: u32, revocation_count: u32) -> String {
+pub(crate) fn resize_incident(robot_count: u32, revocation_count: u32) -> String {
     let burst = format!("{{ at_s = 12, duration_s = 5, count = {revocation_count} }}");
     format!("{}decisions.bursts = [{burst}]\n", resize_site(robot_count))
 }
@@ -63,24 +63,15 @@ fn dense_access_point_keeps_full_speed() {
     assert_full_speed(&run_seeds("dense", DENSE_RADIO, &resize_incident(250, 75)));
 }
 
-fn run_slow_radio(suite: &str) -> Vec<Report> {
+pub(crate) fn run_slow_radio(suite: &str, seed: u64) -> Report {
     let overrides = format!("{}cluster.suite = '{suite}'", resize_incident(120, 40));
-    run_seeds(
-        "slow-radio",
-        "network.radio.capacity_mbit_s = 6",
-        &overrides,
-    )
-}
-
-#[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
-fn slow_radio_keeps_full_speed() {
-    assert_full_speed(&run_slow_radio("ml-dsa-44"));
+    let conditions = "network.radio.capacity_mbit_s = 6";
+    run_seed("slow-radio", conditions, &overrides, seed)
 }
 
 #[test]
 fn slow_radio_keeps_full_speed_with_fn_dsa() {
-    assert_full_speed(&run_slow_radio("fn-dsa-512"));
+    assert_full_speed(&map_seeds(|seed| run_slow_radio("fn-dsa-512", seed)));
 }
 
 #[test]
@@ -274,7 +265,7 @@ fn limit_capacity(percent: f64) -> String {
     )
 }
 
-fn measure_demand_percent(overrides: &str) -> f64 {
+pub(crate) fn measure_demand_percent(overrides: &str) -> f64 {
     run_seed(
         "overload",
         OVERLOAD_RADIO,
@@ -285,59 +276,17 @@ fn measure_demand_percent(overrides: &str) -> f64 {
 }
 
 /// Runs `overload` with half of `demand_percent` as its capacity.
-fn run_overload(demand_percent: f64) -> Vec<Report> {
+pub(crate) fn run_overload(demand_percent: f64, seed: u64) -> Report {
     let conditions = format!("{OVERLOAD_RADIO}\nneighbours.mean_count = 20");
-    let reports = run_seeds(
-        "overload",
-        &conditions,
-        &limit_capacity(demand_percent / 2.0),
-    );
-    for report in &reports {
-        report.assert_at_least(OVERLOAD_SHARE, 80.0);
-    }
-    reports
+    let overrides = limit_capacity(demand_percent / 2.0);
+    let report = run_seed("overload", &conditions, &overrides, seed);
+    report.assert_at_least(OVERLOAD_SHARE, 80.0);
+    report
 }
 
 #[test]
 fn overload_ends_within_three_seconds() {
-    assert_limit(
-        &run_overload(measure_demand_percent("")),
-        "recovered",
-        DEGRADED,
-        0.1,
-    );
-}
-
-#[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
-fn overload_ends_no_lease() {
-    assert_limit(
-        &run_overload(measure_demand_percent("")),
-        "overload",
-        "conservative_percent",
-        0.1,
-    );
-}
-
-/// Useful airtime is what the delivered renewals and trust cost on an uncongested channel.
-#[test]
-#[ignore = "misses its target; see docs/performance/field.md"]
-fn overload_keeps_most_airtime_useful() {
-    let [total_demand, renewal_demand] = ["", NO_NEIGHBOURS].map(measure_demand_percent);
-    for report in run_overload(total_demand) {
-        let get_figure = |key| report.get_number(&format!("windows/overload/{key}"));
-        let missing_renewals =
-            get_figure("missing_renewal_count") / get_figure("scheduled_renewal_count");
-        let missing_trust = f64::max(
-            get_figure("distrusted_neighbour_percent") / 100.0,
-            get_figure("untrusted_contact_count") / get_figure("contact_count"),
-        );
-        let served_demand = (1.0 - missing_renewals) * renewal_demand
-            + (1.0 - missing_trust) * (total_demand - renewal_demand);
-        let useful_percent = 100.0 * served_demand / (total_demand / 2.0);
-        assert!(
-            useful_percent >= 80.0,
-            "useful airtime is {useful_percent}%"
-        );
-    }
+    let demand_percent = measure_demand_percent("");
+    let reports = map_seeds(|seed| run_overload(demand_percent, seed));
+    assert_limit(&reports, "recovered", DEGRADED, 0.1);
 }

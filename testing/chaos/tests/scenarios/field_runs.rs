@@ -12,9 +12,14 @@ pub(crate) const NO_FAULTS: &str = "faults = []";
 /// Runs `scenarios/field/NAME.toml` with `overrides` on each seed. Each run must have had the values
 /// in `conditions`, on the `warehouse` network.
 pub(crate) fn run_seeds(name: &str, conditions: &str, overrides: &str) -> Vec<Report> {
+    map_seeds(|seed| run_seed(name, conditions, overrides, seed))
+}
+
+/// Returns the result of `run_scenario` for each seed.
+pub(crate) fn map_seeds(run_scenario: impl Fn(u64) -> Report) -> Vec<Report> {
     let seed_count =
         std::env::var(SEED_COUNT_VARIABLE).map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap());
-    Vec::from_iter((1..=seed_count).map(|seed| run_seed(name, conditions, overrides, seed)))
+    Vec::from_iter((1..=seed_count).map(run_scenario))
 }
 
 pub(crate) fn run_seed(name: &str, conditions: &str, overrides: &str, seed: u64) -> Report {

@@ -3,9 +3,11 @@
 //! - `smoke` runs with `cargo test`, and so do `field`, `faulty_gateway` and `instruments`, in virtual time.
 //! - `suite`, `overload`, `known_failures` and `latency` are ignored by default because they take
 //!   minutes. CI runs them with a tenth of the fleet.
+//! - `field_misses` has the targets that the product misses. CI also runs its ignored tests.
 
 mod faulty_gateway;
 mod field;
+mod field_misses;
 mod field_runs;
 mod harness;
 mod instruments;

@@ -5,6 +5,7 @@ mod contacts;
 mod exposure;
 mod faulty_gateway;
 mod fleet;
+mod forged_sessions;
 mod harness;
 mod liveness;
 mod memory;

@@ -170,6 +170,10 @@ impl Metrics {
 
 /// Records how old a lease would be if it left now, which is a renewal's latency without the radio (P5).
 pub(super) async fn sample_certificate_ages(shared: Arc<Shared>) -> std::io::Result<()> {
+    // The configured epoch must show before any replica has answered.
+    shared
+        .metrics
+        .record_catalog(qlease_clock::read_monotonic_time(), &shared.catalog.read());
     let mut issue_time = None;
     loop {
         tokio::time::sleep(AGE_SAMPLE_INTERVAL).await;

@@ -192,4 +192,18 @@ mod tests {
         assert!(!cache.is_fetch_due(start + FETCH_INTERVAL_MIN, &OPERATOR));
         assert!(cache.is_fetch_due(start + CACHE_LIFETIME, &OPERATOR));
     }
+
+    /// `operator remove` states that the key stops working at once. This allows the 2.5 s of P3.
+    #[test]
+    #[should_panic(expected = "known bug removed-operator-reads-reports")]
+    fn removed_key_is_not_accepted_without_a_fetch_after_2500_ms() {
+        let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
+        let answers = vec![BTreeSet::from([OPERATOR]); bundle.get_quorum_size()];
+        cache.record_answers(MonotonicTime::ZERO, &bundle, &answers);
+        assert!(cache.keys.contains(&OPERATOR));
+        assert!(
+            cache.is_fetch_due(MonotonicTime::from_millis(2500), &OPERATOR),
+            "known bug removed-operator-reads-reports: the cached key is still accepted"
+        );
+    }
 }

@@ -5,6 +5,7 @@ mod budgets;
 mod datagrams;
 mod epochs_and_time;
 mod harness;
+mod known_bugs;
 mod mailboxes;
 mod notices;
 mod renewal;

@@ -6,11 +6,12 @@ use std::rc::Rc;
 use qlease_core::{Digest, Height, ReplicaId, SiteId};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_fixtures::{create_site_enrolment, take_verification_count};
-use qlease_registry::{ClientRequest, Request, SignedDecision};
+use qlease_registry::{ClientRequest, Request, Role, SignedDecision};
 use qlease_replica::message::PeerMessage;
 use qlease_replica::{ClientId, ConnectionId, LinkId};
 
 use super::create_revocation;
+use super::decisions::add_operator;
 
 const STEP_MS: u64 = 25;
 /// The decisions that 5 Mbit/s carry in one step.
@@ -290,5 +291,115 @@ fn r8_other_uploads_do_not_make_a_bulk_decision_stop_a_site() {
             }
         }
         assert!(cluster.get_status(0).pending_decision_count <= 1);
+    }
+}
+
+/// R8 lets a censored revocation keep its site attested for 3 s.
+#[test]
+#[should_panic(expected = "known bug revocation-deadline-starts-late")]
+fn r8_deadline_of_a_revocation_behind_a_full_window_counts_from_its_submission() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 1500);
+    cluster.decide_command(create_site_enrolment("south", [2000]));
+    upload
+        .decisions
+        .push(cluster.sign_command(create_revocation(2000)));
+    cluster.filter = Box::new(|_, _, message| !matches!(message, PeerMessage::Consensus(_)));
+    // At the longest supported round trip, the peers' reports do not enlarge the window in time.
+    for index in ALL {
+        cluster.limit_link(index, 100, 400);
+    }
+    let step_count = (1..400).find(|_| {
+        upload.run_step(&mut cluster, [usize::MAX; 7]);
+        let overdue_sites = cluster.get_status(0).overdue_sites;
+        overdue_sites.contains(&SiteId::from_name("south"))
+    });
+    let duration_ms = step_count.expect("the site stops") * STEP_MS;
+    assert!(
+        duration_ms <= 3000 + 2 * STEP_MS,
+        "known bug revocation-deadline-starts-late: the site stopped after {duration_ms} ms"
+    );
+}
+
+/// A correct peer needs the log once, and once more if a response is lost.
+#[test]
+#[should_panic(expected = "known bug peer-rereads-whole-log")]
+fn peer_that_repeats_its_requests_for_ten_seconds_gets_the_log_at_most_twice() {
+    let mut cluster = ReplicaCluster::start();
+    for index in 1..4 {
+        cluster.decide_command(create_site_enrolment("north", [index]));
+    }
+    let byte_count = count_decision_bytes(&mut cluster, |_, _| false);
+    let request = PeerMessage::GetBlocks {
+        first_height: Height(1),
+    };
+    let mut request_log = || {
+        cluster.deliver_message(0, LinkId::Replica(ReplicaId(6)), &request);
+        cluster.run_millis(250);
+        byte_count.take()
+    };
+    let log_size = request_log();
+    assert!(log_size > 0);
+    let repeated_size: usize = (1..40).map(|_| request_log()).sum();
+    assert!(
+        repeated_size <= log_size,
+        "known bug peer-rereads-whole-log: {repeated_size} more bytes of a log of {log_size}"
+    );
+}
+
+/// Returns the milliseconds until a second operator's revocation is acknowledged. It is submitted in a
+/// burst, when the proposer and its successor fail `step_count` steps after a proposal that one
+/// replica did not receive.
+fn measure_revocation_in_burst(step_count: u64) -> u64 {
+    let mut cluster = ReplicaCluster::start();
+    let key = add_operator(&mut cluster, Role::Administrator);
+    let mut upload = Upload::new(&mut cluster, 500);
+    for index in ALL {
+        cluster.limit_link(index, 5, 70);
+    }
+    let mut indexes = ALL;
+    indexes.rotate_left(cluster.get_status(6).proposer.unwrap().0.into());
+    let counts = [SLOW_DECISION_COUNT; 7];
+    for _ in 0..10 {
+        upload.run_step(&mut cluster, counts);
+    }
+    let has_proposed = Rc::new(Cell::new(false));
+    let filter_flag = has_proposed.clone();
+    cluster.filter = Box::new(move |sender, receiver, message| {
+        let is_dropped = (sender, receiver) == (indexes[0], indexes[6])
+            && matches!(message, PeerMessage::CompactProposal(_));
+        filter_flag.set(filter_flag.get() || is_dropped);
+        !is_dropped
+    });
+    (0..100)
+        .find(|_| {
+            upload.run_step(&mut cluster, counts);
+            has_proposed.get()
+        })
+        .expect("the proposer sends a compact proposal");
+    for _ in 0..step_count {
+        upload.run_step(&mut cluster, counts);
+    }
+    cluster.kill_nodes(&indexes[..2]);
+    let mut decision = cluster.sign_command(create_revocation(0)).decision;
+    decision.author = key.get_public_key().compute_fingerprint();
+    let id = cluster.send_request(&ALL, Request::Submit(decision.sign(&key)));
+    let step_count = (1..1000).find(|_| {
+        upload.run_step(&mut cluster, counts);
+        cluster.list_receipt_times(id).len() >= 5
+    });
+    step_count.expect("the revocation is acknowledged") * STEP_MS
+}
+
+/// The limit is the target with two faulty replicas. With no block in progress, the time is 2.5 s.
+#[test]
+#[should_panic(expected = "known bug burst-delays-revocation-on-slow-links")]
+fn burst_on_slow_links_delays_no_other_operator_beyond_three_seconds() {
+    for step_count in (3..12).rev() {
+        let duration_ms = measure_revocation_in_burst(step_count);
+        assert!(
+            duration_ms <= 3000,
+            "known bug burst-delays-revocation-on-slow-links: {duration_ms} ms at step {step_count}"
+        );
     }
 }

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_consensus::{Block, Claim, Message, SignedStatement, Statement, ValidatorSet};
-use qlease_core::{SigningKey, SiteId, codec};
+use qlease_core::{Digest, SigningKey, SiteId, codec};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_fixtures::create_site_enrolment;
 use qlease_fixtures::take_verification_count;
 use qlease_registry::{Command, ConfigurationChange, Request, Response, Role, SignedDecision};
 use qlease_replica::message::{Nonce, Payload, PeerMessage};
+use qlease_replica::storage::Table;
 
 use super::decisions::add_operator;
 use super::{create_enrolment, create_revocation};
@@ -371,4 +372,44 @@ fn is_accused_after_alternation(duration_ms: u32) -> bool {
 fn late_heartbeats_of_an_ended_process_are_no_evidence_and_two_live_processes_are() {
     assert!(!is_accused_after_alternation(1000));
     assert!(is_accused_after_alternation(3000));
+}
+
+/// Nothing is submitted, so the log may grow by the certificates of its blocks and little else.
+#[test]
+#[should_panic(expected = "known bug proposer-pads-blocks")]
+fn proposer_cannot_fill_the_disks_with_decisions_that_nobody_signed() {
+    const BLOCK_SIZE_MAX: usize = 32 << 10;
+    let mut cluster = ReplicaCluster::start();
+    let mut forged = cluster.sign_command(create_revocation(0));
+    forged.decision.author = Digest([7; 32]);
+    let proposer = rewrite_payloads(&mut cluster, move |_, payload| {
+        payload.decisions = vec![forged.clone(); 700]
+    });
+    // A new recovery nonce in each heartbeat keeps the log busy.
+    let mut pad_block = std::mem::replace(&mut cluster.filter, Box::new(|_, _, _| true));
+    let mut nonce_count = 0u128;
+    cluster.filter = Box::new(move |sender, receiver, message| {
+        if let PeerMessage::Heartbeat(heartbeat) = message
+            && sender == (proposer + 1) % 7
+        {
+            nonce_count += 1;
+            heartbeat.session = Nonce(nonce_count.to_le_bytes());
+            heartbeat.is_rejoining = true;
+        }
+        pad_block(sender, receiver, message)
+    });
+    let measure_log = |cluster: &ReplicaCluster| {
+        let index = (proposer + 2) % 7;
+        let blocks = cluster.read_table(index, Table::Blocks);
+        let size: usize = blocks.values().map(Vec::len).sum();
+        (cluster.get_status(index).height.0 as usize, size)
+    };
+    let (first_height, first_size) = measure_log(&cluster);
+    cluster.run_millis(2000);
+    let (height, size) = measure_log(&cluster);
+    let (block_count, size) = (height - first_height, size - first_size);
+    assert!(
+        size <= block_count * BLOCK_SIZE_MAX,
+        "known bug proposer-pads-blocks: {block_count} blocks took {size} bytes in 2 s"
+    );
 }

@@ -266,3 +266,21 @@ fn two_byzantine_replicas_and_an_empty_replica_do_not_make_a_current_replica_req
     cluster.run_millis(4000);
     cluster.wait_until_attesting(&[2, 3, 4, 5]);
 }
+
+/// The documented target for a replica with an empty disk is 60 s.
+#[test]
+#[should_panic(expected = "known bug empty-replica-cannot-rejoin-beside-two-faulty")]
+fn r6_empty_disk_rejoins_although_two_replicas_withhold_their_votes() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.filter =
+        Box::new(|sender, _, message| sender > 1 || !matches!(message, PeerMessage::Consensus(_)));
+    cluster.decide_command(create_enrolment(1));
+    let restarted_at = cluster.get_time();
+    cluster.replicas[6].disk.contents = MemoryStorage::default();
+    cluster.start_nodes(&[6]);
+    cluster.run_millis(60_000);
+    assert!(
+        !cluster.list_attestations(6, restarted_at).is_empty(),
+        "known bug empty-replica-cannot-rejoin-beside-two-faulty: replica 6 attests nothing"
+    );
+}

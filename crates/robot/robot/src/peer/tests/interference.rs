@@ -261,3 +261,27 @@ fn answers_to_forged_or_replayed_ciphertexts_replace_no_refresh() {
         );
     }
 }
+
+/// Gateway 1 repeats every item that the peer has sent, and drops all that it should forward.
+#[test]
+fn replayed_items_and_false_notices_of_one_gateway_end_no_trust() {
+    for sends_notices in [false, true] {
+        let mut site = Site::with_trusted_pair(2);
+        let mut messages = Vec::new();
+        site.filter = Box::new(|message| message.gateway == 0);
+        for _ in 0..50 {
+            messages.append(&mut site.sent);
+            for message in messages.iter().filter(|message| message.receiver == 0) {
+                let (peers, mut context) = site.robots[0].borrow_peers(site.now.monotonic);
+                peers.handle_item(&mut context, 1, message.item.clone());
+            }
+            if sends_notices {
+                site.deliver_notice(1, 0, 1, 1);
+            }
+            for _ in 0..20 {
+                site.advance_ms(10);
+                site.assert_mutual_trust(0, 1);
+            }
+        }
+    }
+}

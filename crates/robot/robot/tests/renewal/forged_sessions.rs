@@ -1,0 +1,79 @@
+//! A host on the network that holds no key of a gateway.
+
+use ml_kem::Encapsulate;
+use ml_kem::ml_kem_512::EncapsulationKey;
+use qlease_core::session::{
+    Delivery, DeliveryItem, HandshakeReply, Hello, SessionId, SessionKey, SessionReply, Welcome,
+};
+use qlease_core::{SiteVersion, codec};
+use qlease_robot::Event;
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+
+use crate::fleet::{Datagram, Fleet};
+
+/// Answers `hello` with a new session, and a notice in it that the robot has no grant.
+fn forge_replies(hello: &Hello, site_version: SiteVersion) -> [Vec<u8>; 2] {
+    let (ciphertext, secret) = EncapsulationKey::new((&*hello.public_key).into())
+        .unwrap()
+        .encapsulate_with_rng(&mut ChaCha20Rng::from_seed([1; 32]));
+    let key = SessionKey::new(&secret.into());
+    let welcome = Welcome {
+        request_id: hello.request_id,
+        last_sequence: 0,
+    };
+    let handshake_reply = HandshakeReply::Welcome {
+        tag: key.compute_welcome_tag(&welcome),
+        welcome,
+        ciphertext: Box::new(ciphertext.into()),
+    };
+    let delivery = Delivery {
+        echo: None,
+        items: vec![DeliveryItem::Removed {
+            peer: hello.robot.clone(),
+            site_version,
+        }],
+    };
+    let mut notice = Vec::new();
+    key.encode_reply(&SessionReply::Delivery(delivery), &mut notice);
+    [codec::encode(&handshake_reply), notice]
+}
+
+#[test]
+#[should_panic(expected = "known bug forged-notices-end-trust")]
+fn host_that_only_injects_datagrams_cannot_withdraw_a_lease() {
+    let mut fleet = Fleet::boot(1);
+    fleet.run_for(3000);
+    assert_eq!(fleet.count_slow_robots(), 0);
+    let site_version = SiteVersion(fleet.site.get_header().version.0 + 1);
+    let mut closed_gateways = Vec::new();
+    fleet.run_steps(10_000, |fleet| {
+        for request in fleet.in_flight.clone() {
+            let replies = if let Ok(hello) = Hello::decode(&request.payload) {
+                forge_replies(&hello, site_version).into()
+            } else if let Some(session_id) = SessionId::from_request(&request.payload)
+                && !closed_gateways.contains(&request.destination)
+            {
+                closed_gateways.push(request.destination);
+                let request_id = session_id.to_request_id();
+                vec![codec::encode(&HandshakeReply::UnknownSession {
+                    request_id,
+                })]
+            } else {
+                continue;
+            };
+            fleet
+                .in_flight
+                .extend(replies.into_iter().map(|payload| Datagram {
+                    source: request.destination,
+                    destination: request.source,
+                    payload,
+                }));
+        }
+    });
+    assert_eq!(closed_gateways.len(), 2);
+    assert!(
+        !fleet.events.contains(&Event::LeaseWithdrawn),
+        "known bug forged-notices-end-trust: the robot gave up its lease"
+    );
+}

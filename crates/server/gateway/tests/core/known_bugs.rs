@@ -1,0 +1,187 @@
+//! Open bugs. Each test asserts the correct behaviour, and `journal/bugs` has a file for each name.
+
+use qlease_core::feed::{FeedMessage, FeedRequest, NO_EPOCH_CHANGES};
+use qlease_core::radio::GatewayMessage;
+use qlease_core::session::{ProofKind, SessionHeader, SessionRequest};
+use qlease_core::{ReplicaId, codec};
+use qlease_fixtures::create_grant;
+use qlease_gateway::Gateway;
+
+use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
+use crate::scripted_fleet::ScriptedFleet;
+
+/// The renewal time of P5.
+const RENEWAL_MS_MAX: u64 = 300;
+
+/// What the smallest supported uplink, 2 Mbit/s, carries in [`RENEWAL_MS_MAX`].
+const BURST_SIZE_MAX: usize = 250 * RENEWAL_MS_MAX as usize;
+
+fn is_suspended(harness: &Harness, replica: u8) -> bool {
+    harness.gateway.is_feed_suspended(ReplicaId(replica))
+}
+
+#[test]
+#[should_panic(expected = "known bug forged-datagrams-suspend-feeds")]
+fn datagrams_that_a_replica_did_not_send_do_not_suspend_it() {
+    let mut harness = Harness::with_grants();
+    // The gateway's own probe has the token, and is visible to every host on the path.
+    let (replica, probe) = harness.gateway.poll_feed_datagram().unwrap();
+    for _ in 0..1000 {
+        harness
+            .gateway
+            .handle_feed_datagram(harness.now, replica, &probe)
+            .ok();
+    }
+    assert!(
+        !is_suspended(&harness, replica.0),
+        "known bug forged-datagrams-suspend-feeds: replica {replica} is suspended"
+    );
+}
+
+/// Returns the ports that get a proof for robot 0, after a faulty gateway has forwarded one of its
+/// requests. The robot sends its other requests to `gateway_ip`, and they arrive at 192.0.2.0.
+fn list_ports_after_forwarding(gateway_ip: [u8; 4]) -> Vec<u16> {
+    const FAULTY_PORT: u32 = 9;
+    let mut fleet = ScriptedFleet::new(2);
+    let keep_alive = SessionRequest::KeepAlive {
+        needs_confirmation: false,
+    };
+    fleet.sessions[0].1.destination_hash = SessionHeader::hash_destination(gateway_ip.into());
+    fleet.send_request(0, &keep_alive);
+
+    // The faulty gateway also relays the replies, so the robot uses its cookie.
+    let datagram = fleet.encode_request(0, &keep_alive);
+    let (_, replies) = fleet.send_datagram(FAULTY_PORT, &datagram);
+    let Ok(GatewayMessage::Cookie(reply)) = GatewayMessage::decode(&replies[0]) else {
+        panic!("expected a cookie");
+    };
+    let (_, header) = &mut fleet.sessions[0];
+    header.cookie = reply.cookie;
+    header.destination_hash = SessionHeader::hash_destination([198, 51, 100, 1].into());
+    let datagram = fleet.encode_request(0, &keep_alive);
+    fleet.send_datagram(FAULTY_PORT, &datagram);
+
+    fleet.send_proof(1, 0, ProofKind::Refresh);
+    let outbox = fleet.harness.run_timers(1500);
+    Vec::from_iter(outbox.iter_datagrams().map(|(address, _)| address.port()))
+}
+
+#[test]
+#[should_panic(expected = "known bug gateway-takes-over-session-behind-nat")]
+fn forwarded_request_redirects_no_delivery_with_or_without_destination_nat() {
+    assert_eq!(list_ports_after_forwarding([192, 0, 2, 0]), [0]);
+    assert_eq!(
+        list_ports_after_forwarding([203, 0, 113, 1]),
+        [0],
+        "known bug gateway-takes-over-session-behind-nat: the proof went to another port"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug saved-feed-credit-fills-uplink")]
+fn replica_that_was_silent_cannot_send_a_burst_of_useless_messages() {
+    let mut harness = Harness::with_grants();
+    for _ in 0..200 {
+        let update = harness.commit_version(0..1, [create_grant(0)]);
+        harness.publish_update(1..7, &update);
+        harness.advance_time(STEP_MS);
+    }
+    let mut size = 0;
+    let message = harness.sign_attestation(0);
+    while !is_suspended(&harness, 0) && size < 32 << 20 {
+        size += codec::encode(&message).len();
+        harness.send_feed_message(0, message.clone()).ok();
+    }
+    assert!(
+        size <= BURST_SIZE_MAX,
+        "known bug saved-feed-credit-fills-uplink: the gateway read {size} bytes"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug withheld-epoch-change-delays-leases")]
+fn r11_source_that_withholds_a_change_is_replaced_within_the_renewal_time() {
+    let mut harness = Harness::with_grants();
+    let epoch = harness.cluster.advance_epoch().next_bundle.epoch;
+    for replica in ALL {
+        harness
+            .send_feed_message(replica, FeedMessage::CurrentEpoch(epoch))
+            .unwrap();
+    }
+    harness.send_attestations(ALL);
+    // Replica 0 connected first, so it is the source.
+    let delay_ms = (0..3000).step_by(10).find(|_| {
+        harness.advance_time(10);
+        harness.take_feed_requests().iter().any(|request| {
+            matches!(request, (1.., FeedRequest::Subscribe { epoch, .. }) if *epoch != NO_EPOCH_CHANGES)
+        })
+    });
+    let delay_ms = delay_ms.expect("the gateway asks another replica");
+    assert!(
+        delay_ms < RENEWAL_MS_MAX,
+        "known bug withheld-epoch-change-delays-leases: another replica was asked after {delay_ms} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug resumed-replica-suspended-after-gateway-restart")]
+fn backlog_from_before_the_start_of_the_gateway_causes_no_suspension() {
+    let (mut harness, mut backlog) = (Harness::with_grants(), Vec::new());
+    // Replica 6 is paused for 25 s, with four versions a second.
+    for _ in 0..100 {
+        let update = harness.commit_version(0..1, [create_grant(0)]);
+        backlog.extend([FeedMessage::Update(update), harness.sign_attestation(6)]);
+        harness.advance_time(250);
+    }
+    let (site, bundle) = (harness.get_header().site, harness.cluster.bundle.clone());
+    harness.gateway = Gateway::new(site, bundle, [2; 32]);
+    ALL.for_each(|replica| harness.gateway.handle_connected(ReplicaId(replica)));
+    harness.send_attestations(0..6);
+    for _ in 0..20 {
+        harness.advance_time(STEP_MS);
+        for (replica, request) in harness.take_feed_requests() {
+            if request == FeedRequest::GetSnapshot {
+                let snapshot = FeedMessage::Snapshot(harness.snapshot.clone());
+                harness.send_feed_message(replica, snapshot).unwrap();
+            }
+        }
+        harness.send_extensions(0..6);
+    }
+    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
+
+    for message in backlog {
+        harness.send_feed_message(6, message).ok();
+    }
+    assert!(
+        !is_suspended(&harness, 6),
+        "known bug resumed-replica-suspended-after-gateway-restart: replica 6 is suspended"
+    );
+}
+
+/// Volume proves no fault, so such a suspension must end 400 ms after the other feeds are no quorum.
+#[test]
+#[should_panic(expected = "known bug fourth-volume-suspension-counts-as-proof")]
+fn each_suspension_for_volume_ends_when_the_feed_is_needed() {
+    let mut harness = Harness::with_grants();
+    harness.chain_length = 2000;
+    harness.revoke_grants(0..1);
+    for _ in 0..4 {
+        while is_suspended(&harness, 0) {
+            harness.advance_time(STEP_MS);
+            harness.send_extensions(1..7);
+        }
+        harness.gateway.handle_connected(ReplicaId(0));
+        for _ in 0..10_000 {
+            harness.send_feed_message(0, FeedMessage::UnknownSite).ok();
+        }
+        assert!(is_suspended(&harness, 0));
+    }
+    for _ in 0..400 / STEP_MS {
+        harness.advance_time(STEP_MS);
+        harness.send_extensions(1..5);
+    }
+    assert!(
+        !is_suspended(&harness, 0),
+        "known bug fourth-volume-suspension-counts-as-proof: replica 0 is still suspended"
+    );
+}

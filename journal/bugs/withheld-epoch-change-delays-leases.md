@@ -1,0 +1,9 @@
+# A faulty replica delays an epoch change by 1 s (K7)
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code, by reading.
+- **Symptom:** The gateway asks a second replica for the change after 1 s, and its leases age meanwhile. P5 allows 300 ms.
+- **Cause:** Only one replica sends the change, to save uplink bytes.
+- **Fix:** The timeout was 300 ms once. On 2 Mbit/s a correct source needs 600 ms, so the further copies only delayed the change.
+- **Test:** `r11_source_that_withholds_a_change_is_replaced_within_the_renewal_time` in `crates/server/gateway/tests/core/known_bugs.rs`,
+  expected to fail.

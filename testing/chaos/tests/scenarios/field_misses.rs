@@ -1,0 +1,196 @@
+//! Targets that the product misses. `journal/bugs` has a file for each name.
+//!
+//! Each test stops at its first seed with a miss. It has so many seeds that some miss remains when a
+//! change of the protocol alters every run.
+
+use crate::faulty_gateway::{DENSE_FAILOVER_FAULTS, create_overrides};
+use crate::field::{
+    DENSE_RADIO, NO_NEIGHBOURS, THIN_UPLINK, measure_demand_percent, resize_incident, run_overload,
+    run_slow_radio,
+};
+use crate::field_runs::{NO_FAULTS, run_seed};
+use crate::harness::{Report, Scenario};
+
+const FULL_SPEED_LIMITS: [(&str, f64); 4] = [
+    ("windows/steady/degraded_percent", 0.01),
+    ("windows/burst/degraded_percent", 0.1),
+    ("windows/steady/worst_site_renewal_p99_ms", 300.0),
+    ("windows/burst/worst_site_renewal_p99_ms", 300.0),
+];
+
+/// Asserts that each figure in `limits` is at most its limit.
+#[track_caller]
+fn assert_targets(bug_name: &str, report: &Report, limits: &[(&str, f64)]) {
+    for &(path, limit) in limits {
+        let (value, seed) = (report.get_number(path), report.get_number("seed"));
+        assert!(
+            value <= limit,
+            "known bug {bug_name}: {path} is {value} with seed {seed}, expected at most {limit}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug slow-radio-misses-targets")]
+fn slow_radio_keeps_full_speed() {
+    for seed in 1..=30 {
+        let report = run_slow_radio("ml-dsa-44", seed);
+        assert_targets("slow-radio-misses-targets", &report, &FULL_SPEED_LIMITS);
+    }
+}
+
+#[test]
+#[ignore = "takes up to a minute"]
+#[should_panic(expected = "known bug slow-radio-misses-targets")]
+fn slow_radio_keeps_the_renewal_budget_with_the_whole_fleet() {
+    for seed in [4803, 5001].into_iter().chain(1..=30) {
+        let report = run_seed("slow-radio", "network.radio.capacity_mbit_s = 6", "", seed);
+        assert_targets(
+            "slow-radio-misses-targets",
+            &report,
+            &FULL_SPEED_LIMITS[2..],
+        );
+    }
+}
+
+#[test]
+#[ignore = "takes up to several minutes"]
+#[should_panic(expected = "known bug crowded-zone-slows-robots")]
+fn crowded_zone_keeps_full_speed_on_many_seeds() {
+    let crowd = "faults = [{ kind = 'crowd_robots', robots.count = 180, mean_count = 30 }]";
+    for seed in [5004, 5023, 5017].into_iter().chain(1..=100) {
+        let report = run_seed("crowded-zone", crowd, "", seed);
+        assert_targets("crowded-zone-slows-robots", &report, &FULL_SPEED_LIMITS);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug jitter-with-loss-delays-renewals")]
+fn jitter_with_loss_keeps_the_renewal_budget() {
+    let conditions = "network.radio = { delay_p99_ms = 70, loss_percent = 5 }";
+    for seed in 1..=10 {
+        let report = run_seed("lossy-jitter", conditions, NO_FAULTS, seed);
+        let limits = [("worst_site_renewal_p99_ms", 300.0)];
+        assert_targets("jitter-with-loss-delays-renewals", &report, &limits);
+    }
+}
+
+/// The limit is that of `cold-keys`.
+#[test]
+#[should_panic(expected = "known bug boot-without-pair-keys-slows-robots")]
+fn boot_without_pair_keys_keeps_full_speed() {
+    let report =
+        Scenario::read_file("field/cold-boot", "virtual_time = true").run_without_violation();
+    let limits = [("windows/boot/degraded_percent", 0.5)];
+    assert_targets("boot-without-pair-keys-slows-robots", &report, &limits);
+}
+
+#[test]
+#[ignore = "takes up to a minute"]
+#[should_panic(expected = "known bug withholding-gateway-slows-dense-site")]
+fn withholding_gateway_slows_no_robot_on_many_seeds() {
+    let conditions = format!("{DENSE_RADIO}\nfaults = [{{ kind = 'byzantine_gateways' }}]");
+    let overrides = resize_incident(250, 75);
+    for seed in 4..=40 {
+        let report = run_seed("withholding-gateway", &conditions, &overrides, seed);
+        let bug_name = "withholding-gateway-slows-dense-site";
+        assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);
+    }
+}
+
+#[test]
+#[ignore = "takes up to a minute"]
+#[should_panic(expected = "known bug failover-overloads-dense-access-point")]
+fn dense_access_point_keeps_the_renewal_budget_during_a_failover() {
+    for seed in 1..=20 {
+        for fault in DENSE_FAILOVER_FAULTS.into_iter().rev() {
+            let report = run_seed("dense", DENSE_RADIO, &create_overrides(250, 0, fault), seed);
+            let limits = [("windows/failover/worst_site_renewal_p99_ms", 300.0)];
+            assert_targets("failover-overloads-dense-access-point", &report, &limits);
+        }
+    }
+}
+
+fn check_short_queue(queue_ms: u32) {
+    let overrides = format!("{NO_NEIGHBOURS}\nnetwork.uplink.queue_ms = {queue_ms}");
+    for seed in 1..=30 {
+        let report = run_seed("thin-uplink", THIN_UPLINK, &overrides, seed);
+        let bug_name = "short-uplink-queue-delays-renewals";
+        assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);
+    }
+}
+
+#[test]
+#[ignore = "takes up to a minute"]
+#[should_panic(expected = "known bug short-uplink-queue-delays-renewals")]
+fn uplink_queue_of_50_ms_keeps_the_renewal_budget() {
+    check_short_queue(50);
+}
+
+#[test]
+#[should_panic(expected = "known bug short-uplink-queue-delays-renewals")]
+fn uplink_queue_of_25_ms_keeps_the_renewal_budget() {
+    check_short_queue(25);
+}
+
+#[test]
+#[should_panic(expected = "known bug radio-overload-ends-leases")]
+fn overload_ends_no_lease() {
+    let demand_percent = measure_demand_percent("");
+    for seed in 1..=3 {
+        let report = run_overload(demand_percent, seed);
+        let limits = [("windows/overload/conservative_percent", 0.1)];
+        assert_targets("radio-overload-ends-leases", &report, &limits);
+    }
+}
+
+/// Useful airtime is what the delivered renewals and trust cost on an uncongested channel.
+#[test]
+#[should_panic(expected = "known bug radio-overload-ends-leases")]
+fn overload_keeps_most_airtime_useful() {
+    let [total_demand, renewal_demand] = ["", NO_NEIGHBOURS].map(measure_demand_percent);
+    for seed in 1..=3 {
+        let report = run_overload(total_demand, seed);
+        let get_figure = |key| report.get_number(&format!("windows/overload/{key}"));
+        let missing_renewals =
+            get_figure("missing_renewal_count") / get_figure("scheduled_renewal_count");
+        let missing_trust = f64::max(
+            get_figure("distrusted_neighbour_percent") / 100.0,
+            get_figure("untrusted_contact_count") / get_figure("contact_count"),
+        );
+        let served_demand = (1.0 - missing_renewals) * renewal_demand
+            + (1.0 - missing_trust) * (total_demand - renewal_demand);
+        let useful_percent = 100.0 * served_demand / (total_demand / 2.0);
+        assert!(
+            useful_percent >= 80.0,
+            "known bug radio-overload-ends-leases: useful airtime is {useful_percent}%"
+        );
+    }
+}
+
+/// Rotations need real time. About one renewal in ten falls into a rotation here, so the result does
+/// not depend on the machine.
+#[test]
+#[ignore = "takes half a minute"]
+#[should_panic(expected = "known bug rotation-delays-renewals")]
+fn key_rotations_keep_the_renewal_budget_on_a_thin_uplink() {
+    let overrides = format!(
+        "{NO_NEIGHBOURS}
+         duration_s = 20
+         sites = [{{ name = 'a', robot_count = 200 }}]
+         decisions = {{ rate_per_minute = 0, bursts = [] }}
+         windows = []
+         faults = [
+           {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
+           {{ at_s = 1, kind = 'rotate_keys' }}, {{ at_s = 6, kind = 'rotate_keys' }},
+           {{ at_s = 11, kind = 'rotate_keys' }}, {{ at_s = 16, kind = 'rotate_keys' }},
+         ]"
+    );
+    let report = Scenario::read_file("field/thin-uplink", &overrides).run_without_violation();
+    report.assert_conditions(THIN_UPLINK);
+    let limits = [
+        ("worst_site_renewal_p99_ms", 300.0),
+        ("slowdown_count", 0.0),
+    ];
+    assert_targets("rotation-delays-renewals", &report, &limits);
+}
