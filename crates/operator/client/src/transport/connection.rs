@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
 use qlease_core::{PublicKey, ReplicaId, codec};
@@ -15,6 +16,7 @@ use qlease_net::{
 use qlease_registry::{ClientResponse, RESPONSE_SIZE_MAX};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::channel::{ChannelEvent, EventQueue};
 
@@ -22,6 +24,9 @@ use super::channel::{ChannelEvent, EventQueue};
 const SEND_QUEUE_SIZE: usize = 2 * BULK_FRAME_SIZE_MIN;
 /// Undecoded frames per replica. It bounds what a flooding replica can make the client hold.
 const EVENT_QUEUE_LENGTH: usize = 8;
+/// How often a link whose server has an unexpected key is opened again. A replaced replica may keep
+/// running after its host name has moved to its successor.
+const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct ReplicaConnection {
@@ -35,6 +40,8 @@ pub(crate) struct ReplicaConnection {
 struct ConnectionState {
     /// The key that the server proved and the queue to it, or why there is no connection.
     peer: Result<(PublicKey, FrameSender), String>,
+    /// The key that the latest request with a key expected.
+    expected_key: Option<PublicKey>,
     requests: BTreeMap<u64, Registration>,
     /// Unsent frames by [`Registration::is_bulk`], request ID and frame index. Every replica thus
     /// receives a backlog in the same order, and a small request waits for at most one bulk frame.
@@ -65,6 +72,7 @@ impl ReplicaConnection {
         };
         let state = ConnectionState {
             peer: Err("connection attempt in progress".into()),
+            expected_key: None,
             requests: BTreeMap::new(),
             outbox: BTreeMap::new(),
         };
@@ -90,13 +98,17 @@ impl ReplicaConnection {
         expected_key: Option<PublicKey>,
         events: Arc<EventQueue>,
     ) {
+        let mut state = self.lock_state();
+        if expected_key.is_some() {
+            state.expected_key.clone_from(&expected_key);
+        }
         let registration = Registration {
             expected_key,
             events,
             is_bulk: false,
             frame_count: 0,
         };
-        self.lock_state().requests.insert(request_id, registration);
+        state.requests.insert(request_id, registration);
     }
 
     /// Also discards the unsent frames of the request.
@@ -145,6 +157,28 @@ impl ReplicaConnection {
     }
 
     async fn run_link(self: Arc<Self>, endpoint: Endpoint) {
+        loop {
+            tokio::select! {
+                () = self.handle_link_events(endpoint.clone()) => return,
+                () = self.wait_for_unexpected_key() => {}
+            }
+            self.set_peer(Err("server's key is not the replica's identity key".into()));
+        }
+    }
+
+    async fn wait_for_unexpected_key(&self) {
+        loop {
+            sleep(KEY_CHECK_INTERVAL).await;
+            let state = self.lock_state();
+            if let (Ok((peer_key, _)), Some(expected_key)) = (&state.peer, &state.expected_key)
+                && peer_key != expected_key
+            {
+                return;
+            }
+        }
+    }
+
+    async fn handle_link_events(&self, endpoint: Endpoint) {
         let config = LinkConfig {
             endpoint,
             max_frame_bytes: RESPONSE_SIZE_MAX,
@@ -208,6 +242,23 @@ mod tests {
     use qlease_net::Listener;
 
     use super::*;
+
+    #[tokio::test]
+    async fn link_to_a_server_with_an_unexpected_key_is_opened_again() {
+        let identity = Identity::new(&qlease_fixtures::create_key(1)).unwrap();
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &identity)
+            .await
+            .unwrap();
+        let (address, mut tasks) = (listener.get_local_address().to_string(), JoinSet::new());
+        let connection = ReplicaConnection::spawn(ReplicaId(0), address, identity, &mut tasks);
+        let _first = listener.accept().await;
+        let successor_key = qlease_fixtures::create_key(2).get_public_key().clone();
+        connection.register_request(1, Some(successor_key), Arc::default());
+        connection.unregister_request(1);
+        tokio::time::timeout(6 * KEY_CHECK_INTERVAL, listener.accept())
+            .await
+            .expect("the client connects again");
+    }
 
     #[tokio::test]
     async fn frames_leave_by_request_id_with_bulk_requests_last_and_without_cancelled_ones() {
