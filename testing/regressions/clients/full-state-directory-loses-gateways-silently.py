@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Replaces the site's gateway while the agent's state directory is full.
 
 In the control it has space.

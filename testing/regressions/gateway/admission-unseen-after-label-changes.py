@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Relabels a robot about 245 times, then admits it to the zone aisle.
 
 The control relabels it 10 times.

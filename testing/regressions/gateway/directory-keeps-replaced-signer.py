@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Publishes a gateway and replaces the stopped replica 0 while a robot is off.
 
 The control omits the replacement.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Replaces replica 3 while its old host runs, then stops two others.
 
 The control stops the old host first.

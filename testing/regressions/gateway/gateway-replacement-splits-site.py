@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
-# expected-failure
-"""Publishes gateway 1 instead of gateway 0; both keep running. The control publishes both."""
+"""Publishes gateway 1 instead of gateway 0; both keep running. The control publishes both.
+
+The measurement lasts until the robots have left gateway 0.
+"""
 
 from gateway_harness import measure_limits, run_reproduction
 
@@ -12,7 +14,7 @@ def reproduce_bug(cluster, is_control):
     measure_limits(agents, 20)
     addresses = ["127.0.0.1:7500", "127.0.0.1:7501"] if is_control else ["127.0.0.1:7501"]
     limited_s, description = cluster.measure_change(
-        agents, 50, "site", "set-gateways", "north", *addresses
+        agents, 130, "site", "set-gateways", "north", *addresses
     )
     return limited_s > 1, description
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restarts each gateway as soon as the other is ready. The control waits 6 s between them."""
 
 from concurrent.futures import ThreadPoolExecutor

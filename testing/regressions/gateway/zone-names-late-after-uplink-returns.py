@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Starts robots during an uplink outage of 24 s. The control starts them when it ends."""
 
 import time

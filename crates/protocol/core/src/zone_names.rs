@@ -38,6 +38,27 @@ pub struct ZoneStatement<'a> {
     pub name_hashes: &'a [Digest],
 }
 
+impl<'a> ZoneStatement<'a> {
+    fn new(bundle: &TrustBundle, site: SiteId, name_hashes: &'a [Digest]) -> Self {
+        Self {
+            cluster: bundle.cluster,
+            site,
+            name_hashes,
+        }
+    }
+
+    fn verify_signature(
+        &self,
+        bundle: &TrustBundle,
+        replica: ReplicaId,
+        signature: &Signature,
+    ) -> Result<(), VerifyError> {
+        let key = &bundle.get_replica_keys(replica)?.identity_key;
+        key.verify(self, signature)
+            .map_err(|_| VerifyError::InvalidSignature(replica))
+    }
+}
+
 impl Statement for ZoneStatement<'_> {
     const DOMAIN: &'static str = "qlease/zone-table";
 }
@@ -69,21 +90,25 @@ impl ZoneTable {
 
     /// Verifies each signature, however few there are.
     pub fn verify_signatures(&self, bundle: &TrustBundle, site: SiteId) -> Result<(), VerifyError> {
-        let statement = ZoneStatement {
-            cluster: bundle.cluster,
-            site,
-            name_hashes: &self.name_hashes,
-        };
+        let statement = ZoneStatement::new(bundle, site, &self.name_hashes);
         let mut previous_signer = None;
         for (replica, signature) in &self.signatures {
             if previous_signer.replace(replica) >= Some(replica) {
                 return Err(VerifyError::DuplicateSigner(*replica));
             }
-            let key = &bundle.get_replica_keys(*replica)?.identity_key;
-            key.verify(&statement, signature)
-                .map_err(|_| VerifyError::InvalidSignature(*replica))?;
+            statement.verify_signature(bundle, *replica, signature)?;
         }
         Ok(())
+    }
+
+    /// Removes the signatures that do not verify under `bundle`, such as a replaced replica's.
+    pub fn remove_invalid_signatures(&mut self, bundle: &TrustBundle, site: SiteId) {
+        let statement = ZoneStatement::new(bundle, site, &self.name_hashes);
+        self.signatures.retain(|(replica, signature)| {
+            statement
+                .verify_signature(bundle, *replica, signature)
+                .is_ok()
+        });
     }
 }
 

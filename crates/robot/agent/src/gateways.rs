@@ -102,8 +102,12 @@ impl GatewayResolver {
             } else {
                 REFRESH_INTERVAL
             });
+            let mut results = self.results.clone();
+            for addresses in results.iter_mut().flatten() {
+                retain_working_ip_version(addresses, |address| robot.has_session(address));
+            }
             robot
-                .set_gateways(now, &select_addresses(&self.results))
+                .set_gateways(now, &select_addresses(&results))
                 .expect("select_addresses returns at most GATEWAY_COUNT_MAX addresses");
         }
         if is_delayed {
@@ -186,6 +190,25 @@ pub(crate) fn is_reachable(local_address: SocketAddr, address: SocketAddr) -> bo
     }
 }
 
+/// Keeps one IP version of a dual-stack name's `addresses` while it has a session, preferably IPv4.
+/// A gateway would otherwise count twice, and a robot awaits a removal notice from each (R12).
+fn retain_working_ip_version(
+    addresses: &mut Vec<SocketAddr>,
+    has_session: impl Fn(SocketAddr) -> bool,
+) {
+    let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses
+        .iter()
+        .partition(|address| address.ip().to_canonical().is_ipv4());
+    // Different counts cannot be the same hosts.
+    if ipv4.len() == ipv6.len()
+        && let Some(working) = [ipv4, ipv6]
+            .into_iter()
+            .find(|version: &Vec<SocketAddr>| version.iter().copied().any(&has_session))
+    {
+        *addresses = working;
+    }
+}
+
 /// Selects distinct addresses round-robin, so that a name with many cannot displace another name.
 fn select_addresses(results: &[AddressResult]) -> Vec<SocketAddr> {
     let mut selected = Vec::new();
@@ -206,6 +229,27 @@ fn select_addresses(results: &[AddressResult]) -> Vec<SocketAddr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn dual_stack_name_uses_one_ip_version_while_that_has_a_session() {
+        let [ipv4, ipv6, other_ipv4]: [SocketAddr; 3] =
+            ["192.0.2.1:1", "[2001:db8::1]:1", "192.0.2.2:1"].map(|text| text.parse().unwrap());
+        for (mut addresses, sessions, expected) in [
+            (vec![ipv4, ipv6], vec![], vec![ipv4, ipv6]),
+            (vec![ipv4, ipv6], vec![ipv4], vec![ipv4]),
+            (vec![ipv4, ipv6], vec![ipv6], vec![ipv6]),
+            (vec![ipv4, ipv6], vec![ipv4, ipv6], vec![ipv4]),
+            (vec![ipv4, other_ipv4], vec![ipv4], vec![ipv4, other_ipv4]),
+            (
+                vec![ipv4, other_ipv4, ipv6],
+                vec![ipv4],
+                vec![ipv4, other_ipv4, ipv6],
+            ),
+        ] {
+            retain_working_ip_version(&mut addresses, |address| sessions.contains(&address));
+            assert_eq!(addresses, expected);
+        }
+    }
 
     #[test]
     fn name_with_many_addresses_displaces_no_other_name() {

@@ -24,7 +24,7 @@ pub(crate) struct SiteState {
     #[serde(default)]
     previous_gateways: Vec<HostAddress>,
     /// Whether the previous and the withdrawn gateways are in use too, because no current one is
-    /// known to work. A wrong address can then be corrected through them.
+    /// known to work or neighbours may not know them yet. A wrong address can then be corrected.
     #[serde(default)]
     pub(crate) uses_fallback: bool,
     site_move: Option<SiteMove>,

@@ -264,6 +264,12 @@ impl Robot {
         self.renewal.channel.links.iter().map(|link| link.address)
     }
 
+    /// Returns whether the gateway at `address` has confirmed the robot's session.
+    pub fn has_session(&self, address: SocketAddr) -> bool {
+        let mut links = self.renewal.channel.links.iter();
+        links.any(|link| link.has_address(address) && link.session.is_confirmed())
+    }
+
     /// Returns the newest certified version of the site.
     pub fn get_site_version(&self) -> Option<SiteVersion> {
         self.view.get_version()

@@ -38,7 +38,7 @@ fn agent_follows_routine_changes_without_a_restart() {
     // The replacement of a gateway, which the agent also remembers across a restart.
     cluster.run_for_json("site set-gateways");
     cluster.run_for_json(&format!("site set-gateways north {second}"));
-    agent.wait_for_lease(|status| status.setup.gateways == [second.into()]);
+    wait_for_only_gateway(&mut agent, second);
     let state_file = peer.config.state_directory.join("sites.toml");
     wait_until("the peer has stored the new gateway", || {
         fs::read_to_string(&state_file).is_ok_and(|text| text.contains(&format!("\"{second}\"")))
@@ -96,12 +96,18 @@ fn wrong_addresses_are_refused_and_can_be_corrected() {
     agent = TestAgent::start(&cluster, "amr");
     agent.wait_for_lease(|_| true);
     cluster.run_for_json(&format!("site set-gateways north {second}"));
-    agent.wait_for_lease(|status| status.setup.gateways == [second.into()]);
+    wait_for_only_gateway(&mut agent, second);
 
     cluster
         .nodes
         .kill_nodes(&[Node::Gateway { site: 0, index: 1 }]);
     agent.wait_for_lease(|status| status.setup.gateways.contains(&first.into()));
+}
+
+/// Learning `gateway` and leaving the replaced ones can together take longer than one timeout.
+fn wait_for_only_gateway(agent: &mut TestAgent, gateway: SocketAddr) {
+    agent.wait_for_lease(|status| status.setup.gateways.first() == Some(&gateway.into()));
+    agent.wait_for_lease(|status| status.setup.gateways == [gateway.into()]);
 }
 
 /// While the robot is revoked, a gateway of `south` claims its grant and a newer directory.

@@ -72,16 +72,14 @@ impl StateWriter {
                 () = tokio::time::sleep(interval) => {}
             }
             let current = create_snapshot(agent);
-            let task = tokio::task::spawn_blocking(move || {
-                (self.write_changes(current, has_failed), self)
-            });
+            let task = tokio::task::spawn_blocking(move || (self.write_changes(current), self));
             let result;
             (result, self) = task.await.expect("writing a file does not panic");
             record_error(agent, result.err());
         }
     }
 
-    fn write_changes(&mut self, current: Snapshot, has_failed: bool) -> Result<(), ConfigError> {
+    fn write_changes(&mut self, current: Snapshot) -> Result<(), ConfigError> {
         // A bundle of the wrong cluster must not erase the newest epoch of the right one (R11).
         let is_confirmed =
             current.has_grant || current.trust_bundle.cluster == self.stored.trust_bundle.cluster;
@@ -97,10 +95,8 @@ impl StateWriter {
             self.directory.write_pair_keys(&current.pair_keys)?;
             self.stored.pair_keys = current.pair_keys;
         }
-        if has_failed {
-            StateDirectory::check_write_access(self.directory.get_path())?;
-        }
-        Ok(())
+        // Other files are written rarely, and an operator must know beforehand that they cannot be.
+        StateDirectory::check_write_access(self.directory.get_path())
     }
 }
 
@@ -119,7 +115,7 @@ fn record_error(agent: &SharedAgent, error: Option<ConfigError>) {
     match (&storage_error, &error) {
         (None, Some(error)) => tracing::warn!(
             %error,
-            "cannot write to state_directory, so a restart loses new epochs and pair keys"
+            "cannot write to state_directory, so a restart loses new epochs, gateways and pair keys"
         ),
         (Some(_), None) => tracing::info!("state_directory is writable again"),
         _ => {}

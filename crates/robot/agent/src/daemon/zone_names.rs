@@ -2,7 +2,8 @@
 //!
 //! It keeps one datagram in flight and runs only while the robot holds a lease. So it never competes
 //! with a recovering renewal, and the trust bundle that verifies the table is current (R11). The table
-//! is verified again in each epoch, because a replaced replica's key may be stolen.
+//! is verified again in each epoch, because a replaced replica's key may be stolen. A gateway adds
+//! a spare signature, so that a whole site need not download the table within one lease.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -34,6 +35,10 @@ const TIMEOUT_DOUBLING_COUNT_MAX: u32 = 4;
 /// How long the agent looks for a longer table after a client named an unknown zone. It covers the
 /// gateway's own request to the replicas.
 const REFRESH_DURATION: Duration = Duration::from_secs(5);
+
+/// A table that has lost its spare signature is downloaded again at a random time within this
+/// interval, and after a failure at this interval.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(120);
 
 /// What the download needs to know of the robot.
 pub(super) struct RobotState<'a> {
@@ -88,10 +93,14 @@ struct VerifiedTable {
     /// The deadline of the robot's last lease in an epoch in which the table verified. A rejected
     /// table is used until then, so that a correct one is replaced without a gap.
     lease_deadline: MonotonicTime,
+    /// When the table is downloaded again, if a replica that signed it was replaced.
+    renewal_time: Option<MonotonicTime>,
 }
 
 #[derive(Default)]
 struct Download {
+    /// Whether a table of the held length is accepted too.
+    is_renewal: bool,
     /// Zero until the gateway has answered the first request, which has no padding.
     table_size: usize,
     bytes: Vec<u8>,
@@ -142,7 +151,7 @@ impl ZoneNames {
         let zone_count = self.get_zone_count(robot);
         let is_needed = zone_count < Some(robot.granted_zone_count) || now < self.refresh_until;
         let (mut offset, mut padding_size) = (0, 0);
-        if !is_needed && self.download.is_none() {
+        if !is_needed && self.download.is_none() && !self.start_renewal(now, robot) {
             self.retry_delay = Duration::ZERO;
             return None;
         } else if robot.lease_deadline.is_none() {
@@ -153,10 +162,8 @@ impl ZoneNames {
         } else if now < self.due_at {
             return None;
         } else {
-            let download = self.download.get_or_insert_with(|| Download {
-                deadline: now + ATTEMPT_TIMEOUT_MIN * (1 << self.timeout_doubling_count),
-                ..Download::default()
-            });
+            let new_download = self.create_download(now);
+            let download = self.download.get_or_insert(new_download);
             let is_overdue = now >= download.deadline;
             if is_overdue && self.timeout_doubling_count < TIMEOUT_DOUBLING_COUNT_MAX {
                 self.timeout_doubling_count += 1;
@@ -175,7 +182,7 @@ impl ZoneNames {
         }
         let request = ZoneDatagram::Request {
             request_id: self.request_id,
-            zone_count_min: zone_count.map_or(0, |count| count as u16 + 1),
+            zone_count_min: self.compute_zone_count_min(robot, self.download.as_ref()) as u16,
             offset: offset as u32,
             padding: vec![0; padding_size],
         };
@@ -215,7 +222,7 @@ impl ZoneNames {
         self.due_at = now;
         if download.bytes.len() < table_size {
             self.download = Some(download);
-        } else if let Err(error) = self.install_table(robot, &download.bytes) {
+        } else if let Err(error) = self.install_table(robot, &download) {
             tracing::warn!(%error, "gateway sent an invalid zone table");
             self.end_attempt(now);
         }
@@ -226,10 +233,17 @@ impl ZoneNames {
         let Some(table) = &mut self.table else {
             return;
         };
-        table.signed.take_if(|(signed, epoch)| {
-            std::mem::replace(epoch, robot.bundle.epoch) != robot.bundle.epoch
-                && signed.verify(robot.bundle, robot.site).is_err()
-        });
+        if let Some((signed, epoch)) = &mut table.signed
+            && std::mem::replace(epoch, robot.bundle.epoch) != robot.bundle.epoch
+            && signed.verify(robot.bundle, robot.site).is_err()
+        {
+            signed.remove_invalid_signatures(robot.bundle, robot.site);
+            table
+                .signed
+                .take_if(|(signed, _)| signed.verify(robot.bundle, robot.site).is_err());
+            let fraction = f64::from(self.request_id) / f64::from(u32::MAX);
+            table.renewal_time = Some(now + RENEWAL_INTERVAL.mul_f64(fraction));
+        }
         if table.signed.is_some() {
             table.lease_deadline = robot.lease_deadline.unwrap_or_default();
         } else if now >= table.lease_deadline {
@@ -237,14 +251,44 @@ impl ZoneNames {
         }
     }
 
+    /// Starts the download of a table with a spare signature if that is due, and returns whether it is.
+    fn start_renewal(&mut self, now: MonotonicTime, robot: &RobotState) -> bool {
+        let is_due = |table: &&mut VerifiedTable| {
+            robot.lease_deadline.is_some() && table.renewal_time.is_some_and(|time| time <= now)
+        };
+        let Some(table) = self.table.as_mut().filter(is_due) else {
+            return false;
+        };
+        table.renewal_time = Some(now + RENEWAL_INTERVAL);
+        self.download = Some(Download {
+            is_renewal: true,
+            ..self.create_download(now)
+        });
+        true
+    }
+
+    fn create_download(&self, now: MonotonicTime) -> Download {
+        Download {
+            deadline: now + ATTEMPT_TIMEOUT_MIN * (1 << self.timeout_doubling_count),
+            ..Download::default()
+        }
+    }
+
+    /// Computes the length of the shortest table that `download` accepts.
+    fn compute_zone_count_min(&self, robot: &RobotState, download: Option<&Download>) -> usize {
+        let is_renewal = download.is_some_and(|download| download.is_renewal);
+        self.get_zone_count(robot)
+            .map_or(0, |count| count + usize::from(!is_renewal))
+    }
+
     fn install_table(
         &mut self,
         robot: &RobotState,
-        encoded_table: &[u8],
+        download: &Download,
     ) -> Result<(), Box<dyn std::error::Error>> {
-        let table: ZoneTable = codec::decode(encoded_table, ZONE_TABLE_SIZE_MAX)?;
+        let table: ZoneTable = codec::decode(&download.bytes, ZONE_TABLE_SIZE_MAX)?;
         let zone_count = table.name_hashes.len();
-        if Some(zone_count) <= self.get_zone_count(robot) {
+        if zone_count < self.compute_zone_count_min(robot, Some(download)) {
             return Err(format!("table has {zone_count} zones, expected more").into());
         }
         table.verify(robot.bundle, robot.site)?;
@@ -256,6 +300,7 @@ impl ZoneNames {
             name_hashes: table.name_hashes.as_slice().into(),
             signed: Some((table, robot.bundle.epoch)),
             lease_deadline: robot.lease_deadline.unwrap_or_default(),
+            renewal_time: None,
         });
         Ok(())
     }

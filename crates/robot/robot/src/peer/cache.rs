@@ -91,6 +91,8 @@ impl KeyState {
 
 pub(super) struct PeerCache {
     pub(super) entry_count_max: usize,
+    /// The site version of the robot's newest certificate.
+    pub(super) certified_version: SiteVersion,
     entries: Vec<Entry>,
     /// Stores two bytes for each entry instead of its robot ID.
     by_robot_id: HashTable<EntryIndex>,
@@ -101,6 +103,7 @@ impl PeerCache {
     pub(super) fn new(hash_seed: u64, entry_count_max: usize) -> Self {
         Self {
             entry_count_max,
+            certified_version: SiteVersion::default(),
             entries: Vec::new(),
             by_robot_id: HashTable::new(),
             hasher: FixedState::with_seed(hash_seed),

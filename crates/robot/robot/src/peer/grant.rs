@@ -15,6 +15,7 @@ impl PeerSet {
         context: &mut PeerContext<'_>,
         change: &CertifiedChange,
     ) {
+        self.cache.certified_version = change.membership.site_version;
         let is_dropped = |grant: &GrantState| {
             grant.get_index().is_some_and(|index| {
                 let mut headers = change.headers.iter();

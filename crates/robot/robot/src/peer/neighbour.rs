@@ -16,7 +16,8 @@ use super::proof::FullStamp;
 use super::request::RequestState;
 use super::{DistrustReason, PeerError, PeerHandle};
 
-/// A peer that announces a grant version up to this far below the cached one has yet to renew.
+/// A peer that announces a version byte up to this far below the cached one may have yet to renew.
+/// Label changes advance versions too, so its grant can also be almost 256 versions later.
 const GRANT_VERSION_LAG_MAX: u8 = 16;
 
 /// How close the robot of a contact is.
@@ -152,13 +153,19 @@ impl Neighbour {
         }
     }
 
-    /// Returns whether the robot lacks the peer's grant, or the peer announces a later one.
+    /// Returns whether the robot lacks the peer's grant, or the peer announces one that may be later.
     pub(super) fn needs_grant(&self, cache: &PeerCache) -> bool {
-        let GrantState::Verified { version_byte, .. } = self.get_grant(cache) else {
+        let GrantState::Verified {
+            version_byte,
+            proven_in,
+            ..
+        } = self.get_grant(cache)
+        else {
             return true;
         };
         self.newest_proof.is_some_and(|proof| {
-            version_byte.wrapping_sub(proof.stamp.stamp.grant_version_byte) > GRANT_VERSION_LAG_MAX
+            let lag = version_byte.wrapping_sub(proof.stamp.stamp.grant_version_byte);
+            lag > GRANT_VERSION_LAG_MAX || lag > 0 && *proven_in < cache.certified_version
         })
     }
 

@@ -191,9 +191,15 @@ impl PeerSet {
         self.neighbours.discard_expired(now, &mut self.cache);
     }
 
-    /// Iterates over the indexes of the contacts' verified grants.
+    /// Iterates over the indexes of the contacts' verified grants. Near contacts come first, because
+    /// a renewal has room for only some of their replacements.
     pub(crate) fn iter_contact_grants(&self) -> impl Iterator<Item = GrantIndex> {
-        let contacts = self.neighbours.iter_contacts();
+        let contacts = [Proximity::Near, Proximity::Approaching]
+            .into_iter()
+            .flat_map(|proximity| {
+                let contacts = self.neighbours.iter_contacts();
+                contacts.filter(move |(_, contact)| contact.proximity == proximity)
+            });
         contacts.filter_map(|(neighbour, _)| neighbour.get_grant(&self.cache).get_index())
     }
 

@@ -259,6 +259,36 @@ mod tests {
     }
 
     #[test]
+    fn r7_measurement_corrects_both_bounds_after_a_forward_step_of_the_monotonic_clock() {
+        let config = crate::RobotConfig {
+            robot_id: "amr".parse().unwrap(),
+            site: qlease_core::SiteId(1),
+            trust_bundle: qlease_fixtures::TestCluster::new(1).bundle.into(),
+            gateways: Default::default(),
+            settings: Default::default(),
+        };
+        let mut channel = Channel::new(&config, [0; 32]);
+        let mut clock =
+            QuorumClock::new(MonotonicTime::ZERO, &Timing::default(), REFRESH_ALIGNMENT);
+        for (monotonic_ms, true_ms) in [(1000, 101_000), (62_000, 102_000)] {
+            let now = ClockReading {
+                monotonic: MonotonicTime::from_millis(monotonic_ms),
+                wall: WallTime::from_millis(true_ms),
+            };
+            let measured = UpperBound {
+                nonce_created_at: now.monotonic,
+                latest_time: now.wall + REPLICA_CLOCK_ERROR,
+            };
+            clock.record_bound(now, &mut channel, measured);
+            let bounds = clock.compute_bounds(now.monotonic).unwrap();
+            assert_eq!(
+                (bounds.earliest, bounds.latest),
+                (now.wall - REPLICA_CLOCK_ERROR, measured.latest_time)
+            );
+        }
+    }
+
+    #[test]
     fn reading_errors_of_the_slew_offset_do_not_accumulate() {
         assert_eq!(
             compute_bound_error_us(|time_us| -(time_us % 10_000) / 50),

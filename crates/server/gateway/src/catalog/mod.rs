@@ -76,6 +76,8 @@ pub(crate) struct Catalog {
     pub(crate) timing: Timing,
     /// The total number of published time batches.
     pub(crate) time_batch_count: u64,
+    /// When this process first had a certificate.
+    pub(crate) first_certificate_time: Option<MonotonicTime>,
     current_offer: Option<Offer>,
     /// Oldest first, each with the time at which it was superseded.
     superseded_offers: VecDeque<(MonotonicTime, Offer)>,
@@ -93,6 +95,7 @@ impl Catalog {
             epochs: EpochHistory::new(bundle.clone()),
             timing: bundle.timing,
             time_batch_count: 0,
+            first_certificate_time: None,
             current_offer: None,
             superseded_offers: VecDeque::new(),
             closed_offers: VecDeque::new(),
@@ -111,7 +114,10 @@ impl Catalog {
             Publication::Attestations {
                 candidates,
                 quorum_size,
-            } => self.update_offers(now, candidates, quorum_size),
+            } => {
+                self.first_certificate_time.get_or_insert(now);
+                self.update_offers(now, candidates, quorum_size);
+            }
             Publication::Time(batch) => {
                 self.time_batches.push_back((now, batch));
                 self.time_batch_count += 1;

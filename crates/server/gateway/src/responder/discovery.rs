@@ -7,6 +7,8 @@ use qlease_core::discovery::{
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, Selection};
 use qlease_core::{MonotonicTime, RobotId, codec};
 
+use super::cookie::CookieStatus;
+use super::discovery_budgets::DiscoveryBudgets;
 use super::reply::Reply;
 use super::sources::SourceKey;
 use super::{Outcome, Responder};
@@ -21,6 +23,7 @@ pub(crate) struct DiscoveryState {
     pub(crate) directory_version: u64,
     /// The encoded `SignedDirectory`, or nothing.
     pub(crate) directory: Vec<u8>,
+    budgets: DiscoveryBudgets,
 }
 
 impl Responder {
@@ -43,7 +46,12 @@ impl Responder {
             request_id,
             selection: Selection::All,
         };
-        self.serve_plain_request(now, reply, cookie, outbox, |responder, outbox| {
+        let cookie_status = self.check_cookie(now, reply, cookie, outbox)?;
+        let is_charged = self.try_charge_robot(now, destination, &query);
+        let serve = |responder: &mut Self, outbox: &mut Outbox| {
+            if cookie_status == CookieStatus::Outdated {
+                responder.send_cookie(now, reply, true, outbox);
+            }
             let answer = responder.status_table.lock().discovery.answer_query(
                 now,
                 catalog,
@@ -52,7 +60,34 @@ impl Responder {
             );
             reply.send_message(&DiscoveryReply { answer, request_id }, outbox);
             Outcome::Status
-        })
+        };
+        if is_charged {
+            return Ok(serve(self, outbox));
+        }
+        self.serve_within_limit(now, reply.source, outbox, serve)
+    }
+
+    /// Charges `query` to a robot with a session from the IP address of `source`, if possible.
+    fn try_charge_robot(
+        &self,
+        now: MonotonicTime,
+        source: AddressPair,
+        query: &DiscoveryQuery,
+    ) -> bool {
+        let robot = match query {
+            DiscoveryQuery::LookUp(robot) => Some(robot),
+            DiscoveryQuery::Join(request) => Some(&request.claim.robot),
+            DiscoveryQuery::GetDirectoryChunk(_) => None,
+        };
+        let robot = robot.filter(|robot| {
+            let address = self.sessions.lock().find_address(now, robot);
+            address.is_some_and(|address| address.remote.ip() == source.remote.ip())
+        });
+        let budgets = &mut self.status_table.lock().discovery.budgets;
+        if let Some(robot) = robot {
+            budgets.set_address(robot, source.remote);
+        }
+        budgets.try_charge_reply(now, source.remote)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod cookie;
 mod discovery;
+mod discovery_budgets;
 mod grants;
 mod lease;
 mod reply;

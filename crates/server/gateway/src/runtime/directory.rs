@@ -64,7 +64,7 @@ pub(super) async fn follow_directory(
         newest_version: watch::Sender::default(),
         start_time: Instant::now(),
     });
-    let mut tasks = JoinSet::new();
+    let (mut tasks, mut epochs) = (JoinSet::new(), collector.shared.epoch.subscribe());
     for (replica, address) in (0..).map(ReplicaId).zip(replica_addresses) {
         let collector = collector.clone();
         tasks.spawn(async move {
@@ -75,8 +75,13 @@ pub(super) async fn follow_directory(
         });
         sleep(CONNECTION_SPACING).await;
     }
-    tasks.join_all().await;
-    Ok(())
+    // A replaced replica's signature verifies no longer, although the directory is unchanged.
+    loop {
+        tokio::select! {
+            Ok(()) = epochs.changed() => collector.publish_directory(),
+            Some(result) = tasks.join_next() => result?,
+        }
+    }
 }
 
 impl DirectoryCollector {
@@ -111,7 +116,8 @@ impl DirectoryCollector {
                     known_version = directory.version;
                     self.newest_version
                         .send_modify(|version| *version = known_version.max(*version));
-                    self.add_answer(&get_bundle(), replica, directory, signature);
+                    self.answers.lock().insert(replica, (directory, signature));
+                    self.publish_directory();
                     // Gateways connect to each other only once their addresses are published.
                     next_key_poll_time.get_or_insert_with(Instant::now);
                 }
@@ -141,37 +147,45 @@ impl DirectoryCollector {
         *self.shared.site_gateway_keys.lock() = confirmed_keys.copied().collect();
     }
 
-    /// Publishes `directory` once a quorum of the current `bundle` has signed it.
-    fn add_answer(
-        &self,
-        bundle: &TrustBundle,
-        replica: ReplicaId,
-        directory: GatewayDirectory,
-        signature: Signature,
-    ) {
-        let mut answers = self.answers.lock();
-        answers.insert(replica, (directory.clone(), signature));
-        let statement = DirectoryStatement::new(bundle, &directory);
-        let signatures: Vec<_> = answers
-            .iter()
-            .filter(|&(&replica, (signed, signature))| {
-                *signed == directory
-                    && statement
-                        .verify_signature(bundle, replica, signature)
-                        .is_ok()
-            })
-            .map(|(replica, (_, signature))| (*replica, signature.clone()))
-            .take(bundle.get_quorum_size())
-            .collect();
+    /// Publishes the newest directory that a quorum of the current bundle has signed.
+    fn publish_directory(&self) {
+        let answers = self.answers.lock();
+        let bundle = self.shared.catalog.read().epochs.get_current_bundle();
+        let Some(signed) = combine_answers(&answers, &bundle) else {
+            return;
+        };
         let state = &mut self.shared.status_table.lock().discovery;
-        if signatures.len() == bundle.get_quorum_size()
-            && directory.version >= state.directory_version
-        {
-            state.directory_version = directory.version;
-            state.directory = codec::encode(&SignedDirectory {
-                directory,
-                signatures,
-            });
+        if signed.directory.version >= state.directory_version {
+            state.directory_version = signed.directory.version;
+            state.directory = codec::encode(&signed);
         }
     }
+}
+
+/// Returns the directory for which `answers` has valid signatures of a quorum of `bundle`.
+fn combine_answers(
+    answers: &BTreeMap<ReplicaId, (GatewayDirectory, Signature)>,
+    bundle: &TrustBundle,
+) -> Option<SignedDirectory> {
+    let quorum_size = bundle.get_quorum_size();
+    let directories = || answers.values().map(|(directory, _)| directory);
+    let directory = directories().find(|&candidate| {
+        directories().filter(|&other| other == candidate).count() >= quorum_size
+    })?;
+    let statement = DirectoryStatement::new(bundle, directory);
+    let signatures: Vec<_> = answers
+        .iter()
+        .filter(|&(&replica, (signed, signature))| {
+            signed == directory
+                && statement
+                    .verify_signature(bundle, replica, signature)
+                    .is_ok()
+        })
+        .map(|(replica, (_, signature))| (*replica, signature.clone()))
+        .take(quorum_size)
+        .collect();
+    (signatures.len() == quorum_size).then(|| SignedDirectory {
+        directory: directory.clone(),
+        signatures,
+    })
 }

@@ -10,7 +10,7 @@ use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::datagram::FEED_DATAGRAM_SIZE_MAX;
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_core::{MonotonicTime, PublicKey, ReplicaId};
 use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
@@ -47,9 +47,13 @@ const UNANSWERED_PROBE_COUNT_MAX: u32 = 5;
 /// the longest interval between probes.
 const REBIND_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// How long a connection lasts if its server's key is not the replica's in the gateway's bundle. The
+/// server is either a replaced replica, or a successor that needs this time to send the epoch changes.
+const UNLISTED_KEY_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub(super) enum FeedInput {
-    /// With a socket that is connected to the replica's UDP port.
-    Connected(Option<Arc<UdpSocket>>),
+    /// With a socket that is connected to the replica's UDP port, and the server's key.
+    Connected(Option<Arc<UdpSocket>>, PublicKey),
     /// The socket that replaces a silent one.
     Rebound(Option<Arc<UdpSocket>>),
     /// With the frame's size.
@@ -62,6 +66,8 @@ pub(super) enum FeedInput {
 pub(super) struct FeedLink {
     link: Link,
     socket: Option<Arc<UdpSocket>>,
+    /// The server's key and the start of the open connection.
+    peer: Option<(PublicKey, MonotonicTime)>,
     unanswered_probe_count: u32,
     last_request_time: MonotonicTime,
     last_event_time: MonotonicTime,
@@ -91,6 +97,7 @@ impl FeedLink {
         Self {
             link: Link::spawn(config, (), link_sender),
             socket: None,
+            peer: None,
             unanswered_probe_count: 0,
             last_request_time: MonotonicTime::ZERO,
             last_event_time: MonotonicTime::ZERO,
@@ -119,13 +126,22 @@ impl FeedLink {
     pub(super) fn record_event(&mut self, now: MonotonicTime, event: &FeedInput) {
         self.last_event_time = now;
         match event {
-            FeedInput::Connected(socket) => {
+            FeedInput::Connected(socket, peer_key) => {
+                self.peer = Some((peer_key.clone(), now));
                 (self.socket, self.unanswered_probe_count) = (socket.clone(), 0)
             }
             FeedInput::Rebound(socket) => self.socket.clone_from(socket),
             FeedInput::Datagram(_) => self.unanswered_probe_count = 0,
-            FeedInput::Frame(..) | FeedInput::Disconnected(_) => {}
+            FeedInput::Disconnected(_) => self.peer = None,
+            FeedInput::Frame(..) => {}
         }
+    }
+
+    /// Returns whether the link must be opened again, because its server lacks `identity_key`.
+    pub(super) fn has_wrong_peer(&self, now: MonotonicTime, identity_key: &PublicKey) -> bool {
+        self.peer.as_ref().is_some_and(|(peer_key, start_time)| {
+            now >= *start_time + UNLISTED_KEY_TIMEOUT && peer_key != identity_key
+        })
     }
 
     pub(super) fn get_keepalive_time(&self, state: FeedState) -> MonotonicTime {
@@ -168,7 +184,7 @@ async fn forward_events(
             event = link_events.recv() => convert_event(event?.1).await?,
             Some(datagram) = receive_datagram(socket.as_deref()) => FeedInput::Datagram(datagram),
         };
-        if let FeedInput::Connected(connected) = &event {
+        if let FeedInput::Connected(connected, _) = &event {
             socket.clone_from(connected);
         }
         let now = read_monotonic_time();
@@ -192,11 +208,15 @@ async fn forward_events(
 
 async fn convert_event(event: LinkEvent) -> Option<FeedInput> {
     Some(match event {
-        LinkEvent::Connected { peer_address, .. } => {
+        LinkEvent::Connected {
+            peer_address,
+            peer_key,
+            ..
+        } => {
             let socket = connect_socket(peer_address).await.inspect_err(|error| {
 tracing::warn!(%peer_address, %error, "cannot open a UDP socket; the feed uses only TCP");
 });
-            FeedInput::Connected(socket.ok().map(Arc::new))
+            FeedInput::Connected(socket.ok().map(Arc::new), peer_key)
         }
         LinkEvent::Disconnected(error) => FeedInput::Disconnected(error),
         LinkEvent::Frame(frame) => {
@@ -252,7 +272,7 @@ mod tests {
         let (sender, mut events) = mpsc::channel(8);
         let _link = FeedLink::spawn(ReplicaId(0), endpoint, sender);
         let (_reader, mut writer) = listener.accept().await.split(16);
-        let Some((_, FeedInput::Connected(Some(first)))) = events.recv().await else {
+        let Some((_, FeedInput::Connected(Some(first), _))) = events.recv().await else {
             panic!("expected a connection with a socket");
         };
         tokio::time::sleep(REBIND_TIMEOUT).await;

@@ -7,7 +7,7 @@ use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
 use qlease_core::{MonotonicTime, ReplicaId, TimeNonce};
 use qlease_net::{Endpoint, Identity, Protocol, ServerKey};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::Shared;
 use super::feed_link::{FeedInput, FeedLink};
@@ -64,6 +64,7 @@ pub(super) async fn run_feeds(
     };
     loop {
         let now = read_monotonic_time();
+        driver.close_wrong_links(now);
         driver.subscriber.handle_timeout(now);
         driver.flush_outputs(now);
         let timeout = driver
@@ -94,7 +95,7 @@ impl FeedDriver {
             FeedInput::Datagram(datagram) => {
                 self.subscriber.handle_datagram(now, replica, &datagram)
             }
-            FeedInput::Connected(_) => {
+            FeedInput::Connected(..) => {
                 tracing::info!(%replica, "connected to replica");
                 self.subscriber.handle_connected(replica);
                 Ok(())
@@ -121,6 +122,21 @@ impl FeedDriver {
         }
     }
 
+    /// Closes each link to a replaced replica, so that its host name is resolved again.
+    fn close_wrong_links(&mut self, now: MonotonicTime) {
+        for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.replicas) {
+            if let Some(link) = &feed.link
+                && let Ok(keys) = self.subscriber.get_bundle().get_replica_keys(replica)
+                && link.has_wrong_peer(now, &keys.identity_key)
+            {
+                let address = &feed.endpoint.address;
+                tracing::warn!(%replica, address, "server lacks the replica's identity key; reconnecting");
+                feed.link = None;
+                self.subscriber.handle_disconnected(replica);
+            }
+        }
+    }
+
     /// Closes the link of each suspended feed, and opens the others.
     fn update_links(&mut self) {
         for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.replicas) {
@@ -139,6 +155,8 @@ impl FeedDriver {
                 self.shared
                     .metrics
                     .record_feed_state(replica, previous, state);
+                let connection = &self.shared.feed_connections[usize::from(replica.0)];
+                set_if_changed(connection, state.is_connected());
             }
         }
     }
@@ -191,11 +209,17 @@ impl FeedDriver {
             catalog.apply_publication(now, publication);
         }
         self.shared.metrics.record_catalog(now, &catalog);
+        let epoch = catalog.epochs.get_current_epoch();
         drop(catalog);
+        set_if_changed(&self.shared.epoch, epoch);
         if has_work_for_responders {
             self.workers.iter().for_each(WorkerHandle::wake);
         }
     }
+}
+
+fn set_if_changed<T: Copy + PartialEq>(sender: &watch::Sender<T>, value: T) {
+    sender.send_if_modified(|held| std::mem::replace(held, value) != value);
 }
 
 pub(super) fn create_endpoint(address: &HostAddress, identity: &Identity) -> Endpoint {

@@ -7,6 +7,7 @@ mod feeds;
 mod metrics;
 mod operator_keys;
 mod probe;
+mod readiness;
 mod replica_connection;
 mod robot_metrics;
 mod socket;
@@ -22,17 +23,19 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use qlease_clock::read_monotonic_time;
 use qlease_config::{ConfigError, GatewayConfig, read_signing_key};
+use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{Digest, SignatureSuite, SigningKey, SiteId, TrustBundle};
+use qlease_core::{Digest, Epoch, SignatureSuite, SigningKey, SiteId, TrustBundle};
 use qlease_monitoring::prometheus_client::registry::Registry;
 use qlease_monitoring::{listen_for_shutdown, spawn_monitoring_server};
 use qlease_net::{Identity, Listener, NetError};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use self::metrics::Metrics;
 use self::operator_keys::OperatorKeys;
 pub use self::probe::{ProbeError, probe_feed};
+use self::readiness::SessionRecovery;
 use self::robot_metrics::RobotMetrics;
 pub use self::socket::{BatchSocket, bind_sockets, check_buffer_sizes};
 use self::worker::WorkerHandle;
@@ -105,6 +108,10 @@ fn read_files(config: &GatewayConfig) -> Result<(TrustBundle, Identity), Runtime
 #[derive(Debug)]
 struct Shared {
     catalog: RwLock<Catalog>,
+    /// The epoch of `catalog`, for the tasks that serve replicas' signatures.
+    epoch: watch::Sender<Epoch>,
+    /// Whether each replica's feed is connected.
+    feed_connections: [watch::Sender<bool>; REPLICA_COUNT_MAX],
     status_table: Arc<Mutex<StatusTable>>,
     zone_names: ZoneNames,
     /// The fingerprints of the keys of this site's gateways, which may read each other's reports.
@@ -148,6 +155,8 @@ impl Server {
         status_table.get_sessions().lock().listen_ip = Some(local_address.ip());
         let shared = Arc::new(Shared {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
+            epoch: watch::Sender::new(bundle.epoch),
+            feed_connections: Default::default(),
             status_table: Arc::new(Mutex::new(status_table)),
             zone_names: ZoneNames::default(),
             site_gateway_keys: Mutex::default(),
@@ -159,11 +168,9 @@ impl Server {
             registry.register_collector(Box::new(robot_metrics.clone()));
             tasks.spawn(robot_metrics.update_counts(shared.clone(), identity.clone()));
             tasks.spawn(metrics::sample_certificate_ages(shared.clone()));
-            let shared = shared.clone();
+            let (shared, recovery) = (shared.clone(), Mutex::new(SessionRecovery::default()));
             spawn_monitoring_server(address, registry, move || {
-                shared
-                    .check_readiness()
-                    .map_err(|reason| reason.to_string())
+                recovery.lock().check_readiness(&shared)
             })
             .await?;
         }
@@ -207,6 +214,7 @@ impl Server {
                 connections,
             ),
         ));
+        tasks.spawn(zone_names::follow_epochs(shared.clone()));
         for (id, address) in bundle
             .iter_replica_ids()
             .zip(config.replica_addresses.clone())

@@ -62,16 +62,32 @@ impl ZoneNames {
         bundle: &TrustBundle,
         site: SiteId,
         replica: ReplicaId,
-        answer: Option<ZoneTable>,
+        answer: ZoneTable,
     ) {
+        self.answers.lock().insert(replica, answer);
+        self.rebuild_table(bundle, site);
+    }
+
+    /// Discards the answers of replaced replicas, and serves the longest table of the others.
+    fn rebuild_table(&self, bundle: &TrustBundle, site: SiteId) {
         let mut answers = self.answers.lock();
-        // Any replica may have been replaced since its last answer, and its own task may be in backoff.
-        answers.retain(|id, table| *id != replica && table.verify_signatures(bundle, site).is_ok());
-        answers.extend(answer.map(|table| (replica, table)));
-        if let Some(table) = combine_answers(&answers, bundle.get_fault_count_max() + 1) {
+        answers.retain(|_, table| table.verify_signatures(bundle, site).is_ok());
+        // With one signature more than agents need, their table outlasts a replacement.
+        if let Some(table) = combine_answers(&answers, bundle.get_fault_count_max() + 2) {
             *self.served.write() = (codec::encode(&table), table.name_hashes.len());
         }
     }
+}
+
+/// Rebuilds the served table in each epoch, before the robots ask for it.
+pub(super) async fn follow_epochs(shared: Arc<Shared>) -> io::Result<()> {
+    let mut epochs = shared.epoch.subscribe();
+    while epochs.changed().await.is_ok() {
+        let site = shared.catalog.read().site.id;
+        let bundle = shared.catalog.read().epochs.get_current_bundle();
+        shared.zone_names.rebuild_table(&bundle, site);
+    }
+    Ok(())
 }
 
 /// Returns the longest table that `signer_count` replicas signed.
@@ -102,17 +118,32 @@ pub(super) async fn follow_replica(
     address: HostAddress,
     identity: Identity,
 ) -> io::Result<()> {
+    let mut connection = shared.feed_connections[usize::from(replica.0)].subscribe();
     let mut fetcher = Fetcher {
         demand: shared.zone_names.demand.subscribe(),
         retry_delay: POLL_INTERVAL,
         shared,
         replica,
     };
-    while fetcher.demand.changed().await.is_ok() {
+    // While the feed has no connection, an attempt would only lengthen the backoff.
+    while fetcher.demand.changed().await.is_ok()
+        && connection
+            .wait_for(|&is_connected| is_connected)
+            .await
+            .is_ok()
+    {
         if let Err(error) = fetcher.poll_replica(&address, &identity).await {
             tracing::debug!(%replica, %error, "cannot fetch the zone names");
-            sleep(fetcher.retry_delay).await;
-            fetcher.retry_delay = (2 * fetcher.retry_delay).min(RETRY_DELAY_MAX);
+            if timeout(fetcher.retry_delay, connection.changed())
+                .await
+                .is_ok()
+            {
+                // The feed's connection has ended too, so the next attempt follows its return.
+                fetcher.demand.mark_changed();
+                fetcher.retry_delay = POLL_INTERVAL;
+            } else {
+                fetcher.retry_delay = (2 * fetcher.retry_delay).min(RETRY_DELAY_MAX);
+            }
         }
     }
     Ok(())
@@ -142,7 +173,6 @@ impl Fetcher {
         let previous = names.answers.lock().get(&self.replica).cloned();
         let previous = previous.filter(is_valid);
         let mut zone_count = previous.as_ref().map(|table| table.name_hashes.len());
-        names.set_answer(&bundle, site, self.replica, previous);
 
         let keys = bundle.get_replica_keys(self.replica)?;
         let endpoint = create_client_endpoint(address, keys, identity);
@@ -158,7 +188,8 @@ impl Fetcher {
                     if Some(table.name_hashes.len()) > zone_count && is_valid(&table) =>
                 {
                     zone_count = Some(table.name_hashes.len());
-                    names.set_answer(&bundle, site, self.replica, Some(table));
+                    let current_bundle = catalog.read().epochs.get_current_bundle();
+                    names.set_answer(&current_bundle, site, self.replica, table);
                 }
                 _ => {
                     return Err("response is not a longer zone table with a valid signature".into());
@@ -185,12 +216,32 @@ mod tests {
     fn answer_of_a_replaced_replica_is_not_served() {
         let (names, site) = (ZoneNames::default(), SiteId(1));
         let [old, new] = [1, 2].map(TestCluster::new);
-        for (replica, cluster) in (0..).zip([&old, &new, &new, &new]) {
+        for (replica, cluster) in (0..).zip([&old, &new, &new, &new, &new]) {
             let answer = cluster.sign_zone_table(site, &["dock"], [replica]);
-            names.set_answer(&cluster.bundle, site, ReplicaId(replica), Some(answer));
+            names.set_answer(&cluster.bundle, site, ReplicaId(replica), answer);
         }
         let table: ZoneTable = codec::decode(&names.served.read().0, ZONE_TABLE_SIZE_MAX).unwrap();
         assert_eq!(table.verify(&new.bundle, site), Ok(()));
+    }
+
+    #[test]
+    fn served_table_has_a_spare_signature_before_and_after_a_replacement() {
+        let (names, site, cluster) = (ZoneNames::default(), SiteId(1), TestCluster::new(1));
+        for replica in 0..5 {
+            let answer = cluster.sign_zone_table(site, &["dock"], [replica]);
+            names.set_answer(&cluster.bundle, site, ReplicaId(replica), answer);
+        }
+        let mut next_bundle = cluster.bundle.clone();
+        next_bundle.replicas[0] = TestCluster::new(2).bundle.replicas[0].clone();
+        for bundle in [&cluster.bundle, &next_bundle] {
+            names.rebuild_table(bundle, site);
+            let table: ZoneTable =
+                codec::decode(&names.served.read().0, ZONE_TABLE_SIZE_MAX).unwrap();
+            assert_eq!(
+                (table.verify(bundle, site), table.signatures.len()),
+                (Ok(()), 4)
+            );
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use qlease_core::rate_limit::TokenBucket;
 use qlease_core::session::{
     Batch, BatchContent, BatchItem, DeliveryItem, ExchangeMessage, ProofKind, ProofStamp,
 };
-use qlease_core::{MonotonicTime, RobotId, SiteVersion};
+use qlease_core::{Grant, MonotonicTime, RobotId, SiteVersion};
 use smallvec::SmallVec;
 
 use super::mailbox::{KEY_PROOF_LIFETIME, LargeItem, Urgency};
@@ -27,6 +27,12 @@ const BURST_CAPACITY: Duration = Duration::from_secs(2);
 /// The most deliveries for each call, so that those of a large site alternate with renewals.
 const DELIVERY_COUNT_MAX: usize = 128;
 
+/// From this version on, a grant can have the version byte of an earlier one, so that a robot which
+/// holds the earlier one does not ask for it.
+const AMBIGUOUS_VERSION_MIN: u64 = 1 << u8::BITS;
+/// How often such a grant goes with its robot's key proofs to each recipient, in case it was lost.
+const GRANT_REPEAT_INTERVAL: Duration = Duration::from_secs(15);
+
 /// What a robot has sent.
 #[derive(Debug, Default)]
 pub(super) struct SenderState {
@@ -34,6 +40,15 @@ pub(super) struct SenderState {
     /// The recipient's slot for each key proof that may still give trust, oldest first. `budget` bounds
     /// it. If a slot is reused, its new robot at worst gets a true notice.
     proof_recipients: VecDeque<(MonotonicTime, usize)>,
+    grant_recipients: GrantRecipients,
+}
+
+/// The slots that have been sent one version of the robot's grant, remembered until `expiry`.
+#[derive(Debug, Default)]
+struct GrantRecipients {
+    version: u64,
+    expiry: MonotonicTime,
+    slots: BTreeSet<usize>,
 }
 
 /// The slots of the sessions whose mailboxes have a deadline, by that deadline.
@@ -81,8 +96,10 @@ impl SessionTable {
             self.queue_own_notice(now, catalog, sender, outbox);
             return true;
         }
+        let grant = catalog.site.get_grant(&session.robot);
+        let ambiguous_grant = grant.filter(|grant| grant.version >= AMBIGUOUS_VERSION_MIN);
         for (item, slot) in batch.items.into_iter().zip(recipient_slots) {
-            let (session, recipient) = match slot.filter(|&slot| slot != sender_slot) {
+            let (session, mut recipient) = match slot.filter(|&slot| slot != sender_slot) {
                 Some(slot) => {
                     let sessions = self.sessions.get2_mut(sender_slot, slot);
                     let (session, recipient) = sessions.expect("forwarding removes no session");
@@ -92,6 +109,9 @@ impl SessionTable {
             };
             if !session.sent.try_charge_cost(now, compute_cost(&item)) {
                 return false;
+            }
+            if let (Some(grant), Some(recipient)) = (ambiguous_grant, &mut recipient) {
+                writer.repeat_grant(&mut session.sent.grant_recipients, recipient, grant);
             }
             writer.forward_item(session, recipient, batch.stamp, item);
         }
@@ -280,6 +300,31 @@ impl MailboxWriter<'_> {
             }
         };
         self.queue_item(recipient, item, urgency);
+    }
+
+    /// Queues `grant` once `recipient` can verify it, unless it is among the recent `recipients`.
+    fn repeat_grant(
+        &mut self,
+        recipients: &mut GrantRecipients,
+        recipient: &mut Session,
+        grant: &Grant,
+    ) {
+        if recipients.version != grant.version || recipients.expiry <= self.now {
+            *recipients = GrantRecipients {
+                version: grant.version,
+                expiry: self.now + GRANT_REPEAT_INTERVAL,
+                slots: BTreeSet::new(),
+            };
+        }
+        let site_version = recipient.mailbox.site_version;
+        if !recipients.slots.contains(&recipient.slot)
+            && recipient.check_grant(&self.catalog.site) == Ok(None)
+            && let Some(membership) = self.catalog.prove_peer_grant(site_version, grant)
+        {
+            recipients.slots.insert(recipient.slot);
+            recipient.mailbox.record_sent_grant(grant.index);
+            self.queue_item(recipient, DeliveryItem::Grant(membership), Urgency::Held);
+        }
     }
 
     fn queue_public_key(&mut self, recipient: &mut Session, owner: &Session) {

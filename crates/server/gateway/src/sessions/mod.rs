@@ -224,6 +224,19 @@ impl SessionTable {
         })
     }
 
+    /// Counts the robots with a grant in `site` to which key proofs can be delivered.
+    pub(crate) fn count_active_sessions(&self, now: MonotonicTime, site: &Site) -> usize {
+        let is_active = |(_, session): &(_, &Session)| {
+            session.get_recent_address(now).is_some() && site.get_grant(&session.robot).is_some()
+        };
+        self.sessions.iter().filter(is_active).count()
+    }
+
+    /// Returns the source of the latest session datagram of `robot`, if that is recent.
+    pub(crate) fn find_address(&self, now: MonotonicTime, robot: &RobotId) -> Option<AddressPair> {
+        self.sessions[*self.slots_by_robot.get(robot)?].get_recent_address(now)
+    }
+
     pub(crate) fn find_robot(&self, sender: Sender) -> Option<RobotId> {
         Some(self.sessions[self.find_slot(sender)?].robot.clone())
     }

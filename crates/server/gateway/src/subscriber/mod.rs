@@ -192,6 +192,11 @@ impl Subscriber {
         feed.map_or(FeedState::Disconnected, |feed| feed.state)
     }
 
+    /// Returns the bundle of the last verified epoch change, which may not be published yet.
+    pub(crate) fn get_bundle(&self) -> &TrustBundle {
+        &self.bundle
+    }
+
     pub(crate) fn has_attestation(&self, replica: ReplicaId) -> bool {
         let attestations = &self.feeds[usize::from(replica.0)].attestations;
         attestations.get_latest_hash().is_some()

@@ -1,10 +1,14 @@
 //! Cookies, rate limits and malformed datagrams.
 
 use qlease_core::codec;
-use qlease_core::radio::{GatewayMessage, RobotMessage, Selection};
+use qlease_core::discovery::{DiscoveryQuery, DiscoveryRequest};
+use qlease_core::radio::{Cookie, GatewayMessage, RobotMessage, Selection};
+use qlease_core::session::SessionRequest;
+use qlease_fixtures::create_grant;
 use qlease_gateway::Outcome;
 
 use crate::harness::{ALL, Harness, TestRobot};
+use crate::scripted_fleet::ScriptedFleet;
 
 fn send_lease_request(harness: &mut Harness) -> (Outcome, Vec<GatewayMessage>) {
     harness.send_request(harness.create_request(TestRobot::new(3).create_query(), Selection::All))
@@ -55,6 +59,62 @@ fn flooding_source_is_limited_and_others_are_served() {
     );
     harness.address.set_port(1001);
     harness.renew_lease(&mut TestRobot::new(3)).unwrap();
+}
+
+/// Sends `query` from the harness's address with a valid cookie.
+fn send_discovery_request(harness: &mut Harness, query: DiscoveryQuery) -> Outcome {
+    let mut request = DiscoveryRequest {
+        query,
+        request_id: 1,
+        cookie: Cookie::default(),
+    };
+    let (_, outbox) = harness.send_datagram(&codec::encode(&request));
+    let (_, datagram) = outbox.iter_datagrams().next().unwrap();
+    let Ok(GatewayMessage::Cookie(reply)) = GatewayMessage::decode(datagram) else {
+        panic!("expected a cookie");
+    };
+    request.cookie = reply.cookie;
+    harness.send_datagram(&codec::encode(&request)).0
+}
+
+#[test]
+fn robots_behind_one_address_each_have_a_bounded_budget_for_discovery() {
+    const NAT_IP: [u8; 4] = [198, 51, 100, 1];
+    let mut fleet = ScriptedFleet::new(40);
+    for index in 0..40 {
+        fleet.harness.address = (NAT_IP, index as u16).into();
+        send_discovery_request(&mut fleet.harness, DiscoveryQuery::GetDirectoryChunk(0));
+        let request = SessionRequest::KeepAlive {
+            needs_confirmation: false,
+        };
+        let (_, outbox) = {
+            let datagram = fleet.encode_request(index, &request);
+            fleet.harness.send_datagram(&datagram)
+        };
+        let (_, datagram) = outbox.iter_datagrams().next().unwrap();
+        let Ok(GatewayMessage::Cookie(reply)) = GatewayMessage::decode(datagram) else {
+            panic!("expected a cookie");
+        };
+        fleet.sessions[index as usize].1.cookie = reply.cookie;
+        let datagram = fleet.encode_request(index, &request);
+        assert_eq!(fleet.harness.send_datagram(&datagram).0, Outcome::Status);
+    }
+    let harness = &mut fleet.harness;
+    let mut count_replies = |ip, index, request_count| {
+        harness.address = (ip, 1000 + index as u16).into();
+        let queries = [DiscoveryQuery::LookUp(create_grant(index).robot)]
+            .into_iter()
+            .chain((1..request_count).map(DiscoveryQuery::GetDirectoryChunk));
+        queries
+            .filter(|query| send_discovery_request(harness, query.clone()) == Outcome::Status)
+            .count()
+    };
+    // A robot's budget is not available from another address.
+    assert_eq!(count_replies([198, 51, 100, 2], 0, 1000), 201);
+    for index in 1..40 {
+        assert_eq!(count_replies(NAT_IP, index, 12), 12, "robot {index}");
+    }
+    assert_eq!(count_replies(NAT_IP, 0, 1000), 100 + 201 - 40);
 }
 
 #[test]

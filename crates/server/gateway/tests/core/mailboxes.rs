@@ -167,6 +167,31 @@ fn requested_grant_is_proven_under_the_robots_version_even_if_it_was_replaced() 
 }
 
 #[test]
+fn grant_whose_version_byte_has_wrapped_goes_with_refreshes_every_15_s() {
+    let mut fleet = ScriptedFleet::new(2);
+    let grant = Grant {
+        version: 256 + create_keyed_grant(1, 1).version,
+        ..create_keyed_grant(1, 1)
+    };
+    let update = fleet.harness.commit_version(0..0, [grant]);
+    fleet.harness.publish_update(ALL, &update);
+    for (site_version, duration_ms, expected) in [
+        (1, 500, "0: Refresh 1"),
+        (2, 500, "0: Grant 1 v2, Refresh 1"),
+        (2, 14_000, "0: Refresh 1"),
+        (2, 500, "0: Grant 1 v2, Refresh 1"),
+    ] {
+        let batch = Batch {
+            site_version: SiteVersion(site_version),
+            ..Batch::default()
+        };
+        fleet.send_batch(0, batch);
+        fleet.send_proof(1, 0, Refresh);
+        fleet.assert_deliveries(duration_ms, &[expected]);
+    }
+}
+
+#[test]
 fn requested_chain_values_join_one_delivery_and_start_none() {
     let mut fleet = ScriptedFleet::new(2);
     fleet.send_batch(

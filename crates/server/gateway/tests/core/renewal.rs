@@ -1,11 +1,15 @@
 //! Lease updates and retransmission.
 
-use qlease_core::radio::{FRAGMENT_PAYLOAD_SIZE, RefusalReason, Request, Selection};
-use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion};
+use qlease_core::radio::{
+    FRAGMENT_PAYLOAD_SIZE, GatewayMessage, RefusalReason, Request, Selection, decode_lease_object,
+};
+use qlease_core::session::{RenewalOptions, SessionRequest};
+use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion, ZoneId};
 use qlease_fixtures::create_grant;
 use qlease_gateway::NotReady;
 
 use crate::harness::{ALL, Harness, TestRobot};
+use crate::scripted_fleet::ScriptedFleet;
 
 #[test]
 fn unchanged_site_renews_with_one_summary() {
@@ -178,4 +182,48 @@ fn stalled_gateway_refuses_for_one_failover_and_then_serves() {
         harness.renew_lease(&mut robot).unwrap();
         assert_eq!(robot.query.expiry, expected_expiry);
     }
+}
+
+/// Removes a zone from 1,400 robots, and counts the new grants in a renewal with `contact_count` contacts.
+fn count_replacement_grants(contact_count: u32) -> usize {
+    let mut fleet = ScriptedFleet::new(1);
+    let harness = &mut fleet.harness;
+    let update = harness.commit_version(0..0, (1..1400).map(create_grant));
+    harness.publish_update(ALL, &update);
+    let mut robot = TestRobot::new(0);
+    robot.query.site_version = Some(update.header.version);
+    let grants = (1..1400).map(|index| Grant {
+        version: 2,
+        zones: [ZoneId(0)].into_iter().collect(),
+        ..create_grant(index)
+    });
+    let mut update = harness.commit_version(1..1400, grants);
+    update.changes.retain(|(_, grant)| grant.is_some());
+    harness.publish_update(ALL, &update);
+    let request = SessionRequest::Object {
+        request: harness.create_request(robot.create_query(), Selection::All),
+        options: RenewalOptions {
+            contact_grants: (1..=contact_count).map(GrantIndex).collect(),
+        },
+    };
+    let datagram = fleet.encode_request(0, &request);
+    let mut object = Vec::new();
+    for reply in fleet.send_datagram(0, &datagram).1 {
+        if let Ok(GatewayMessage::Fragment(fragment)) = GatewayMessage::decode(&reply) {
+            object.extend(fragment.payload);
+        }
+    }
+    decode_lease_object(&object).unwrap().1.len()
+}
+
+#[test]
+fn renewal_replaces_the_grants_of_70_contacts_that_lost_a_zone() {
+    assert_eq!(count_replacement_grants(70), 70);
+}
+
+#[test]
+#[should_panic(expected = "known bug zone-change-slows-site")]
+fn renewal_replaces_the_grants_of_100_contacts_that_lost_a_zone() {
+    let grant_count = count_replacement_grants(100);
+    assert_eq!(grant_count, 100, "known bug zone-change-slows-site");
 }

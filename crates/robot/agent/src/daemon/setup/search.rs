@@ -25,6 +25,9 @@ use crate::{GatewayResolver, JoinState, join};
 
 /// The mean interval between lookups with a lease. Each costs two small frames for each gateway.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(20);
+/// How long replaced gateways stay in use. Key proofs need a common gateway, and a neighbour learns
+/// the new directory up to 30 s later, or 60 s after a failed download.
+const GATEWAY_OVERLAP: Duration = Duration::from_secs(65);
 /// The first and the longest mean interval between lookups without a lease.
 const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL_MAX: Duration = Duration::from_secs(4);
@@ -40,6 +43,8 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct SiteSearch {
     lookup_time: MonotonicTime,
     last_lease_time: MonotonicTime,
+    /// The end of [`GATEWAY_OVERLAP`] after the last new directory, or after the agent's start.
+    overlap_deadline: MonotonicTime,
     retry: Backoff,
     search: Backoff,
     request: Option<JoinRequest>,
@@ -74,6 +79,7 @@ impl SiteSearch {
         Self {
             lookup_time: now + add_jitter(LOOKUP_INTERVAL / 2),
             last_lease_time: now,
+            overlap_deadline: now + GATEWAY_OVERLAP,
             ..Self::default()
         }
     }
@@ -98,6 +104,8 @@ impl SiteSearch {
                 let claimants = self.query_own_gateways(task).await;
                 if current != task.site_state.list_current_gateways(&task.config) {
                     self.lookup_time = now;
+                } else if task.site_state.uses_fallback && now < self.overlap_deadline {
+                    self.lookup_time = self.lookup_time.min(self.overlap_deadline);
                 } else if task.site_state.uses_fallback {
                     let addresses = resolve_gateways(task, &current).await;
                     let is_working = addresses.iter().any(|address| claimants.contains(address));
@@ -178,6 +186,7 @@ impl SiteSearch {
             if let Ok(Some(directory)) = tokio::time::timeout(DOWNLOAD_TIMEOUT, download).await
                 && directory.version > version
             {
+                self.overlap_deadline = read_monotonic_time() + GATEWAY_OVERLAP;
                 task.site_state.set_directory(&task.config, directory);
                 task.apply_changes(None).await;
                 self.search = Backoff::default();

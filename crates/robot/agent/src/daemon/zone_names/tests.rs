@@ -193,3 +193,28 @@ fn epoch_change_does_not_interrupt_a_correct_table() {
         assert_eq!(request_count > 0, needs_download);
     }
 }
+
+#[test]
+fn spare_signature_outlasts_successive_replacements_without_a_download_in_time() {
+    let (cluster, first, mut second) = (
+        TestCluster::new(1),
+        replace_third_replica(),
+        replace_third_replica(),
+    );
+    second.bundle.epoch = second.bundle.epoch.next();
+    second.bundle.replicas[0] = TestCluster::new(2).bundle.replicas[0].clone();
+    let table = cluster.sign_zone_table(SITE, &NAMES, [0, 1, 2, 3]);
+    let mut harness = Harness::new(&cluster);
+    harness.run_minute([Some(&table); 2]);
+
+    harness.robot.bundle = &first.bundle;
+    harness.run_minute([None; 2]);
+    assert_eq!(harness.get_name_hashes(), Some(table.name_hashes.clone()));
+    let renewed = cluster.sign_zone_table(SITE, &NAMES, [0, 1, 3, 4]);
+    harness.run_steps(12_000, [Some(&renewed); 2]);
+    assert_eq!(harness.run_steps(24_000, [Some(&renewed); 2]), 0);
+
+    harness.robot.bundle = &second.bundle;
+    harness.run_minute([None; 2]);
+    assert_eq!(harness.get_name_hashes(), Some(table.name_hashes));
+}

@@ -3,8 +3,8 @@
 use qlease_core::ZoneId;
 use qlease_core::session::DeliveryItem;
 
-use super::site::{Message, Site};
-use crate::{DistrustReason, Event, PeerEventKind, Verdict};
+use super::site::{Message, Site, get_id};
+use crate::{DistrustReason, Event, PeerEventKind, Proximity, Verdict};
 
 #[test]
 fn grant_carries_over_unrelated_changes_without_another_proof() {
@@ -102,6 +102,18 @@ fn peer_that_lost_a_zone_regains_the_others_with_its_new_grant() {
 }
 
 #[test]
+fn renewal_names_the_grants_of_near_contacts_first() {
+    let mut site = Site::new(3);
+    site.robots[0]
+        .open_contact(site.now.monotonic, &get_id(1), Proximity::Approaching)
+        .unwrap();
+    site.begin_contact(0, 2);
+    site.advance_ms(1000);
+    let indexes = site.robots[0].peers.iter_contact_grants();
+    assert_eq!(Vec::from_iter(indexes.map(|index| index.0)), [2, 1]);
+}
+
+#[test]
 fn admission_takes_effect_once_both_robots_have_renewed() {
     for renewal_order in [[0, 1], [1, 0]] {
         let mut site = Site::with_trusted_pair(2);
@@ -113,6 +125,25 @@ fn admission_takes_effect_once_both_robots_have_renewed() {
             site.advance_ms(150);
         }
         assert!(site.check_zone(0, 1, ZoneId(9)).is_trusted());
+    }
+}
+
+#[test]
+fn admission_takes_effect_whatever_the_distance_of_the_version_bytes() {
+    for label_change_count in [238, 239, 245, 254, 256, 500] {
+        for renewal_order in [[0, 1], [1, 0]] {
+            let mut site = Site::with_trusted_pair(2);
+            site.change_grant(1, |grant| {
+                grant.version += label_change_count;
+                grant.zones.insert(ZoneId(9));
+            });
+            for robot in renewal_order {
+                site.renew_lease(robot);
+                site.advance_ms(150);
+            }
+            let verdict = site.check_zone(0, 1, ZoneId(9));
+            assert!(verdict.is_trusted(), "{label_change_count}: {verdict:?}");
+        }
     }
 }
 
