@@ -7,8 +7,9 @@
   submit`". It printed the same for a proposal that a later change had invalidated. Both submissions exited with 3.
 - **Cause:** `write_proposal` in `crates/qlease/src/commands/client/decision.rs` counts all signatures, and `Approve`
   checks neither the signer's role nor `expected_version`.
-- **Proposed fix:** refuse an approval by a key that is not an administrator's, or of an invalidated proposal. Count
-  only the present administrators' approvals.
+- **Fix:** `--propose` and `decision approve` refuse a key that is not an administrator's, and a proposal of an outdated
+  version. The count includes only present administrators.
+- **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (an administrator approves valid proposals).
 - **Test:** `testing/regressions/reports/approve-counts-unusable-approvals.py`.
-- Status: open
+- Status: fixed

@@ -8,7 +8,9 @@
   the same fault.
 - **Cause:** only `search_decisions` in `crates/operator/client/src/audit_search.rs` adds the retired sites to its
   directory. The other readers use `get_site_directory` in `directory.rs`.
-- **Proposed fix:** include the retired sites in every directory that only describes.
+- **Fix:** every reader that only describes uses `get_full_site_directory`. Commands that plan a change keep the
+  directory of open sites, so they still refuse a retired one.
+- **Cost:** two more reads for those descriptions.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the site is not retired).
 - **Test:** `testing/regressions/reports/retired-site-shown-as-number.py`.
-- Status: open
+- Status: fixed

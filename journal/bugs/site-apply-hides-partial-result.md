@@ -7,8 +7,10 @@
   a report if a key of the same run is refused.
 - **Cause:** `apply_deployment` in `crates/qlease/src/commands/client/deployment.rs` submits independent decisions, and
   returns at the first failure before it prints any addition. `plan_site` takes a retired site for a missing one.
-- **Proposed fix:** print the applied additions and name each failed one. Refuse a retired site, or say that it is
-  opened again.
+- **Fix:** the command prints every applied addition and names each failed one, also after a timeout. A retired site
+  that the file lists is still opened again, and appears among the additions: refusing it would stop a recovery with an
+  outdated file.
+- **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the gateway has a new key).
 - **Test:** `testing/regressions/submission/site-apply-hides-partial-result.py`.
-- Status: open
+- Status: fixed

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """With a threshold of 2, a site operator approves one proposal, and an administrator approves an
 invalidated one. --control has an administrator approve two valid proposals.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Reads a role, a decision and a robot's history that name a retired site. --control keeps the site."""
 
 import json

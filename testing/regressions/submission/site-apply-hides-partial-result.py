@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Applies a deployment file that still lists a retired site, whose gateway key is withdrawn.
 --control gives that gateway a new key.
 """

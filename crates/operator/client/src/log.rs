@@ -66,7 +66,7 @@ impl Client {
         };
         let (acknowledgement, sites, entry) = tokio::join!(
             self.get_acknowledgement(digest),
-            self.get_site_directory(),
+            self.get_full_site_directory(),
             self.read_log_entry(record.sequence)
         );
         let applied_entries = entry.as_ref().map(|entry| {
@@ -115,7 +115,7 @@ impl Client {
         first_sequence: u64,
         last_sequence: u64,
     ) -> Result<Vec<DecisionSummary>, ClientError> {
-        let sites = self.get_site_directory().await?;
+        let sites = self.get_full_site_directory().await?;
         self.describe_decisions(&sites, first_sequence..=last_sequence)
             .await
     }

@@ -6,9 +6,10 @@ use qlease_client::{
     ClientError, DecisionFailure, DecisionState, DecisionStatus, format_time, read_decision_file,
 };
 use qlease_config::write_output_file;
+use qlease_core::Digest;
 use qlease_core::codec;
 use qlease_registry::{
-    Command, Configuration, ConfigurationChange, DecisionDigest, SignedDecision,
+    Command, Configuration, ConfigurationChange, DecisionDigest, Role, SignedDecision,
 };
 use serde_json::json;
 
@@ -99,6 +100,7 @@ pub async fn run_command(
         DecisionCommand::Approve { file, confirmation } => {
             let mut signed = read_proposal(&file, session)?;
             let configuration = session.client.get_configuration().await?;
+            check_approvable(&signed, &configuration, session)?;
             let description = describe_proposal(&signed, &configuration, session).await?;
             confirmation.require_confirmation(|| format!("{description}\nApprove this change?"))?;
             session.client.approve_decision(&mut signed);
@@ -151,6 +153,7 @@ pub async fn propose_change(
         .sign_decision(command, arguments.decision.get_reason());
     signed.validate()?;
     if let Some(path) = &arguments.proposal_file {
+        check_approvable(&signed, configuration, session)?;
         return write_proposal(path, &signed, configuration, session);
     }
     let description = describe_proposal(&signed, configuration, session).await?;
@@ -178,6 +181,33 @@ fn read_proposal(path: &Path, session: &OperatorSession) -> anyhow::Result<Signe
     Ok(signed)
 }
 
+/// Fails if the cluster would not count this operator's approval of `signed`.
+fn check_approvable(
+    signed: &SignedDecision,
+    configuration: &Configuration,
+    session: &OperatorSession,
+) -> Result<(), CommandError> {
+    if !is_administrator(configuration, &session.client.compute_key_fingerprint()) {
+        return Err(CommandError::Rejected(
+            "only an administrator can propose or approve this change".into(),
+        ));
+    }
+    match signed.decision.command {
+        Command::Configure {
+            expected_version, ..
+        } if expected_version != configuration.version => Err(CommandError::Rejected(format!(
+            "the proposal is for configuration version {expected_version}, but the cluster has version {}; it was applied, or must be proposed again",
+            configuration.version
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn is_administrator(configuration: &Configuration, fingerprint: &Digest) -> bool {
+    let operator = configuration.operators.get(fingerprint);
+    operator.is_some_and(|operator| operator.role == Role::Administrator)
+}
+
 fn write_proposal(
     path: &Path,
     signed: &SignedDecision,
@@ -185,7 +215,11 @@ fn write_proposal(
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
     write_output_file(path, &codec::encode(signed))?;
-    let (approval_count, threshold) = (signed.approvals.len(), configuration.approval_threshold);
+    let approvals = signed.approvals.iter();
+    let approval_count = approvals
+        .filter(|approval| is_administrator(configuration, &approval.signer))
+        .count();
+    let threshold = configuration.approval_threshold;
     let summary = json!({ "digest": signed.compute_digest(), "approval_count": approval_count, "approval_threshold": threshold });
     session.output.print_outcome(&summary, || {
         let path = path.display();
@@ -213,7 +247,7 @@ async fn describe_proposal(
     };
     let mut entries = session
         .client
-        .get_site_directory()
+        .get_full_site_directory()
         .await?
         .describe_command(&decision.command);
     if let Command::Configure {

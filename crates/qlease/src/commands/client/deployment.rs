@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
+use qlease_client::{ClientError, EntryResult};
 use qlease_config::ConfigFile;
 use qlease_config::gateway_key::{GATEWAY_PUBLIC_FILE_NAME, read_gateway_public_file};
-use qlease_registry::{Command, GatewayKey, GatewayKeyChange};
+use qlease_registry::{Acknowledgement, Command, GatewayKey, GatewayKeyChange};
 use serde_json::json;
 
 use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
 use crate::deployment::{Deployment, Site};
-use crate::terminal::print_note;
+use crate::terminal::{print_note, print_notes};
 
 #[derive(clap::Args)]
 pub struct ApplyArguments {
@@ -58,22 +59,46 @@ pub async fn apply_deployment(
         decision
             .confirmation
             .require_confirmation(|| format!("{}\nAdd these?", additions.join("\n")))?;
-        let results = client
-            .submit_commands(commands, decision.get_reason())
-            .await?;
-        for (addition, result) in additions.iter().zip(results) {
-            check_results(&[result]).with_context(|| format!("cannot add {addition}"))?;
+    }
+    let sign_command = |command| client.sign_decision(command, decision.get_reason());
+    let decisions = Vec::from_iter(commands.into_iter().map(sign_command));
+    let acknowledgements = client.submit_decisions(&decisions, |_, _| ()).await;
+    let (mut applied, mut errors) = (Vec::new(), Vec::new());
+    for (addition, acknowledgement) in additions.into_iter().zip(acknowledgements) {
+        match check_addition(acknowledgement) {
+            Ok(()) => applied.push(addition),
+            Err(error) => errors.push(error.context(format!("cannot add {addition}"))),
         }
     }
     session
         .output
-        .print_outcome(&json!({ "additions": additions }), || {
-            if additions.is_empty() {
-                return "Nothing to add.".into();
+        .print_outcome(&json!({ "additions": applied }), || {
+            match (applied.is_empty(), errors.is_empty()) {
+                (true, true) => "Nothing to add.".into(),
+                (true, false) => "No addition is acknowledged.".into(),
+                (false, _) => format!("Added:\n{}", applied.join("\n")),
             }
-            format!("Added:\n{}", additions.join("\n"))
         });
-    Ok(())
+    // An unknown outcome decides the exit code, because only it needs the command to be repeated.
+    errors.sort_by_key(|error| {
+        matches!(
+            error.downcast_ref(),
+            Some(ClientError::OutcomeUnknown { .. })
+        )
+    });
+    let last_error = errors.pop();
+    print_notes(
+        "error",
+        &Vec::from_iter(errors.iter().map(|error| format!("{error:#}"))),
+    );
+    last_error.map_or(Ok(()), Err)
+}
+
+fn check_addition(acknowledgement: Result<Acknowledgement, ClientError>) -> anyhow::Result<()> {
+    let outcomes = acknowledgement?.record.outcomes;
+    Ok(check_results(&Vec::from_iter(
+        outcomes.iter().map(EntryResult::from),
+    ))?)
 }
 
 /// A public key file comes from the gateway's host, which must not choose the site that it reads.
