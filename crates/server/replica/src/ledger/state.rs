@@ -125,7 +125,9 @@ impl State {
         context: &mut Context,
     ) -> Result<(), ReplicaError> {
         let view = context.storage.open_view()?;
-        let Some(committed) = read_blocks(&*view, self.tip.height)?.into_iter().next() else {
+        // A block that was applied as empty refers to no audit entry, so a damaged one excludes it.
+        let blocks = context.handle_audit_damage(read_blocks(&*view, self.tip.height))?;
+        let Some(committed) = blocks.into_iter().next() else {
             return Ok(());
         };
         let payload = Payload::decode(&committed.block.payload).unwrap_or_default();

@@ -107,8 +107,8 @@ fn missing_or_false_entry_of_a_complete_log_is_fetched_again() {
 fn damaged_entries_stop_no_replica_and_are_repaired() {
     let mut cluster = create_cluster_with_log();
     let expected = cluster.read_table(0, Table::Audit);
-    for index in 0..3 {
-        damage_entry(&mut cluster, index, 1 + index as u64);
+    for (index, sequence) in [1, 2, ENTRY_COUNT].into_iter().enumerate() {
+        damage_entry(&mut cluster, index, sequence);
     }
     cluster.wait_until_attesting(&ALL);
     let query = Query::LogEntries {
