@@ -1,6 +1,6 @@
 //! Data directories and backups that the releases wrote, through `testing/upgrade/run --fixture`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Read;
 use std::ops::ControlFlow;
@@ -15,8 +15,8 @@ use qlease_replica::message::Payload;
 use qlease_replica::storage::{DiskStorage, MemoryStorage, Storage, Table, Write};
 use qlease_replica::{StoredLog, read_blocks};
 
-/// Releases 0.1 and 0.2.
-const VERSIONS: [RulesVersion; 2] = [RulesVersion::V1, RulesVersion::V2];
+/// Releases 0.1 to 0.3.
+const VERSIONS: [RulesVersion; 3] = [RulesVersion::V1, RulesVersion::V2, RulesVersion::V3];
 
 fn get_fixture_path(version: RulesVersion, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/rules-v{version}/{name}"))
@@ -95,7 +95,17 @@ fn assert_released_storage(storage: &mut dyn Storage, version: RulesVersion) {
         }
         records.apply_changes(executor.finish().changes);
     }
-    for table in [State, Decisions, Audit] {
+    let mut keyed_tables = vec![State, Audit];
+    if version < RulesVersion::V3 {
+        keyed_tables.push(Decisions);
+    } else {
+        // The replica stores these records by sequence, and the registry by digest.
+        let expected = BTreeSet::from_iter(records.scan_table(Decisions).map(|(_, value)| value));
+        let results = read_table(storage, Table::Results);
+        assert_eq!(BTreeSet::from_iter(results.values()), expected);
+        assert_eq!(read_table(storage, Table::DigestIndex).len(), results.len());
+    }
+    for table in keyed_tables {
         assert!(
             records
                 .scan_table(table)
@@ -112,7 +122,7 @@ fn a_released_data_directory_migrates_whole_and_then_stops_its_release() {
         for _ in 0..2 {
             assert_released_storage(&mut DiskStorage::open(directory.path()).unwrap(), version);
         }
-        // Both releases open this table before anything else.
+        // Releases 0.1 and 0.2 open this table before anything else.
         let database = redb::Database::open(directory.path().join("state.redb")).unwrap();
         let transaction = database.begin_write().unwrap();
         let result = transaction.open_table(redb::TableDefinition::<&[u8], &[u8]>::new("local"));
