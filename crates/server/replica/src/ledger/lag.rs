@@ -28,14 +28,14 @@ impl LagMonitor {
         let mut heights = Vec::from_iter(heights.filter(|height| *height > own_height));
         heights.sort_unstable();
         let peer_height = heights.into_iter().nth_back(fault_count);
-        if let Some((height, since)) = self.missing_height
-            && own_height < height
-            && peer_height.is_some()
-        {
-            self.is_lagging |= now >= since + LAG_DURATION_MAX;
+        let missing_height = self.missing_height.filter(|_| peer_height.is_some());
+        let is_late = missing_height.is_some_and(|(_, since)| now >= since + LAG_DURATION_MAX);
+        if missing_height.is_some_and(|(height, _)| own_height < height) {
+            self.is_lagging |= is_late;
         } else {
+            // A log that follows at a constant distance lags until it reaches a height in time.
             self.missing_height = peer_height.map(|height| (height, now));
-            self.is_lagging = false;
+            self.is_lagging = is_late;
         }
     }
 
