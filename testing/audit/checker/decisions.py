@@ -6,7 +6,7 @@ from audit.checker.model import REQUIRED_STATUSES, ROBOT_ACTIONS, Model, RobotSt
 from audit.checker.report import Report
 from audit.history import Event, Json
 
-DECIDED_OUTCOMES = {"acknowledged": "applied", "rejected": "rejected"}
+DECIDED_OUTCOMES = ("acknowledged", "rejected")
 
 
 def check_outcomes(model: Model, report: Report) -> None:
@@ -26,7 +26,7 @@ def check_outcomes(model: Model, report: Report) -> None:
         if outcome == "not_submitted" or is_excluded:
             report.check_condition("error_has_no_effect", not record, event)
         elif outcome in DECIDED_OUTCOMES:
-            is_durable = record and matches_record(event, record)
+            is_durable = record and matches_record(event, record, model)
             report.check_condition("outcome_durable", is_durable, (record, event))
         if record:
             earlier = [sequence for end_us, sequence in decided if end_us < event.start_us]
@@ -40,15 +40,45 @@ def check_outcomes(model: Model, report: Report) -> None:
             report.check_condition("repeat_is_idempotent", event.response == first, event)
 
 
-def matches_record(event: Event, record: Json) -> bool:
+def list_true_outcomes(event: Event, record: Json, model: Model) -> set[str]:
+    """Return the outcomes that `event` may report. A removal that missed its site fails if the
+    robot has one of its zones when the client reads it, at any version until the response.
+    """
+    entry = record["entries"][0]
+    if entry["result"] != "applied":
+        return {"rejected"}
+    versions = model.versions.get(event.request["target"], [])[entry.get("version", 0) :]
+    if not versions or not versions[0].has_missed_site:
+        return {"acknowledged"}
+    zones = event.request["change"]["zones"]
+    previewed_site = model.versions[event.request["target"]][
+        event.request["expected_version"]
+    ].state.site
+    states = [version.state for version in versions if version.submitted_us <= event.end_us]
+    return {
+        "acknowledged"
+        if state.site == previewed_site or state.zones.isdisjoint(zones)
+        else "rejected"
+        for state in states
+    }
+
+
+def matches_record(event: Event, record: Json, model: Model) -> bool:
     output, entry = event.response["output"], record["entries"][0]
     # A configuration change prints its one decision at the top level.
     receipt = output["decisions"][0] if "decisions" in output else output
     results = output.get("entries") or output.get("results", [])
+    versions = [result.get("version") for result in results]
+    outcome = event.response["outcome"]
+    if outcome == "rejected" and entry["result"] == "applied":
+        named_ids = [item["id"] for item in output.get("not_applied", [])]
+        is_entry_reported = (versions, named_ids) == ([], [entry["target"]])
+    else:
+        is_entry_reported = versions == [entry.get("version")]
     return (
         all(receipt[key] == record[key] for key in ("digest", "sequence"))
-        and entry["result"] == DECIDED_OUTCOMES[event.response["outcome"]]
-        and [entry.get("version")] == [result.get("version") for result in results]
+        and outcome in list_true_outcomes(event, record, model)
+        and is_entry_reported
     )
 
 

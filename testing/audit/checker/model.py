@@ -76,6 +76,8 @@ class Version:
     decision: Event | None = None
     acknowledged_us: float = math.inf
     effective_us: float = math.inf
+    # A zone removal that was applied after a move out of its previewed site, so without effect.
+    has_missed_site: bool = False
 
     @property
     def submitted_us(self) -> float:
@@ -105,7 +107,9 @@ class Model:
         versions = self.versions[request["target"]]
         previewed = versions[min(request.get("expected_version", math.inf), len(versions) - 1)]
         state = versions[-1].state.apply_change(request["change"], previewed.state.site)
-        versions.append(Version(state, decision))
+        is_zone_removal = request["change"]["action"] == "remove_zones"
+        has_missed_site = is_zone_removal and state.site != previewed.state.site
+        versions.append(Version(state, decision, has_missed_site=has_missed_site))
         if decision.response["outcome"] != "acknowledged":
             return
         for version in versions:

@@ -13,6 +13,7 @@ import tomllib
 
 from audit.checker import progress
 from audit.checker.__main__ import CHECKS, check_history
+from audit.checker.decisions import matches_record
 from audit.checker.leases import Lease, check_lease_contents, compute_site_id
 from audit.checker.model import Model
 from audit.checker.report import Report
@@ -400,3 +401,21 @@ def test_only_blocking_applies_to_an_unknown_id(
         event = run.add_decision(24 + len(run.log), "b", {"action": action}, version)
         event.request["reason"] = run.log[-1]["reason"] = f"{action} b"
     assert ("precondition_respected" not in run.run_checks().violations) == is_correct
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("outcome", ["acknowledged", "rejected"])
+def test_zone_removal_fails_exactly_if_it_missed_its_site(is_moved: bool, outcome: str) -> None:
+    example = Example()
+    example.log.clear()
+    example.history["decision"].clear()
+    example.add_decision(50, "z", {"action": "enrol", "site": "north", "zones": ["dock"]}, 1)
+    move = {"action": "move", "site": "south" if is_moved else "north", "zones": ["dock"]}
+    example.add_decision(51, "z", move, 2)
+    removal = example.add_decision(52, "z", {"action": "remove_zones", "zones": ["dock"]}, 3)
+    removal.request["expected_version"] = 1
+    if outcome == "rejected":
+        removal.response["outcome"] = outcome
+        removal.response["output"] |= {"entries": [], "not_applied": [{"id": "z"}]}
+    is_accepted = matches_record(removal, example.log[-1], Model(example.history))
+    assert is_accepted == (is_moved == (outcome == "rejected"))

@@ -132,8 +132,13 @@ impl Client {
             self.check_and_submit(change, on_progress).await?;
         }
         let mut entries = change.list_applied_entries();
-        entries.retain(|entry| change.is_repeated || entry.may_have_missed_site(&change.baseline));
-        change.undone_ids = match self.list_undone_entries(&entries).await {
+        let result = if change.is_repeated {
+            self.list_undone_entries(&entries).await
+        } else {
+            entries.retain(|entry| entry.may_have_missed_site(&change.baseline));
+            self.list_missed_zone_removals(&entries).await
+        };
+        change.undone_ids = match result {
             Ok(undone_ids) => undone_ids,
             Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
             Err(error) => return Err(AttemptError::Unverifiable(error)),

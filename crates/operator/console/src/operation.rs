@@ -90,6 +90,9 @@ pub(crate) struct Operation {
     replaced_by: Option<String>,
     #[serde(skip)]
     unsigned_plan: Option<Arc<ChangePlan>>,
+    /// Whether `submit` has answered with success. It then repeats that answer.
+    #[serde(skip)]
+    pub(crate) is_success_reported: bool,
     #[serde(skip)]
     update_time: Instant,
 }
@@ -171,11 +174,12 @@ impl Operation {
         ) && decisions.any(|decision| decision.digest == digest && decision.sequence.is_none())
     }
 
-    /// Returns whether the operation has succeeded and removed trust.
-    pub(crate) fn is_applied_removal(&self) -> bool {
-        self.report.as_ref().is_some_and(|report| {
-            report.state == ChangeState::Acknowledged && report.effective_at.is_some()
-        })
+    /// Returns whether the operation has removed trust, and `submit` has not reported that yet.
+    pub(crate) fn is_unreported_removal(&self) -> bool {
+        !self.is_success_reported
+            && self.report.as_ref().is_some_and(|report| {
+                report.state == ChangeState::Acknowledged && report.effective_at.is_some()
+            })
     }
 
     /// Reports the entries in `undone_ids` as no longer in force.
@@ -192,6 +196,7 @@ impl Operation {
             state,
             is_resending: false,
             is_effective: false,
+            is_success_reported: false,
             preview: Arc::new(preview),
             digests: Vec::new(),
             report: None,

@@ -41,18 +41,18 @@ test("a result does not repeat that nothing changes if the robot changed after t
   assert.match(await getMainText(), /Nothing changes for 1 of 2 robots/);
 });
 
-test("the pages of a lifted revocation say so, and a repeated submit is no success", async () => {
+test("the pages of a lifted revocation say so, and a repeated submit repeats its answer", async () => {
   await previewChange({ ids: "north-0003" });
   await clickButton("Revoke 1 robot");
   await waitForText("No robot trusts these robots any more");
   const submitPath = `/operations/${page.url().split("/").pop()}/submit`;
-  assert.equal((await callApi(submitPath, { reason: "test" })).status, 200);
+  const first = await callApi(submitPath, { reason: "test" });
+  assert.equal(first.status, 200);
 
   changeRobot("reinstate", "north-0003");
   await waitForText("No longer in force for 1 robot");
   assert.doesNotMatch(await getMainText(), /No robot trusts/);
-  const { status, result } = await callApi(submitPath, { reason: "test" });
-  assert.deepEqual([status, result.report.not_applied[0].cause], [409, "undone"]);
+  assert.deepEqual(await callApi(submitPath, { reason: "test" }), first);
 
   await page.getByRole("link", { name: /^Decision / }).click();
   await waitForStatistic("Applied", 1);

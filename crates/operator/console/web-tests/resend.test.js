@@ -34,7 +34,7 @@ test(
 );
 
 test(
-  "an operation that needs confirmation ends when a command confirms it",
+  "an operation that needs confirmation follows the commands that confirm and lift it",
   { timeout: 3 * TIMEOUT_MS },
   async () => {
     const config = cluster.addOperator("cy", "site-operator", "north");
@@ -57,6 +57,8 @@ test(
 
     cluster.runCommand("decision", "resend", "--yes", "--timeout=60", "--config", config);
     await waitForState("effective");
-    assert.equal((await submitPreview()).status, 200);
+    cluster.runCommand("robot", "reinstate", "north-0003", "--reason=found", "--timeout=60", "--yes");
+    const { status, result } = await submitPreview();
+    assert.deepEqual([status, result.report.not_applied[0].cause], [409, "undone"]);
   },
 );

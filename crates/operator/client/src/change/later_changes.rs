@@ -96,6 +96,7 @@ impl Client {
         &self,
         entries: &[AppliedEntry<'_>],
     ) -> Result<Vec<UnappliedId>, ClientError> {
+        let mut undone = self.list_missed_zone_removals(entries).await?;
         // A robot's last entry sets its state; an import can enrol a robot and then revoke it.
         let entries =
             BTreeMap::from_iter(entries.iter().map(|entry| (&entry.change.robot_id, entry)));
@@ -108,7 +109,6 @@ impl Client {
         let lifted_ids = self
             .find_lifted_ids(&entries, &robots, &robot_revocations)
             .await?;
-        let mut undone = self.list_missed_zone_removals(&entries, &robots).await?;
         for ((robot_id, record), revocations) in robots.iter().zip(&robot_revocations) {
             let entry = entries[robot_id];
             if is_in_force(entry, record, revocations) && !lifted_ids.contains(robot_id) {
@@ -162,35 +162,74 @@ impl Client {
         Ok(lifted_ids)
     }
 
-    /// Describes the zone removals whose robot is in another site, with a zone of a removed name.
-    async fn list_missed_zone_removals(
+    /// Describes the zone removals among `entries` that were applied while their robot was in another
+    /// site, if it now has a zone of a removed name there.
+    pub(super) async fn list_missed_zone_removals(
         &self,
-        entries: &BTreeMap<&RobotId, &AppliedEntry<'_>>,
-        robots: &[(RobotId, RobotRecord)],
+        entries: &[AppliedEntry<'_>],
     ) -> Result<Vec<UnappliedId>, ClientError> {
-        let moved_robots = Vec::from_iter(robots.iter().filter_map(|(robot_id, record)| {
-            let enrolment = record.enrolment.as_ref()?;
-            match &entries[robot_id].change.action {
-                RobotAction::RemoveZones { site_id, zones } if *site_id != enrolment.site_id => {
-                    Some((robot_id, enrolment, *site_id, zones))
+        let removals =
+            BTreeMap::from_iter(
+                entries
+                    .iter()
+                    .filter_map(|entry| match &entry.change.action {
+                        RobotAction::RemoveZones { site_id, zones } => {
+                            Some((&entry.change.robot_id, (entry.sequence, *site_id, zones)))
+                        }
+                        _ => None,
+                    }),
+            );
+        if removals.is_empty() {
+            return Ok(Vec::new());
+        }
+        let robots = self
+            .get_robots_with_ids(removals.keys().copied().cloned().collect())
+            .await?;
+        let cursors = robots
+            .iter()
+            .filter(|(robot_id, record)| {
+                record
+                    .get_site_id()
+                    .is_some_and(|site_id| site_id != removals[robot_id].1)
+            })
+            .map(|(robot_id, record)| (robot_id, record.last_sequence))
+            .collect();
+        let mut moved_ids = BTreeSet::new();
+        self.walk_histories::<()>(cursors, usize::MAX, |entry, change, _| {
+            let (sequence, removal_site_id, _) = removals[&change.robot_id];
+            match change.action {
+                RobotAction::Move { site_id, .. }
+                | RobotAction::Enrol { site_id, .. }
+                | RobotAction::EnrolRevoked { site_id, .. }
+                    if entry.record.sequence < sequence =>
+                {
+                    moved_ids.extend((site_id != removal_site_id).then(|| change.robot_id.clone()));
+                    ControlFlow::Continue(false)
                 }
-                _ => None,
+                _ => ControlFlow::Continue(true),
             }
-        }));
+        })
+        .await?;
+        let moved_robots = Vec::from_iter(
+            (robots
+                .iter()
+                .filter(|(robot_id, _)| moved_ids.contains(robot_id)))
+            .filter_map(|(robot_id, record)| Some((robot_id, record.enrolment.as_ref()?))),
+        );
         if moved_robots.is_empty() {
             return Ok(Vec::new());
         }
         let sites = self.get_site_directory().await?;
         let mut missed = Vec::new();
-        for (robot_id, enrolment, site_id, zones) in moved_robots {
+        for (robot_id, enrolment) in moved_robots {
+            let (sequence, site_id, zones) = removals[robot_id];
             let granted_names = sites.get_zone_names(Some(enrolment.site_id), &enrolment.zones);
             let mut names = sites.get_zone_names(Some(site_id), zones);
             names.retain(|name| granted_names.contains(name));
             if !names.is_empty() {
                 let message = format!(
-                    "applied to site {} at log sequence {}, but the robot was moved and is admitted to {} in site {}",
+                    "applied to site {} at log sequence {sequence}, but the robot had been moved and is admitted to {} in site {}",
                     sites.get_site_name(site_id),
-                    entries[robot_id].sequence,
                     names.join(", "),
                     sites.get_site_name(enrolment.site_id)
                 );

@@ -273,3 +273,37 @@ async fn log_reads_start_at_the_replica_that_supplied_the_last_page() {
     // On a loaded machine, a late page lets one read go through all replicas.
     assert!(cluster.lock_state().log_request_counts[0] < earlier_count + 5);
 }
+
+#[tokio::test]
+async fn an_admission_or_move_that_follows_a_zone_removal_does_not_change_its_first_result() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let client = &cluster.client;
+    let command = Command::CreateSite(create_site("south", ["lift", "dock"]));
+    client.submit_command(command, "").await.unwrap();
+    let list_zones = || vec!["dock".to_owned()];
+    let admission = RobotOperation::Admit {
+        zones: list_zones(),
+    };
+    let site = "south".into();
+    for later in [
+        admission.clone(),
+        RobotOperation::Move {
+            site,
+            zones: list_zones(),
+        },
+    ] {
+        let removal = RobotOperation::RemoveZones {
+            zones: list_zones(),
+        };
+        let mut change = client.sign_change(plan_with_quorum(client, "twin", removal).await, "");
+        apply_operation(client, select_ids("twin"), admission.clone())
+            .await
+            .unwrap();
+        cluster.lock_state().apply_decision(&change.decisions[0]);
+        apply_operation(client, select_ids("twin"), later)
+            .await
+            .unwrap();
+        let report = client.submit_change(&mut change, |_, _| ()).await;
+        assert_eq!(report.state, ChangeState::Acknowledged);
+    }
+}

@@ -107,8 +107,8 @@ pub(super) async fn list_revocations(
     Ok(Json(state.client.list_revocations(robot_ids).await?))
 }
 
-/// Answers 200 only if every ID is applied and acknowledged (R3) and, if the request repeats a
-/// removal, is still in force.
+/// Answers 200 only if every ID is applied and acknowledged (R3). If a removal was applied after an
+/// earlier request failed, the first such answer also needs it to be still in force.
 pub(super) async fn submit_operation(
     state: SharedState,
     Path(id): Path<String>,
@@ -127,7 +127,7 @@ pub(super) async fn submit_operation(
         )));
     }
     let sender = state.operations.find_operation(&id)?;
-    let is_repeated_removal = sender.borrow().is_applied_removal();
+    let is_unreported_removal = sender.borrow().is_unreported_removal();
     start_submission(
         &sender,
         &state.client.with_person(signer.person),
@@ -139,7 +139,7 @@ pub(super) async fn submit_operation(
         .await
         .expect("this function holds a sender")
         .clone();
-    if is_repeated_removal {
+    if is_unreported_removal {
         let mut undone_ids = Vec::new();
         for &digest in &operation.digests {
             undone_ids.extend(state.client.find_undone_entries(digest).await?);
@@ -162,6 +162,7 @@ pub(super) async fn submit_operation(
         | OperationState::Submitted
         | OperationState::Committed => StatusCode::GATEWAY_TIMEOUT,
     };
+    sender.send_modify(|operation| operation.is_success_reported |= status == StatusCode::OK);
     Ok((status, Json(operation)))
 }
 
