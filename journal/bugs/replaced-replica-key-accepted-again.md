@@ -10,9 +10,9 @@
 take a replacement from a client, which covers earlier releases of the command. The decision names the configuration version, so no concurrent change can outdate the check.
 The first version also held back a repeated replacement, whose identity key is still current, so that it never got a result. The simulation found that. It now commits and is rejected, as before.
 
-A list of retired keys in the state was proposed. It would have missed all replacements before its activation, and needs a new rules version, which the previous release's operator tools cannot read.
-The checks do not stop a faulty replica from proposing such a replacement, but the administrators must first sign it with an earlier release.
+Under rules version 4 the state also lists the retired keys, and rejects those and the first epoch's in replacements and registrations. That stops a faulty proposer. The list alone would have missed
+the keys that came and went before its activation, for which the two checks above remain.
 
-**Cost.** A replacement downloads about 31 kB for each epoch so far.
+**Cost.** A replacement downloads about 31 kB for each epoch so far, and each epoch adds about seven fingerprints to the state.
 
-**Tests.** `testing/regressions/storage/replaced-replica-key-accepted-again.py`, and `r11_no_replica_accepts_a_replacement_with_a_key_of_an_earlier_epoch` in the simulation.
+**Tests.** `testing/regressions/storage/replaced-replica-key-accepted-again.py`, `from_rules_version_4_no_replica_gets_a_key_of_an_earlier_epoch` in the registry, and `r11_no_replica_accepts_a_replacement_with_a_key_of_an_earlier_epoch` in the simulation.

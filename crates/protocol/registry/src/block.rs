@@ -482,6 +482,8 @@ impl<'a> BlockExecutor<'a> {
         expected: u64,
         change: &ConfigurationChange,
     ) -> Result<u64, EntryError> {
+        let has_retired_key = matches!(change, ConfigurationChange::ReplaceReplica { keys, .. }
+            if [&keys.identity_key, &keys.attestation_key].into_iter().any(|key| self.registry.is_retired_replica_key(key)));
         let configuration = &mut self.registry.configuration;
         // Additions commute, so one may have been approved before other additions applied.
         let is_addition = matches!(change, ConfigurationChange::AddOperator(_))
@@ -494,9 +496,25 @@ impl<'a> BlockExecutor<'a> {
         if change.changes_epoch() && self.effects.next_trust_bundle.is_some() {
             return Err(EntryError::EpochAlreadyChanged);
         }
+        if has_retired_key {
+            return Err(EntryError::InvalidReplicaKeys);
+        }
+        let previous_keys = change
+            .changes_epoch()
+            .then(|| configuration.list_replica_keys());
         configuration.apply_change(change)?;
         if change.changes_epoch() {
             self.effects.next_trust_bundle = Some(configuration.trust_bundle.clone());
+        }
+        if let Some(previous_keys) = previous_keys
+            && self.registry.rules_version >= RulesVersion::V4
+        {
+            for fingerprint in &previous_keys - &configuration.list_replica_keys() {
+                self.registry.retired_replica_keys.insert(fingerprint);
+                self.effects
+                    .changes
+                    .push(StateRecord::RetiredReplicaKey(fingerprint).into());
+            }
         }
         if let ConfigurationChange::ActivateRules(version) = change {
             self.registry.rules_version = *version;

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{Digest, Epoch, PublicKey, ReplicaId, ReplicaKeys, TrustBundle};
 
 use crate::limits::OPERATOR_COUNT_MAX;
-use crate::{ConfigurationChange, EntryError, Operator, Role};
+use crate::{ConfigurationChange, EntryError, Operator, Registry, Role, RulesVersion};
 
 /// The part of the state that only a threshold of administrators can change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -73,6 +73,16 @@ impl Configuration {
                 .next_attestation_keys
                 .values()
                 .any(|(_, next_key)| next_key == key)
+    }
+
+    /// Lists the fingerprints of the keys that replicas hold now or have registered.
+    pub(crate) fn list_replica_keys(&self) -> BTreeSet<Digest> {
+        let replicas = self.trust_bundle.replicas.iter();
+        let held = replicas.flat_map(|keys| [&keys.identity_key, &keys.attestation_key]);
+        let registered = self.next_attestation_keys.values().map(|(_, key)| key);
+        held.chain(registered)
+            .map(PublicKey::compute_fingerprint)
+            .collect()
     }
 
     fn add_operator(&mut self, operator: &Operator) -> Result<(), EntryError> {
@@ -152,6 +162,20 @@ impl Configuration {
     }
 }
 
+impl Registry {
+    /// Returns whether `key` is of the first epoch or was retired under rules version 4, from which
+    /// version on no replica can get such a key.
+    pub(crate) fn is_retired_replica_key(&self, key: &PublicKey) -> bool {
+        let mut first_keys = self.genesis.trust_bundle.replicas.iter();
+        self.rules_version >= RulesVersion::V4
+            && !self.configuration.is_replica_key(key)
+            && (self
+                .retired_replica_keys
+                .contains(&key.compute_fingerprint())
+                || first_keys.any(|keys| keys.identity_key == *key || keys.attestation_key == *key))
+    }
+}
+
 fn check_lockout(administrator_count: u32, approval_threshold: u8) -> Result<(), EntryError> {
     if administrator_count < u32::from(approval_threshold) {
         return Err(EntryError::AdministratorLockout {
@@ -163,8 +187,9 @@ fn check_lockout(administrator_count: u32, approval_threshold: u8) -> Result<(),
 }
 
 /// Fails if `change` would make a key valid again that a replica had in one of the `bundles` of the
-/// cluster, and no longer has in `current`. The state holds no earlier bundle, so those who sign or
-/// accept the change check this. Its expected version excludes a later change of the result.
+/// cluster, and no longer has in `current`. The state lacks the keys that were retired before rules
+/// version 4, so those who sign or accept the change check this.
+/// Its expected version excludes a later change of the result.
 pub fn check_retired_replica_keys<'a>(
     change: &ConfigurationChange,
     current: &TrustBundle,

@@ -140,6 +140,7 @@ impl Registry {
             limit_usage: BTreeMap::new(),
             join_tokens: BTreeMap::new(),
             gateway_directory: Default::default(),
+            retired_replica_keys: Default::default(),
             gateway_keys: Default::default(),
         };
         let mut block = registry.begin_block(Height(0));

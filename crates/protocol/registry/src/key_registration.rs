@@ -108,6 +108,7 @@ impl Registry {
         }
         if key.get_suite() != self.get_trust_bundle().suite
             || self.configuration.is_replica_key(key)
+            || self.is_retired_replica_key(key)
         {
             return Err(RegistrationError::InvalidKey);
         }

@@ -1,6 +1,6 @@
 //! Rebuilds a registry from the records of [`Table::State`](crate::Table::State).
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use qlease_core::directory::GatewayDirectory;
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
@@ -32,6 +32,7 @@ pub struct RegistryLoader {
     limit_usage: BTreeMap<LimitScope, u64>,
     join_tokens: BTreeMap<(SiteId, u16), JoinTokenRecord>,
     gateway_directory: GatewayDirectory,
+    retired_replica_keys: BTreeSet<Digest>,
 }
 
 impl Registry {
@@ -74,6 +75,9 @@ impl RegistryLoader {
             StateRecord::Robot(robot_id, record) => self.robots.push((robot_id, record)),
             StateRecord::RetiredRobotKey(key_hash) => {
                 self.used_robot_keys.insert(key_hash);
+            }
+            StateRecord::RetiredReplicaKey(fingerprint) => {
+                self.retired_replica_keys.insert(fingerprint);
             }
             StateRecord::OperatorAdditionCount(count) => self.operator_addition_count = count,
             StateRecord::RulesVersion(version) => self.rules_version = Some(version),
@@ -151,6 +155,7 @@ impl RegistryLoader {
             limit_usage: self.limit_usage,
             join_tokens: self.join_tokens,
             gateway_directory: self.gateway_directory,
+            retired_replica_keys: self.retired_replica_keys,
             gateway_keys: self.gateway_keys.into(),
         })
     }

@@ -146,6 +146,8 @@ pub(crate) enum StateRecord {
     GatewayKeysOptional,
     OperatorAdditionCount(u64),
     SiteStatus(SiteId, SiteStatus),
+    /// The fingerprint of a key that a replica no longer has. Needs rules version 4.
+    RetiredReplicaKey(Digest),
 }
 
 impl StateRecord {
@@ -162,6 +164,7 @@ impl StateRecord {
             Self::SiteStatus(site_id, _) => join(b"t/", &site_id.0.to_be_bytes()),
             Self::Robot(robot_id, _) => join(b"r/", robot_id.as_str().as_bytes()),
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),
+            Self::RetiredReplicaKey(fingerprint) => join(b"x/", &fingerprint.0),
             Self::OperatorAdditionCount(_) => b"operator-additions".to_vec(),
             Self::RulesVersion(_) => b"rules".to_vec(),
             Self::Revocations(robot_id, _) => join(b"v/", robot_id.as_str().as_bytes()),

@@ -51,6 +51,7 @@ pub enum RulesVersion {
     /// Gateway addresses have a precondition, and sites can be retired.
     V3 = 3,
     /// A retirement can name the version that it expects.
+    /// No replica can get a key of an earlier epoch.
     V4 = 4,
 }
 

@@ -158,6 +158,49 @@ fn a_replacement_cannot_reuse_a_replica_key() {
 }
 
 #[test]
+fn from_rules_version_4_no_replica_gets_a_key_of_an_earlier_epoch() {
+    for version in [RulesVersion::V3, RulesVersion::V4] {
+        let mut fixture = Fixture::with_rules_version(version);
+        let first_key = fixture.cluster.bundle.replicas[3].attestation_key.clone();
+        let register_keys = |fixture: &mut Fixture, first_seed: u8| {
+            for index in 0..7 {
+                fixture.apply_registration(&fixture.sign_registration(index, first_seed + index));
+            }
+        };
+        for first_seed in [100, 110] {
+            register_keys(&mut fixture, first_seed);
+            fixture
+                .apply_configuration_change(RotateAttestationKeys)
+                .unwrap();
+        }
+        let is_accepted = version < RulesVersion::V4;
+        let registration = fixture.sign_registration(0, 100);
+        let restored = fixture.restore_registry();
+        assert_eq!(
+            restored.verify_key_registration(&registration).is_ok(),
+            is_accepted
+        );
+        for (index, attestation_key) in [
+            (0, first_key),
+            (1, create_key(103).get_public_key().clone()),
+        ] {
+            register_keys(&mut fixture, 120 + 10 * index);
+            let result = fixture.apply_configuration_change(ReplaceReplica {
+                replica_id: ReplicaId(3),
+                keys: ReplicaKeys {
+                    identity_key: create_key(200 + index).get_public_key().clone(),
+                    attestation_key,
+                },
+            });
+            assert_eq!(
+                result.err(),
+                (!is_accepted).then_some(EntryError::InvalidReplicaKeys)
+            );
+        }
+    }
+}
+
+#[test]
 fn a_replayed_registration_does_not_restore_a_lost_key() {
     let mut fixture = Fixture::new();
     let first = fixture.sign_registration(0, 100);
