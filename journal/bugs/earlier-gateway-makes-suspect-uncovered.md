@@ -1,0 +1,13 @@
+# With a gateway of 0.3.0, every contact list warns of a gap in the suspect's reports
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** the answer says whose reports do not cover the whole period (`docs/exposure.md`).
+- **Symptom:** the suspect's agent ran throughout, and its report supplied the only contact. `robot explain --contacts` still
+  lists the suspect in `uncovered_robots`, and warns that its reports do not cover the period. This lasts from the upgrade
+  of the command line until that of the gateways.
+- **Cause:** a gateway of 0.3.0 omits the subject's record, and `create_exposure` in `crates/operator/client/src/exposure.rs`
+  takes a missing record for one without coverage.
+- **Proposed fix:** describe it in the upgrade procedure, or word the warning as "no gateway confirms".
+- **Runs:** 2 of 2 with a gateway of 0.3.0, and 0 of 1 with a new one.
+- **Script:** none in the repository, because it needs the programs of 0.3.0.
+- Status: open

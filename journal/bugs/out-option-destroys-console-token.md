@@ -1,0 +1,11 @@
+# `--out` overwrites the console's token
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** `--out` never replaces a key, token, configuration or device (`docs/cli.md`).
+- **Symptom:** `robot export --out` replaced the file of `console --token-file` with exit code 0. It also replaced `genesis.bin`.
+- **Cause:** `check_replaceable` in `crates/platform/config/src/output.rs` takes every file that is neither TOML nor an archive
+  for a report. The token is 64 hexadecimal digits.
+- **Proposed fix:** also refuse a file that holds only such a token, or a genesis.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control`.
+- **Script:** `testing/regressions/submission/out-option-destroys-console-token.py`.
+- Status: open
