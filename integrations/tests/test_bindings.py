@@ -216,3 +216,23 @@ def test_lift_checks_entry_and_always_permits_exit(workspace: Workspace) -> None
         time.sleep(REVOCATION_BOUND_S)
         assert send_command(f"exit {agent.robot_id}") == "permitted"
         assert "expired" in send_command(entry_command)
+
+
+def test_forked_child_cannot_use_or_disconnect_the_inherited_client(workspace: Workspace) -> None:
+    program = """
+import os, signal, sys, qlease
+client = qlease.Client(sys.argv[1])
+if os.fork() == 0:
+    signal.alarm(30)
+    try:
+        client.export_lease()
+    except qlease.AgentUnavailableError as error:
+        client = qlease.Client(sys.argv[1])
+        os._exit("fork" not in str(error))
+    os._exit(1)
+assert os.wait()[1] == 0
+assert client.get_motion().reason != "agent_unavailable"
+client.export_lease()
+"""
+    socket_path = workspace.start_agent().socket_path
+    subprocess.run([sys.executable, "-c", program, socket_path], check=True, timeout=60)

@@ -51,7 +51,7 @@ pub unsafe extern "C" fn qlease_check_surroundings(
     untrusted: *mut QleaseUntrustedNeighbour,
     surroundings: Option<&mut MaybeUninit<QleaseSurroundings>>,
 ) -> QleaseStatus {
-    run_call(|| {
+    let status = run_call(|| {
         let output = require_pointer(surroundings, "surroundings")?.write(QleaseSurroundings {
             speed_limit_m_s: client.map_or_else(
                 || RobotSettings::default().conservative_speed_m_s,
@@ -102,5 +102,10 @@ pub unsafe extern "C" fn qlease_check_surroundings(
             reason: result.reason.map_or(c"", get_limit_reason_name).as_ptr(),
         };
         Ok(())
-    })
+    });
+    if let Some(client) = client.filter(|_| !matches!(status, QleaseStatus::Ok)) {
+        // Text that is not UTF-8 fails before the check. An empty zone name makes the agent report it.
+        client.0.check_surroundings("", &[], &[]).ok();
+    }
+    status
 }

@@ -1,5 +1,6 @@
 """Forwards velocity commands through a CommandClamp, in the type that their publisher uses."""
 
+import time
 from collections.abc import Sequence
 from dataclasses import replace
 from uuid import UUID
@@ -155,7 +156,11 @@ class VelocityOutput:
         return problems
 
     def wait_for_command(self, timeout_s: float) -> None:
-        self._wait_set.wait(duration(seconds=timeout_s))
+        if self._subscriptions:
+            self._wait_set.wait(duration(seconds=timeout_s))
+        else:
+            # A wait set without a condition returns at once.
+            time.sleep(timeout_s)
 
     def _create_endpoints(self, topic: str, type_name: str) -> None:
         command_type = self._types_by_name[type_name]

@@ -151,7 +151,8 @@ class RetiredRobots:
             f"--label={MANUFACTURER_LABEL}={vehicle.manufacturer}",
             f"--label={SERIAL_NUMBER_LABEL}={vehicle.serial_number}",
         )
-        return [robot["id"] for robot in robots]
+        # The filter ignores letter case, and MQTT topics do not.
+        return [robot["id"] for robot in robots if parse_vehicle(robot["labels"]) == vehicle]
 
     def _log_state(self, retirement: Retirement, message: str | None) -> None:
         with self._condition:

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Two robots meet while both list 64 switched-off robots as approaching. The control lists none."""
 
 import queue

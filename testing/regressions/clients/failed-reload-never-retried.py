@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Installs a configuration 2 s before the trust bundle that it names.
 
 The control reverses the order.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """A forked child creates its own client and frees the inherited one.
 
 The control frees only its own.

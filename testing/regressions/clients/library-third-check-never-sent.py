@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Checks three admitted neighbours in three consecutive calls of each cycle.
 
 The control spaces the calls.

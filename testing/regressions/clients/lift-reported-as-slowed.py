@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """A lift without zones challenges an admitted robot repeatedly. In the control, it challenges none."""
 
 import ctypes

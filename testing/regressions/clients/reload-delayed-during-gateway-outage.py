@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Changes the conservative speed repeatedly while no gateway answers.
 
 In the control, all answer.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Runs the adapter while no node publishes drive commands. The control has an idle publisher."""
 
 import os

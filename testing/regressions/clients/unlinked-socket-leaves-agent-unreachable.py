@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Deletes the socket of a running agent, and restarts the agent if it exits.
 
 The control deletes nothing.

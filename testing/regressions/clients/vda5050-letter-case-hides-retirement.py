@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Retires vehicle A17 while vehicle a17 of the same site is active. The control has b17 instead."""
 
 from client_fixture import Vda5050Site, format_vehicle_labels, poll_until, run_reproduction

@@ -1,17 +1,17 @@
 //! One blocking connection to an agent.
 
-use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qlease_clock::read_monotonic_time;
 use qlease_core::MonotonicTime;
-use socket2::{Domain, SockAddr, SockRef, Socket, Type};
 
+use super::stream::DeadlineStream;
 use crate::protocol::{Greeting, PROTOCOL_VERSION, Request, RequestError, Response, Update};
 
-/// How long a request waits for a frozen agent. A healthy one answers in well under a millisecond.
+/// How long a call waits for a frozen agent. A healthy one answers in well under a millisecond.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The longest response in bytes: 256 contacts with 1,024 zones each fit.
@@ -50,25 +50,26 @@ impl ClientError {
 /// [`ClientError::Refused`] it must be dropped.
 #[derive(Debug)]
 pub struct Connection {
-    reader: BufReader<UnixStream>,
+    reader: BufReader<DeadlineStream>,
     line: Vec<u8>,
 }
 
 impl Connection {
     /// Connects to the agent's socket and reads its greeting.
     pub fn open(socket_path: &Path) -> Result<(Self, Greeting), ClientError> {
+        Self::open_until(socket_path, create_deadline())
+    }
+
+    pub(super) fn open_until(
+        socket_path: &Path,
+        deadline: Instant,
+    ) -> Result<(Self, Greeting), ClientError> {
         let start_time = read_monotonic_time();
-        let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-        socket.set_read_timeout(Some(REQUEST_TIMEOUT))?;
-        // The write timeout also bounds `connect`, which blocks once a frozen agent's backlog is full.
-        socket.set_write_timeout(Some(REQUEST_TIMEOUT))?;
-        socket
-            .connect(&SockAddr::unix(socket_path)?)
-            .map_err(|error| {
-                io::Error::new(error.kind(), format!("{}: {error}", socket_path.display()))
-            })?;
+        let stream = DeadlineStream::connect(socket_path, deadline).map_err(|error| {
+            io::Error::new(error.kind(), format!("{}: {error}", socket_path.display()))
+        })?;
         let mut connection = Self {
-            reader: BufReader::new(socket.into()),
+            reader: BufReader::new(stream),
             line: Vec::new(),
         };
         match connection.read_response()? {
@@ -84,28 +85,33 @@ impl Connection {
 
     /// Sends `request` and waits for its response.
     pub fn send_request(&mut self, request: &Request) -> Result<Response, ClientError> {
+        self.send_request_until(request, create_deadline())
+    }
+
+    pub(super) fn send_request_until(
+        &mut self,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
         self.line.clear();
         serde_json::to_writer(&mut self.line, request).expect("a request is valid JSON");
         self.line.push(b'\n');
-        let mut remaining = self.line.as_slice();
-        while !remaining.is_empty() {
-            // A C program does not ignore SIGPIPE, and must survive the agent's exit.
-            match SockRef::from(self.reader.get_ref())
-                .send_with_flags(remaining, libc::MSG_NOSIGNAL)
-            {
-                Ok(size) => remaining = &remaining[size..],
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
+        self.reader.get_mut().deadline = Some(deadline);
+        self.reader.get_mut().write_all(&self.line)?;
         self.read_response()
     }
 
-    /// Subscribes, and returns the whole state and a handle that can interrupt [`Self::read_update`].
+    /// Subscribes before the deadline of [`Self::open`], and returns the whole state and a handle
+    /// that can interrupt [`Self::read_update`].
     pub(super) fn start_subscription(&mut self) -> Result<(Update, UnixStream), ClientError> {
-        let update = expect_update(self.send_request(&Request::Subscribe {})?)?;
-        self.reader.get_ref().set_read_timeout(None)?;
-        Ok((update, self.reader.get_ref().try_clone()?))
+        let deadline = self
+            .reader
+            .get_ref()
+            .deadline
+            .unwrap_or_else(create_deadline);
+        let update = expect_update(self.send_request_until(&Request::Subscribe {}, deadline)?)?;
+        self.reader.get_mut().deadline = None;
+        Ok((update, self.reader.get_ref().stream.try_clone()?))
     }
 
     /// Returns the next update, or `None` for the response to a `check_surroundings` request.
@@ -131,6 +137,11 @@ impl Connection {
             response => Ok(response),
         }
     }
+}
+
+/// Returns the deadline of a call that starts now.
+pub(super) fn create_deadline() -> Instant {
+    Instant::now() + REQUEST_TIMEOUT
 }
 
 fn expect_update(response: Response) -> Result<Update, ClientError> {

@@ -66,12 +66,13 @@ impl AgentClient {
 
     fn wait_for_zone(&self, name: &str) -> Result<ZoneId, ClientError> {
         retry_while_refused(|| {
-            // This makes the agent fetch a name that it lacks.
+            if let Ok(Some(zone)) = self.subscription.read_mirror().zones.find_zone(name) {
+                return Ok(zone);
+            }
+            // This makes the agent fetch a name that it lacks. For a known zone, the agent would
+            // report equipment without zones as slowed.
             self.check_surroundings(name, &[], &[])?;
-            let zone = self.subscription.read_mirror().zones.find_zone(name)?;
-            Ok(zone.ok_or_else(|| {
-                RequestError::new(ErrorCode::NotReady, "agent has no zone names yet")
-            })?)
+            Err(RequestError::new(ErrorCode::NotReady, "agent has no zone names yet").into())
         })
     }
 

@@ -9,16 +9,20 @@ mod entry;
 mod mirror;
 mod sensed_robots;
 mod session;
+mod stream;
 mod subscription;
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use qlease_core::{MonotonicTime, RobotId, ZoneId};
 use qlease_robot::Verdict;
 use qlease_robot::peer::MessageAuthenticator;
 
+use self::connection::create_deadline;
 pub use self::connection::{ClientError, Connection};
 pub use self::entry::EntryChallenge;
 use self::sensed_robots::SensedRobots;
@@ -30,18 +34,22 @@ use crate::protocol::{
 
 /// A thread-safe client of one agent. It reconnects after a restart of the agent and begins its
 /// contacts again. Dropping it ends them.
+///
+/// A forked child must connect its own client. It may drop the inherited one, whose requests fail.
 #[derive(Debug)]
 pub struct AgentClient {
     socket_path: PathBuf,
     subscription: Subscription,
-    session: Arc<Mutex<ApplicationSession>>,
+    session: Arc<parking_lot::Mutex<ApplicationSession>>,
 }
 
 impl AgentClient {
     /// Connects to the running agent at `socket_path`.
     pub fn connect(socket_path: impl AsRef<Path>) -> Result<Self, ClientError> {
         let socket_path = std::path::absolute(socket_path)?;
-        let session = Arc::new(Mutex::new(ApplicationSession::new(socket_path.clone())));
+        let session = Arc::new(parking_lot::Mutex::new(ApplicationSession::new(
+            socket_path.clone(),
+        )));
         Ok(Self {
             subscription: Subscription::start(socket_path.clone(), Arc::clone(&session))?,
             socket_path,
@@ -102,12 +110,12 @@ impl AgentClient {
         robot_id: &RobotId,
         address: Option<SocketAddr>,
     ) -> Result<(), ClientError> {
-        lock_mutex(&self.session).begin_contact(robot_id, address)
+        self.call_session(|session, deadline| session.begin_contact(robot_id, address, deadline))
     }
 
     /// Ends this client's contact with `robot_id`, if it has one.
     pub fn end_contact(&self, robot_id: &RobotId) -> Result<(), ClientError> {
-        lock_mutex(&self.session).end_contact(robot_id)
+        self.call_session(|session, deadline| session.end_contact(robot_id, deadline))
     }
 
     /// Computes the authenticator to send to `robot_id` together with `payload`.
@@ -159,7 +167,24 @@ impl AgentClient {
     }
 
     fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
-        lock_mutex(&self.session).send_request(request)
+        self.call_session(|session, deadline| session.send_request(request, deadline))
+    }
+
+    /// Runs `call` with one deadline, which includes the wait for other threads' calls.
+    fn call_session<T>(
+        &self,
+        call: impl FnOnce(&mut ApplicationSession, Instant) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        if self.subscription.is_inherited() {
+            // The child would read the responses to its parent's requests.
+            return Err(
+                io::Error::other("the client was created before fork; create a new one").into(),
+            );
+        }
+        let deadline = create_deadline();
+        let session = self.session.try_lock_until(deadline);
+        let mut session = session.ok_or(io::Error::from(io::ErrorKind::TimedOut))?;
+        call(&mut session, deadline)
     }
 }
 

@@ -3,6 +3,7 @@
 //! Requests travel on the subscription's connection, whose thread discards their responses. At most
 //! one is unanswered, so it fits the socket's buffer even if the agent is frozen.
 
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
@@ -18,6 +19,9 @@ use crate::surroundings::{parse_robot_id, validate_arguments};
 
 /// How often unchanged arguments are sent again, so that another client's calls end no contact.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Bounds the queue while the agent is frozen.
+const RECENT_CHECK_COUNT_MAX: usize = 256;
 
 /// The arguments of one check. They serialize as [`Request::CheckSurroundings`](crate::protocol::Request).
 #[derive(Serialize)]
@@ -45,6 +49,15 @@ impl SensedRobots<'_> {
         Ok(())
     }
 
+    fn encode_request(&self) -> Vec<u8> {
+        let mut neighbours = self.neighbours.iter().flatten();
+        let is_valid = self.validate().is_ok() && neighbours.all(|id| RobotId::new(id).is_ok());
+        let robots = if is_valid { self } else { &Self::INVALID };
+        let mut line = serde_json::to_vec(robots).expect("a request is valid JSON");
+        line.push(b'\n');
+        line
+    }
+
     /// Computes a hash that ignores the order of the robots, which often follows their distance.
     fn compute_fingerprint(&self, hasher: &DefaultHashBuilder) -> u64 {
         let neighbours = self.neighbours.iter().flatten().map(|id| (id, false));
@@ -55,38 +68,52 @@ impl SensedRobots<'_> {
     }
 }
 
-/// What the agent was last told on one connection.
+/// A check of the last [`REPEAT_INTERVAL`].
+#[derive(Debug)]
+struct RecentCheck {
+    fingerprint: u64,
+    repeat_at: MonotonicTime,
+    /// The request, until it is sent.
+    line: Option<Vec<u8>>,
+}
+
+/// What the agent has been told on one connection, and is still to be told.
 #[derive(Debug, Default)]
 pub(super) struct SensedRobotSender {
     pub(super) is_response_pending: bool,
     hasher: DefaultHashBuilder,
-    fingerprint: u64,
-    repeat_at: MonotonicTime,
+    /// Oldest first. An application may make several different checks in each cycle.
+    checks: VecDeque<RecentCheck>,
 }
 
 impl SensedRobotSender {
-    /// Sends `robots` if they changed or are due. A later call sends what this one has to skip.
-    pub(super) fn send_robots(
-        &mut self,
-        now: MonotonicTime,
-        stream: &UnixStream,
-        robots: SensedRobots,
-    ) {
+    /// Queues `robots` unless an equal check is recent. Returns whether a request can be sent now.
+    pub(super) fn queue_check(&mut self, now: MonotonicTime, robots: SensedRobots) -> bool {
         let fingerprint = robots.compute_fingerprint(&self.hasher);
-        if self.is_response_pending || (fingerprint == self.fingerprint && now < self.repeat_at) {
-            return;
+        self.checks.retain(|check| now < check.repeat_at);
+        if !self
+            .checks
+            .iter()
+            .any(|check| check.fingerprint == fingerprint)
+        {
+            if self.checks.len() == RECENT_CHECK_COUNT_MAX {
+                self.checks.pop_front();
+            }
+            self.checks.push_back(RecentCheck {
+                fingerprint,
+                repeat_at: now + REPEAT_INTERVAL,
+                line: Some(robots.encode_request()),
+            });
         }
-        let mut neighbours = robots.neighbours.iter().flatten();
-        let is_valid = robots.validate().is_ok() && neighbours.all(|id| RobotId::new(id).is_ok());
-        let robots = if is_valid {
-            robots
-        } else {
-            SensedRobots::INVALID
+        !self.is_response_pending && self.checks.iter().any(|check| check.line.is_some())
+    }
+
+    /// Sends the oldest queued request. The previous one must have its response.
+    pub(super) fn send_next_check(&mut self, stream: &UnixStream) {
+        let Some(line) = self.checks.iter_mut().find_map(|check| check.line.take()) else {
+            return;
         };
         self.is_response_pending = true;
-        (self.fingerprint, self.repeat_at) = (fingerprint, now + REPEAT_INTERVAL);
-        let mut line = serde_json::to_vec(&robots).expect("a request is valid JSON");
-        line.push(b'\n');
         let flags = libc::MSG_NOSIGNAL | libc::MSG_DONTWAIT;
         if SockRef::from(stream).send_with_flags(&line, flags).ok() != Some(line.len()) {
             // The subscription's thread then reconnects, unless it is already doing so.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
 
+use super::connection::create_deadline;
 use super::mirror::Mirror;
 use super::sensed_robots::{SensedRobotSender, SensedRobots};
 use super::session::ApplicationSession;
@@ -22,6 +23,8 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct Subscription {
     shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
+    /// The process in which `thread` runs.
+    process_id: u32,
 }
 
 #[derive(Debug)]
@@ -30,14 +33,14 @@ struct Shared {
     /// The stream that the thread reads. `None` tells the thread to exit.
     stream: Mutex<Option<UnixStream>>,
     sender: Mutex<SensedRobotSender>,
-    session: Arc<Mutex<ApplicationSession>>,
+    session: Arc<parking_lot::Mutex<ApplicationSession>>,
     socket_path: PathBuf,
 }
 
 impl Subscription {
     pub(super) fn start(
         socket_path: PathBuf,
-        session: Arc<Mutex<ApplicationSession>>,
+        session: Arc<parking_lot::Mutex<ApplicationSession>>,
     ) -> Result<Self, ClientError> {
         let (connection, stream, mirror) = open_subscription(&socket_path)?;
         let shared = Arc::new(Shared {
@@ -56,7 +59,13 @@ impl Subscription {
         Ok(Self {
             shared,
             thread: Some(thread),
+            process_id: std::process::id(),
         })
+    }
+
+    /// Returns whether this process got the subscription through `fork`.
+    pub(super) fn is_inherited(&self) -> bool {
+        std::process::id() != self.process_id
     }
 
     pub(super) fn check_surroundings(
@@ -66,9 +75,11 @@ impl Subscription {
         let result = self.read_mirror().check_surroundings(&robots);
         // A failed check is sent too, so that the agent reports it and looks for new zones.
         if let Ok(mut sender) = self.shared.sender.try_lock()
+            && sender.queue_check(read_monotonic_time(), robots)
+            && !self.is_inherited()
             && let Ok(Some(stream)) = self.shared.stream.try_lock().as_deref()
         {
-            sender.send_robots(read_monotonic_time(), stream, robots);
+            sender.send_next_check(stream);
         }
         result
     }
@@ -84,6 +95,10 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
+        if self.is_inherited() {
+            // The parent still uses the stream, and the handle may now denote a thread of the child.
+            return std::mem::forget(self.thread.take());
+        }
         if let Some(stream) = lock_mutex(&self.shared.stream).take() {
             // It fails only if the agent has closed the stream, which wakes the thread too.
             stream.shutdown(Shutdown::Both).ok();
@@ -100,14 +115,18 @@ impl Shared {
         while let Some(mut connection) = next_connection {
             while let Ok(update) = connection.read_update() {
                 let Some(update) = update else {
-                    lock_mutex(&self.sender).is_response_pending = false;
+                    let mut sender = lock_mutex(&self.sender);
+                    sender.is_response_pending = false;
+                    if let Some(stream) = &*lock_mutex(&self.stream) {
+                        sender.send_next_check(stream);
+                    }
                     continue;
                 };
                 self.write_mirror().apply_update(update);
                 // A request timeout closes the session and so ends its contacts. A thread that
                 // holds the lock restores them itself, and a failure is retried at the next update.
-                if let Ok(mut session) = self.session.try_lock() {
-                    session.ensure_connection().ok();
+                if let Some(mut session) = self.session.try_lock() {
+                    session.ensure_connection(create_deadline()).ok();
                 }
             }
             self.write_mirror().discard_answers();
@@ -124,10 +143,10 @@ impl Shared {
             };
             *lock_mutex(&self.stream).as_mut()? = stream;
             *lock_mutex(&self.sender) = SensedRobotSender::default();
-            let mut session = lock_mutex(&self.session);
+            let mut session = self.session.lock();
             session.close_connection();
             *self.write_mirror() = mirror;
-            session.ensure_connection().ok();
+            session.ensure_connection(create_deadline()).ok();
             return Some(connection);
         }
         None

@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use qlease_robot::DistrustReason;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
 use tokio_util::codec::{FramedRead, LinesCodec};
 
 use super::agent::SharedAgent;
@@ -25,12 +26,24 @@ const CONNECTION_COUNT_MAX: usize = 64;
 /// The pause after `accept` fails, for example for lack of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How often the socket's path is examined.
+const PATH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A client can authenticate messages as the robot, so other users may not connect.
 const SOCKET_MODE: u32 = 0o660;
 
 pub(super) struct Server {
     listener: UnixListener,
     path: PathBuf,
+    file_id: FileId,
+}
+
+/// The device and the inode of a file.
+type FileId = (u64, u64);
+
+fn read_file_id(path: &Path) -> io::Result<FileId> {
+    let metadata = path.symlink_metadata()?;
+    Ok((metadata.dev(), metadata.ino()))
 }
 
 impl Server {
@@ -52,13 +65,42 @@ impl Server {
         Ok(Self {
             listener: socket.listen(CONNECTION_COUNT_MAX as u32)?,
             path: path.to_owned(),
+            file_id: read_file_id(path)?,
         })
     }
 
-    pub(super) async fn accept_clients(&self, agent: &Arc<SharedAgent>) {
+    /// Listens again if the socket was deleted or replaced. Connected clients are unaffected.
+    async fn restore_socket(&mut self) -> io::Result<()> {
+        let (path, file_id) = (self.path.clone(), self.file_id);
+        let bind_if_lost = move || {
+            let is_lost = read_file_id(&path).ok() != Some(file_id);
+            is_lost.then(|| Self::bind(&path)).transpose()
+        };
+        if let Some(server) = tokio::task::spawn_blocking(bind_if_lost).await?? {
+            tracing::warn!(path = %self.path.display(), "socket_path was removed, so the agent listens again");
+            *self = server;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn accept_clients(mut self, agent: &Arc<SharedAgent>) {
         let mut tasks = JoinSet::new();
+        let mut path_checks = tokio::time::interval(PATH_CHECK_INTERVAL);
+        path_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut logged_error = None;
         for connection in (0..).map(ConnectionId) {
-            let mut stream = match self.listener.accept().await {
+            let result = tokio::select! {
+                result = self.listener.accept() => result,
+                _ = path_checks.tick() => {
+                    let error = self.restore_socket().await.err().map(|error| error.to_string());
+                    if let Some(error) = error.as_ref().filter(|_| error != logged_error) {
+                        tracing::error!(error, "lost socket_path and cannot listen on it; retrying");
+                    }
+                    logged_error = error;
+                    continue;
+                }
+            };
+            let mut stream = match result {
                 Ok((stream, _)) => stream,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
@@ -91,7 +133,9 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         // A socket that remains is replaced at the next start.
-        fs::remove_file(&self.path).ok();
+        if read_file_id(&self.path).ok() == Some(self.file_id) {
+            fs::remove_file(&self.path).ok();
+        }
     }
 }
 

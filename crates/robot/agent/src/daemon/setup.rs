@@ -4,6 +4,7 @@ mod reload;
 mod search;
 
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,22 +43,36 @@ impl SetupTask<'_> {
     pub(super) async fn follow_changes(mut self, mut watcher: FileWatcher) {
         let (mut search, mut stored_state) = (SiteSearch::new(), self.site_state.clone());
         loop {
-            let request = self.access_state(join::read_request).await;
-            self.publish_status(request.is_some().then_some(search.join_state));
-            search.advance_search(&mut self, request).await;
-            if stored_state != self.site_state {
-                let state = self.site_state.clone();
-                // `StateWriter` reports an unwritable directory.
-                if self
-                    .access_state(move |path| state.store(path))
-                    .await
-                    .is_ok()
-                {
-                    stored_state = self.site_state.clone();
+            let mut reload = pin!(watcher.wait_for_files(self.agent, self.config.clone()));
+            // A reload cancels the search, which can take seconds. It applies what that has learnt.
+            let files = loop {
+                let request = self.access_state(join::read_request).await;
+                self.publish_status(request.is_some().then_some(search.join_state));
+                tokio::select! {
+                    biased;
+                    () = search.advance_search(&mut self, request) => {}
+                    files = &mut reload => break files,
                 }
+                self.store_site_state(&mut stored_state).await;
+                if let Ok(files) = tokio::time::timeout(CHECK_INTERVAL, &mut reload).await {
+                    break files;
+                }
+            };
+            self.apply_files(files).await;
+        }
+    }
+
+    async fn store_site_state(&self, stored_state: &mut SiteState) {
+        if *stored_state != self.site_state {
+            let state = self.site_state.clone();
+            // `StateWriter` reports an unwritable directory.
+            if self
+                .access_state(move |path| state.store(path))
+                .await
+                .is_ok()
+            {
+                *stored_state = self.site_state.clone();
             }
-            tokio::time::sleep(CHECK_INTERVAL).await;
-            watcher.reload_changed_files(&mut self).await;
         }
     }
 

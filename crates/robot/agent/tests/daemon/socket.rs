@@ -212,6 +212,50 @@ fn answers_of_a_frozen_agent_end_at_their_deadline() {
 }
 
 #[test]
+fn calls_of_several_threads_to_a_frozen_agent_time_out_together() {
+    const THREAD_COUNT: u32 = 30;
+    let fixture = Fixture::new();
+    let listener = UnixListener::bind(&fixture.config.socket_path).unwrap();
+    let frozen_agent = thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        let greeting = json!({"type": "greeting", "protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.2});
+        let motion = json!({"mode": "normal", "valid_until_us": 0});
+        let update = json!({"type": "update", "motion": motion, "peers": {}});
+        writeln!(stream, "{greeting}\n{update}").unwrap();
+        (listener, stream)
+    });
+    let client = fixture.connect_client();
+    let _sockets = frozen_agent.join().unwrap();
+    let start_time = read_monotonic_time();
+    thread::scope(|scope| {
+        for _ in 0..THREAD_COUNT {
+            scope.spawn(|| {
+                assert!(matches!(
+                    client.fetch_status(),
+                    Err(ClientError::Unavailable(_))
+                ))
+            });
+        }
+    });
+    // One after another, the calls take 2 s each.
+    assert!(read_monotonic_time() < start_time + THREAD_COUNT * Duration::from_secs(1));
+}
+
+#[test]
+fn agent_listens_again_after_its_socket_is_deleted_and_leaves_another_file_alone() {
+    let fixture = Fixture::new();
+    let (agent, path) = (fixture.start_agent(), &fixture.config.socket_path);
+    std::fs::remove_file(path).unwrap();
+    wait_until("the agent listens", || UnixStream::connect(path).is_ok());
+    fixture.connect_client().fetch_status().unwrap();
+    let other_path = path.with_extension("other");
+    std::fs::write(&other_path, "data").unwrap();
+    std::fs::rename(other_path, path).unwrap();
+    drop(agent);
+    assert_eq!(std::fs::read(path).unwrap(), b"data");
+}
+
+#[test]
 fn agent_starts_despite_a_stale_socket_and_damaged_pair_keys() {
     let fixture = Fixture::new();
     drop(UnixListener::bind(&fixture.config.socket_path).unwrap());

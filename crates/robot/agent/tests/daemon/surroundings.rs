@@ -129,3 +129,19 @@ fn frozen_agent_blocks_no_call_and_full_speed_ends_at_its_deadline() {
         Some(LimitReason::Motion(MotionReason::AgentUnavailable))
     );
 }
+
+#[test]
+fn each_of_several_checks_in_a_cycle_reaches_the_agent() {
+    let fixture = Fixture::new();
+    let _agent = fixture.start_agent();
+    let client = fixture.connect_client();
+    let robot_ids = Vec::from_iter((10..40).map(|index| format!("peer-{index}")));
+    wait_until("all contacts exist together", || {
+        for robot_id in &robot_ids {
+            client
+                .check_surroundings("dock", &[Some(robot_id)], &[])
+                .unwrap();
+        }
+        client.fetch_status().unwrap().peers.len() == robot_ids.len()
+    });
+}

@@ -14,7 +14,7 @@ use qlease_core::session::ProofKind;
 
 use super::PeerContext;
 use super::cache::PeerCache;
-use super::neighbour::Neighbour;
+use super::neighbour::{Neighbour, Proximity};
 use crate::traffic::policy::{REPAIR_MARGIN, REQUEST_TIMEOUT};
 
 #[derive(Clone, Copy)]
@@ -36,6 +36,16 @@ impl RequestState {
     pub(super) const READY: Self = Self::Idle {
         not_before: MonotonicTime::ZERO,
     };
+}
+
+/// After this many timeouts a peer is probably switched off, and such peers take turns.
+const SILENT_TIMEOUT_COUNT: u32 = 3;
+
+/// Orders the contacts that compete for the budget of key exchanges. The lowest is served first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ExchangeRank {
+    is_approaching: bool,
+    attempt_count: u32,
 }
 
 /// The next request of a contact.
@@ -91,6 +101,26 @@ impl Neighbour {
             gateway,
             late_gateway,
         })
+    }
+
+    /// Returns the rank and the due time of a contact that lacks a pair key.
+    pub(super) fn rank_exchange(&self, cache: &PeerCache) -> Option<(ExchangeRank, MonotonicTime)> {
+        let contact = self
+            .contact
+            .filter(|_| self.get_pair_key(cache).is_none())?;
+        let (attempt_count, due_at) = match self.request {
+            RequestState::Idle { not_before } => (0, not_before),
+            RequestState::Pending {
+                timeout_count,
+                timeout,
+                ..
+            } => (timeout_count.min(SILENT_TIMEOUT_COUNT) + 1, timeout),
+        };
+        let rank = ExchangeRank {
+            is_approaching: contact.proximity == Proximity::Approaching,
+            attempt_count,
+        };
+        Some((rank, due_at))
     }
 
     /// Selects the gateway after `previous`, or the preferred one, among those without a notice.

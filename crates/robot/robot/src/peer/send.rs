@@ -1,6 +1,7 @@
 //! Collects what is due for all neighbours into one batch for a gateway.
 
 use alloc::vec::Vec;
+use core::time::Duration;
 
 use qlease_core::session::{BatchContent, BatchItem, ProofKind, ProofStamp};
 use qlease_core::{MonotonicTime, SiteVersion};
@@ -112,15 +113,37 @@ impl PeerSet {
         let (now, cache) = (context.now, &self.cache);
         let refresh_age = context.traffic.compute_refresh_age(gateway);
         self.timers[gateway].due_at = MonotonicTime::MAX;
-        for neighbour in self.neighbours.iter_mut() {
+        // All gateways share the budget of key exchanges, so a better rank at another one goes first.
+        let other_exchange = self
+            .neighbours
+            .iter()
+            .filter_map(|neighbour| {
+                let (rank, _) = neighbour.rank_exchange(cache)?;
+                let request = neighbour.plan_request(context, cache)?;
+                (request.gateway != gateway && request.due_at <= now)
+                    .then_some((rank, request.gateway))
+            })
+            .min();
+        let mut neighbours = Vec::from_iter(self.neighbours.iter_mut());
+        neighbours.sort_by_key(|neighbour| neighbour.rank_exchange(cache));
+        let mut yields_to = None;
+        for neighbour in neighbours {
             let answer = neighbour.mailboxes[gateway].due_answer.take();
             if answer.is_none() && neighbour.contact.is_none() {
                 continue;
             }
             let pair_key = neighbour.get_pair_key(cache);
-            let request = neighbour
+            let mut request = neighbour
                 .plan_request(context, cache)
                 .filter(|request| request.gateway == gateway && request.due_at <= now);
+            if let Some((other_rank, other_gateway)) = other_exchange
+                && neighbour
+                    .rank_exchange(cache)
+                    .is_some_and(|(rank, _)| other_rank < rank)
+                && request.take().is_some()
+            {
+                yields_to = Some(other_gateway);
+            }
             let kind = if let Some(request) = request {
                 Some(neighbour.start_request(context, request, pair_key.is_none()))
             } else if answer.is_some() {
@@ -155,6 +178,10 @@ impl PeerSet {
                 items.push(neighbour.create_exchange_item(cache, message));
             }
             neighbour.schedule_batches(context, cache, &mut self.timers);
+        }
+        if let Some(other_gateway) = yields_to {
+            let other_timeout = self.timers[other_gateway].get_timeout();
+            self.timers[gateway].not_before = other_timeout.max(now + Duration::from_millis(1));
         }
     }
 }

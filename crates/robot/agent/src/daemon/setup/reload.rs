@@ -7,11 +7,14 @@ use std::sync::Arc;
 use qlease_config::ConfigFile;
 use qlease_core::TrustBundle;
 
-use super::{SetupTask, run_blocking};
+use super::{CHECK_INTERVAL, SetupTask, SharedAgent, run_blocking};
 use crate::{AgentConfig, check_startup};
 
 /// The inode, size and status change time of a file, or `None` if it is inaccessible.
 type FileVersion = Option<(u64, u64, i64, i64)>;
+
+/// A valid configuration and its trust bundle.
+type Files = (AgentConfig, Arc<TrustBundle>);
 
 pub(in crate::daemon) struct FileWatcher {
     config_file: Option<PathBuf>,
@@ -28,36 +31,54 @@ impl FileWatcher {
         }
     }
 
-    pub(super) async fn reload_changed_files(&mut self, task: &mut SetupTask<'_>) {
-        let paths = [
-            self.config_file.clone(),
-            Some(task.config.trust_bundle_file.clone()),
-        ];
-        let versions = run_blocking(move || {
-            Vec::from_iter(paths.iter().flatten().map(|path| read_version(path)))
-        })
-        .await;
-        if std::mem::replace(&mut self.versions, versions) == self.versions {
-            return;
-        }
-        let (path, current) = (self.config_file.clone(), task.config.clone());
-        let result = run_blocking(move || load_files(path.as_deref(), current)).await;
-        task.agent.lock().setup.reload_error = result.as_ref().err().cloned();
-        let (config, bundle) = match result {
-            Ok(files) => files,
-            Err(error) => {
-                return tracing::warn!(%error, "cannot reload, so the previous settings stay in use");
+    /// Returns the files once they have changed and are valid. A failed load is repeated at each
+    /// check, because its cause can be in another file, such as a new trust bundle.
+    pub(super) async fn wait_for_files(
+        &mut self,
+        agent: &SharedAgent,
+        current: AgentConfig,
+    ) -> Files {
+        let mut last_error = None;
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let paths = [
+                self.config_file.clone(),
+                Some(current.trust_bundle_file.clone()),
+            ];
+            let versions = run_blocking(move || {
+                Vec::from_iter(paths.iter().flatten().map(|path| read_version(path)))
+            })
+            .await;
+            let is_changed = std::mem::replace(&mut self.versions, versions) != self.versions;
+            if !is_changed && last_error.is_none() {
+                continue;
             }
-        };
-        task.site_state.set_cluster(bundle.cluster);
-        if config.site != task.config.site {
-            task.site_state.set_site(&config, &config.site);
+            let (path, current) = (self.config_file.clone(), current.clone());
+            let result = run_blocking(move || load_files(path.as_deref(), current)).await;
+            agent.lock().setup.reload_error = result.as_ref().err().cloned();
+            match result {
+                Ok(files) => return files,
+                Err(error) if last_error.as_ref() == Some(&error) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot reload, so the previous settings stay in use");
+                    last_error = Some(error);
+                }
+            }
         }
-        if config != task.config {
+    }
+}
+
+impl SetupTask<'_> {
+    pub(super) async fn apply_files(&mut self, (config, bundle): Files) {
+        self.site_state.set_cluster(bundle.cluster);
+        if config.site != self.config.site {
+            self.site_state.set_site(&config, &config.site);
+        }
+        if config != self.config {
             tracing::info!("reloaded the configuration");
         }
-        task.config = config;
-        task.apply_changes(Some(bundle)).await;
+        self.config = config;
+        self.apply_changes(Some(bundle)).await;
     }
 }
 
@@ -71,10 +92,7 @@ fn read_version(path: &Path) -> FileVersion {
     ))
 }
 
-fn load_files(
-    config_file: Option<&Path>,
-    current: AgentConfig,
-) -> Result<(AgentConfig, Arc<TrustBundle>), String> {
+fn load_files(config_file: Option<&Path>, current: AgentConfig) -> Result<Files, String> {
     let config = match config_file {
         Some(path) => AgentConfig::load(path).map_err(|error| error.to_string())?,
         None => current.clone(),

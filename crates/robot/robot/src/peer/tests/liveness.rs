@@ -7,9 +7,9 @@ use qlease_core::session::{DeliveryItem, ExchangeMessage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use super::site::{Site, create_key, create_robot, get_id};
-use crate::PairKeyRecord;
+use super::site::{Site, ZONE, create_key, create_robot, get_id};
 use crate::peer::CACHED_PEER_COUNT_MAX;
+use crate::{PairKeyRecord, Proximity};
 
 #[test]
 fn cold_contact_takes_four_large_items_and_cached_contact_two_proofs() {
@@ -157,6 +157,57 @@ fn absent_peers_do_not_block_a_key_exchange() {
     site.begin_contact(0, 1);
     site.advance_ms(300);
     site.assert_trust(0, 1);
+}
+
+#[test]
+fn many_absent_peers_starve_neither_a_new_nor_a_returning_one() {
+    for (absent_proximity, is_returning) in [Proximity::Near, Proximity::Approaching]
+        .into_iter()
+        .flat_map(|proximity| [(proximity, false), (proximity, true)])
+    {
+        let mut site = Site::new(2);
+        for absent_peer in 10..250 {
+            site.robots[0]
+                .open_contact(site.now.monotonic, &get_id(absent_peer), absent_proximity)
+                .unwrap();
+        }
+        site.filter = Box::new(|_| false);
+        if is_returning {
+            site.begin_contact(0, 1);
+        }
+        site.advance_ms(30_000);
+        site.filter = Box::new(|_| true);
+        if !is_returning {
+            site.begin_contact(0, 1);
+        }
+        // Among near robots that have all been silent, one turn of 240 exchanges takes 5 s.
+        site.advance_ms(match (absent_proximity, is_returning) {
+            (_, false) => 200,
+            (Proximity::Approaching, true) => 1200,
+            (Proximity::Near, true) => 6000,
+        });
+        println!("{absent_proximity:?}, returning: {is_returning}");
+        site.assert_trust(0, 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug key-exchange-deadlock-after-crash")]
+fn one_sided_contact_survives_a_lost_pair_key_and_any_two_lost_items() {
+    for (first, second) in (0..12).flat_map(|second| (0..second).map(move |first| (first, second)))
+    {
+        let mut site = Site::new(2);
+        site.begin_contact(0, 1);
+        site.advance_ms(500);
+        site.restart_robot(1, create_key(1));
+        let mut indexes = 0..;
+        site.filter = Box::new(move |_| ![first, second].contains(&indexes.next().unwrap()));
+        site.advance_ms(5000);
+        assert!(
+            site.check_zone(0, 1, ZONE).is_trusted(),
+            "known bug key-exchange-deadlock-after-crash: lost items {first} and {second}"
+        );
+    }
 }
 
 #[test]
