@@ -1,0 +1,13 @@
+# A frozen gateway moves contacts to the end of its pause
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** the times of a contact list are accurate to 30 s (`docs/exposure.md`).
+- **Symptom:** eleven robots met the suspect, and the gateway was then frozen for 60 s. Five contacts were listed 50 to 55 s
+  late. A query for the true period omits such a contact, but warns of a gap. Version 0.3.0 does the same.
+- **Cause:** a report carries only its age at transmission. `store_report` in `crates/server/gateway/src/contact_history.rs`
+  subtracts it from the time at which the gateway reads the datagram, which waited in the socket during the pause.
+- **Proposed fix:** neither store nor acknowledge a report that was queued for more than a few seconds, by the kernel's receive
+  timestamp or by a gap in the gateway's own ticks. The robot then sends it again with its present age.
+- **Runs:** 3 of 3 with the trigger, and 0 of 1 with `--control`.
+- **Script:** `testing/regressions/reports/exposure-shifts-contact-after-gateway-pause.py`.
+- Status: open
