@@ -2,14 +2,16 @@
 
 - **Found by** a model that wrote none of the code.
 - **Promise:** keys that the backup had removed stay unusable after a restore (`docs/runbook.md`).
-- **Symptom:** the backup retired `amr-1`. Before the restore, the same key was enrolled in the new cluster as `amr-1b`.
-  The restore exited with 0 and no warning about it, and `amr-1b` stayed active and got a lease. Under its old ID, the
-  key loses its trust.
+- **Symptom:** the backup retired `amr-1` and replaced the key of `amr-2`. Before the restore, both old keys were enrolled in
+  the new cluster as `amr-1b` and `amr-2b`. The first restore exited with 3 and named only `amr-1`. Its repetition exited with 0
+  and no warning, and both robots stayed active. `amr-1b` got a lease. Under their old IDs, the keys lose their trust.
 - **Cause:** `plan_enrolment_restore` in `crates/operator/client/src/inventory/restore.rs` compares only the backup's
   IDs with the retired keys. `RetireRobotKeys` does nothing for a key that is in use
-  (`crates/protocol/registry/src/block.rs`).
+  (`crates/protocol/registry/src/block.rs`). The first failure is no check: `restore_last_enrolments` enrols `amr-1` with its
+  last key, which is rejected. The same decision retires `amr-1`, so the repetition skips it.
 - **Proposed fix:** list all robots of the new cluster, and revoke each one whose key the backup retired, or has under a
-  revoked ID.
-- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the key is enrolled under its old ID).
+  revoked ID. Let `restore_last_enrolments` continue after `RobotKeyInUse`. That rejection also ends, once, the repetition of
+  a restore that release 0.3 began, because that release retires the keys first.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the keys are enrolled under their old IDs).
 - **Test:** `testing/regressions/recovery/restore-trusts-retired-key-under-other-id.py`.
 - Status: open

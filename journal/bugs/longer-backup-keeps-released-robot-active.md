@@ -1,0 +1,16 @@
+# A longer backup does not remove a robot that was retired and released
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** `backup restore` applies a longer backup to a recovered cluster (`docs/backups.md`), and keys that the backup had
+  removed stay unusable (`docs/runbook.md`).
+- **Symptom:** after a first backup, `amr-1` was retired as stolen, and its ID was released for a replacement. A new cluster was
+  restored from the first backup, and its robots were reinstated. The restore of the longer backup then exited with 0 and no
+  warning about `amr-1`, which stayed active with the retired key and got a lease.
+- **Cause:** a release clears the robot's removals (`crates/operator/client/src/archive/removals.rs`). `RestorePlan::add_robot` in
+  `crates/operator/client/src/inventory/restore.rs` returns for a record without an enrolment, before it compares the new
+  cluster's key with the retired keys.
+- **Proposed fix:** revoke every robot of the new cluster whose key the backup retired, as
+  `restore-trusts-retired-key-under-other-id.md` proposes.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the ID is not released).
+- **Test:** `testing/regressions/recovery/longer-backup-keeps-released-robot-active.py`.
+- Status: open
