@@ -53,6 +53,7 @@ impl SharedAgent {
             epoch_changed: Notify::new(),
             agent: Mutex::new(Agent {
                 storage_error: None,
+                site_storage_error: None,
                 setup: SetupStatus::default(),
                 conservative_speed_m_s: config.robot.conservative_speed_m_s,
                 robot,
@@ -183,6 +184,8 @@ pub(super) struct Agent {
     /// The whole state, from which each subscriber derives its own updates.
     pub(super) state: watch::Sender<Arc<Update>>,
     pub(super) storage_error: Option<String>,
+    /// Why the last write of the site and its gateways failed.
+    pub(super) site_storage_error: Option<String>,
     pub(super) setup: SetupStatus,
     pub(super) conservative_speed_m_s: f64,
     pub(super) tracker: ContactTracker,
@@ -351,7 +354,11 @@ impl Agent {
             slowdown_count: self.reporter.slowdown_count,
             slowdown_duration_ms: self.reporter.slowdown_duration.as_millis() as u64,
             key_exchange_count: self.robot.get_peer_statistics().key_exchange_count,
-            storage_error: self.storage_error.clone(),
+            storage_error: self
+                .storage_error
+                .as_ref()
+                .or(self.site_storage_error.as_ref())
+                .cloned(),
             setup: self.setup.clone().into(),
             peers,
         }

@@ -63,16 +63,13 @@ impl SetupTask<'_> {
     }
 
     async fn store_site_state(&self, stored_state: &mut SiteState) {
-        if *stored_state != self.site_state {
+        if *stored_state != self.site_state || self.agent.lock().site_storage_error.is_some() {
             let state = self.site_state.clone();
-            // `StateWriter` reports an unwritable directory.
-            if self
-                .access_state(move |path| state.store(path))
-                .await
-                .is_ok()
-            {
+            let result = self.access_state(move |path| state.store(path)).await;
+            if result.is_ok() {
                 *stored_state = self.site_state.clone();
             }
+            self.agent.lock().site_storage_error = result.err().map(|error| error.to_string());
         }
     }
 
