@@ -8,9 +8,7 @@
 - **Cause:** the old replica had stored its next key as `attestation.key.FINGERPRINT`. The replacement overrides its registration
   (`registry/src/configuration.rs`, `start_next_epoch`), so the key is in no bundle and is never erased. `FileKeyStore::open` (`replica/src/keys.rs`)
   loads it, and `register_next_key` (`ledger/reconfiguration.rs`) prefers any unused key to a new one. `generate_replica_keys` ignores the file.
-- **Proposed fix:** `keygen replica` refuses to create an identity key beside later attestation keys. The replica registers only a key
-  that it generated under its current identity key, and erases others. If the registry only refuses former keys, the replica offers this one
-  without end and never rotates.
-- **Runs:** 2 of 2 in the old key directory, 0 of 2 in an empty one.
+- **Fix:** a replica registers only a key that the running process has generated. It uses a key from the directory only if the log already
+  has it as this replica's. That needs no record of the identity under which a file was made. The predecessor's file stays, unused.
+- **Cost:** a restart between generating a key and its registration leaves one more unused key file.
 - **Test:** `testing/regressions/storage/replacement-reuses-suspect-next-key.py`.
-- **Status:** open

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Replaces a replica on its own host, and rotates keys. The control uses an empty key directory."""
 
 import shutil

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Follows the runbook for a missing attestation key on three replicas. The control does so on two."""
 
 from pathlib import Path

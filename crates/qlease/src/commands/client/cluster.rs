@@ -101,7 +101,7 @@ pub async fn check_epoch_change(
     // R11: only a replica that holds its attestation key can sign a closing.
     anyhow::ensure!(
         health.has_quorum,
-        "fewer than {quorum_size} replicas attest and reach each other, so the epoch could not be closed; starting a new one now would stop the cluster"
+        "fewer than {quorum_size} replicas attest and reach each other, so the epoch could not be closed; starting a new one now would stop the cluster; repair the replicas and put missing attestation keys back, or restore a backup into a new cluster"
     );
     if matches!(change, ConfigurationChange::ReplaceReplica { .. }) {
         let current = session.client.get_configuration().await?.trust_bundle;

@@ -4,7 +4,7 @@
 //! for example for lack of file descriptors. A failed operation is repeated at each heartbeat.
 
 use qlease_config::ConfigError;
-use qlease_core::{ReplicaId, SigningKey, TrustBundle};
+use qlease_core::{PublicKey, ReplicaId, SigningKey, TrustBundle};
 
 use super::epochs::Epochs;
 use crate::ReplicaOptions;
@@ -14,6 +14,7 @@ pub(super) struct KeyMaintenance {
     key_store: Box<dyn KeyStore>,
     has_update_failed: bool,
     has_generation_failed: bool,
+    last_generated_key: Option<PublicKey>,
 }
 
 impl KeyMaintenance {
@@ -22,6 +23,7 @@ impl KeyMaintenance {
             key_store,
             has_update_failed: false,
             has_generation_failed: false,
+            last_generated_key: None,
         }
     }
 
@@ -43,10 +45,17 @@ impl KeyMaintenance {
 
     /// Generates a key of the signature suite of `bundle`.
     pub(super) fn generate_key(&mut self, bundle: &TrustBundle) -> Option<SigningKey> {
-        record_result(
+        let key = record_result(
             self.key_store.generate_key(bundle.suite),
             &mut self.has_generation_failed,
-        )
+        )?;
+        self.last_generated_key = Some(key.get_public_key().clone());
+        Some(key)
+    }
+
+    /// Returns whether `key` is the newest that this process has generated.
+    pub(super) fn is_last_generated(&self, key: &SigningKey) -> bool {
+        self.last_generated_key.as_ref() == Some(key.get_public_key())
     }
 
     /// Stores the certified bundle and erases the retired keys. The change that certifies the bundle

@@ -188,15 +188,17 @@ impl Reconfiguration {
         now: MonotonicTime,
     ) {
         let id = context.options.id;
-        let mut unused_keys = self.keys.list_unused_keys(&self.epochs, id);
+        let unused_keys = self.keys.list_unused_keys(&self.epochs, id);
         if unused_keys
             .iter()
             .any(|key| registry.get_next_attestation_key(id) == Some(key.get_public_key()))
         {
             return;
         }
+        // Any other key in the directory may be that of a replaced replica, and known to an attacker.
         let Some(key) = unused_keys
-            .pop()
+            .into_iter()
+            .find(|key| self.keys.is_last_generated(key))
             .or_else(|| self.keys.generate_key(registry.get_trust_bundle()))
         else {
             return;
