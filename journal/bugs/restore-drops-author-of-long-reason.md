@@ -6,7 +6,8 @@
   restoring administrator, and the responder nowhere.
 - **Cause:** `create_removal_decision` in `crates/operator/client/src/inventory/restore.rs` appends the author to the
   reason, and then truncates the result to 1,024 bytes.
-- **Proposed fix:** truncate the reason, and then append the author.
+- **Fix:** the reason is shortened so that the author's name fits after it.
+- **Cost:** such a reason loses its last bytes, which the backup still has.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (a reason of 100 bytes).
 - **Test:** `testing/regressions/recovery/restore-drops-author-of-long-reason.py`.
-- Status: open
+- Status: fixed

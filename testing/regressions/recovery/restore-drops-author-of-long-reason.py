@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restores a revocation whose reason has 1,020 bytes. --control has a reason of 100 bytes."""
 
 import json

@@ -242,10 +242,11 @@ impl Client {
     /// The decision depends only on the arguments, the cluster and this operator's key, so it
     /// applies at most once (R5).
     fn create_removal_decision(&self, removal: &Removal, command: Command) -> Decision {
-        let mut reason = format!(
-            "{} [restored; decided by {}]",
-            removal.reason, removal.author
-        );
+        let suffix = format!(" [restored; decided by {}]", removal.author);
+        let kept_size = removal
+            .reason
+            .floor_char_boundary(REASON_SIZE_MAX.saturating_sub(suffix.len()));
+        let mut reason = format!("{}{suffix}", &removal.reason[..kept_size]);
         reason.truncate(reason.floor_char_boundary(REASON_SIZE_MAX));
         Decision {
             cluster_id: self.get_trust_bundle().cluster,
