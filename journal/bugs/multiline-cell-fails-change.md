@@ -6,7 +6,9 @@
   but exits with 3, and names `... 2` and `... 7` as not applied. `reinstate` changes no robot. Version 0.3.0 applied both.
 - **Cause:** `ignore_cells` in `crates/operator/client/src/input/id_table.rs` does not declare a cell with a line break and a
   delimiter as ignored, so `report_dropped_words` reports each of its words that has a digit.
-- **Proposed fix:** declare the cell's first line, and each later line that has too few cells to be a row.
+- **Fix:** a cell with a line break and a delimiter counts as swallowed rows only if it holds a possible ID. Requiring a
+  delimiter after the line break failed: a stray quotation mark in the first column swallows its own row's ID.
+- **Cost:** such a note that mentions a robot still gives exit code 3.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no line break).
 - **Script:** `testing/regressions/selection/multiline-cell-fails-change.py`.
-- Status: open
+- Status: fixed

@@ -5,7 +5,9 @@
 - **Symptom:** `robot export --out` replaced the file of `console --token-file` with exit code 0. It also replaced `genesis.bin`.
 - **Cause:** `check_replaceable` in `crates/platform/config/src/output.rs` takes every file that is neither TOML nor an archive
   for a report. The token is 64 hexadecimal digits.
-- **Proposed fix:** also refuse a file that holds only such a token, or a genesis.
+- **Fix:** a file of 64 hexadecimal digits counts as a token. A file with a zero byte, such as `genesis.bin`, is
+  replaced only by a command that can decode it as its own output.
+- **Cost:** an export does not replace a UTF-16 file, or a damaged lease.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control`.
 - **Script:** `testing/regressions/submission/out-option-destroys-console-token.py`.
-- Status: open
+- Status: fixed

@@ -6,7 +6,9 @@
   also revoked `north-0003`, with exit code 0. Version 0.3.0 did not.
 - **Cause:** each quotation mark is then a cell by itself on its line, so `replace_ditto_marks` in
   `crates/operator/client/src/input/id_table.rs` replaces both, and the cell's content becomes a row.
-- **Proposed fix:** a quotation mark that is alone on its line is no ditto mark, because its row would have no ID.
+- **Fix:** a quotation mark that is alone on its line is no ditto mark. If the closing mark is followed by a further
+  cell, the text is also a valid table with ditto marks, and is read as one, which errs towards revoking.
+- **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no second line break).
 - **Script:** `testing/regressions/selection/quoted-cell-read-as-ditto-marks.py`.
-- Status: open
+- Status: fixed

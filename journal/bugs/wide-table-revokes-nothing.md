@@ -6,8 +6,9 @@
   revokes nothing. The exit code is 3, and the message advises a column named "id". Version 0.3.0 revoked the robots.
 - **Cause:** `find_id_column` in `crates/operator/client/src/input/id_table.rs` gives up above `COLUMN_COUNT_MAX`, although
   it scans no rows if the header names the ID column.
-- **Proposed fix:** apply the limit only to `ColumnEvidence::Content`, and let `may_be_list` scan the rows once. Trimming
-  trailing empty columns first would also do.
+- **Fix:** the limit applies only if the rows are much shorter than the header, which is the case that takes quadratic
+  time.
+- **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (256 columns).
 - **Script:** `testing/regressions/selection/wide-table-revokes-nothing.py`.
-- Status: open
+- Status: fixed

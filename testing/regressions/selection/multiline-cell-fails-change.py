@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes and reinstates from a CSV file whose quoted note has a comma, a line break and numbers.
 --control has a space in place of the line break.
 """

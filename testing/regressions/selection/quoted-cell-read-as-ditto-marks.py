@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes from a CSV file in which a quoted cell of another column starts and ends with a line break.
 --control omits the last line break.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes from a CSV file with a column `id` and 1,022 empty columns. --control has 254."""
 
 import selection_harness as harness

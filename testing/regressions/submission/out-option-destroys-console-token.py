@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Names the console's token file as an output file. --control names a new file."""
 
 from pathlib import Path

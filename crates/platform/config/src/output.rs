@@ -15,21 +15,25 @@ const ARCHIVE_PREFIX: &[u8] = b"qlease-archive";
 /// The limit of Linux on the symbolic links in one path.
 const LINK_COUNT_MAX: usize = 40;
 
-/// What a command writes. Any output may replace a [`Self::Report`] or a file of its own kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The length of the console's token, in hexadecimal digits.
+const TOKEN_LENGTH: usize = 64;
+
+/// What a command writes. Any output may replace a [`Self::Text`] or a file of its own kind.
+#[derive(Clone, Copy, Debug)]
 pub enum OutputKind {
-    /// A file that a command can write again, such as a list, a lease or a proposal.
-    Report,
+    /// A list or a table.
+    Text,
     /// A trust bundle.
     TrustBundle,
     /// A backup or an audit export.
     Archive,
+    /// A binary format, such as that of a lease, with the predicate that recognizes it.
+    Binary(fn(&[u8]) -> bool),
 }
 
-/// Writes a [`OutputKind::Report`] to the file that [`resolve_output_file`] returns.
-pub fn write_output_file(path: &Path, bytes: &[u8]) -> Result<(), ConfigError> {
-    let path = resolve_output_file(path, OutputKind::Report)?;
-    write_file(&path, bytes, FileAccess::Public)
+/// Writes `bytes` to the file that [`resolve_output_file`] returns.
+pub fn write_output_file(path: &Path, bytes: &[u8], kind: OutputKind) -> Result<(), ConfigError> {
+    write_file(&resolve_output_file(path, kind)?, bytes, FileAccess::Public)
 }
 
 /// Follows the symbolic links of `path`, and fails unless an output of `kind` may replace the target.
@@ -69,18 +73,28 @@ fn check_replaceable(path: &Path, kind: OutputKind) -> io::Result<()> {
     File::open(path)?
         .take(TOML_SIZE_MAX)
         .read_to_end(&mut bytes)?;
-    // No report is a TOML table with a key.
+    // No list or table of robots is a TOML table with a key.
     let table = toml::from_slice::<toml::Table>(&bytes).unwrap_or_default();
-    let (actual_kind, description) = if bytes.starts_with(ARCHIVE_PREFIX) {
-        (OutputKind::Archive, "a backup or an audit export")
+    let text = bytes.trim_ascii();
+    let is_token = text.len() == TOKEN_LENGTH && text.iter().all(u8::is_ascii_hexdigit);
+    let (is_own_kind, description) = if bytes.starts_with(ARCHIVE_PREFIX) {
+        (
+            matches!(kind, OutputKind::Archive),
+            "a backup or an audit export",
+        )
+    } else if bytes.contains(&0) {
+        (
+            matches!(kind, OutputKind::Binary(is_format) if is_format(&bytes)),
+            "binary data of another kind",
+        )
     } else if table.contains_key("bundle") {
-        (OutputKind::TrustBundle, "a trust bundle")
-    } else if table.is_empty() {
-        return Ok(());
+        (matches!(kind, OutputKind::TrustBundle), "a trust bundle")
+    } else if is_token || !table.is_empty() {
+        (false, "a key, a token or a configuration")
     } else {
-        return Err(create_refusal("a key, a token or a configuration"));
+        return Ok(());
     };
-    if actual_kind == kind {
+    if is_own_kind {
         Ok(())
     } else {
         Err(create_refusal(description))

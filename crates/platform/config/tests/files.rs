@@ -129,23 +129,36 @@ fn invalid_configuration_names_the_cause() {
 }
 
 #[test]
-fn output_replaces_only_reports_and_its_own_kind() {
-    use OutputKind::{Archive, Report, TrustBundle};
-
+fn output_replaces_only_text_and_its_own_kind() {
+    let kinds = [
+        ("text", OutputKind::Text),
+        ("bundle", OutputKind::TrustBundle),
+        ("archive", OutputKind::Archive),
+        (
+            "lease",
+            OutputKind::Binary(|bytes| bytes.starts_with(b"lease")),
+        ),
+    ];
     let directory = tempdir().unwrap();
     let path = |name: &str| directory.path().join(name);
     generate_operator_key(directory.path()).unwrap();
     write_trust_bundle(&path("bundle"), &TestCluster::new(1).bundle).unwrap();
     fs::write(path("backup"), b"qlease-archive/2\n\xff").unwrap();
+    fs::write(path("lease"), b"lease\0").unwrap();
+    fs::write(path("genesis.bin"), b"genesis\0").unwrap();
+    fs::write(path("token"), "0f".repeat(32)).unwrap();
     fs::write(path("robots.csv"), "id,site\namr-1,north\n").unwrap();
     fs::write(path("operator.toml"), "key_file = 'operator.key'\n").unwrap();
     std::os::unix::fs::symlink("operator.key", path("key-link")).unwrap();
     std::os::unix::fs::symlink("loop", path("loop")).unwrap();
     for (name, expected_kinds) in [
-        ("absent", &[Report, TrustBundle, Archive][..]),
-        ("robots.csv", &[Report, TrustBundle, Archive]),
-        ("bundle", &[TrustBundle]),
-        ("backup", &[Archive]),
+        ("absent", &["text", "bundle", "archive", "lease"][..]),
+        ("robots.csv", &["text", "bundle", "archive", "lease"]),
+        ("bundle", &["bundle"]),
+        ("backup", &["archive"]),
+        ("lease", &["lease"]),
+        ("genesis.bin", &[]),
+        ("token", &[]),
         ("operator.key", &[]),
         ("operator.toml", &[]),
         ("key-link", &[]),
@@ -154,9 +167,11 @@ fn output_replaces_only_reports_and_its_own_kind() {
         ("/dev/null", &[]),
         ("/dev/stdout", &[]),
     ] {
-        let mut kinds = vec![Report, TrustBundle, Archive];
-        kinds.retain(|&kind| resolve_output_file(&path(name), kind).is_ok());
-        assert_eq!(kinds, expected_kinds, "{name}");
+        let accepted = kinds
+            .iter()
+            .filter(|(_, kind)| resolve_output_file(&path(name), *kind).is_ok());
+        let kind_names = Vec::from_iter(accepted.map(|(kind_name, _)| *kind_name));
+        assert_eq!(kind_names, expected_kinds, "{name}");
     }
 }
 
@@ -165,7 +180,7 @@ fn output_is_written_through_a_link_whose_target_is_absent() {
     let directory = tempdir().unwrap();
     let link = directory.path().join("link");
     std::os::unix::fs::symlink("target", &link).unwrap();
-    write_output_file(&link, b"report").unwrap();
+    write_output_file(&link, b"report", OutputKind::Text).unwrap();
     assert!(link.is_symlink());
     assert_eq!(
         fs::read(directory.path().join("target")).unwrap(),

@@ -12,7 +12,8 @@ use crate::inventory::{DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name
 
 /// Replaces the padding of a table that is aligned with spaces.
 const PADDING_DELIMITER: u8 = 0x1f;
-/// Most columns of a table that is read. Choosing the ID column scans all rows for each column.
+/// Most columns of a table with short rows. Choosing the ID column scans all rows for each column,
+/// which is linear in the input only if the rows are about as wide as the header.
 const COLUMN_COUNT_MAX: usize = 256;
 
 /// What identifies the ID column, strongest first.
@@ -66,7 +67,7 @@ pub(super) fn read_id_column(
         list.ignore_syntax(&join_cells(&names), enrolled);
     }
     for comment in preamble.extract_if(.., |row| is_comment(&row[0])) {
-        header.ignore_cells(&comment, list);
+        header.ignore_cells(&comment, enrolled, list);
     }
     let mut words = Vec::from_iter(preamble.iter().map(join_cells));
     match header.find_id_column(&body, enrolled) {
@@ -126,7 +127,8 @@ fn find_header(rows: &[StringRecord], delimiter: u8, enrolled: &EnrolledWords) -
 impl Header {
     /// Returns `None` if several columns could be the ID column.
     fn find_id_column(&self, body: &[StringRecord], enrolled: &EnrolledWords) -> Option<usize> {
-        if self.names.len() > COLUMN_COUNT_MAX {
+        let cell_count: usize = body.iter().map(StringRecord::len).sum();
+        if self.names.len() > COLUMN_COUNT_MAX && self.names.len() * body.len() > 2 * cell_count {
             return None;
         }
         let has_numeric_ids = iter_column(body, 0).any(is_number);
@@ -172,7 +174,7 @@ impl Header {
                 if id_index > 0 && RobotId::new(id).is_ok() {
                     words.push(format_ambiguous_row(row));
                 }
-                self.ignore_cells(row, list);
+                self.ignore_cells(row, enrolled, list);
             } else if id.is_empty() || !self.has_expected_width(row, id_index) {
                 words.push(format_ambiguous_row(row));
             } else {
@@ -181,7 +183,7 @@ impl Header {
                     let other_cells = row.iter().filter(|cell| *cell != id).collect();
                     words.push(format_ambiguous_row(&other_cells));
                 } else if !is_header_guessed {
-                    self.ignore_cells(row, list);
+                    self.ignore_cells(row, enrolled, list);
                 }
             }
         }
@@ -222,11 +224,17 @@ impl Header {
             || row.iter().any(|cell| cell.parse::<Digest>().is_ok())
     }
 
-    /// Declares the cells of `row` as ignored. A cell with a line break and a delimiter is not,
-    /// because a stray quotation mark may have made it of several rows.
-    fn ignore_cells(&self, row: &StringRecord, list: &mut IdList) {
+    /// Declares the cells of `row` as ignored. A cell with a line break, a delimiter and a possible
+    /// ID is not, because a stray quotation mark may have made it of several rows.
+    fn ignore_cells(&self, row: &StringRecord, enrolled: &EnrolledWords, list: &mut IdList) {
+        let is_id = |word: &str| enrolled.resembles_id(word) || enrolled.contains_spelling(word);
+        let may_hold_rows = |cell: &str| {
+            cell.contains('\n')
+                && cell.contains(char::from(self.delimiter))
+                && split_words(cell).any(|(_, word)| is_id(word))
+        };
         row.iter()
-            .filter(|cell| !(cell.contains('\n') && cell.contains(char::from(self.delimiter))))
+            .filter(|cell| !may_hold_rows(cell))
             .for_each(|cell| list.ignore_text(cell));
     }
 
@@ -253,7 +261,9 @@ fn replace_ditto_marks(text: &str) -> String {
         .lines()
         .flat_map(|line| line.split(is_delimiter))
         .flat_map(|cell| cell.split("  "));
-    if cells.all(|cell| !cell.contains('"') || cell.trim() == "\"") {
+    // A row of one ditto mark would have no ID, so that quote closes a cell.
+    let has_closing_quote = text.lines().any(|line| line.trim() == "\"");
+    if !has_closing_quote && cells.all(|cell| !cell.contains('"') || cell.trim() == "\"") {
         text.replace('"', "〃")
     } else {
         text.into()

@@ -315,6 +315,6 @@ fn oversized_labels_and_tables_are_rejected_before_they_are_scanned() {
         error.to_string().starts_with("labels take 8000 bytes"),
         "{error}"
     );
-    let text = format!("id{0}\nn-1{0}\n", ",c".repeat(300));
+    let text = format!("id{}\n{}", ",c".repeat(300), "n-1,c\n".repeat(10));
     assert!(split_robot_ids(&text).iter().all(|item| item.contains(' ')));
 }

@@ -8,7 +8,7 @@ use qlease_client::archive::VerifiedArchive;
 use qlease_client::format_time;
 use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan};
 use qlease_config::file::check_absent;
-use qlease_config::write_output_file;
+use qlease_config::{OutputKind, write_output_file};
 use serde_json::json;
 
 use self::offline::OfflineArguments;
@@ -138,7 +138,7 @@ async fn restore_enrolments(
             .iter()
             .map(|robot_id| format!("{robot_id}\n"))
             .collect();
-        write_output_file(path, lines.concat().as_bytes())?;
+        write_output_file(path, lines.concat().as_bytes(), OutputKind::Text)?;
     }
     let report = session.apply_changes(plan.changes, reason).await;
     let result = session

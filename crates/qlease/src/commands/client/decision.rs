@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use qlease_client::{
     ClientError, DecisionFailure, DecisionState, DecisionStatus, format_time, read_decision_file,
 };
-use qlease_config::write_output_file;
+use qlease_config::{OutputKind, write_output_file};
 use qlease_core::Digest;
 use qlease_core::codec;
 use qlease_registry::{
@@ -214,7 +214,11 @@ fn write_proposal(
     configuration: &Configuration,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    write_output_file(path, &codec::encode(signed))?;
+    write_output_file(
+        path,
+        &codec::encode(signed),
+        OutputKind::Binary(|bytes| codec::decode::<SignedDecision>(bytes, bytes.len()).is_ok()),
+    )?;
     let approvals = signed.approvals.iter();
     let approval_count = approvals
         .filter(|approval| is_administrator(configuration, &approval.signer))

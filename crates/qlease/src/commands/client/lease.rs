@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use qlease_agent::{GatewayResolver, bind_udp_socket};
 use qlease_client::{Client, format_time};
 use qlease_clock::read_clocks;
-use qlease_config::{HostAddress, read_file, read_trust_bundle, write_output_file};
+use qlease_config::{HostAddress, OutputKind, read_file, read_trust_bundle, write_output_file};
 use qlease_core::lease::LEASE_SIZE_MAX;
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{
@@ -132,7 +132,11 @@ async fn fetch_lease_file(
         qlease_config::write_newest_bundle(&bundle_file, &bundle)?;
     }
     let report = verify_lease(&lease, &bundle)?;
-    write_output_file(&arguments.output_file, &lease.encode())?;
+    write_output_file(
+        &arguments.output_file,
+        &lease.encode(),
+        OutputKind::Binary(|bytes| Lease::decode(bytes).is_ok()),
+    )?;
     Ok(report)
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use qlease_client::inventory::write_inventory_csv;
 use qlease_client::{Explanation, Exposure, ExposurePeriod, RobotView, Selector};
-use qlease_config::write_output_file;
+use qlease_config::{OutputKind, write_output_file};
 use qlease_core::RobotId;
 use serde_json::json;
 
@@ -64,7 +64,7 @@ pub async fn export_robots(
     };
     let mut bytes = Vec::new();
     write_inventory_csv(&mut bytes, &robots)?;
-    write_output_file(path, &bytes)?;
+    write_output_file(path, &bytes, OutputKind::Text)?;
     session
         .output
         .print_outcome(&json!({ "robot_count": robots.len() }), || {

@@ -139,7 +139,7 @@ pub async fn run_command(command: JoinCommand, session: &OperatorSession) -> any
 }
 
 async fn create_token(arguments: CreateArguments, session: &OperatorSession) -> anyhow::Result<()> {
-    let path = &resolve_output_file(&arguments.output_file, OutputKind::Report)?;
+    let path = &resolve_output_file(&arguments.output_file, OutputKind::Text)?;
     // An empty file, as from mktemp, may be replaced.
     if !path
         .metadata()
