@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes
 the product as it was then, and a later one may replace its design. The [manual](../README.md#documentation) describes the present.
+[`bugs/`](bugs) has one file for each bug: who found it, its cause, its fix and its test.
 
 | Topic | Entries |
 |---|---|

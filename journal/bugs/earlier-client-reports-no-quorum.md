@@ -8,7 +8,8 @@
   cannot send it. Without `--block-unknown`, `revoke` and `remove-zones` work, as does a revocation in the console.
 - **Cause:** that client cannot decode `RulesVersion::V4`, and takes an undecodable response for none. A decision with `Block`
   waits for that read (`crates/operator/client/src/submit.rs`).
-- **Proposed fix:** the upgrade procedure must put command lines, consoles and backup jobs before the replicas, and quote this error.
+- **Fix:** none is possible in a released client. Step 2 of the upgrade procedure puts command lines, consoles and backup jobs before
+  the replicas, and quotes the error.
 - **Runs:** 2 of 2 with rules version 4, and 0 of 1 against replicas of 0.3.0.
 - **Script:** none in the repository, because it needs the programs of 0.3.0.
-- Status: open
+- Status: a limit of the upgrade from 0.3.0

@@ -7,7 +7,8 @@
   of the command line until that of the gateways.
 - **Cause:** a gateway of 0.3.0 omits the subject's record, and `create_exposure` in `crates/operator/client/src/exposure.rs`
   takes a missing record for one without coverage.
-- **Proposed fix:** describe it in the upgrade procedure, or word the warning as "no gateway confirms".
+- **Fix:** none; an old gateway does not tell the coverage, so the warning is the safe answer. Step 4 of the upgrade
+  procedure mentions it.
 - **Runs:** 2 of 2 with a gateway of 0.3.0, and 0 of 1 with a new one.
 - **Script:** none in the repository, because it needs the programs of 0.3.0.
-- Status: open
+- Status: a limit of the upgrade from 0.3.0
