@@ -192,6 +192,26 @@ tests:
         exp_samples:
           - { labels: '{alertname="QleaseRobotsSilent", site="north"}', value: 1 }
 
+  - name: an outage of a fifth of a site alerts until it ends, also across restarts of the gateways
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qlease-gateway", instance="a", site="north"}', values: 1x70 }
+      # At 30 minutes the modes are unknown, at 40 there are no counts, and at 60 all but two robots return.
+      - { series: 'qlease:robots{site="north", mode="normal"}', values: 90x4 70x24 0 70x8 stale 70x18 88x10 }
+      - { series: 'qlease:robots{site="north", mode="silent"}', values: 10x4 30x24 0 30x8 stale 30x18 12x10 }
+      - { series: 'qlease:robots{site="north", mode="unknown"}', values: 0x29 100 0x8 stale 0x29 }
+      # Neither a restart of the gateways nor an import is an outage.
+      - { series: 'qlease:robots{site="south", mode="normal"}', values: 90x3 0 90x65 }
+      - { series: 'qlease:robots{site="south", mode="silent"}', values: 10x3 0 10x23 500x41 }
+      - { series: 'qlease:robots{site="south", mode="unknown"}', values: 0x3 100 0x65 }
+    promql_expr_test:
+      - { expr: &silent 'count by (site) (ALERTS{alertname="QleaseRobotsSilent"})', eval_time: 4m, exp_samples: [] }
+      - { expr: *silent, eval_time: 5m, exp_samples: &north [{ labels: '{site="north"}', value: 1 }] }
+      - { expr: *silent, eval_time: 30m, exp_samples: *north }
+      - { expr: *silent, eval_time: 40m, exp_samples: *north }
+      - { expr: *silent, eval_time: 59m, exp_samples: *north }
+      - { expr: *silent, eval_time: 60m, exp_samples: [] }
+
   - name: renewals are late if every gateway's certificate is old for over 1% of the time
     interval: 1m
     input_series:

@@ -117,15 +117,31 @@ groups:
           summary: Robots that are not revoked move at the conservative speed.
       - record: qlease:reporting_robots
         expr: sum by (site) (qlease:robots{mode!~"silent|unknown"} or qlease:robots * 0)
-      # Robots that are switched off are silent too, but not most of a site at once.
-      - alert: QleaseRobotsSilent
+      # Includes unknown robots, so that a gateway's restart does not look like the end of an outage.
+      - record: qlease:unreported_robots
+        expr: sum by (site) (qlease:robots{mode=~"silent|unknown"} or qlease:robots * 0)
+      - record: qlease:silent_robots
+        expr: sum by (site) (qlease:robots{mode="silent"} or qlease:robots * 0)
+      # Exists during an outage, and is the count of unreported robots below which it has ended. The
+      # first operand keeps the previous value. Robots that are switched off are silent too, so an
+      # outage starts only with a tenth of a site in one minute, or half of its running robots in two.
+      - record: qlease:outage_threshold_robots
         expr: >-
-          sum by (site) (qlease:robots{mode="silent"}) >= 5
-          and qlease:reporting_robots < qlease:reporting_robots offset 2m / 2 - 1
-        keep_firing_for: 15m
+          (qlease:outage_threshold_robots
+            unless on (site) qlease:unreported_robots < qlease:outage_threshold_robots)
+            and on (site) (up{job="qlease-gateway"} or qlease:robots)
+          or on (site)
+          min_over_time(qlease:unreported_robots[2m]) + clamp_min(qlease:reporting_robots offset 2m / 20, 5)
+            <= qlease:unreported_robots
+            and qlease:silent_robots - min_over_time(qlease:silent_robots[2m]) >= 5
+            and (qlease:reporting_robots < qlease:reporting_robots offset 2m / 2 - 1
+              or qlease:reporting_robots offset 1m - qlease:reporting_robots
+                >= (qlease:reporting_robots + qlease:unreported_robots) / 10)
+      - alert: QleaseRobotsSilent
+        expr: qlease:outage_threshold_robots
         labels: { severity: warning }
         annotations:
-          summary: Most robots of this site stopped reaching its gateways within two minutes.
+          summary: Many robots of this site stopped reaching its gateways at once, and have not returned.
       - alert: QleaseRobotModesUnknown
         expr: sum by (site) (qlease:robots{mode="unknown"}) > 0
         for: 10m
