@@ -1,6 +1,7 @@
 //! Measures the file system of the data directory, and how fast it fills.
 
 use std::collections::VecDeque;
+use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -13,8 +14,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_hours(1);
 const DAY: Duration = Duration::from_hours(24);
 /// The growth is the mean of one week, so that a quiet weekend does not end a warning.
 const SAMPLE_COUNT_MAX: usize = 7 * 24;
+/// Holds pairs of Unix seconds and used bytes, followed by their CRC-32.
+const SAMPLE_FILE_NAME: &str = "disk-usage";
 
-/// The used bytes of the file system at hourly times since the start, oldest first.
+/// The used bytes of the file system at hourly Unix times, oldest first.
 #[derive(Default)]
 struct GrowthEstimator(VecDeque<(Duration, u64)>);
 
@@ -32,18 +35,24 @@ pub fn read_disk_usage(path: &Path) -> std::io::Result<DiskUsage> {
 
 /// Keeps the disk gauges of `metrics` current. Never returns.
 pub(super) async fn measure_disk_usage(data_directory: &Path, metrics: &Metrics) {
-    let (start, mut estimator) = (Instant::now(), GrowthEstimator::default());
+    // A step of the wall clock after the start does not affect the estimate.
+    let start_time = Duration::from_micros(qlease_clock::read_wall_time().as_micros());
+    let (start, mut estimator) = (Instant::now(), None);
     loop {
-        let path = data_directory.to_owned();
-        match super::join_worker(tokio::task::spawn_blocking(move || read_disk_usage(&path))).await
-        {
+        let (path, now) = (data_directory.to_owned(), start_time + start.elapsed());
+        let result;
+        (result, estimator) = super::join_worker(tokio::task::spawn_blocking(move || {
+            let mut estimator = estimator.unwrap_or_else(|| GrowthEstimator::load(&path, now));
+            (estimator.measure_directory(&path, now), Some(estimator))
+        }))
+        .await;
+        match result {
             Ok(usage) => {
-                let used_bytes = usage.capacity_bytes - usage.available_bytes;
                 metrics.disk_available_bytes.set(usage.available_bytes);
                 metrics.disk_capacity_bytes.set(usage.capacity_bytes);
                 metrics
                     .disk_growth_bytes_per_day
-                    .set(estimator.add_measurement(start.elapsed(), used_bytes));
+                    .set(usage.growth_bytes_per_day);
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot measure the file system of data_directory")
@@ -54,8 +63,44 @@ pub(super) async fn measure_disk_usage(data_directory: &Path, metrics: &Metrics)
 }
 
 impl GrowthEstimator {
+    /// Reads the samples that earlier runs took before `now`. An unreadable file counts as empty.
+    fn load(data_directory: &Path, now: Duration) -> Self {
+        let bytes = fs::read(data_directory.join(SAMPLE_FILE_NAME)).unwrap_or_default();
+        let samples = bytes
+            .split_last_chunk()
+            .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
+            .and_then(|(content, _)| borsh::from_slice::<Vec<(u64, u64)>>(content).ok());
+        let samples = samples.into_iter().flatten();
+        let samples = samples.map(|(time_s, bytes)| (Duration::from_secs(time_s), bytes));
+        Self(samples.filter(|(time, _)| *time <= now).collect())
+    }
+
+    /// Does not sync, because the samples are advisory and a sync would delay those of the logs.
+    fn store_samples(&self, data_directory: &Path) -> std::io::Result<()> {
+        let samples = self.0.iter().map(|(time, bytes)| (time.as_secs(), *bytes));
+        let mut bytes = borsh::to_vec(&Vec::from_iter(samples))?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let path = data_directory.join(SAMPLE_FILE_NAME);
+        let temporary_path = path.with_extension("tmp");
+        fs::write(&temporary_path, bytes)?;
+        fs::rename(temporary_path, path)
+    }
+
+    fn measure_directory(&mut self, path: &Path, now: Duration) -> std::io::Result<DiskUsage> {
+        let mut usage = read_disk_usage(path)?;
+        let newest_sample = self.0.back().copied();
+        usage.growth_bytes_per_day =
+            self.add_measurement(now, usage.capacity_bytes - usage.available_bytes);
+        if self.0.back().copied() != newest_sample
+            && let Err(error) = self.store_samples(path)
+        {
+            tracing::warn!(%error, "cannot write {SAMPLE_FILE_NAME} in data_directory");
+        }
+        Ok(usage)
+    }
+
     /// Returns the growth in bytes per day. A period below one day counts as a whole one, so that
-    /// an import just after the start is not extrapolated.
+    /// an import just after the first start is not extrapolated.
     fn add_measurement(&mut self, now: Duration, used_bytes: u64) -> u64 {
         // Deleted files must not hide the growth that follows.
         self.0
@@ -92,5 +137,34 @@ mod tests {
         assert_eq!(measure_hours(0..2, |hour| hour * 5000), 5000);
         assert_eq!(measure_hours(2..200, |hour| 5000 + hour * 10), 240);
         assert_eq!(measure_hours(200..230, |hour| hour * 10), 240);
+    }
+
+    #[test]
+    fn growth_survives_a_restart_unless_the_samples_are_damaged_or_in_the_future() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let estimate_after_restart = |hour, used_bytes| {
+            let now = Duration::from_hours(hour);
+            GrowthEstimator::load(path, now).add_measurement(now, used_bytes)
+        };
+        assert_eq!(estimate_after_restart(148, 3000), 0);
+        let mut estimator = GrowthEstimator::default();
+        estimator.add_measurement(Duration::from_hours(100), 1000);
+        estimator.store_samples(path).unwrap();
+        assert_eq!(estimate_after_restart(148, 3000), 1000);
+        assert_eq!(estimate_after_restart(99, 3000), 0);
+        let mut bytes = fs::read(path.join(SAMPLE_FILE_NAME)).unwrap();
+        bytes[4] ^= 1;
+        fs::write(path.join(SAMPLE_FILE_NAME), bytes).unwrap();
+        assert_eq!(estimate_after_restart(148, 3000), 0);
+    }
+
+    #[test]
+    fn a_measurement_stores_its_sample() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut estimator = GrowthEstimator::default();
+        estimator.measure_directory(directory.path(), DAY).unwrap();
+        assert_eq!(estimator.0.len(), 1);
+        assert_eq!(GrowthEstimator::load(directory.path(), DAY).0, estimator.0);
     }
 }
