@@ -20,7 +20,7 @@ const CADDY_OPTIONS = [
   "skip_install_trust",
   "log {\nlevel ERROR\n}",
 ];
-const STANDARD_SCOPES = ["openid", "email", "profile"];
+const STANDARD_SCOPES = ["openid", "email", "profile", "offline_access"];
 const TOKEN_LIFETIME_S = 20;
 
 export function adaptCaddyFile() {
@@ -48,12 +48,18 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
       exp: payload.iat + TOKEN_LIFETIME_S,
     }),
   );
-  provider.service.on("beforeResponse", (response) => {
+  let isRefreshAllowed = false;
+  provider.service.on("beforeResponse", (response, request) => {
+    if (request.body.grant_type === "refresh_token") account.refreshCount++;
+    // OpenID Connect Core, section 11, lets a provider withhold the refresh token without this scope.
+    if (!isRefreshAllowed) delete response.body.refresh_token;
     if (account.isDisabled) Object.assign(response, { statusCode: 400, body: { error: "invalid_grant" } });
   });
   // Like Keycloak, the provider refuses a scope that it does not know.
   provider.service.on("beforeAuthorizeRedirect", ({ url }, request) => {
-    if (request.query.scope.split(" ").some((scope) => !STANDARD_SCOPES.includes(scope)))
+    const scopes = request.query.scope.split(" ");
+    isRefreshAllowed = scopes.includes("offline_access");
+    if (scopes.some((scope) => !STANDARD_SCOPES.includes(scope)))
       url.searchParams.set("error", "invalid_scope");
   });
   await provider.start(0, "127.0.0.1");

@@ -24,7 +24,7 @@ import { adaptCaddyFile, findFreeAddress, startProxy } from "./proxy.js";
 const EMAIL = "lead@example.com";
 const FORGED_HEADERS = { "X-Forwarded-Email": "other@example.com", "X-Forwarded-User": "other" };
 
-const account = { email: EMAIL, isDisabled: false };
+const account = { email: EMAIL, isDisabled: false, refreshCount: 0 };
 let configFile, consoleUrl, publicUrl, stopProxy, tokenFile;
 
 after(() => stopProxy?.());
@@ -135,13 +135,13 @@ test("neither the console nor a thief of its key adds trust, retires or changes 
     assert.match(notApplied[0].message, /role does not/);
     assert.equal((await callProxy(`/operations/${id}/submit`, { reason: "test" })).status(), 409);
   }
-  // The command line leaves the check of a revocation to the replicas.
   const revokeRobot = (...args) =>
     cluster.runProgram("robot", "revoke", ...args, "--reason", "test", "--yes", "--config", configFile);
   assert.throws(
     () => revokeRobot("spare-1", "--block-unknown"),
-    ({ stdout, stderr }) => /does not permit this decision/.test(stdout + stderr),
+    ({ stdout, stderr }) => /the role of this key cannot block an ID/.test(stdout + stderr),
   );
+  // The command line leaves the check of a revocation's site to the replicas.
   assert.throws(() => revokeRobot("south-0001"));
   assert.equal(getLastDecision("south-0001").result, "rejected");
 });
@@ -167,6 +167,15 @@ test("an open tab signs only as the person whom it shows", async () => {
   await clickButton("Revoke 1 robot");
   await waitForText("✓ acknowledged");
   assert.equal(getLastDecision("north-0004").person, account.email);
+});
+
+test("an open page renews its identity token", async () => {
+  await page.goto(`${publicUrl}/oauth2/start`);
+  const deadlineMs = Date.now() + TIMEOUT_MS;
+  while (account.refreshCount === 0) {
+    assert.ok(Date.now() < deadlineMs, "the proxy used no refresh token");
+    await page.waitForResponse(/overview$/);
+  }
 });
 
 test("a disabled account loses its pages and event streams with its identity token", async (context) => {
