@@ -22,6 +22,8 @@ pub struct LiveFigures {
     pub normal_count: u32,
     /// Robots in conservative mode, revoked ones included.
     pub conservative_count: u32,
+    /// Robots in normal mode that an untrusted neighbour has slowed for over 1 s.
+    pub slowed_by_neighbour_count: u32,
     /// Leases accepted.
     pub renewals_per_s: f64,
     /// Peer checks made.
@@ -77,10 +79,12 @@ impl LiveFigures {
         let latencies = aggregate.get_histogram(Latency::Renewal);
         let compute_fleet_rate =
             |counter| aggregate.compute_robot_rate(counter) * f64::from(robot_count);
-        let normal_count = (compute_fleet_rate(Counter::NormalUs) / 1e6).round() as u32;
+        let count_robots = |counter| (compute_fleet_rate(counter) / 1e6).round() as u32;
+        let normal_count = count_robots(Counter::NormalUs);
         Some(Self {
             normal_count,
             conservative_count: robot_count - normal_count,
+            slowed_by_neighbour_count: count_robots(Counter::SlowedByNeighbourUs),
             renewals_per_s: compute_fleet_rate(Counter::Renewals),
             peer_checks_per_s: compute_fleet_rate(Counter::PeerChecks),
             renewal_p99_ms: (latencies.count_samples() > 0)

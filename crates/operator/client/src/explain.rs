@@ -3,6 +3,9 @@
 mod former_enrolment;
 mod revocation;
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
 use qlease_core::status::{ConservativeReason, ReportedStatus, SlowdownReason, SurroundingsReason};
 use qlease_core::{RobotId, SiteId};
 use qlease_registry::{DecisionDigest, Labels, RobotEvent, RobotStatus};
@@ -64,6 +67,15 @@ pub struct HistoryEvent {
 impl Client {
     /// Explains the state of `robot_id`, which need not be known.
     pub async fn explain_robot(&self, robot_id: &RobotId) -> Result<Explanation, ClientError> {
+        self.explain_robot_from_reports(robot_id, None).await
+    }
+
+    /// Like [`Self::explain_robot`], but asks no gateway if it has `reports`, by site name.
+    pub async fn explain_robot_from_reports(
+        &self,
+        robot_id: &RobotId,
+        reports: Option<&BTreeMap<String, SiteStatus>>,
+    ) -> Result<Explanation, ClientError> {
         let (sites, record, events, health, directory) = tokio::join!(
             self.get_full_site_directory(),
             self.get_robot(robot_id),
@@ -87,13 +99,15 @@ impl Client {
             .map(|event| describe_event(&sites, event))
             .collect();
         let directory = directory?;
-        let gateways = robot
-            .site
-            .as_ref()
-            .map(|site| self.list_site_gateways(site, &directory));
-        let site_status = self
-            .fetch_site_status(&gateways.unwrap_or_default(), Some(robot_id), self.timeout)
-            .await;
+        let site_status = match (&robot.site, reports) {
+            (None, _) => Cow::default(),
+            (Some(site), Some(reports)) => reports.get(site).map(Cow::Borrowed).unwrap_or_default(),
+            (Some(site), None) => {
+                let gateways = self.list_site_gateways(site, &directory);
+                let status = self.fetch_site_status(&gateways, Some(robot_id), self.timeout);
+                Cow::Owned(status.await)
+            }
+        };
         let findings = [
             revocation,
             explain_registry_state(&robot, &history),

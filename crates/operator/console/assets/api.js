@@ -6,6 +6,10 @@
 const READ_TIMEOUT_MS = 15_000;
 /** A poll takes up to 2 s, and so does the one that replaces it. */
 const POLL_AGE_MAX_MS = 5000;
+/** How often a request without a timeout checks that the console still answers. */
+const LIVENESS_INTERVAL_MS = 5000;
+/** The POST requests that change nothing in the cluster. */
+const READ_ONLY_PATH_PATTERN = /^\/operations$|\/waiting$/;
 const TOKEN_PATTERN = /^[0-9a-f]{64}$/i;
 
 /** The signer that the page shows. The console refuses a write if another would sign it. */
@@ -48,6 +52,9 @@ export async function submitToken(text) {
 /** The console does not accept the stored token. */
 export class TokenError extends Error {}
 
+/** No complete response arrived. */
+class ConnectionError extends Error {}
+
 /** The requested object does not exist. */
 export class NotFoundError extends Error {}
 
@@ -59,10 +66,18 @@ export class NotFoundError extends Error {}
  * @returns {Promise<T>}
  */
 export async function callApi(path, body) {
-  const options = body
-    ? { method: "POST", body: JSON.stringify(body) }
-    : { signal: AbortSignal.timeout(READ_TIMEOUT_MS) };
-  return (await sendRequest(path, options)).json().catch(throwConnectionError);
+  /** @param {RequestInit} options */
+  const readJson = async (options) => (await sendRequest(path, options)).json().catch(throwConnectionError);
+  if (!body) return readJson({ signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+  try {
+    return await runWhileConsoleAnswers((signal) =>
+      readJson({ method: "POST", body: JSON.stringify(body), signal }),
+    );
+  } catch (error) {
+    if (error instanceof ConnectionError && !READ_ONLY_PATH_PATTERN.test(path))
+      error.message += " It may still carry out the request.";
+    throw error;
+  }
 }
 
 /**
@@ -70,8 +85,31 @@ export async function callApi(path, body) {
  * @param {string} fileName
  */
 export async function downloadFile(path, fileName) {
-  const href = URL.createObjectURL(await (await sendRequest(path, {})).blob().catch(throwConnectionError));
-  Object.assign(document.createElement("a"), { href, download: fileName }).click();
+  const blob = await runWhileConsoleAnswers(async (signal) =>
+    (await sendRequest(path, { signal })).blob().catch(throwConnectionError),
+  ).catch(async (error) => {
+    if (!(error instanceof ConnectionError)) throw error;
+    // The console aborts the response if a read from the replicas fails.
+    /** @type {Schemas["Overview"]} */
+    const { read_error: readError } = await callApi("/overview");
+    throw new Error(
+      `Nothing was saved, because the download ended early: ${readError ?? "a read from the replicas or the connection failed"}.`,
+    );
+  });
+  Object.assign(document.createElement("a"), { href: URL.createObjectURL(blob), download: fileName }).click();
+}
+
+/**
+ * Aborts a request once the console stops answering others. A fixed timeout would end a large one on a slow link.
+ * @template T
+ * @param {(signal: AbortSignal) => Promise<T>} runRequest
+ */
+async function runWhileConsoleAnswers(runRequest) {
+  const controller = new AbortController();
+  const checkLiveness = () =>
+    callApi("/overview").catch((error) => error instanceof ConnectionError && controller.abort());
+  const timer = setInterval(checkLiveness, LIVENESS_INTERVAL_MS);
+  return runRequest(controller.signal).finally(() => clearInterval(timer));
 }
 
 /**
@@ -101,7 +139,7 @@ async function sendRequest(path, options) {
 
 /** @type {(cause: unknown) => never} */
 function throwConnectionError(cause) {
-  throw new Error("The console does not answer.", { cause });
+  throw new ConnectionError("The console does not answer.", { cause });
 }
 
 /** @returns {Promise<Schemas["Overview"]>} */

@@ -32,6 +32,7 @@ import { updateChildren } from "./update.js";
  * @property {() => Promise<Node[]>} [loadContent] Reloaded periodically.
  * @property {() => Promise<Node[]>} [loadFooter] Reloaded separately, so that its failure affects nothing else.
  * @property {number} [refreshIntervalMs]
+ * @property {number} [expectedDelayMs] How long `loadContent` may wait for a gateway without being late.
  */
 /** @typedef {(route: { key: string, parameters: Record<string, string> }) => Page} PageFactory */
 
@@ -62,6 +63,7 @@ function showRoute() {
   }
   const [heading, controls] = [createElement("h1", { tabIndex: -1 }, page.title), createElement("div", {})];
   document.title = `${page.title} – qlease`;
+  getElement("main").classList.toggle("operation", createPage === createOperationPage);
   getElement("main").replaceChildren(heading, controls);
   heading.focus();
   appendRegion(
@@ -70,6 +72,7 @@ function showRoute() {
       if (page.loadControls && !controls.hasChildNodes()) controls.append(await page.loadControls());
       return page.loadContent?.() ?? [];
     },
+    page.expectedDelayMs,
   );
   if (page.loadFooter) appendRegion(() => REFRESH_INTERVAL_MS, page.loadFooter);
 }
@@ -99,13 +102,15 @@ function decodeSegment(segment) {
  * Appends content that is reloaded until the next navigation disconnects it.
  * @param {() => number} getIntervalMs
  * @param {() => Promise<Node[]>} loadContent
+ * @param {number} [expectedDelayMs]
  */
-function appendRegion(getIntervalMs, loadContent) {
+function appendRegion(getIntervalMs, loadContent, expectedDelayMs) {
   const alert = createElement("div", { role: "alert" });
   const [content, age] = [createElement("div", {}, createNote("Loading…")), createNote("")];
   getElement("main").append(alert, content, age);
   const updateContent = async () => updateChildren(content, await loadContent());
-  refreshPeriodically(content, getIntervalMs, updateContent, (loadTimeMs, error) => {
+  /** @type {(loadTimeMs: number | null, error: Error | null) => void} */
+  const showState = (loadTimeMs, error) => {
     content.classList.toggle("stale", error !== null);
     if (loadTimeMs === null && !(error instanceof LateAnswerError)) content.replaceChildren();
     const hasData = loadTimeMs !== null && content.hasChildNodes();
@@ -115,7 +120,8 @@ function appendRegion(getIntervalMs, loadContent) {
       updateChildren(alert, [
         hasData ? createStaleAlert(loadTimeMs, error.message) : createErrorAlert(error),
       ]);
-  });
+  };
+  refreshPeriodically(content, getIntervalMs, updateContent, showState, expectedDelayMs);
 }
 
 /** Asks for the token without leaving the page, so that a shared address keeps its view. */
@@ -137,7 +143,9 @@ function refreshHeader() {
     const { id, person } = overview.signer;
     if (id !== signerId) [signerId, isRoleShown, operatorLabel.textContent] = [id, false, person];
     setExpectedSigner(id);
-    if (!isRoleShown && !overview.read_error) {
+    document.body.classList.toggle("key-refused", overview.is_key_refused);
+    if (overview.is_key_refused) [isRoleShown, operatorLabel.textContent] = [false, "Key refused"];
+    else if (!isRoleShown && !overview.read_error) {
       /** @type {Schemas["Operator"]} */
       const { name, role } = await callApi("/operator");
       [isRoleShown, operatorLabel.textContent] = [true, `${person ?? name} (${role})`];

@@ -4,6 +4,9 @@
 import { createAlert, createLink, formatCount } from "./dom.js";
 
 const LISTED_LINK_COUNT_MAX = 10;
+const KEY_REFUSAL_MESSAGE =
+  "The replicas refuse this console's key: it was removed, or never added. The console can change nothing, " +
+  "and the state of the cluster and its sites is unknown. Ask an administrator for a new key.";
 
 /** @typedef {Schemas["Site"]["gateways"]} Gateways */
 /** @type {[import("./dom.js").Tone, string, (gateways: Gateways) => boolean][]} The first match applies. */
@@ -31,7 +34,13 @@ const GATEWAY_PROBLEMS = [
 ];
 
 /** @param {Schemas["Overview"]} overview */
-export const createBanners = (overview) => [
+export const createBanners = (overview) =>
+  overview.is_key_refused
+    ? [createAlert("error", KEY_REFUSAL_MESSAGE), ...createPendingAlerts(overview)]
+    : createStateAlerts(overview);
+
+/** @param {Schemas["Overview"]} overview */
+const createStateAlerts = (overview) => [
   ...createClusterAlerts(overview),
   ...createCloneAlerts(overview.cloned_robots),
   ...createGatewayAlerts(overview.sites),

@@ -326,7 +326,7 @@ components:
       properties: { person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots, disks]
+      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots, disks]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
         decision_count: { type: integer, description: The audit log has at least this many decisions }
@@ -336,6 +336,7 @@ components:
           properties: { id: { type: string, description: Changes with the key or the person }, person: { type: [string, "null"] } }
         can_add_trust: { type: boolean, description: False once the key is known to be that of a responder or viewer }
         can_remove_trust: { type: boolean, description: False once the key is known to be that of a viewer }
+        is_key_refused: { type: boolean, description: The replicas do not know the key as an operator's. Both permissions are then false. }
         health: { $ref: "#/components/schemas/Health" }
         read_error: { type: [string, "null"], description: If set then sites come from an earlier poll }
         age_ms: { type: integer, description: The time since the poll began }
@@ -519,12 +520,13 @@ components:
           items: { type: object, required: [id], properties: { id: { $ref: "#/components/schemas/RobotId" }, key_hash: { $ref: "#/components/schemas/Digest" } } }
     WaitingRobot:
       type: object
-      required: [id, key_hash, age_s, problem]
+      required: [id, key_hash, age_s, problem, is_approvable]
       properties:
         id: { $ref: "#/components/schemas/RobotId" }
         key_hash: { $ref: "#/components/schemas/Digest" }
         age_s: { type: integer }
         problem: { type: [string, "null"] }
+        is_approvable: { type: boolean, description: Whether an approval that names the key hash can enrol the robot }
     WaitingList:
       type: object
       required: [token, robots, warnings]

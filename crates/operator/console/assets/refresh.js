@@ -24,14 +24,15 @@ export function requestRefresh() {
  * @param {() => number} getIntervalMs
  * @param {() => Promise<void>} loadData
  * @param {(loadTimeMs: number | null, error: Error | null) => void} showState
+ * @param {number} expectedDelayMs How long a successful `loadData` may wait for a server that does not answer.
  */
-export async function refreshPeriodically(element, getIntervalMs, loadData, showState) {
+export async function refreshPeriodically(element, getIntervalMs, loadData, showState, expectedDelayMs = 0) {
   /** @type {number | null} */
   let loadTimeMs = null;
   const startTimer = () =>
     setTimeout(
       () => showState(loadTimeMs, new LateAnswerError("No answer has arrived yet.")),
-      Math.max(DATA_LIFETIME_MIN_MS, getIntervalMs() + RELOAD_DELAY_MAX_MS),
+      Math.max(DATA_LIFETIME_MIN_MS, getIntervalMs() + RELOAD_DELAY_MAX_MS) + expectedDelayMs,
     );
   let timer = startTimer();
   while (element.isConnected) {

@@ -6,9 +6,12 @@ import { createElement, formatCount } from "./dom.js";
 /**
  * Names every finding, in the tone of the most severe one.
  * @param {Schemas["Site"]} site
+ * @param {boolean} isKeyRefused
  */
-export function createVerdict(site) {
-  const findings = listFindings(site);
+export function createVerdict(site, isKeyRefused) {
+  const findings = isKeyRefused
+    ? [["unknown", "Unknown: this console's key is refused"]]
+    : listFindings(site);
   return createElement(
     "strong",
     { className: `verdict ${findings[0][0]}` },

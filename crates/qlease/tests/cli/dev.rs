@@ -91,3 +91,23 @@ fn p1_revocation_survives_sigkill_of_all_replicas() {
     assert!(dev.0.wait().unwrap().success());
     assert_eq!(count_processes(directory), 0);
 }
+
+#[test]
+fn figures_count_the_robots_that_a_revoked_neighbour_slows() {
+    let _lock = acquire_cluster_lock();
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let _dev = start_dev(
+        directory,
+        "normal 12  conservative 0  slowed by a neighbour 0",
+    );
+    let arguments = "robot revoke north-0000 north-0001 north-0002 --reason test --yes";
+    run_with_timeout(directory, arguments, DEFAULT_TIMEOUT).assert_success();
+    wait_until("a robot is slowed by a neighbour", || {
+        let output = fs::read_to_string(directory.join("dev.log")).unwrap();
+        output
+            .lines()
+            .filter_map(|line| line.split_once("conservative 3  slowed by a neighbour "))
+            .any(|(_, figures)| figures.starts_with(|digit| matches!(digit, '1'..='9')))
+    });
+}

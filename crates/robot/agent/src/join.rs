@@ -48,7 +48,9 @@ impl JoinState {
             Self::GatewayUnreachable => {
                 Some("no gateway answers the join request, which the running agent repeats")
             }
-            Self::Waiting => Some("waiting for an operator to run `qlease robot approve`"),
+            Self::Waiting => Some(
+                "waiting for an operator to run `qlease robot approve`; a robot cannot tell whether its token was revoked or is used up, but `qlease robot waiting` can",
+            ),
             Self::IdInUse => Some(
                 "a gateway says that this ID is enrolled with another key; if this robot replaces that one, an operator runs `qlease robot rotate-key`",
             ),
@@ -116,4 +118,15 @@ pub(crate) fn read_request(state_directory: &Path) -> Option<JoinRequest> {
 
 pub(crate) fn get_request_path(state_directory: &Path) -> PathBuf {
     state_directory.join("join-request.toml")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiting_message_says_that_the_token_state_is_unknown() {
+        let message = JoinState::Waiting.describe_problem().unwrap();
+        assert!(message.contains("cannot tell whether its token was revoked"));
+    }
 }

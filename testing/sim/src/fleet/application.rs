@@ -214,8 +214,9 @@ impl Application {
             .fleet
             .eligibility
             .is_eligible(self.profile.index, now);
-        self.neighbours
-            .check_surroundings(context, &self.profile, &mut self.core, now);
+        self.availability.is_slowed_by_neighbour =
+            self.neighbours
+                .check_surroundings(context, &self.profile, &mut self.core, now);
         let VerdictSummary {
             trusted_count,
             distrusted_count,

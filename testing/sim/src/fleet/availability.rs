@@ -18,6 +18,8 @@ pub(super) struct Availability {
     pub(super) is_limited: bool,
     /// Whether one is untrusted after the grace period of its contact.
     pub(super) distrusts_neighbour: bool,
+    /// Whether the robot reports that any neighbour slows it, also a revoked one.
+    pub(super) is_slowed_by_neighbour: bool,
 }
 
 impl Availability {
@@ -30,6 +32,7 @@ impl Availability {
             is_eligible: false,
             is_limited: false,
             distrusts_neighbour: false,
+            is_slowed_by_neighbour: false,
         }
     }
 
@@ -40,6 +43,10 @@ impl Availability {
         let (elapsed_us, conservative_us) = ((end.0 - start.0) as u64, (end.0 - lapse.0) as u64);
         recorder.add_count(self.site, Counter::RunningUs, elapsed_us);
         recorder.add_count(self.site, Counter::NormalUs, elapsed_us - conservative_us);
+        if self.is_slowed_by_neighbour {
+            let normal_us = elapsed_us - conservative_us;
+            recorder.add_count(self.site, Counter::SlowedByNeighbourUs, normal_us);
+        }
         if self.is_eligible {
             recorder.add_count(self.site, Counter::EligibleUs, elapsed_us);
             recorder.add_count(self.site, Counter::ConservativeUs, conservative_us);

@@ -61,13 +61,14 @@ impl Neighbours {
     }
 
     /// Senses the neighbours at `now` and checks them, like one call of `check_surroundings`.
+    /// Returns whether the robot reports that a neighbour slows it.
     pub(super) fn check_surroundings(
         &mut self,
         context: &mut WorkerContext,
         profile: &RobotProfile,
         core: &mut Robot,
         now: RunTime,
-    ) {
+    ) -> bool {
         self.import_pair_keys(context, profile, core, now);
         let has_changed = self.sense_contacts(context, profile, now);
         let monotonic = profile.read_clocks(context, now).monotonic;
@@ -98,6 +99,7 @@ impl Neighbours {
         self.tracker
             .record_untrusted(monotonic, untrusted_ids.filter(|_| has_lease));
         context.call_core(profile.site, || self.tracker.advance_time(core, monotonic));
+        self.tracker.has_lasting_limit(monotonic)
     }
 
     /// Reads the verdicts of the contacts whose handle is unknown or satisfies `is_selected`.

@@ -41,6 +41,8 @@ pub(crate) enum Counter {
     RunningUs,
     /// Time in normal mode, whether eligible or not.
     NormalUs,
+    /// The part of [`Self::NormalUs`] in which the robot reports that a neighbour slows it.
+    SlowedByNeighbourUs,
     EligibleUs,
     ConservativeUs,
     DegradedUs,

@@ -33,6 +33,8 @@ pub struct WaitingRobot {
     pub age_s: u32,
     /// Why an approval omits the robot, unless it names the key hash.
     pub problem: Option<String>,
+    /// Whether an approval that names the key hash can enrol the robot.
+    pub is_approvable: bool,
     #[serde(skip)]
     record: RobotRecord,
 }
@@ -100,6 +102,7 @@ impl Client {
                 key_hash,
                 age_s,
                 problem: None,
+                is_approvable: false,
                 record: record.unwrap_or_default(),
             })
             .collect();
@@ -169,11 +172,7 @@ impl WaitingList {
             .find(|robot| key_hash.is_none_or(|key_hash| key_hash == robot.key_hash))
             .ok_or("no such robot waits with this join token")?;
         match &robot.problem {
-            Some(problem)
-                if key_hash.is_none() || robot.record.status != RobotStatus::Unenrolled =>
-            {
-                Err(problem)
-            }
+            Some(problem) if key_hash.is_none() || !robot.is_approvable => Err(problem),
             _ => Ok(robot),
         }
     }
@@ -190,6 +189,7 @@ fn set_problems(robots: &mut [WaitingRobot]) {
         for robot in claimants {
             let remedy =
                 "read the hash with `qlease-agent enrolment` on the robot, and approve ID=KEY_HASH";
+            robot.is_approvable = robot.record.status == RobotStatus::Unenrolled;
             robot.problem = match (robot.record.status, id_counts[&robot.key_hash]) {
                 (RobotStatus::Active, _) => Some("ID is already enrolled with another key".into()),
                 (status @ (RobotStatus::Revoked | RobotStatus::Retired), _) => {

@@ -53,7 +53,7 @@ export const createFleetPage = () => ({
       }),
       createSection(
         "Sites",
-        createSiteTable(sites, isStale),
+        createSiteTable(overview, isStale),
         createNote(
           "Robots report their own mode. Slowed means in conservative mode, and silent means no recent report. " +
             "A mode is unknown if a gateway does not answer, or if a revoked robot does not report.",
@@ -85,7 +85,9 @@ export const createSitePage = ({ key: site }) => ({
       {
         Address: (gateway) => gateway.address,
         State: (gateway) =>
-          createBadge(gateway.error ? "unreachable" : "reachable", gateway.error ? "error" : "success"),
+          overview.is_key_refused
+            ? createBadge("unknown")
+            : createBadge(gateway.error ? "unreachable" : "reachable", gateway.error ? "error" : "success"),
         "Site version": (gateway) => gateway.site_version,
         Problem: (gateway) => gateway.error,
       },
@@ -127,20 +129,22 @@ function createRegistryAge({ read_error: readError, sites_time_ms: timeMs }) {
 }
 
 /**
- * @param {Schemas["Site"][]} sites
+ * @param {Schemas["Overview"]} overview
  * @param {boolean} isStale
  */
-function createSiteTable(sites, isStale) {
+function createSiteTable({ sites, is_key_refused: isKeyRefused }, isStale) {
   return createTable(
     sites,
     {
       Site: (site) => createLink(`fleet/${encodeURIComponent(site.name)}`, site.name),
-      Verdict: createVerdict,
+      Verdict: (site) => createVerdict(site, isKeyRefused),
       Modes: MODE_COLUMNS.Modes,
       Active: (site) => dimIfStale(isStale, site.active_count),
       Revoked: (site) => dimIfStale(isStale, site.revoked_count),
       "Gateways reachable": ({ gateways }) =>
-        `${gateways.filter((gateway) => !gateway.error).length} of ${gateways.length}`,
+        isKeyRefused
+          ? "unknown"
+          : `${gateways.filter((gateway) => !gateway.error).length} of ${gateways.length}`,
     },
     "There are no sites. Create one with `qlease site create`.",
   );

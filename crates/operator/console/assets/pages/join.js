@@ -26,6 +26,8 @@ const LISTED_ROBOT_COUNT_MAX = 10_000;
 const SECONDS_PER_DAY = 86_400;
 /** Each refresh reads every request from each gateway over the site's uplink, so a long list is read less often. */
 const LONG_LIST = { robotCount: 500, refreshIntervalMs: 10_000 };
+/** How long the console waits for a gateway's list of requests. */
+const GATEWAY_TIMEOUT_MS = 5000;
 
 /** @type {PageFactory} */
 export const createTokenListPage = () => ({
@@ -55,6 +57,7 @@ export const createTokenPage = ({ key }) => new TokenPage(key);
 class TokenPage {
   /** @type {number | undefined} */
   refreshIntervalMs;
+  expectedDelayMs = GATEWAY_TIMEOUT_MS;
   fileInput = createElement("input", { type: "file" });
   fileField = createElement(
     "section",
@@ -265,9 +268,11 @@ function createWaitingList({ token, robots, warnings }, selection, approveRobots
           ...columns,
           Problem: (robot) => robot.problem,
           Action: (robot) =>
-            createForm([], createElement("button", { disabled: !isUsable }, "Choose this key"), () =>
-              approveRobots([robot]),
-            ),
+            robot.is_approvable
+              ? createForm([], createElement("button", { disabled: !isUsable }, "Choose this key"), () =>
+                  approveRobots([robot]),
+                )
+              : null,
         },
         "No request conflicts with another or with an enrolled robot.",
       ),

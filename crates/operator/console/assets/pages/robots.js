@@ -82,10 +82,16 @@ export const createRobotPage = ({ key: id }) => ({
     const { robot, mode, report, findings, history } = await callApi(`/robots/${encodeURIComponent(id)}`);
     const overview = await getOverview();
     const { canAddTrust, canRemoveTrust } = getPermissions(overview, robot.site);
-    const causes = findings.map(({ message, next_step: nextStep }) => {
+    const causes = findings.map(({ code, message, next_step: nextStep }) => {
       // A command needs an operator's key, and most need one that can add trust.
       const isDelegated = !canAddTrust && nextStep.includes("`qlease ");
-      const advice = isDelegated ? "A site operator or an administrator can take the next step." : nextStep;
+      const ownStep =
+        code === "cloned_key" && canRemoveTrust && robot.status === "active"
+          ? "Revoke the robot now. Then a"
+          : "A";
+      const advice = isDelegated
+        ? `${ownStep} site operator or an administrator can take the next step.`
+        : nextStep;
       return createAlert("warning", ...localizeTimes(`${message} ${advice}`));
     });
     const actions =

@@ -18,6 +18,7 @@ pub(super) struct Overview {
     signer: Signer,
     can_add_trust: bool,
     can_remove_trust: bool,
+    is_key_refused: bool,
     decision_count: u64,
     health: ClusterHealth,
     read_error: Option<String>,
@@ -76,6 +77,7 @@ pub(super) async fn get_overview(
 ) -> Json<Overview> {
     let snapshot = state.get_snapshot();
     let role = state.client.get_known_role();
+    let is_key_refused = snapshot.health.is_key_refused();
     let sites = snapshot.registry.sites.iter().filter_map(|site| {
         let reports = snapshot.reports.get(&site.name);
         Some(SiteOverview {
@@ -102,8 +104,9 @@ pub(super) async fn get_overview(
         time_ms: snapshot.time_ms,
         age_ms: read_time_ms().saturating_sub(snapshot.time_ms),
         signer,
-        can_add_trust: role.is_none_or(Role::can_add_trust),
-        can_remove_trust: role != Some(&Role::Viewer),
+        can_add_trust: !is_key_refused && role.is_none_or(Role::can_add_trust),
+        can_remove_trust: !is_key_refused && role != Some(&Role::Viewer),
+        is_key_refused,
         decision_count: snapshot.registry.sequence.unwrap_or(0),
         health: snapshot.health.clone(),
         read_error: newest_error

@@ -112,14 +112,15 @@ pub(super) async fn get_robot(
     state: SharedState,
     Path(id): Path<RobotId>,
 ) -> ApiResult<WithMode<Explanation>> {
-    // A gateway that does not answer delays the explanation by the whole timeout.
+    // The mode and the findings come from one poll, so that they cannot contradict each other.
+    let snapshot = state.get_snapshot();
     let explanation = state
         .client
         .with_timeout(POLL_INTERVAL)
-        .explain_robot(&id)
+        .explain_robot_from_reports(&id, Some(&snapshot.reports))
         .await?;
     Ok(Json(WithMode {
-        mode: get_mode(&state.get_snapshot(), &explanation.robot),
+        mode: get_mode(&snapshot, &explanation.robot),
         value: explanation,
     }))
 }
@@ -132,6 +133,10 @@ pub(super) async fn list_contacts(
     let period = ExposurePeriod::new(query.since, query.until)?;
     let subject = get_robot(state.clone(), id).await?.0.value;
     let exposure = state.client.find_exposure(&subject, period).await;
+    // Robots also report a neighbour that was never enrolled, so such an ID can have contacts.
+    if subject.robot.version == 0 && exposure.contacts.is_empty() {
+        return Err(ApiError::NotFound(format!("robot {}", subject.robot.id)));
+    }
     let ids = Vec::from_iter(exposure.contacts.iter().map(|contact| contact.id.clone()));
     let records = state.client.get_robots(&ids).await?;
     let statuses = records

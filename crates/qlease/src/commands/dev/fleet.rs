@@ -49,9 +49,10 @@ pub async fn run_command(arguments: &FleetArguments) -> anyhow::Result<()> {
 
 fn format_figures(figures: LiveFigures) -> String {
     format!(
-        "normal {}  conservative {}  renewals/s {:.0}  checks/s {:.0}  p99 {}",
+        "normal {}  conservative {}  slowed by a neighbour {}  renewals/s {:.0}  checks/s {:.0}  p99 {}",
         figures.normal_count,
         figures.conservative_count,
+        figures.slowed_by_neighbour_count,
         figures.renewals_per_s,
         figures.peer_checks_per_s,
         format_optional(figures.renewal_p99_ms)

@@ -101,6 +101,11 @@ impl ContactTracker {
         self.limit_causes.record_untrusted(now, robot_ids);
     }
 
+    /// Returns whether the robot reports a speed limit because of its surroundings.
+    pub fn has_lasting_limit(&self, now: MonotonicTime) -> bool {
+        self.limit_causes.get_reason(now).is_some()
+    }
+
     /// Ends expired contacts, and tells `robot` which cause of a speed limit to report.
     pub fn advance_time(&mut self, robot: &mut Robot, now: MonotonicTime) {
         robot.set_surroundings_reason(now, self.limit_causes.get_reason(now));

@@ -1,0 +1,146 @@
+// Pages state the true cause, or that they do not know, while a robot, a gateway or the console has a fault.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { callApi, clickButton, cluster, page, pageErrors, TIMEOUT_MS, waitForText } from "./fixture.js";
+
+const getPath = (...names) => join(cluster.directory, ...names);
+const openRoute = (route) => page.goto(`${cluster.origin}/#/${route}`);
+const getMainText = () => page.locator("main").innerText();
+
+/** Reads the robot until its mode is `expectedMode`, and returns each result. */
+async function waitForMode(id, expectedMode) {
+  const [signal, results] = [AbortSignal.timeout(TIMEOUT_MS), []];
+  while (results.at(-1)?.mode !== expectedMode) {
+    await setTimeout(50, null, { signal });
+    const { status, result } = await callApi(`/robots/${id}`);
+    if (status === 200) results.push(result);
+  }
+  return results;
+}
+
+test("a robot's mode and its problems come from one report", async () => {
+  await waitForMode("north-0001", "normal");
+  cluster.runCommand("robot", "revoke", "north-0001", "--reason", "two  spaces", "--yes");
+  const results = await waitForMode("north-0001", "conservative");
+  cluster.runCommand("robot", "reinstate", "north-0001", "--reason", "test", "--yes");
+  results.push(...(await waitForMode("north-0001", "normal")));
+  for (const { mode, report } of results)
+    assert.equal(mode === "conservative", Boolean(report?.status.conservative_reason));
+});
+
+test("a reason keeps its spaces", async () => {
+  await page.goto(cluster.url);
+  const { digest } = (await callApi("/decisions?reason=spaces")).result[0];
+  for (const route of ["decisions", "robots/north-0001", `decisions/${digest}`]) {
+    await openRoute(route);
+    await waitForText("two spaces");
+    assert.match(await getMainText(), /two {2}spaces/, route);
+  }
+});
+
+test("the contacts of a mistyped ID are an error, and not an empty list", async () => {
+  await openRoute("contacts/nroth-0001");
+  await waitForText("robot nroth-0001 does not exist");
+});
+
+test("a key that cannot be approved has no button, and a paused gateway moves no row", async (context) => {
+  const tokenFile = getPath("token");
+  cluster.runCommand(
+    "robot",
+    "join-token",
+    "create",
+    "--site",
+    "north",
+    "--zone",
+    "zone-0",
+    "--count",
+    "5",
+    "--out",
+    tokenFile,
+  );
+  for (const [index, id] of ["twin", "twin", "late"].entries())
+    cluster.runCommand("agent", "join", id, "--token-file", tokenFile, "--dir", getPath(`robot-${index}`));
+  cluster.runCommand("robot", "revoke", "late", "--block-unknown", "--reason", "test", "--yes");
+  await openRoute(`join/${(await callApi("/join-tokens")).result[0].id}`);
+  await waitForText("ID is revoked");
+  assert.equal(await page.getByRole("button", { name: "Choose this key" }).count(), 2);
+
+  const gateways = cluster.listGateways(0).slice(0, 1);
+  context.after(() => cluster.signalNodes(gateways, "SIGCONT"));
+  const tab = await page.context().browser().newPage();
+  context.after(() => tab.close());
+  await tab.clock.install();
+  await tab.goto(cluster.url);
+  await tab.clock.pauseAt(Date.now() + TIMEOUT_MS);
+  await tab.goto(page.url());
+  await tab.getByText("ID is revoked").waitFor();
+  cluster.signalNodes(gateways, "SIGSTOP");
+  await tab.route("**/waiting", () => {});
+  // The next reload starts after 2 s, and waits 5 s for the gateway.
+  await Promise.all([tab.waitForRequest(/waiting$/), tab.clock.runFor(2000)]);
+  await tab.clock.runFor(5000);
+  assert.equal(await tab.locator("main").getByText("Out of date").count(), 0);
+  await tab.clock.runFor(3000);
+  await tab.locator("main").getByText("Out of date").waitFor();
+});
+
+test("a responder is told to revoke a robot whose key is cloned", async (context) => {
+  const server = await cluster.startConsole(cluster.addOperator("lead", "responder", "north"));
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.route("**/api/v1/robots/north-0003", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.findings = [{ code: "cloned_key", message: "Cloned.", next_step: "Run `qlease robot rotate-key`." }];
+    await route.fulfill({ json });
+  });
+  await page.goto(server.url);
+  await waitForText("responder of north");
+  await page.goto(`${server.origin}/#/robots/north-0003`);
+  await waitForText("Cloned. Revoke the robot now.");
+});
+
+test("a console whose key was removed says so, and offers no change", async () => {
+  const server = await cluster.startConsole(cluster.addOperator("former", "site-operator", "north"));
+  await page.goto(server.url);
+  await waitForText("former (");
+  await page.goto(`${server.origin}/#/change`);
+  await page.getByRole("button", { name: "Preview" }).waitFor();
+  cluster.runCommand("operator", "remove", "former", "--yes");
+  await waitForText("it was removed, or never added");
+  assert.equal(await page.locator("#operator").innerText(), "Key refused");
+  assert.equal(await page.getByRole("button", { name: "Preview" }).count(), 0);
+  await page.goto(`${server.origin}/#/fleet`);
+  await waitForText("Unknown: this console's key is refused");
+  assert.doesNotMatch(await page.locator("body").innerText(), /no gateway answers/i);
+});
+
+test("a preview ends with an error while the console hangs", async (context) => {
+  const server = await cluster.startConsole();
+  await page.goto(server.url);
+  await page.goto(`${server.origin}/#/change?action=revoke&ids=north-0004`);
+  await page.getByRole("button", { name: "Preview" }).waitFor();
+  context.after(() => server.child.kill("SIGCONT"));
+  server.child.kill("SIGSTOP");
+  await clickButton("Preview");
+  await page.locator("form + [role=alert]", { hasText: "The console does not answer." }).waitFor();
+  assert.ok(await page.getByRole("button", { name: "Preview" }).isEnabled());
+});
+
+test("a download without a quorum names that cause", async (context) => {
+  await openRoute("decisions");
+  await waitForText("two spaces");
+  context.after(() => cluster.signalThreeReplicas("SIGCONT"));
+  cluster.signalThreeReplicas("SIGSTOP");
+  const alert = page.locator("form + [role=alert] .alert");
+  await clickButton("Download CSV");
+  assert.match(await alert.innerText(), /quorum|replicas/);
+  // A read that fails after the first row aborts the response.
+  await page.route("**/decisions.csv?*", (route) => route.abort());
+  await clickButton("Download CSV");
+  assert.match(await alert.innerText(), /Nothing was saved.*(quorum|replicas)/);
+});
+
+test("no page raised an exception", () => assert.deepEqual(pageErrors, []));
