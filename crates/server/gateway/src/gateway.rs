@@ -146,7 +146,10 @@ impl Gateway {
 
     /// Returns the latest status report of every robot, in any order.
     pub fn list_reports(&self, now: MonotonicTime) -> Vec<(RobotId, ReportedStatus)> {
-        self.responder.sessions.lock().list_reports(now, None)
+        self.responder
+            .sessions
+            .lock()
+            .list_reports(now, &self.catalog.site, None)
     }
 
     /// Returns the robots whose key several processes have recently used at once.

@@ -77,7 +77,10 @@ impl RobotMetrics {
             let is_complete = !answers.is_empty() && answers.iter().all(Option::is_some);
             let now = read_monotonic_time();
             let sessions = shared.status_table.lock().get_sessions();
-            let own_reports = sessions.lock().list_reports(now, None);
+            let own_reports = {
+                let catalog = shared.catalog.read();
+                sessions.lock().list_reports(now, &catalog.site, None)
+            };
             let mut reports = BTreeMap::from_iter(own_reports);
             merge_reports(&mut reports, answers.into_iter().flatten().flatten());
             let members = shared.catalog.read().site.list_robots();

@@ -160,7 +160,11 @@ impl StatusServer {
             site_version,
             robots: includes_reports.then(|| {
                 let sessions = status_table.lock().get_sessions();
-                sessions.lock().list_reports(now, request.robot.as_ref())
+                // The workers also lock the catalog before the sessions.
+                let catalog = catalog.read();
+                sessions
+                    .lock()
+                    .list_reports(now, &catalog.site, request.robot.as_ref())
             }),
         }
     }

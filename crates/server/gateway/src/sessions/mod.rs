@@ -247,14 +247,17 @@ impl SessionTable {
         }
     }
 
-    /// Returns the latest report of `robot`, or of every robot.
+    /// Returns the latest report of `robot`, or of every robot. It omits one from a replaced key,
+    /// whose robot can no longer report that it has slowed down.
     pub(crate) fn list_reports(
-        &self,
+        &mut self,
         now: MonotonicTime,
+        site: &Site,
         robot: Option<&RobotId>,
     ) -> Vec<(RobotId, ReportedStatus)> {
-        let convert_session = |session: &Session| {
+        let convert_session = |session: &mut Session| {
             let (arrival_time, report) = session.report?;
+            session.check_grant(site).ok()?;
             let status = ReportedStatus {
                 age_ms: now.saturating_duration_since(arrival_time).as_millis() as u64,
                 status: report.status,
@@ -267,11 +270,11 @@ impl SessionTable {
             Some(robot) => Vec::from_iter(
                 self.slots_by_robot
                     .get(robot)
-                    .and_then(|&slot| convert_session(&self.sessions[slot])),
+                    .and_then(|&slot| convert_session(&mut self.sessions[slot])),
             ),
             None => self
                 .sessions
-                .iter()
+                .iter_mut()
                 .filter_map(|(_, session)| convert_session(session))
                 .collect(),
         }

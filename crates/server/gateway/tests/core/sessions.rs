@@ -94,6 +94,7 @@ fn session_survives_revocation_but_not_key_rotation() {
         .harness
         .commit_version(0..0, [create_keyed_grant(0, 9)]);
     fleet.harness.publish_update(ALL, &update);
+    assert_eq!(get_report(&fleet), None);
     let datagram = fleet.encode_request(0, &SessionRequest::Report(create_report(2)));
     let reply = HandshakeReply::decode(&fleet.send_datagram(0, &datagram).1[0]);
     assert!(matches!(reply, Ok(HandshakeReply::UnknownSession { .. })));
