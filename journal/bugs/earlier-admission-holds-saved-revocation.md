@@ -1,0 +1,17 @@
+# An earlier admission of one robot holds back a saved revocation of many
+
+- **Status:** open
+- **Found by** a model that wrote none of the code.
+- **Promise:** the console sends every saved revocation of its key unless a robot has gained trust since the signature. The
+  question about the 24 hours before it is documented, but not for an entry that "your client had already seen applied".
+- **Symptom:** an administrator admitted one robot to a zone. A responder then ran `robot list` and `audit list`, started a console,
+  and revoked 500 robots on the command line during an outage. After the outage all 500 stayed active, and `decision resend` exited
+  with 3. The console of release 0.3.0 revoked all of them unattended.
+- **Cause:** `observe_sequence` in `crates/operator/client/src/pending.rs` updates only memory. The `.sequence` file is written only
+  after this key's own change that adds trust, which a responder never makes. So a responder's command line always saves the
+  baseline 0, and `find_added_trust` in `change/later_changes.rs` treats each admission, move, reinstatement and key rotation of the
+  last 24 hours as possibly later. One such entry holds the whole change.
+- **Proposed fix:** write the `.sequence` file when a console or a command reads a newer log head, at a bounded rate. The command
+  line then shares the console's baseline.
+- **Runs:** 3 of 3 with the admission, 0 of 1 without, and 0 of 2 with release 0.3.0.
+- **Test:** `testing/regressions/submission/earlier-admission-holds-saved-revocation.py`
