@@ -143,7 +143,7 @@ paths:
     post:
       operationId: submitOperation
       summary: Sign and submit a preview, and wait for its receipts
-      description: A repeated request signs nothing and returns the current result of the first. For an applied removal it also checks that the removal is still in force, which needs a quorum.
+      description: A repeated request signs nothing and returns the current result of the first. Before its first 200 for a removal that was applied meanwhile, it checks that the removal is still in force, which needs a quorum.
       parameters: [{ $ref: "#/components/parameters/Id" }]
       requestBody:
         required: true
