@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Creates a backup across a link of 2 Mbit/s. --control leaves the link unlimited."""
 
 import os

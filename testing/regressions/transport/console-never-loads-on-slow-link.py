@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Starts the console for 4,000 robots behind a slow link. --control leaves the link unlimited."""
 
 import os

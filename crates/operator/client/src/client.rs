@@ -84,6 +84,8 @@ pub struct Client {
     pub(crate) signing_key: SigningKey,
     pub(crate) gateways: Arc<BTreeMap<String, Vec<HostAddress>>>,
     pub(crate) timeout: Duration,
+    /// Whether the `timeout` of a read restarts while its answers arrive over a slow link.
+    pub(crate) extends_read_deadlines: bool,
     /// Whether f + 1 equal answers establish a read, which is then authentic but may be stale.
     pub(crate) allows_stale_reads: bool,
     /// Set once a correct replica has shown that the key is or was an operator's.
@@ -114,6 +116,7 @@ impl Client {
             signing_key: options.signing_key,
             gateways: Arc::new(options.gateways),
             timeout: options.timeout,
+            extends_read_deadlines: true,
             allows_stale_reads: false,
             is_key_confirmed: Arc::default(),
             role: Arc::default(),
@@ -131,11 +134,13 @@ impl Client {
         Self::connect(ClientOptions::from_config(&OperatorConfig::load(path)?)?)
     }
 
-    /// Returns a client with the same connections and another `timeout`.
+    /// Returns a client with the same connections and another `timeout`, which ends a read even
+    /// while its answers are arriving.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
             timeout,
+            extends_read_deadlines: false,
             ..self.clone()
         }
     }

@@ -1,7 +1,8 @@
 //! Reads the audit log.
 //!
 //! One replica supplies a page, and a quorum read of the page's last record authenticates its hash
-//! chain. So the log crosses the network once, and one replica that has it is enough.
+//! chain. So the log crosses the network once, or f + 1 times on a slow link, and one replica that
+//! has it is enough.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -10,8 +11,10 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::ReplicaId;
 use qlease_registry::{DecisionDigest, LogEntry, LogHead, Query, QueryResult, Request, Response};
 use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
 
 use crate::change::AppliedEntry;
+use crate::retry::RESEND_INTERVAL;
 use crate::transport::CallEvent;
 use crate::{Client, ClientError, DecisionSummary, EntryResult, SiteDirectory, UnappliedId};
 
@@ -162,14 +165,24 @@ impl<'a> LogReader<'a> {
     }
 
     async fn fetch_verified_page(&self) -> Result<(ReplicaId, Vec<LogEntry>), ClientError> {
-        let mut attempts: FuturesUnordered<_> = (0..)
-            .zip(self.client.transport.list_log_sources())
-            .map(|(index, replica_id)| async move {
-                tokio::time::sleep(HEDGE_DELAY * index).await;
-                (replica_id, self.fetch_page(replica_id).await)
-            })
-            .collect();
-        while let Some((replica_id, entries)) = attempts.next().await {
+        let mut sources = self.client.transport.list_log_sources().into_iter();
+        let (mut attempts, mut pending_ids) = (FuturesUnordered::new(), Vec::new());
+        let mut hedge_time = Instant::now();
+        while sources.len() > 0 || !attempts.is_empty() {
+            if Instant::now() >= hedge_time {
+                hedge_time = Instant::now() + HEDGE_DELAY;
+                if !self.is_correct_source_advancing(&pending_ids)
+                    && let Some(replica_id) = sources.next()
+                {
+                    pending_ids.push(replica_id);
+                    attempts.push(async move { (replica_id, self.fetch_page(replica_id).await) });
+                }
+            }
+            let (replica_id, entries) = tokio::select! {
+                Some(attempt) = attempts.next() => attempt,
+                () = sleep_until(hedge_time) => continue,
+            };
+            pending_ids.retain(|&id| id != replica_id);
             if let Some(last) = entries.last()
                 && self.is_requested_chain(&entries)
                 && self
@@ -185,17 +198,27 @@ impl<'a> LogReader<'a> {
         Err(ClientError::LogUnavailable(self.next_sequence))
     }
 
+    /// Returns whether more than f of `pending_ids` are sending. Fewer could all trickle on purpose.
+    fn is_correct_source_advancing(&self, pending_ids: &[ReplicaId]) -> bool {
+        let transport = &self.client.transport;
+        let advancing_count = (pending_ids.iter())
+            .filter_map(|&replica_id| transport.poll_progress_time(replica_id))
+            .filter(|&time| transport.read_time() < time + RESEND_INTERVAL)
+            .count();
+        advancing_count > transport.trust_bundle.borrow().get_fault_count_max()
+    }
+
     /// Returns the unverified entries that one replica sends, or none after the timeout.
     async fn fetch_page(&self, replica_id: ReplicaId) -> Vec<LogEntry> {
         let query = Query::LogEntries {
             first_sequence: self.next_sequence,
             last_sequence: self.last_sequence,
         };
-        let mut call = self.client.transport.call_replicas(
-            [replica_id],
-            Request::Query(query),
-            self.client.timeout,
-        );
+        let mut call = self
+            .client
+            .transport
+            .call_replicas([replica_id], Request::Query(query), self.client.timeout)
+            .with_deadline_extension(self.client.extends_read_deadlines);
         while let Ok(event) = call.receive_event().await {
             if let CallEvent::Reply(reply) = event
                 && let Response::Answer(answer) = reply.response

@@ -162,7 +162,10 @@ impl Client {
     }
 
     pub(crate) async fn run_query(&self, query: Query) -> Result<QueryResult, ClientError> {
-        let mut call = self.transport.call_all(Request::Query(query), self.timeout);
+        let mut call = self
+            .transport
+            .call_all(Request::Query(query), self.timeout)
+            .with_deadline_extension(self.extends_read_deadlines);
         let create_collectors = || {
             let answers = AnswerCollector::new(self.allows_stale_reads);
             (answers, RejectionCollector::default())

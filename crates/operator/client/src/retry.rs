@@ -70,6 +70,13 @@ impl RetrySchedule {
         }
     }
 
+    /// Ends the attempt that [`Self::poll_transmit`] began without a send, and repeats it at `send_time`.
+    pub(crate) fn defer_send(&mut self, replica_id: ReplicaId, send_time: MonotonicTime) {
+        if let Some(state) = self.0.get_mut(&replica_id) {
+            (state.next_send_time, state.is_sending) = (Some(send_time), false);
+        }
+    }
+
     pub(crate) fn set_send_time(&mut self, replica_id: ReplicaId, send_time: MonotonicTime) {
         if let Some(state) = self.0.get_mut(&replica_id) {
             state.next_send_time = Some(send_time);

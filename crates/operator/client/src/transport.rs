@@ -4,6 +4,7 @@ mod call;
 mod channel;
 mod connection;
 mod epoch;
+mod progress;
 mod window;
 
 use std::sync::Arc;
@@ -109,6 +110,13 @@ impl Transport {
             connection.get_peer_key().is_err()
         });
         replica_ids
+    }
+
+    /// Returns when a partial frame from `replica_id` last advanced on [`Lane::General`].
+    pub(crate) fn poll_progress_time(&self, replica_id: ReplicaId) -> Option<MonotonicTime> {
+        let connection = self.get_connection(replica_id, Lane::General);
+        let time = connection.poll_progress_time()?;
+        Some(MonotonicTime::ZERO + time.duration_since(self.start_time))
     }
 
     pub(crate) fn set_log_source(&self, replica_id: ReplicaId) {

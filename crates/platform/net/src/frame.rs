@@ -1,7 +1,7 @@
 //! Framing: a 32-bit little-endian length, then that many bytes.
 
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
@@ -25,11 +25,13 @@ pub(crate) fn split_stream(
     max_frame_bytes: usize,
     paced_size_min: usize,
 ) -> (FrameReader, FrameWriter) {
-    let pacer = Pacer::new(stream.get_ref().0.as_raw_fd());
+    let socket = stream.get_ref().0.as_raw_fd();
+    let pacer = Pacer::new(socket);
     let (read_half, write_half) = tokio::io::split(stream);
     let aborted = CancellationToken::new();
     let reader = FrameReader {
         stream: read_half,
+        socket,
         buffer: BytesMut::new(),
         max_frame_bytes,
         aborted: aborted.clone(),
@@ -47,6 +49,8 @@ pub(crate) fn split_stream(
 #[derive(Debug)]
 pub struct FrameReader {
     stream: ReadHalf<TlsStream<TcpStream>>,
+    /// `stream` keeps it open.
+    pub(crate) socket: RawFd,
     buffer: BytesMut,
     max_frame_bytes: usize,
     aborted: CancellationToken,

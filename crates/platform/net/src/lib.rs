@@ -18,6 +18,7 @@ mod link;
 mod listener;
 mod pacer;
 pub mod packet_info;
+mod progress;
 mod queue;
 mod tls;
 
@@ -28,5 +29,6 @@ pub use fan_out::call_all_addresses;
 pub use frame::{BULK_FRAME_SIZE_MIN, FrameReader, FrameWriter};
 pub use link::{Link, LinkConfig, LinkEvent};
 pub use listener::Listener;
+pub use progress::ProgressMonitor;
 pub use queue::FrameSender;
 pub use tls::Identity;

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Connection, Endpoint, FrameSender, NetError, SendError, connect};
+use crate::{Connection, Endpoint, FrameSender, NetError, ProgressMonitor, SendError, connect};
 
 /// Delay before the first reconnection attempt. It doubles after each failure.
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(25);
@@ -53,6 +53,7 @@ pub enum LinkEvent {
 #[derive(Debug)]
 pub struct Link {
     sender: watch::Receiver<Option<FrameSender>>,
+    progress: ProgressMonitor,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -70,11 +71,18 @@ impl Link {
             tag,
             events,
             current_sender,
+            progress: ProgressMonitor::default(),
         };
         Self {
             sender,
+            progress: task.progress.clone(),
             _task: AbortOnDropHandle::new(tokio::spawn(task.run())),
         }
+    }
+
+    /// Returns the monitor of the frame that is arriving.
+    pub fn get_progress_monitor(&self) -> &ProgressMonitor {
+        &self.progress
     }
 
     /// Queues `frame` on the current connection; see [`FrameSender::try_send`].
@@ -92,6 +100,7 @@ struct LinkTask<T> {
     tag: T,
     events: mpsc::Sender<(T, LinkEvent)>,
     current_sender: watch::Sender<Option<FrameSender>>,
+    progress: ProgressMonitor,
 }
 
 impl<T: Clone> LinkTask<T> {
@@ -126,7 +135,8 @@ impl<T: Clone> LinkTask<T> {
             return NetError::InvalidKey;
         };
         let peer_address = connection.get_peer_address();
-        let (mut reader, writer) = connection.split(self.config.max_frame_bytes);
+        let (reader, writer) = connection.split(self.config.max_frame_bytes);
+        let mut reader = self.progress.attach_reader(reader);
         let _close_guard = writer.aborted.clone().drop_guard();
         let sender = writer.spawn_queue(self.config.max_queue_bytes);
         self.current_sender.send_replace(Some(sender.clone()));

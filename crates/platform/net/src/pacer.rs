@@ -105,10 +105,36 @@ impl Pacer {
 /// Returns `None` if the kernel does not report the state, which turns pacing off, or if the
 /// connection has failed, after which its unsent bytes never decrease.
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_INFO")]
 fn read_socket_state(socket: RawFd) -> Option<SocketState> {
     /// From `include/net/tcp_states.h`.
     const TCP_CLOSE: u8 = 7;
+    let info = read_tcp_info(socket)?;
+    let segment_size = info.tcpi_snd_mss as usize;
+    let unacknowledged_size = read_send_queue_size(socket)?;
+    (info.tcpi_state != TCP_CLOSE && info.tcpi_bytes_sent > 0).then(|| SocketState {
+        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        segment_size,
+        written_size: info.tcpi_bytes_acked + unacknowledged_size as u64,
+        acknowledged_size: info.tcpi_bytes_acked,
+        outstanding_size: unacknowledged_size
+            .saturating_sub(info.tcpi_sacked as usize * segment_size),
+    })
+}
+
+/// Returns the bytes that `socket` has received in order, or `None` if the kernel does not report them.
+pub(crate) fn read_received_size(socket: RawFd) -> Option<u64> {
+    #[cfg(target_os = "linux")]
+    return read_tcp_info(socket).map(|info| info.tcpi_bytes_received);
+    #[cfg(not(target_os = "linux"))]
+    {
+        let _ = socket;
+        None
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_INFO")]
+fn read_tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
     // SAFETY: the structure has only integer fields, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -122,16 +148,7 @@ fn read_socket_state(socket: RawFd) -> Option<SocketState> {
             &raw mut length,
         )
     };
-    let segment_size = info.tcpi_snd_mss as usize;
-    let unacknowledged_size = read_send_queue_size(socket)?;
-    (result == 0 && info.tcpi_state != TCP_CLOSE && info.tcpi_bytes_sent > 0).then(|| SocketState {
-        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
-        segment_size,
-        written_size: info.tcpi_bytes_acked + unacknowledged_size as u64,
-        acknowledged_size: info.tcpi_bytes_acked,
-        outstanding_size: unacknowledged_size
-            .saturating_sub(info.tcpi_sacked as usize * segment_size),
-    })
+    (result == 0).then_some(info)
 }
 
 /// Returns the written bytes that the peer has not acknowledged. `TCP_INFO` cannot give this size:

@@ -7,9 +7,13 @@ use qlease_core::{MonotonicTime, ReplicaId, TrustBundle};
 use qlease_registry::{Request, Response};
 
 use super::channel::{ChannelEvent, RequestChannel};
+use super::progress::CallProgress;
 use super::{Lane, Transport};
 use crate::TimeoutDetails;
 use crate::retry::{RESEND_INTERVAL, RetrySchedule};
+
+/// How often a waiting call samples the progress of the connections.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) enum CallEvent {
     Reply(Box<Reply>),
@@ -33,6 +37,12 @@ pub(crate) struct Call<'a> {
     schedule: RetrySchedule,
     timeout: Duration,
     deadline: MonotonicTime,
+    /// Whether `timeout` counts from the last progress instead of the start.
+    extends_deadline: bool,
+    progress: CallProgress,
+    /// The start of the call in the current epoch.
+    start_time: MonotonicTime,
+    next_sample_time: MonotonicTime,
 }
 
 impl Transport {
@@ -61,11 +71,21 @@ impl Transport {
             replica_ids,
             timeout,
             deadline: now + timeout,
+            extends_deadline: false,
+            progress: CallProgress::default(),
+            start_time: now,
+            next_sample_time: now + PROGRESS_INTERVAL,
         }
     }
 }
 
 impl Call<'_> {
+    /// With `extends_deadline`, the timeout restarts while the answers arrive over a slow link.
+    pub(crate) fn with_deadline_extension(mut self, extends_deadline: bool) -> Self {
+        self.extends_deadline = extends_deadline;
+        self
+    }
+
     /// Returns the bundle that authenticated all replies since the last [`CallEvent::EpochChanged`].
     pub(crate) fn get_trust_bundle(&self) -> &TrustBundle {
         &self.channel.trust_bundle
@@ -74,25 +94,38 @@ impl Call<'_> {
     pub(crate) async fn receive_event(&mut self) -> Result<CallEvent, TimeoutDetails> {
         let mut now = self.transport.read_time();
         while now < self.deadline {
+            if now >= self.next_sample_time {
+                self.sample_progress(now);
+            }
             while let Some(replica_id) = self.schedule.poll_transmit(now) {
+                let bundle = self.get_trust_bundle();
+                if self.progress.should_defer_request(now, replica_id, bundle) {
+                    self.schedule
+                        .defer_send(replica_id, now + PROGRESS_INTERVAL);
+                    continue;
+                }
                 self.channel.send_request(replica_id, &self.request);
                 self.schedule
                     .complete_send(now, replica_id, RESEND_INTERVAL);
             }
-            let event = self
-                .channel
-                .receive_event(self.schedule.poll_timeout(self.deadline))
-                .await;
+            let wake_time = self
+                .schedule
+                .poll_timeout(self.deadline.min(self.next_sample_time));
+            let event = self.channel.receive_event(wake_time).await;
             now = self.transport.read_time();
             match event {
                 ChannelEvent::Timeout => {}
                 ChannelEvent::EpochChanged => {
                     self.schedule = RetrySchedule::new(now, self.replica_ids.clone());
+                    (self.progress, self.start_time) = (CallProgress::default(), now);
                     return Ok(CallEvent::EpochChanged);
                 }
                 ChannelEvent::Connected(replica_id) => self.schedule.set_send_time(replica_id, now),
                 ChannelEvent::Response(replica_id, response) => {
                     self.schedule.handle_response(now, replica_id, &response);
+                    if matches!(*response, Response::Answer(_)) {
+                        self.progress.record_answer(replica_id);
+                    }
                     let send_time = self.schedule.get_last_send_time(replica_id);
                     return Ok(CallEvent::Reply(Box::new(Reply {
                         replica_id,
@@ -103,6 +136,22 @@ impl Call<'_> {
             }
         }
         Err(self.channel.describe_timeout(self.timeout))
+    }
+
+    fn sample_progress(&mut self, now: MonotonicTime) {
+        self.next_sample_time = now + PROGRESS_INTERVAL;
+        let bundle = &self.channel.trust_bundle;
+        for replica_id in bundle.iter_replica_ids() {
+            let time = self.transport.poll_progress_time(replica_id);
+            if let Some(time) = time.filter(|&time| time > self.start_time) {
+                self.progress.record_progress(replica_id, time);
+            }
+        }
+        if self.extends_deadline
+            && let Some(time) = self.progress.find_progress_time(&self.replica_ids, bundle)
+        {
+            self.deadline = self.deadline.max(time + self.timeout);
+        }
     }
 
     /// Describes the connection error or the last response of an addressed replica.

@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use qlease_core::{PublicKey, ReplicaId, codec};
 use qlease_net::{
-    BULK_FRAME_SIZE_MIN, Endpoint, FrameSender, Identity, Link, LinkConfig, LinkEvent, Protocol,
-    ServerKey,
+    BULK_FRAME_SIZE_MIN, Endpoint, FrameSender, Identity, Link, LinkConfig, LinkEvent,
+    ProgressMonitor, Protocol, ServerKey,
 };
 use qlease_registry::{ClientResponse, RESPONSE_SIZE_MAX};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::channel::{ChannelEvent, EventQueue};
 
@@ -40,6 +40,7 @@ pub(crate) struct ReplicaConnection {
 struct ConnectionState {
     /// The key that the server proved and the queue to it, or why there is no connection.
     peer: Result<(PublicKey, FrameSender), String>,
+    progress: ProgressMonitor,
     /// The key that the latest request with a key expected.
     expected_key: Option<PublicKey>,
     requests: BTreeMap<u64, Registration>,
@@ -72,6 +73,7 @@ impl ReplicaConnection {
         };
         let state = ConnectionState {
             peer: Err("connection attempt in progress".into()),
+            progress: ProgressMonitor::default(),
             expected_key: None,
             requests: BTreeMap::new(),
             outbox: BTreeMap::new(),
@@ -90,6 +92,10 @@ impl ReplicaConnection {
     /// Returns the key that the server proved, or why there is no connection.
     pub(super) fn get_peer_key(&self) -> Result<PublicKey, String> {
         self.lock_state().peer.clone().map(|(key, _)| key)
+    }
+
+    pub(super) fn poll_progress_time(&self) -> Option<Instant> {
+        self.lock_state().progress.poll_progress_time()
     }
 
     pub(super) fn register_request(
@@ -185,7 +191,8 @@ impl ReplicaConnection {
             max_queue_bytes: SEND_QUEUE_SIZE,
         };
         let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
-        let _link = Link::spawn(config, (), event_sender);
+        let link = Link::spawn(config, (), event_sender);
+        self.lock_state().progress = link.get_progress_monitor().clone();
         while let Some(((), event)) = events.recv().await {
             match event {
                 LinkEvent::Connected {

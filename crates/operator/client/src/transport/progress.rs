@@ -1,0 +1,156 @@
+//! Decides what the progress of slow responses means for one call. It performs no I/O.
+//!
+//! A faulty replica can trickle bytes for ever. So its own progress affects only the requests to
+//! it, and the link counts as slow only if more than f replicas advance.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qlease_core::{MonotonicTime, ReplicaId, TrustBundle};
+
+use crate::retry::RESEND_INTERVAL;
+
+#[derive(Debug, Default)]
+pub(super) struct CallProgress {
+    /// When each connection last advanced a partial frame, during the call and before its answer.
+    progress_times: BTreeMap<ReplicaId, MonotonicTime>,
+    answered_ids: BTreeSet<ReplicaId>,
+}
+
+impl CallProgress {
+    pub(super) fn record_progress(&mut self, replica_id: ReplicaId, time: MonotonicTime) {
+        if !self.answered_ids.contains(&replica_id) {
+            self.progress_times.insert(replica_id, time);
+        }
+    }
+
+    pub(super) fn record_answer(&mut self, replica_id: ReplicaId) {
+        self.answered_ids.insert(replica_id);
+    }
+
+    /// Returns whether a repeated request to `replica_id` would only compete with responses that are
+    /// still arriving.
+    pub(super) fn should_defer_request(
+        &self,
+        now: MonotonicTime,
+        replica_id: ReplicaId,
+        bundle: &TrustBundle,
+    ) -> bool {
+        let is_advancing = |id: &ReplicaId| {
+            let time = self.progress_times.get(id);
+            !self.answered_ids.contains(id)
+                && time.is_some_and(|&time| now < time + RESEND_INTERVAL)
+        };
+        let was_answer_slow = self.answered_ids.contains(&replica_id)
+            && self.progress_times.contains_key(&replica_id);
+        is_advancing(&replica_id)
+            || (was_answer_slow
+                && self.answered_ids.len() < bundle.get_quorum_size()
+                && self.progress_times.keys().any(is_advancing))
+    }
+
+    /// Returns the last time at which the link was slow, and a quorum of `addressed_ids`, or all of
+    /// them if they are fewer, had answered or was advancing.
+    pub(super) fn find_progress_time(
+        &self,
+        addressed_ids: &[ReplicaId],
+        bundle: &TrustBundle,
+    ) -> Option<MonotonicTime> {
+        let link_time = select_latest(
+            self.progress_times.values(),
+            bundle.get_fault_count_max() + 1,
+        )?;
+        let required_count = addressed_ids.len().min(bundle.get_quorum_size());
+        let is_addressed = |id: &&ReplicaId| addressed_ids.contains(id);
+        let missing_count =
+            required_count.saturating_sub(self.answered_ids.iter().filter(is_addressed).count());
+        let pending_times = (addressed_ids.iter())
+            .filter(|id| !self.answered_ids.contains(id))
+            .filter_map(|id| self.progress_times.get(id));
+        // After a quorum of different answers, any further one can decide the read.
+        Some(link_time.min(select_latest(pending_times, missing_count.max(1))?))
+    }
+}
+
+/// Returns the time of `rank`, where the latest has rank 1.
+fn select_latest<'a>(
+    times: impl Iterator<Item = &'a MonotonicTime>,
+    rank: usize,
+) -> Option<MonotonicTime> {
+    let mut times = Vec::from_iter(times.copied());
+    times.sort_unstable();
+    times.into_iter().nth_back(rank - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use qlease_fixtures::TestCluster;
+
+    use super::*;
+
+    const TIME: MonotonicTime = MonotonicTime::from_millis(1000);
+
+    fn create_progress(advancing_ids: Range<u8>, answered_ids: Range<u8>) -> CallProgress {
+        let mut progress = CallProgress::default();
+        advancing_ids.for_each(|id| progress.record_progress(ReplicaId(id), TIME));
+        answered_ids.for_each(|id| progress.record_answer(ReplicaId(id)));
+        progress
+    }
+
+    #[test]
+    fn timeout_restarts_only_if_a_correct_replica_advances_and_a_quorum_is_possible() {
+        let bundle = TestCluster::new(1).bundle;
+        for (addressed_ids, advancing_ids, answered_ids, is_restarted) in [
+            (0..7, 0..5, 0..0, true),
+            (0..7, 0..3, 3..5, true),
+            (0..7, 0..4, 0..0, false),
+            (0..7, 0..4, 0..2, false),
+            (0..7, 0..2, 2..6, false),
+            (0..7, 0..7, 0..7, false),
+            (0..1, 0..3, 0..0, true),
+            (0..1, 0..2, 0..0, false),
+            (0..1, 1..7, 0..0, false),
+        ] {
+            let progress = create_progress(advancing_ids, answered_ids);
+            let addressed_ids = Vec::from_iter(addressed_ids.map(ReplicaId));
+            assert_eq!(
+                progress.find_progress_time(&addressed_ids, &bundle),
+                is_restarted.then_some(TIME),
+                "{addressed_ids:?} {progress:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn trickling_replicas_do_not_move_the_progress_time() {
+        let bundle = TestCluster::new(1).bundle;
+        let mut progress = create_progress(0..7, 2..6);
+        (0..6).for_each(|id| progress.record_progress(ReplicaId(id), TIME + RESEND_INTERVAL));
+        let addressed_ids = Vec::from_iter(bundle.iter_replica_ids());
+        assert_eq!(
+            progress.find_progress_time(&addressed_ids, &bundle),
+            Some(TIME)
+        );
+    }
+
+    #[test]
+    fn request_is_deferred_only_while_a_needed_response_advances() {
+        let bundle = TestCluster::new(1).bundle;
+        for (now, advancing_ids, answered_ids, deferred_ids) in [
+            (TIME, 0..7, 0..4, 0..7),
+            (TIME, 0..7, 0..5, 5..7),
+            (TIME, 0..2, 2..6, 0..2),
+            (TIME + RESEND_INTERVAL, 0..7, 0..4, 0..0),
+        ] {
+            let progress = create_progress(advancing_ids, answered_ids);
+            for id in 0..7 {
+                assert_eq!(
+                    progress.should_defer_request(now, ReplicaId(id), &bundle),
+                    deferred_ids.contains(&id),
+                    "replica {id}: {progress:?}"
+                );
+            }
+        }
+    }
+}

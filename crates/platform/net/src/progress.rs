@@ -1,0 +1,84 @@
+//! Detects that a frame is arriving over a slow link.
+//!
+//! It reads the kernel's byte counter, because TLS yields nothing until a record of 16 KiB is complete.
+
+use std::os::fd::RawFd;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::FrameReader;
+use crate::pacer::read_received_size;
+
+/// The shortest time between two samples. On a fast link, a frame completes within it.
+const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(50);
+
+/// Observes the current connection of a [`crate::Link`]. Clones share their state.
+#[derive(Clone, Debug, Default)]
+pub struct ProgressMonitor(Arc<Mutex<Option<ProgressState>>>);
+
+#[derive(Debug)]
+struct ProgressState {
+    /// [`MonitoredReader`] keeps it open for as long as this state exists.
+    socket: RawFd,
+    /// The time and the received size of the last sample, unless a frame has completed since.
+    sample: Option<(Instant, u64)>,
+    progress_time: Option<Instant>,
+}
+
+/// A reader that reports to a [`ProgressMonitor`] until it is dropped.
+pub(crate) struct MonitoredReader {
+    reader: FrameReader,
+    monitor: ProgressMonitor,
+}
+
+impl ProgressMonitor {
+    /// Takes a sample, and returns the last time at which bytes had arrived between two samples
+    /// without completing a frame. A stream of small frames is therefore no progress. Call it
+    /// periodically while waiting.
+    pub fn poll_progress_time(&self) -> Option<Instant> {
+        let mut state = self.lock_state();
+        let (state, now) = (state.as_mut()?, Instant::now());
+        if (state.sample).is_none_or(|(time, _)| now >= time + SAMPLE_INTERVAL_MIN) {
+            let size = read_received_size(state.socket)?;
+            let previous = state.sample.replace((now, size));
+            if previous.is_some_and(|(_, previous_size)| size > previous_size) {
+                state.progress_time = Some(now);
+            }
+        }
+        state.progress_time
+    }
+
+    pub(crate) fn attach_reader(&self, reader: FrameReader) -> MonitoredReader {
+        *self.lock_state() = Some(ProgressState {
+            socket: reader.socket,
+            sample: None,
+            progress_time: None,
+        });
+        MonitoredReader {
+            reader,
+            monitor: self.clone(),
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, Option<ProgressState>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl MonitoredReader {
+    pub(crate) async fn read_frame(&mut self) -> Result<bytes::Bytes, crate::NetError> {
+        let frame = self.reader.read_frame().await?;
+        if let Some(state) = &mut *self.monitor.lock_state() {
+            state.sample = None;
+        }
+        Ok(frame)
+    }
+}
+
+impl Drop for MonitoredReader {
+    fn drop(&mut self) {
+        *self.monitor.lock_state() = None;
+    }
+}
