@@ -8,8 +8,8 @@
 - **Cause:** `integrations/ros2/qlease_ros2/state.py` writes in a daemon thread since the fix of
   [ros2-slow-disk-delays-limit](ros2-slow-disk-delays-limit.md). `main.py` neither waits for that thread nor handles SIGTERM.
   `test_input_limit_survives_a_restart_of_the_adapter` now waits for the file, so it cannot notice.
-- **Proposed fix:** end the loop on SIGTERM too, and wait for the pending write before the exit, with a timeout. State in
-  `docs/integrations.md` that a crash during the write forgets the limit.
+- **Fix:** SIGTERM ends the loop as SIGINT does, and the adapter waits up to 10 s for the last write.
+- **Cost:** the exit can take as long as the disk. A kill during the write still forgets that limit.
 - **Runs:** 3 of 3 with the delay (one with SIGINT), 0 of 1 with `--control`, and 0 of 2 with the adapter of 0.3.0.
 - **Script:** `testing/regressions/clients/ros2-orderly-restart-forgets-limit.py`.
-- Status: open
+- Status: fixed

@@ -7,8 +7,10 @@
   resumes, and also after `robot release` of the old ID. Version 0.3.0 did not pause it. Only sites that share a broker are affected.
 - **Cause:** since the fix of [vda5050-retired-vehicle-never-paused](vda5050-retired-vehicle-never-paused.md),
   `_list_active_robot_ids` in `integrations/vda5050/qlease_vda5050/retired.py` looks for a successor only among the site's current robots.
-- **Proposed fix:** also accept an active robot of another site whose history shows these labels in the bridge's site. Until then, enrol the
-  old ID again without the labels, or give each site its own `--topic-prefix`; neither was tested.
+- **Fix:** an active robot of another site also counts as the successor if its history shows that it was moved from the
+  bridge's site.
+- **Cost:** one `robot explain` for each such robot at each recheck. If the move is no longer in the history, the
+  vehicle is paused.
 - **Runs:** 2 of 2, 0 of 1 with `--control`, and 0 of 1 with the bridge of 0.3.0.
 - **Script:** `testing/regressions/clients/vda5050-pauses-moved-successor.py`.
-- Status: open
+- Status: fixed

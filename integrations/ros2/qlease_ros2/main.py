@@ -43,7 +43,8 @@ def main() -> None:
         inputs = InputLimits(arguments.limit_input, arguments.state_file)
     except (OSError, ValueError) as error:
         sys.exit(f"error: --state-file {arguments.state_file}: {error}")
-    with contextlib.suppress(KeyboardInterrupt):
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.suppress(KeyboardInterrupt), contextlib.closing(inputs):
         run_adapter(inputs, arguments)
 
 

@@ -13,6 +13,9 @@ FORMAT_VERSION = 1
 
 WRITE_RETRY_INTERVAL_S = 1.0
 
+# How long an ending adapter waits for its last write.
+FINAL_WRITE_TIMEOUT_S = 10.0
+
 logger = logging.getLogger(__name__)
 
 
@@ -26,9 +29,21 @@ class InputLimits:
         # Replaced and never modified, because the writer thread reads it.
         self._limits = {topic: limit for topic, limit in stored.items() if topic in topics}
         self._has_changed = threading.Event()
+        self._is_closing = False
+        self._writer: threading.Thread | None = None
         if path is not None:
             write_limits(path, self._limits)
-            threading.Thread(target=self._write_changes, args=(path,), daemon=True).start()
+            self._writer = threading.Thread(
+                target=self._write_changes, args=(path, self._limits), daemon=True
+            )
+            self._writer.start()
+
+    def close(self) -> None:
+        """Wait until the last limits are stored, for at most FINAL_WRITE_TIMEOUT_S."""
+        self._is_closing = True
+        self._has_changed.set()
+        if self._writer is not None:
+            self._writer.join(FINAL_WRITE_TIMEOUT_S)
 
     def get_minimum(self) -> float:
         return min(self._limits.values(), default=math.inf)
@@ -40,19 +55,21 @@ class InputLimits:
             self._limits = {name: value for name, value in limits.items() if value < math.inf}
             self._has_changed.set()
 
-    def _write_changes(self, path: Path) -> None:
+    def _write_changes(self, path: Path, stored: dict[str, float]) -> None:
         logged_error = None
-        while self._has_changed.wait():
-            self._has_changed.clear()
+        while not (self._is_closing and stored is self._limits):
+            if stored is self._limits:
+                self._has_changed.wait()
+                self._has_changed.clear()
+                continue
             try:
-                write_limits(path, self._limits)
-                logged_error = None
+                write_limits(path, limits := self._limits)
+                stored, logged_error = limits, None
             except OSError as error:
                 if str(error) != logged_error:
                     logged_error = str(error)
                     logger.error("a restart would lose the input limits: %s; retrying", error)
                 time.sleep(WRITE_RETRY_INTERVAL_S)
-                self._has_changed.set()
 
 
 def write_limits(path: Path, limits: dict[str, float]) -> None:

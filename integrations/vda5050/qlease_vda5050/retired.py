@@ -146,13 +146,28 @@ class RetiredRobots:
     def _list_active_robot_ids(self, vehicle: Vehicle) -> list[str]:
         robots = list_robots(
             self._program,
-            f"--site={self._site}",
             "--status=active",
             f"--label={MANUFACTURER_LABEL}={vehicle.manufacturer}",
             f"--label={SERIAL_NUMBER_LABEL}={vehicle.serial_number}",
         )
         # The filter ignores letter case, and MQTT topics do not.
-        return [robot["id"] for robot in robots if parse_vehicle(robot["labels"]) == vehicle]
+        return [
+            robot["id"]
+            for robot in robots
+            if parse_vehicle(robot["labels"]) == vehicle
+            and (robot["site"] == self._site or self._was_in_site(robot["id"]))
+        ]
+
+    def _was_in_site(self, robot_id: str) -> bool:
+        """Return whether a robot of another site has been moved there from this one."""
+        history = json.loads(run_robot_command(self._program, "explain", "--", robot_id))["history"]
+        for event in history:
+            if event["action"] in ("enrol", "move"):
+                if event["details"].startswith(f"site {self._site};"):
+                    return True
+                if event["action"] == "enrol":
+                    break
+        return False
 
     def _log_state(self, retirement: Retirement, message: str | None) -> None:
         with self._condition:

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Restarts the adapter with SIGTERM after it has published an input limit, while fsync takes 2 s.
 
 In the control, fsync has no delay.

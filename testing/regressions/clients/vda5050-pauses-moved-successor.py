@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Enrols a retired vehicle again under a new ID, and then moves it to another site.
 
 Both sites use one broker. The control moves a vehicle that was never retired.
