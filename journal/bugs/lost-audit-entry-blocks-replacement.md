@@ -1,0 +1,18 @@
+# A cluster that lacks an old audit entry can never replace a replica
+
+- **Found by** a model that wrote none of the code.
+- **Promise:** the data directories of 0.3.0 stay valid in an upgrade (`CHANGELOG.md`), and a replica with suspect keys can be
+  replaced (`docs/deployment.md`).
+- **Symptom:** a cluster of 0.3.0 had lost part of its audit log through [disk replacements](rolling-disk-replacement-loses-audit-log.md),
+  and showed seven ready replicas. No upgraded replica became ready, so the upgrade's wait never ends. After all were upgraded anyway,
+  revocations committed, but `status` showed 0 of 7 ready for good, and no downgrade was possible. `cluster replace-replica` refused, with the false
+  cause that it "would stop the cluster". The runbook's remedy is to wait.
+- **Cause:** `is_recovering` in `crates/server/replica/src/ledger/mod.rs` holds until the log is complete, also if no peer has the
+  entry. `check_epoch_change` in `crates/qlease/src/commands/client/cluster.rs` needs five ready replicas and has no override.
+- **Proposed fix:** let the guard accept five connected, attesting replicas if the replaced one is not ready either, since it then
+  holds no complete log that the replacement could lose. Make the upgrade's first step say that a failed `backup create` must stop it, and
+  name the remedy: `robot export`, and a new cluster.
+- **Runs:** 1 of 1 with the upgrade. The script damages one entry on all replicas instead: 3 of 3, and 0 of 3 with `--control` (one
+  intact copy).
+- **Test:** `testing/regressions/storage/lost-audit-entry-blocks-replacement.py`.
+- Status: open
