@@ -9,8 +9,8 @@
 - **Cause:** `deploy/ansible/tasks/inspect.yml` takes a missing `fleet/trust-bundle.toml` for a first installation.
   `qlease_has_new_cluster` in `deploy/ansible/recover.yml` accepts any other cluster as its own. Only
   `init cluster --backup` copies the operators and the timing.
-- **Proposed fix:** without `qlease_backup_options`, refuse to create a cluster while `fleet` has a `lost-*/backup.json` without
-  `restored.json` beside it.
+- **Fix:** unless `recover.yml` runs it, `deploy.yml` refuses to create or initialize a cluster while `fleet` has a
+  `lost-*/backup.json` without `restored.json` beside it.
+- **Cost:** to abandon a recovery for an empty cluster, an operator must move that directory away.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no `deploy.yml`).
 - **Test:** `testing/regressions/recovery/deploy-during-recovery-drops-operators.py`.
-- Status: open

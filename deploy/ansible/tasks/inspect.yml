@@ -31,6 +31,24 @@
     # genesis.bin exists only until every replica has been initialized.
     qlease_is_new_cluster: "{{ (qlease_directory + '/trust-bundle.toml') is not exists or (qlease_directory + '/genesis.bin') is exists }}"
 
+# Only recover.yml sets qlease_backup_options, which give a new cluster the backup's operators.
+- name: Refuse to create a cluster during an unfinished recovery
+  ansible.builtin.shell:
+    chdir: "{{ qlease_directory }}"
+    cmd: |
+      for directory in lost-*; do
+        test -e "$directory/backup.json" && test ! -e "$directory/restored.json" || continue
+        echo "the recovery in $PWD/$directory is unfinished; run recover.yml again, or move that directory away to create an empty cluster" >&2
+        exit 1
+      done
+  changed_when: false
+  check_mode: false
+  delegate_to: localhost
+  become: false
+  run_once: true
+  any_errors_fatal: true
+  when: qlease_is_new_cluster and hostvars[qlease_replica_hosts[0]].qlease_backup_options is not defined
+
 - name: Refuse to create a second cluster (R6)
   when: not qlease_has_bundle
   any_errors_fatal: true

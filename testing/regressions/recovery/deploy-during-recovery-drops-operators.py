@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Interrupts recover.yml before it creates the new cluster, runs deploy.yml, and repeats recover.yml.
 --control omits deploy.yml.
 """
