@@ -8,8 +8,8 @@
   `--all-revocations`, which would also lift the revocations that step 3 of the runbook has repeated.
 - **Cause:** `restore_unconfirmed_robots` in `crates/operator/client/src/inventory/restore.rs` takes the time and the reason from
   the backup's end, so two backups make two changes. `crates/operator/client/src/plan/reinstatement.rs` lifts only one.
-- **Proposed fix:** reuse the time and the reason of an earlier restore's revocation that still awaits confirmation, or let a
-  reinstatement treat all such revocations as one change.
+- **Fix:** a reinstatement treats all revocations that await confirmation as one change. Reusing the first restore's time and
+  reason would have failed if another administrator applied the longer backup.
+- **Cost:** nothing measurable: one comparison for each revocation.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (only the longer backup is restored).
 - **Test:** `testing/regressions/recovery/longer-backup-blocks-reinstatement.py`.
-- Status: open

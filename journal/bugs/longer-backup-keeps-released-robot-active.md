@@ -9,8 +9,12 @@
 - **Cause:** a release clears the robot's removals (`crates/operator/client/src/archive/removals.rs`). `RestorePlan::add_robot` in
   `crates/operator/client/src/inventory/restore.rs` returns for a record without an enrolment, before it compares the new
   cluster's key with the retired keys.
-- **Proposed fix:** revoke every robot of the new cluster whose key the backup retired, as
-  `restore-trusts-retired-key-under-other-id.md` proposes.
+- **Fix:** the restore revokes every robot of the new cluster whose key the backup retired; see
+  `restore-trusts-retired-key-under-other-id.md`. A longer backup's reinstatements, admissions, labels, re-enrolled IDs, operators
+  and gateway keys were also skipped without a word. The restore now names each. It does not apply them, because they add trust
+  and the cluster's state may be the newer one.
+- **Cost:** a restore reads all robots of the new cluster, instead of the backup's IDs.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the ID is not released).
-- **Test:** `testing/regressions/recovery/longer-backup-keeps-released-robot-active.py`.
-- Status: open
+- **Test:** `testing/regressions/recovery/longer-backup-keeps-released-robot-active.py`, and
+  `a_longer_backup_after_a_shorter_one_is_reproduced_or_refused_or_each_difference_is_named`
+  in `crates/operator/client/tests/client/restore.rs`.

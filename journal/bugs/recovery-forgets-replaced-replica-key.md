@@ -8,7 +8,10 @@
 - **Cause:** `check_restore` in `crates/operator/client/src/inventory/restore/configuration.rs` compares only the new cluster's
   current replicas with the replaced keys. No decision copies those keys, as `RetireAccessKeys` does for operators and gateways.
   `crates/operator/client/tests/client/restore.rs` lists `retired_replica_keys` among the fields that are not restored.
-- **Proposed fix:** under rules version 4, let the restore add the backup's replaced identity keys to `retired_replica_keys`.
+- **Fix:** the restore submits the new command `RetireReplicaKeys` with the identity keys that the backup's log replaced, and the
+  keys that its state lists as retired. So they also survive a second recovery. A cluster before rules version 4 cannot record
+  them; the restore completes there, and says that it must be repeated after the upgrade.
+- **Cost:** a new command in rules version 4, and the audit action `retire_replica_keys`.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (no recovery).
-- **Test:** `testing/regressions/recovery/recovery-forgets-replaced-replica-key.py`.
-- Status: open
+- **Test:** `testing/regressions/recovery/recovery-forgets-replaced-replica-key.py`, and
+  `a_restore_of_any_history_reproduces_the_whole_state_or_is_refused` in `crates/operator/client/tests/client/restore.rs`.

@@ -9,9 +9,10 @@
   IDs with the retired keys. `RetireRobotKeys` does nothing for a key that is in use
   (`crates/protocol/registry/src/block.rs`). The first failure is no check: `restore_last_enrolments` enrols `amr-1` with its
   last key, which is rejected. The same decision retires `amr-1`, so the repetition skips it.
-- **Proposed fix:** list all robots of the new cluster, and revoke each one whose key the backup retired, or has under a
-  revoked ID. Let `restore_last_enrolments` continue after `RobotKeyInUse`. That rejection also ends, once, the repetition of
-  a restore that release 0.3 began, because that release retires the keys first.
+- **Fix:** the plan starts from all robots of the new cluster, and revokes each one whose key the backup retired, or has under
+  another, revoked ID. That ID stays blocked without a key. `restore_last_enrolments` continues after `RobotKeyInUse`, which also
+  ended the repetition of a restore that release 0.3 began.
+- **Cost:** a restore reads all robots of the new cluster, instead of the backup's IDs.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the keys are enrolled under their old IDs).
-- **Test:** `testing/regressions/recovery/restore-trusts-retired-key-under-other-id.py`.
-- Status: open
+- **Test:** `testing/regressions/recovery/restore-trusts-retired-key-under-other-id.py`, and
+  `a_retired_or_revoked_key_is_revoked_under_any_id` in `crates/operator/client/tests/client/restore.rs`.

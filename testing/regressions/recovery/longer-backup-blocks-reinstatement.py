@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restores a backup and then a longer one with another robot, and reinstates the second list.
 --control restores only the longer backup.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restores a backup, and then a longer one in which a robot was retired and its ID released.
 --control does not release the ID.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Replaces a replica, recovers the cluster from a backup, and then brings back the replaced key.
 --control omits the recovery.
 """

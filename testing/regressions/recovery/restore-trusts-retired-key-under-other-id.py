@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restores a backup into a cluster in which two retired keys are enrolled under new IDs, and repeats
 the restore if it fails. One key is that of a retired robot, and a rotation replaced the other.
 --control enrols them under their old IDs.

@@ -17,7 +17,8 @@ pub(crate) use self::csv_reader::{
 };
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
-pub use self::restore::{ActiveRobots, RestoreError, RestorePlan, copy_configuration};
+pub(crate) use self::restore::UNCONFIRMED_REASON_SUFFIX;
+pub use self::restore::{ActiveRobots, Omission, RestoreError, RestorePlan, copy_configuration};
 use crate::{InputError, SiteDirectory};
 
 /// The content of a CSV file.

@@ -151,6 +151,11 @@ impl SiteDirectory {
                 "cluster".into(),
                 format!("{} keys", key_hashes.len()),
             ),
+            Command::RetireReplicaKeys(fingerprints) => (
+                "retire_replica_keys",
+                "cluster".into(),
+                format!("{} keys", fingerprints.len()),
+            ),
             Command::AddZones {
                 site_id,
                 zone_names,

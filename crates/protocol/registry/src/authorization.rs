@@ -150,6 +150,7 @@ impl Registry {
             Command::CreateSite(_)
             | Command::RetireSite(_)
             | Command::RetireRobotKeys(_)
+            | Command::RetireReplicaKeys(_)
             | Command::RetireAccessKeys { .. }
             | Command::Configure { .. }
             | Command::ChangeGatewayKeys(_)

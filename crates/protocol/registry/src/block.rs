@@ -343,6 +343,10 @@ impl<'a> BlockExecutor<'a> {
                 self.retire_robot_keys(key_hashes);
                 Ok(0)
             }
+            Command::RetireReplicaKeys(fingerprints) => {
+                self.retire_replica_keys(fingerprints.iter().copied());
+                Ok(0)
+            }
             Command::RetireAccessKeys {
                 operator_keys,
                 gateway_keys,
@@ -441,6 +445,15 @@ impl<'a> BlockExecutor<'a> {
         }
     }
 
+    fn retire_replica_keys(&mut self, fingerprints: impl IntoIterator<Item = Digest>) {
+        for fingerprint in fingerprints {
+            self.registry.retired_replica_keys.insert(fingerprint);
+            self.effects
+                .changes
+                .push(StateRecord::RetiredReplicaKey(fingerprint).into());
+        }
+    }
+
     /// Removing an operator needs the approval threshold, so this never does that.
     fn retire_access_keys(
         &mut self,
@@ -509,12 +522,8 @@ impl<'a> BlockExecutor<'a> {
         if let Some(previous_keys) = previous_keys
             && self.registry.rules_version >= RulesVersion::V4
         {
-            for fingerprint in &previous_keys - &configuration.list_replica_keys() {
-                self.registry.retired_replica_keys.insert(fingerprint);
-                self.effects
-                    .changes
-                    .push(StateRecord::RetiredReplicaKey(fingerprint).into());
-            }
+            let retired_keys = &previous_keys - &configuration.list_replica_keys();
+            self.retire_replica_keys(retired_keys);
         }
         if let ConfigurationChange::ActivateRules(version) = change {
             self.registry.rules_version = *version;
@@ -528,6 +537,6 @@ impl<'a> BlockExecutor<'a> {
                 .changes
                 .push(StateRecord::OperatorAdditionCount(next_count).into());
         }
-        Ok(configuration.version)
+        Ok(self.registry.configuration.version)
     }
 }

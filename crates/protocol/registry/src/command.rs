@@ -79,6 +79,10 @@ pub enum Command {
     /// Closes a site without robots: withdraws its gateway keys and addresses, and revokes its join
     /// tokens. `CreateSite` opens it again, with its zones. Needs an administrator.
     RetireSite(SiteId),
+    /// Prevents replacements and registrations with the replica keys that have these fingerprints,
+    /// such as those that a restored backup had retired. A replica that holds one of them keeps it.
+    /// Needs an administrator.
+    RetireReplicaKeys(Vec<Digest>),
 }
 
 impl Command {

@@ -163,6 +163,11 @@ impl Configuration {
 }
 
 impl Registry {
+    /// Returns the fingerprints of the replica keys that were retired under rules version 4.
+    pub fn get_retired_replica_keys(&self) -> &BTreeSet<Digest> {
+        &self.retired_replica_keys
+    }
+
     /// Returns whether `key` is of the first epoch or was retired under rules version 4, from which
     /// version on no replica can get such a key.
     pub(crate) fn is_retired_replica_key(&self, key: &PublicKey) -> bool {

@@ -113,7 +113,7 @@ pub enum EntryError {
     },
     #[error("replica ID is not in the trust bundle")]
     UnknownReplica,
-    #[error("a key of the new replica is or was in use, or is not of the cluster's suite")]
+    #[error("a key of the new replica is in use, was retired, or is not of the cluster's suite")]
     InvalidReplicaKeys,
     #[error(
         "{key_count} replicas have an attestation key for the next epoch, expected at least \

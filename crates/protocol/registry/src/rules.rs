@@ -102,6 +102,7 @@ impl Command {
             Self::RetireAccessKeys { .. } | Self::ReplaceGateways { .. } | Self::RetireSite(_) => {
                 RulesVersion::V3
             }
+            Self::RetireReplicaKeys(_) => RulesVersion::V4,
         }
     }
 

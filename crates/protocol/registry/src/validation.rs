@@ -74,7 +74,7 @@ impl SignedDecision {
             Command::ChangeRobots(changes) | Command::ApproveRobots(_, changes) => {
                 check_range("entry count", changes.len(), 1, DECISION_ENTRY_COUNT_MAX)
             }
-            Command::RetireRobotKeys(key_hashes) => {
+            Command::RetireRobotKeys(key_hashes) | Command::RetireReplicaKeys(key_hashes) => {
                 check_range("key count", key_hashes.len(), 1, DECISION_ENTRY_COUNT_MAX)
             }
             Command::RetireAccessKeys {

@@ -157,8 +157,8 @@ impl RemovalHistory {
         &self.replica_keys
     }
 
-    /// Returns whether a replaced replica had the identity key with `fingerprint`.
-    pub fn is_replaced_replica_key(&self, fingerprint: &Digest) -> bool {
-        self.replaced_replica_keys.contains(fingerprint)
+    /// Returns the fingerprints of the identity keys that replaced replicas had.
+    pub fn get_replaced_replica_keys(&self) -> &BTreeSet<Digest> {
+        &self.replaced_replica_keys
     }
 }

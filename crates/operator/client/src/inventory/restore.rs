@@ -8,24 +8,26 @@
 //! active is restored as revoked, and a person decides which of them to reinstate.
 
 mod configuration;
+mod plan;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use qlease_core::{Digest, ReplicaId, RobotId, ZoneSet};
+use qlease_core::{ReplicaId, RobotId, ZoneSet};
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{
-    Command, DECISION_ENTRY_COUNT_MAX, Decision, Enrolment, EntryError, Outcome, RobotAction,
-    RobotChange, RobotRecord, RobotStatus,
+    Command, DECISION_ENTRY_COUNT_MAX, Decision, EntryError, Outcome, RobotAction, RobotChange,
+    RobotFilter, RobotRecord, RobotStatus,
 };
 
 pub use self::configuration::copy_configuration;
+pub use self::plan::{Omission, RestorePlan};
 use super::create_changes;
 use crate::archive::{Removal, RemovalHistory, VerifiedArchive};
 use crate::{Client, ClientError};
 
 /// Ends the reason of a revocation that lasts until an operator confirms the robot.
-const UNCONFIRMED_REASON_SUFFIX: &str = "; revoked until confirmed";
+pub(crate) const UNCONFIRMED_REASON_SUFFIX: &str = "; revoked until confirmed";
 
 /// Most decisions in flight. Each waits out the receipt delay, so this restores about 300 separate
 /// revocations a second.
@@ -78,25 +80,6 @@ pub enum RestoreError {
     Client(#[from] ClientError),
 }
 
-/// The enrolments that complete a restore.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RestorePlan {
-    /// The number of robots that become active.
-    pub active_count: usize,
-    /// The number of robots that are revoked or retired in the backup.
-    pub removed_count: usize,
-    /// The number of active robots of the backup that the new cluster already knows.
-    pub existing_count: usize,
-    /// The robots that are revoked until an operator confirms them, by this or an earlier restore.
-    pub unconfirmed_ids: Vec<RobotId>,
-    /// The robots that are revoked because the new cluster trusts them further than the backup.
-    pub conflicting_ids: Vec<RobotId>,
-    /// The changes of all robots but those of `unconfirmed_ids`.
-    pub changes: Vec<RobotChange>,
-    /// The changes of `unconfirmed_ids`, for [`Client::restore_unconfirmed_robots`].
-    pub unconfirmed_changes: Vec<RobotChange>,
-}
-
 impl Client {
     /// Restores the sites, the unusable keys, and each revocation and retirement of `archive`. With
     /// the same operator key, a second call repeats no revocation.
@@ -117,6 +100,7 @@ impl Client {
             });
             self.apply_decisions(decisions.collect()).await?;
         }
+        self.retire_replica_keys(archive, reason).await?;
         self.retire_robot_keys_and_sites(&archive.registry, reason)
             .await
     }
@@ -165,23 +149,23 @@ impl Client {
         active_robots: ActiveRobots,
     ) -> Result<RestorePlan, ClientError> {
         let backup = &archive.registry;
-        let robot_ids = Vec::from_iter(backup.iter_robots().map(|(robot_id, _)| robot_id.clone()));
-        let records = self.get_robots(&robot_ids).await?;
-        let retired_keys = backup.list_retired_robot_keys();
-        let (mut plan, mut revoked_robots) = (RestorePlan::default(), Vec::new());
-        for ((robot_id, record), current) in backup.iter_robots().zip(records) {
-            let current = current.unwrap_or_default();
-            plan.add_robot(robot_id, record, &current, &retired_keys, active_robots);
-            if record.status == RobotStatus::Active
-                && current.status == RobotStatus::Revoked
-                && plan.conflicting_ids.last() != Some(robot_id)
-            {
-                revoked_robots.push((robot_id.clone(), current));
-            }
-        }
-        plan.unconfirmed_ids
-            .extend(self.select_unconfirmed_ids(revoked_robots).await?);
+        let robots = BTreeMap::from_iter(self.list_robots(&RobotFilter::default()).await?);
+        let mut plan = RestorePlan::create(backup, &robots, active_robots);
+        let revoked_robots = robots.iter().filter(|(robot_id, current)| {
+            current.status == RobotStatus::Revoked
+                && backup
+                    .get_robot(robot_id)
+                    .is_some_and(|record| record.status == RobotStatus::Active)
+                && plan.conflicting_ids.binary_search(robot_id).is_err()
+        });
+        let revoked_robots = revoked_robots.map(|(id, record)| (id.clone(), record.clone()));
+        let unconfirmed_ids = self
+            .select_unconfirmed_ids(revoked_robots.collect())
+            .await?;
+        plan.unconfirmed_ids.extend(unconfirmed_ids);
         plan.unconfirmed_ids.sort();
+        plan.omissions = self.list_configuration_omissions(archive).await?;
+        plan.add_robot_omissions(backup, &robots);
         Ok(plan)
     }
 
@@ -272,80 +256,6 @@ impl Client {
     }
 }
 
-impl RestorePlan {
-    /// `record` is the backup's, and `current` the new cluster's.
-    fn add_robot(
-        &mut self,
-        robot_id: &RobotId,
-        record: &RobotRecord,
-        current: &RobotRecord,
-        retired_keys: &BTreeSet<Digest>,
-        active_robots: ActiveRobots,
-    ) {
-        let (is_new, was_active) = (
-            current.status == RobotStatus::Unenrolled,
-            record.status == RobotStatus::Active,
-        );
-        self.existing_count += usize::from(was_active && !is_new);
-        self.removed_count += usize::from(!was_active && record.status != RobotStatus::Unenrolled);
-        let Some(Enrolment {
-            key_hash,
-            site_id,
-            zones,
-            labels,
-            ..
-        }) = record.enrolment.clone()
-        else {
-            return;
-        };
-        let expected_version = current.version;
-        if let Some(existing) = &current.enrolment {
-            if retired_keys.contains(&existing.key_hash)
-                || existing.site_id != site_id
-                || existing
-                    .zones
-                    .iter()
-                    .any(|zone_id| !zones.contains(zone_id))
-            {
-                self.conflicting_ids.push(robot_id.clone());
-                self.changes
-                    .extend(create_changes(robot_id, [RobotAction::Revoke]));
-            }
-        } else if current.status == RobotStatus::Revoked {
-            let action = RobotAction::EnrolRevoked {
-                expected_version,
-                key_hash,
-                site_id,
-                zones,
-                labels,
-            };
-            self.changes.extend(create_changes(robot_id, [action]));
-        } else if is_new {
-            let action = RobotAction::Enrol {
-                expected_version,
-                key_hash,
-                site_id,
-                zones,
-                labels,
-            };
-            // Both entries share a decision, so the robot appears in no site header.
-            let revoked_enrolment = create_changes(robot_id, [action.clone(), RobotAction::Revoke]);
-            match active_robots {
-                // Its restored revocations were lifted while it had no key.
-                _ if !was_active => self.changes.extend(revoked_enrolment),
-                ActiveRobots::Revoked => {
-                    self.unconfirmed_ids.push(robot_id.clone());
-                    self.unconfirmed_changes.extend(revoked_enrolment);
-                }
-                ActiveRobots::Active => {
-                    self.active_count += 1;
-                    self.changes.extend(create_changes(robot_id, [action]));
-                }
-            }
-        }
-    }
-}
-
 fn plan_removal(removal: &Removal, robot_ids: &[&RobotId]) -> Command {
     // No removal but `Block` applies to an ID that was never enrolled.
     let actions = [
@@ -363,6 +273,15 @@ fn check_outcomes(decision: &Decision, outcomes: &[Outcome]) -> Result<(), Resto
     for (index, outcome) in outcomes.iter().enumerate() {
         match (outcome, changes.get(index)) {
             (Outcome::Applied { .. }, _) => {}
+            // Only `restore_last_enrolments` passes this action. The ID is retired without its last
+            // enrolment, and the plan revokes a robot that holds the key.
+            (
+                Outcome::Rejected(EntryError::RobotKeyInUse),
+                Some(RobotChange {
+                    action: RobotAction::EnrolRevoked { .. },
+                    ..
+                }),
+            ) => {}
             (Outcome::Rejected(error), Some(change)) => {
                 return Err(RestoreError::RejectedRobot(change.robot_id.clone(), *error));
             }

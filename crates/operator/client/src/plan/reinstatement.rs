@@ -12,6 +12,7 @@ use qlease_registry::{
 use serde::Serialize;
 
 use super::{ChangePlan, UnappliedCause};
+use crate::inventory::UNCONFIRMED_REASON_SUFFIX;
 use crate::{Client, ClientError, InputError, Selector, format_time};
 
 /// Most revocations that a plan or an error describes. A restore of 1,000,000 robots takes fewer.
@@ -103,10 +104,17 @@ impl Client {
         }
         if selector.revoked_by.is_empty() {
             // The decisions into which one large change is split share their time, author and reason.
+            // All revocations that await confirmation are one change, whichever restore made them.
             let changes: BTreeSet<_> = plan
                 .revocations
                 .iter()
-                .map(|summary| (&summary.created_at, &summary.author, &summary.reason))
+                .map(|summary| {
+                    (!summary.reason.ends_with(UNCONFIRMED_REASON_SUFFIX)).then_some((
+                        &summary.created_at,
+                        &summary.author,
+                        &summary.reason,
+                    ))
+                })
                 .collect();
             if changes.len() + undescribed_count > 1 {
                 return Err(InputError::MixedRevocations(plan.revocations.clone()).into());

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_client::archive::{ExportOptions, VerifiedArchive, verify_archive};
-use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan, copy_configuration};
+use qlease_client::inventory::{
+    ActiveRobots, Omission, RestoreError, RestorePlan, copy_configuration,
+};
 use qlease_core::{Digest, RobotId, SiteId, Timing, WallTime, ZoneSet};
 use qlease_fixtures::{
     TestCluster, create_enrol_action, create_key, create_robot_command, create_site, create_zones,
@@ -32,6 +34,7 @@ struct RobotState {
 struct RestoredState {
     robots: BTreeMap<RobotId, RobotState>,
     retired_robot_keys: BTreeSet<Digest>,
+    retired_replica_keys: BTreeSet<Digest>,
     /// Each definition, with whether the site is retired.
     sites: Vec<(SiteDefinition, bool)>,
     timing: Timing,
@@ -43,10 +46,9 @@ struct RestoredState {
 }
 
 /// The fields of `Registry` that [`RestoredState`] covers.
-const RESTORED_FIELDS: &str =
-    "configuration sites robots used_robot_keys record_counts revocations gateway_keys";
+const RESTORED_FIELDS: &str = "configuration sites robots used_robot_keys record_counts revocations gateway_keys retired_replica_keys";
 /// The fields that describe one cluster's log or hosts, and those that `docs/backups.md` says start anew.
-const UNRESTORED_FIELDS: &str = "retired_replica_keys genesis height log_head operator_addition_count rules_version limit_usage join_tokens gateway_directory";
+const UNRESTORED_FIELDS: &str = "genesis height log_head operator_addition_count rules_version limit_usage join_tokens gateway_directory";
 
 async fn start_target(seed: u64) -> MockCluster {
     MockCluster::with_keys(TestCluster::new(seed), RulesVersion::LATEST).await
@@ -225,6 +227,20 @@ fn change_random_key(rng: &mut ChaCha8Rng, cluster: &MockCluster) {
     };
 }
 
+fn apply_random_decisions(rng: &mut ChaCha8Rng, source: &MockCluster, index: i32) {
+    apply_command(source, generate_site_command(rng), "");
+    change_random_key(rng, source);
+    let changes =
+        (0..rng.random_range(1..6)).map(|_| generate_change(rng, &source.lock_state().registry));
+    apply_command(
+        source,
+        Command::ChangeRobots(changes.collect()),
+        &format!("reason-{index}"),
+    );
+    let replica_key = Digest::compute("replica key", &index);
+    apply_command(source, Command::RetireReplicaKeys(vec![replica_key]), "");
+}
+
 async fn generate_cluster(rng: &mut ChaCha8Rng) -> MockCluster {
     let source = MockCluster::with_rules_version(RulesVersion::V1).await;
     apply_command(
@@ -240,15 +256,7 @@ async fn generate_cluster(rng: &mut ChaCha8Rng) -> MockCluster {
                 ConfigurationChange::ActivateRules(RulesVersion::LATEST),
             );
         }
-        apply_command(&source, generate_site_command(rng), "");
-        change_random_key(rng, &source);
-        let changes = (0..rng.random_range(1..6))
-            .map(|_| generate_change(rng, &source.lock_state().registry));
-        apply_command(
-            &source,
-            Command::ChangeRobots(changes.collect()),
-            &format!("reason-{index}"),
-        );
+        apply_random_decisions(rng, &source, index);
     }
     if rng.random_ratio(1, 3) {
         let site_id = SiteId::from_name("south");
@@ -327,6 +335,7 @@ async fn read_state(cluster: &MockCluster) -> RestoredState {
     RestoredState {
         robots,
         retired_robot_keys: registry.list_retired_robot_keys(),
+        retired_replica_keys: registry.get_retired_replica_keys().clone(),
         sites: sites
             .map(|site| (site.get_definition().clone(), site.is_retired()))
             .collect(),
@@ -354,7 +363,7 @@ async fn each_field_of_the_registry_is_restored_or_known_not_to_be() {
 
 #[tokio::test]
 async fn a_restore_of_any_history_reproduces_the_whole_state_or_is_refused() {
-    let mut states = Vec::new();
+    let (mut states, mut result_names) = (Vec::new(), BTreeSet::new());
     for seed in 0..20 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let source = generate_cluster(&mut rng).await;
@@ -387,6 +396,19 @@ async fn a_restore_of_any_history_reproduces_the_whole_state_or_is_refused() {
         let is_reproducible = zone_names[0] == "bay" && expected.approval_threshold == 1;
         let result = target.client.restore_removals(&backup, "").await;
         assert_eq!(result.is_ok(), is_reproducible, "seed {seed}: {result:?}");
+        result_names.insert(match result {
+            Ok(()) => "restored",
+            Err(RestoreError::LowerThreshold {
+                expected: 2,
+                actual: 1,
+            }) if expected.approval_threshold == 2 => "threshold",
+            Err(RestoreError::ReorderedZones { site, .. })
+                if site == "south" && zone_names[0] == "ramp" =>
+            {
+                "zones"
+            }
+            Err(error) => panic!("seed {seed}: {error}"),
+        });
         if is_reproducible {
             restore_backup(&backup, &target, ActiveRobots::Active).await;
             let actual = RestoredState {
@@ -411,6 +433,12 @@ async fn a_restore_of_any_history_reproduces_the_whole_state_or_is_refused() {
             .iter()
             .any(|robot| robot.former_enrolment.1.is_some())
     );
+    assert_eq!(result_names, ["restored", "threshold", "zones"].into());
+    assert!(
+        states
+            .iter()
+            .any(|state| !state.retired_replica_keys.is_empty())
+    );
     assert!(states.iter().any(|state| state.approval_threshold > 1));
     assert!(
         states
@@ -418,6 +446,195 @@ async fn a_restore_of_any_history_reproduces_the_whole_state_or_is_refused() {
             .flat_map(|state| &state.sites)
             .any(|(_, is_retired)| *is_retired)
     );
+}
+
+/// Asserts that no removal of `expected` is missing, and returns the robots that `plan` must name.
+fn compare_robots(
+    actual: &RestoredState,
+    expected: &RestoredState,
+    plan: &RestorePlan,
+    seed: u64,
+) -> Vec<Omission> {
+    let mut omissions = Vec::new();
+    for robot_id in BTreeSet::from_iter(actual.robots.keys().chain(expected.robots.keys())) {
+        let (robot, expected_robot) = (&actual.robots[robot_id], expected.robots.get(robot_id));
+        let context = format!("seed {seed}, {robot_id}: {robot:?}, expected {expected_robot:?}");
+        if let Some((key_hash, ..)) = robot.enrolment
+            && expected.retired_robot_keys.contains(&key_hash)
+        {
+            assert!(plan.conflicting_ids.contains(robot_id), "{context}");
+        }
+        if plan.conflicting_ids.contains(robot_id) {
+            assert_eq!(robot.status, Revoked, "{context}");
+        } else if expected_robot.is_none_or(|other| {
+            (other.status, &other.enrolment) != (robot.status, &robot.enrolment)
+        }) {
+            omissions.push(Omission::Robot(robot_id.clone()));
+        }
+        // A revocation that the longer backup has lifted stays in force, but none may be missing.
+        if robot.status != RobotStatus::Retired
+            && let Some(other) = expected_robot
+        {
+            assert!(
+                other
+                    .revocations
+                    .iter()
+                    .all(|revocation| robot.revocations.contains(revocation)),
+                "{context}"
+            );
+            assert!(
+                robot.status != Active || other.status == Active,
+                "{context}"
+            );
+        }
+    }
+    omissions
+}
+
+#[tokio::test]
+async fn a_longer_backup_after_a_shorter_one_is_reproduced_or_refused_or_each_difference_is_named()
+{
+    let mut case_names = BTreeSet::new();
+    for seed in 0..40 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let source = generate_cluster(&mut rng).await;
+        let shorter = create_backup(&source).await;
+        let target = start_target_from_backup(2, &shorter).await;
+        restore_backup(&shorter, &target, ActiveRobots::Active).await;
+        for index in 100..rng.random_range(101..125) {
+            apply_random_decisions(&mut rng, &source, index);
+        }
+        let (longer, expected) = (create_backup(&source).await, read_state(&source).await);
+
+        let before = read_state(&target).await;
+        let removed = before
+            .operators
+            .iter()
+            .filter(|(key, _)| expected.removed_operator_keys.contains(key));
+        let removed_names = Vec::from_iter(removed.map(|(_, operator)| operator.name.clone()));
+        if !removed_names.is_empty() {
+            let result = target.client.restore_removals(&longer, "").await;
+            assert!(
+                matches!(&result, Err(RestoreError::RemovedOperators(names)) if *names == removed_names),
+                "seed {seed}: {result:?}"
+            );
+            assert_eq!(read_state(&target).await, before, "seed {seed}");
+            case_names.insert("refusal");
+            continue;
+        }
+        let plan = restore_backup(&longer, &target, ActiveRobots::Active).await;
+        let mut actual = read_state(&target).await;
+
+        let mut omissions = Vec::new();
+        for (fingerprint, operator) in &expected.operators {
+            if actual
+                .operators
+                .insert(*fingerprint, operator.clone())
+                .is_none()
+            {
+                omissions.push(Omission::Operator(operator.name.clone()));
+                case_names.insert("operator");
+            }
+        }
+        for key in &expected.gateway_keys {
+            if !actual.gateway_keys.contains(key) {
+                omissions.push(Omission::GatewayKey(key.name.clone()));
+                case_names.insert("gateway key");
+            }
+        }
+        assert!(
+            actual
+                .gateway_keys
+                .iter()
+                .all(|key| expected.gateway_keys.contains(key)),
+            "seed {seed}"
+        );
+        let robot_omissions = compare_robots(&actual, &expected, &plan, seed);
+        case_names.extend(robot_omissions.first().map(|_| "robot"));
+        case_names.extend(plan.conflicting_ids.first().map(|_| "conflict"));
+        omissions.extend(robot_omissions);
+        // The registry lists a key as retired only after its robot has lost it.
+        let held_keys = actual
+            .robots
+            .values()
+            .filter_map(|robot| Some(robot.enrolment.as_ref()?.0));
+        actual
+            .retired_robot_keys
+            .extend(held_keys.filter(|key| expected.retired_robot_keys.contains(key)));
+        assert_eq!(plan.omissions, omissions, "seed {seed}");
+        if actual.robots == expected.robots {
+            case_names.insert("equal robots");
+        }
+        let actual = RestoredState {
+            robots: BTreeMap::new(),
+            gateway_keys: Vec::new(),
+            ..actual
+        };
+        let expected = RestoredState {
+            robots: BTreeMap::new(),
+            gateway_keys: Vec::new(),
+            ..expected
+        };
+        assert_eq!(actual, expected, "seed {seed}");
+    }
+    assert_eq!(
+        case_names,
+        [
+            "conflict",
+            "equal robots",
+            "gateway key",
+            "operator",
+            "refusal",
+            "robot"
+        ]
+        .into()
+    );
+}
+
+#[tokio::test]
+async fn a_retired_or_revoked_key_is_revoked_under_any_id() {
+    let (source, target) = (MockCluster::start().await, start_target(2).await);
+    for id in ["retired", "revoked"] {
+        source.enrol_robot(id).await;
+        let action =
+            create_enrol_action(hash_key(id), SiteId::from_name("north"), create_zones(&[0]));
+        apply_command(
+            &target,
+            create_robot_command(&format!("{id}-copy"), action),
+            "",
+        );
+    }
+    target.enrol_robot("unrelated").await;
+    apply_command(
+        &source,
+        create_robot_command("retired", RobotAction::Retire),
+        "",
+    );
+    source.revoke_robot("revoked").await;
+
+    let plan = restore_backup(&create_backup(&source).await, &target, ActiveRobots::Active).await;
+    assert_eq!(
+        Vec::from_iter(plan.conflicting_ids.iter().map(RobotId::as_str)),
+        ["retired-copy", "revoked-copy"]
+    );
+    let registry = &target.lock_state().registry;
+    assert_eq!(
+        Vec::from_iter(registry.iter_robots().map(|(_, record)| record.status)),
+        [RobotStatus::Retired, Revoked, Revoked, Revoked, Active]
+    );
+}
+
+#[tokio::test]
+async fn retired_replica_keys_are_named_before_rules_version_4() {
+    let source = MockCluster::with_rules_version(RulesVersion::V4).await;
+    apply_command(
+        &source,
+        Command::RetireReplicaKeys(vec![Digest([1; 32])]),
+        "",
+    );
+    let target = MockCluster::with_keys(TestCluster::new(2), RulesVersion::V3).await;
+    let plan = restore_backup(&create_backup(&source).await, &target, ActiveRobots::Active).await;
+    assert_eq!(plan.omissions, [Omission::RetiredReplicaKeys]);
 }
 
 #[tokio::test]

@@ -129,8 +129,11 @@ async fn restore_enrolments(
 ) -> anyhow::Result<()> {
     for robot_id in &plan.conflicting_ids {
         print_note(format_args!(
-            "warning: revoking {robot_id}, which this cluster has with a retired key, or with a site or zone that the backup does not grant it"
+            "warning: revoking {robot_id}, which this cluster has with a retired key, a revoked robot's key, or a site or zone that the backup does not grant it"
         ));
+    }
+    for omission in &plan.omissions {
+        print_note(format_args!("warning: {omission}"));
     }
     if let Some(path) = &arguments.unconfirmed_file {
         let lines: Vec<_> = plan
@@ -157,8 +160,7 @@ async fn restore_enrolments(
     session.output.print_outcome(&summary, || {
         format!(
             "Restored robots: {} active, {unconfirmed_count} revoked until confirmed, {} revoked or retired \
-             as before, {} already known.\nUnless `qlease init cluster --backup` created this cluster, add the \
-             operators and gateway keys with `qlease operator add` and `qlease gateway-key add`.",
+             as before, {} already known.",
             plan.active_count, plan.removed_count, plan.existing_count
         )
     });

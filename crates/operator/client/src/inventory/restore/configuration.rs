@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use qlease_core::Digest;
-use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX, Genesis, Registry};
+use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX, Genesis, Registry, RulesVersion};
 
-use super::RestoreError;
+use super::{Omission, RestoreError};
 use crate::archive::VerifiedArchive;
-use crate::{Client, SiteDirectory};
+use crate::{Client, ClientError, SiteDirectory};
 
 /// Gives `genesis` the timing, operators, approval threshold, gateway keys and sites of `backup`.
 /// That includes the retired sites, which reserves their zone IDs until the restore retires them.
@@ -35,11 +35,9 @@ impl Client {
         if backup.trust_bundle.cluster == bundle.cluster {
             return Err(RestoreError::SameCluster);
         }
+        let retired_keys = list_retired_replica_keys(archive);
         for (replica_id, keys) in bundle.iter_replica_ids().zip(&bundle.replicas) {
-            if archive
-                .removals
-                .is_replaced_replica_key(&keys.identity_key.compute_fingerprint())
-            {
+            if retired_keys.contains(&keys.identity_key.compute_fingerprint()) {
                 return Err(RestoreError::ReplacedReplica(replica_id));
             }
         }
@@ -123,6 +121,52 @@ impl Client {
         self.apply_commands(commands.collect(), reason).await
     }
 
+    /// Retires the replica keys that `archive` retired. Before rules version 4 they are an [`Omission`].
+    pub(super) async fn retire_replica_keys(
+        &self,
+        archive: &VerifiedArchive,
+        reason: &str,
+    ) -> Result<(), RestoreError> {
+        if self.get_rules_version().await? < RulesVersion::V4 {
+            return Ok(());
+        }
+        let commands =
+            split_keys(&list_retired_replica_keys(archive)).map(Command::RetireReplicaKeys);
+        self.apply_commands(commands.collect(), reason).await
+    }
+
+    /// Lists the operators and keys of `archive` that this cluster lacks and a restore does not add.
+    pub(super) async fn list_configuration_omissions(
+        &self,
+        archive: &VerifiedArchive,
+    ) -> Result<Vec<Omission>, ClientError> {
+        let (current, (_, gateway_keys), rules_version) = futures::try_join!(
+            self.get_configuration(),
+            self.get_gateway_keys(),
+            self.get_rules_version()
+        )?;
+        let backup = &archive.registry;
+        let mut omissions = Vec::new();
+        for (fingerprint, operator) in &backup.get_configuration().operators {
+            if !current.operators.contains_key(fingerprint)
+                && !current.removed_operator_keys.contains(fingerprint)
+            {
+                omissions.push(Omission::Operator(operator.name.clone()));
+            }
+        }
+        let fingerprints =
+            BTreeSet::from_iter(gateway_keys.iter().map(|record| record.key.fingerprint));
+        for key in backup.gateway_keys().iter_keys() {
+            if !fingerprints.contains(&key.fingerprint) {
+                omissions.push(Omission::GatewayKey(key.name.clone()));
+            }
+        }
+        if rules_version < RulesVersion::V4 && !list_retired_replica_keys(archive).is_empty() {
+            omissions.push(Omission::RetiredReplicaKeys);
+        }
+        Ok(omissions)
+    }
+
     async fn apply_commands(
         &self,
         commands: Vec<Command>,
@@ -133,6 +177,12 @@ impl Client {
             .map(|command| self.sign_decision(command, reason).decision);
         self.apply_decisions(decisions.collect()).await
     }
+}
+
+/// The registry lacks the keys that were replaced before rules version 4, and the log's replacements
+/// lack those of an earlier restore.
+fn list_retired_replica_keys(archive: &VerifiedArchive) -> BTreeSet<Digest> {
+    archive.registry.get_retired_replica_keys() | archive.removals.get_replaced_replica_keys()
 }
 
 /// Applications store zone IDs, and no decision can reorder a site's zones.
