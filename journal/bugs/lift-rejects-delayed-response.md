@@ -8,8 +8,12 @@
 - **Cause:** `crates/robot/agent/src/client/entry.rs` sends the response as an application message. `verify_message` in
   `crates/robot/robot/src/peer/application.rs` then applies the 3 s lifetime of the receiver's nonce and the peer's one replay window, although
   the challenge has a single-use nonce of its own.
-- **Proposed fix:** authenticate the challenge's nonce in a domain of its own, outside the replay window. Give the challenge a stated timeout,
-  with an error that names it.
+- **Fix:** the lift's agent stores its nonces for 63 s and has a method `verify_response`, which skips the replay window. The challenge's own
+  nonce, accepted once, excludes a replay, and the robot's trust is checked when the response arrives. A challenge has a timeout of 60 s with
+  its own error. A separate domain for the response was rejected, because lifts and robots of different versions could then not cooperate.
+- **Cost:** at most 16 KiB in each agent, and up to 630 HMACs for a wrong response. The response's format is unchanged. The former limits
+  apply until both the lift's library and its agent are upgraded.
+- **Tests:** the script, and the last three in `crates/robot/robot/src/peer/tests/application.rs` (order, timeout and revocation).
 - **Runs:** 2 of 2 with the delay, 0 of 1 with `--control`. The overtaken response: 2 of 2, and 0 of 2 without the message; the script omits it.
 - **Script:** `testing/regressions/clients/lift-rejects-delayed-response.py`.
-- Status: open
+- Status: fixed

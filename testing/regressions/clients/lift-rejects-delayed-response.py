@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """An admitted robot's response takes 3.2 s to reach the lift. In the control, it arrives at once."""
 
 import ctypes

@@ -69,6 +69,16 @@ pub enum Request {
         #[serde(with = "hex")]
         authenticator: [u8; MessageAuthenticator::SIZE],
     },
+    /// Does [`Self::VerifyMessage`] for the response to a challenge, which may be 60 s old and out of
+    /// order. `payload` must contain a random nonce that the client accepts once.
+    VerifyResponse {
+        robot_id: RobotId,
+        zone: ZoneId,
+        #[serde(with = "hex")]
+        payload: Vec<u8>,
+        #[serde(with = "hex")]
+        authenticator: [u8; MessageAuthenticator::SIZE],
+    },
     /// Asks for one [`Response::Update`] with the whole state, and then one after each change.
     Subscribe {},
 }

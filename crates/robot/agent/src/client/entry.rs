@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
 use qlease_core::{MonotonicTime, RobotId, ZoneId};
-use qlease_robot::peer::MessageAuthenticator;
+use qlease_robot::peer::{CHALLENGE_TIMEOUT, MessageAuthenticator};
 
 use super::{AgentClient, ClientError, Connection, expect_authenticator, expect_trust};
 use crate::protocol::{ErrorCode, Request, RequestError, Response};
@@ -25,6 +25,7 @@ pub struct EntryChallenge {
     robot_id: RobotId,
     zone: ZoneId,
     nonce: [u8; Self::NONCE_SIZE],
+    deadline: MonotonicTime,
 }
 
 impl AgentClient {
@@ -46,6 +47,7 @@ impl AgentClient {
             robot_id: robot_id.clone(),
             zone,
             nonce: generate_seed(),
+            deadline: read_monotonic_time() + CHALLENGE_TIMEOUT,
         })
     }
 
@@ -104,7 +106,7 @@ impl EntryChallenge {
     }
 
     /// Returns until when the robot is admitted, if `response` comes from the holder of its key. A
-    /// challenge accepts one attempt.
+    /// challenge accepts one attempt, within 60 s.
     pub fn verify_response(
         &mut self,
         response: MessageAuthenticator,
@@ -112,12 +114,30 @@ impl EntryChallenge {
         let mut connection = self.connection.take().ok_or_else(|| {
             RequestError::new(ErrorCode::Rejected, "challenge was already answered")
         })?;
-        expect_trust(connection.send_request(&Request::VerifyMessage {
+        if read_monotonic_time() >= self.deadline {
+            let message = format!(
+                "challenge exceeded its timeout of {CHALLENGE_TIMEOUT:?}; create a new one"
+            );
+            return Err(RequestError::new(ErrorCode::Rejected, message).into());
+        }
+        let result = connection.send_request(&Request::VerifyResponse {
             robot_id: self.robot_id.clone(),
             zone: self.zone,
             payload: create_payload(&self.nonce),
             authenticator: response.0,
-        })?)
+        });
+        expect_trust(match result {
+            // Agents up to version 0.3.0 lack the method.
+            Err(ClientError::Refused(error)) if error.code == ErrorCode::InvalidRequest => {
+                connection.send_request(&Request::VerifyMessage {
+                    robot_id: self.robot_id.clone(),
+                    zone: self.zone,
+                    payload: create_payload(&self.nonce),
+                    authenticator: response.0,
+                })
+            }
+            result => result,
+        }?)
     }
 }
 

@@ -32,7 +32,8 @@ pub(super) struct SharedAgent {
 }
 
 impl SharedAgent {
-    pub(super) fn new(robot: Robot, config: &AgentConfig) -> Self {
+    pub(super) fn new(mut robot: Robot, config: &AgentConfig) -> Self {
+        robot.enable_challenges();
         let now = qlease_clock::read_monotonic_time();
         let reporter = MotionReporter::new(config.observe_only);
         let motion = reporter.convert_mode(now, robot.get_motion_mode(now));
@@ -80,6 +81,7 @@ impl SharedAgent {
         let agent = &mut *self.lock();
         let (robot, contacts) = (&mut agent.robot, &mut agent.tracker);
         robot.handle_clock_slew(qlease_clock::read_slew_offset_us());
+        let is_response = matches!(request, Request::VerifyResponse { .. });
         match request {
             Request::GetMotion {} => Ok(Response::Motion(agent.get_motion(now))),
             Request::GetStatus {} => Ok(Response::Status(agent.build_status(now))),
@@ -141,17 +143,22 @@ impl SharedAgent {
                 zone,
                 payload,
                 authenticator,
+            }
+            | Request::VerifyResponse {
+                robot_id,
+                zone,
+                payload,
+                authenticator,
             } => {
                 check_payload_size(&payload)?;
                 let handle = contacts.get_handle(&robot_id).map_err(MessageError::from);
                 let result = handle.and_then(|handle| {
-                    robot.verify_message(
-                        now,
-                        handle,
-                        zone,
-                        &payload,
-                        MessageAuthenticator(authenticator),
-                    )
+                    let authenticator = MessageAuthenticator(authenticator);
+                    if is_response {
+                        robot.verify_response(now, handle, zone, &payload, authenticator)
+                    } else {
+                        robot.verify_message(now, handle, zone, &payload, authenticator)
+                    }
                 });
                 let valid_until =
                     result.map_err(|error| RequestError::new(ErrorCode::Rejected, error))?;
@@ -203,6 +210,7 @@ pub(super) struct Outputs {
 impl Agent {
     /// Continues the pair keys and the clients' contacts with `robot`, which has the same key.
     pub(super) fn replace_robot(&mut self, mut robot: Robot) {
+        robot.enable_challenges();
         for record in self.robot.export_pair_keys() {
             robot.import_pair_key(&record);
         }

@@ -154,13 +154,45 @@ impl Robot {
         payload: &[u8],
         authenticator: MessageAuthenticator,
     ) -> Result<MonotonicTime, MessageError> {
-        let valid_until = match self.check_peer(now, handle, zone) {
-            Verdict::Trusted { valid_until } => valid_until,
-            Verdict::Untrusted(reason) => return Err(reason.into()),
-        };
+        let valid_until = self.require_trust(now, handle, zone)?;
         self.peers
             .verify_message(now, handle, payload, authenticator)?;
         Ok(valid_until)
+    }
+
+    /// Stores the nonces that [`Self::verify_response`] needs from now on, in at most 16 KiB.
+    pub fn enable_challenges(&mut self) {
+        self.peers.nonces.supports_challenges = true;
+    }
+
+    /// Verifies that the peer is trusted in `zone` at `now`, and that it authenticated `payload` for
+    /// this robot, up to [`CHALLENGE_TIMEOUT`](super::CHALLENGE_TIMEOUT) ago and in any order. Returns
+    /// the verdict's `valid_until`.
+    ///
+    /// It detects no replay, so `payload` must contain a random nonce that the caller accepts once.
+    pub fn verify_response(
+        &self,
+        now: MonotonicTime,
+        handle: PeerHandle,
+        zone: ZoneId,
+        payload: &[u8],
+        response: MessageAuthenticator,
+    ) -> Result<MonotonicTime, MessageError> {
+        let valid_until = self.require_trust(now, handle, zone)?;
+        self.peers.verify_response(now, handle, payload, response)?;
+        Ok(valid_until)
+    }
+
+    fn require_trust(
+        &self,
+        now: MonotonicTime,
+        handle: PeerHandle,
+        zone: ZoneId,
+    ) -> Result<MonotonicTime, DistrustReason> {
+        match self.check_peer(now, handle, zone) {
+            Verdict::Trusted { valid_until } => Ok(valid_until),
+            Verdict::Untrusted(reason) => Err(reason),
+        }
     }
 
     /// Returns the pair keys to persist. Grants are not persisted: R10 would discard them.

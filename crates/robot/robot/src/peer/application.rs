@@ -1,7 +1,8 @@
 //! Authentication of the application's own messages, such as positions and intents.
 //!
 //! An authenticator covers the receiver's latest nonce, so a message cannot be delayed past that
-//! nonce's 3 s or replayed after a restart, and no clocks are compared.
+//! nonce's 3 s or replayed after a restart, and no clocks are compared. The response to a challenge
+//! has the same format, but the single-use nonce in its payload shows that it is fresh.
 
 use alloc::collections::VecDeque;
 use core::time::Duration;
@@ -24,6 +25,11 @@ type Nonce = [u8; 8];
 const NONCE_REUSE_DURATION: Duration = Duration::from_millis(100);
 
 const MESSAGE_DOMAIN: &[u8] = b"qlease/message\0";
+
+/// How long after a challenge its response is accepted.
+pub const CHALLENGE_TIMEOUT: Duration = Duration::from_mins(1);
+/// A response may cover a nonce that was issued before its challenge.
+const CHALLENGE_NONCE_LIFETIME: Duration = CHALLENGE_TIMEOUT.saturating_add(KEY_PROOF_LIFETIME);
 
 /// What the application sends with a message: a sequence number and a tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,23 +54,38 @@ impl MessageAuthenticator {
     }
 }
 
-/// The robot's unexpired nonces with their creation times, newest first.
+/// The robot's unexpired nonces.
 #[derive(Default)]
-pub(super) struct IssuedNonces(VecDeque<(MonotonicTime, Nonce)>);
+pub(super) struct IssuedNonces {
+    /// With their creation times, newest first.
+    entries: VecDeque<(MonotonicTime, Nonce)>,
+    /// Whether nonces are stored for [`CHALLENGE_NONCE_LIFETIME`].
+    pub(super) supports_challenges: bool,
+}
 
 impl IssuedNonces {
     pub(super) fn issue_nonce(&mut self, now: MonotonicTime, rng: &mut ChaCha20Rng) -> Nonce {
-        let newest = self.0.front();
+        let newest = self.entries.front();
         if newest.is_none_or(|&(created_at, _)| created_at + NONCE_REUSE_DURATION <= now) {
-            self.0.truncate(self.iter_unexpired(now).count());
-            self.0.push_front((now, rng.random()));
+            let lifetime = if self.supports_challenges {
+                CHALLENGE_NONCE_LIFETIME
+            } else {
+                KEY_PROOF_LIFETIME
+            };
+            self.entries
+                .truncate(self.iter_unexpired(now, lifetime).count());
+            self.entries.push_front((now, rng.random()));
         }
-        self.0[0].1
+        self.entries[0].1
     }
 
-    fn iter_unexpired(&self, now: MonotonicTime) -> impl Iterator<Item = (MonotonicTime, Nonce)> {
-        let nonces = self.0.iter().copied();
-        nonces.take_while(move |&(created_at, _)| now < created_at + KEY_PROOF_LIFETIME)
+    fn iter_unexpired(
+        &self,
+        now: MonotonicTime,
+        lifetime: Duration,
+    ) -> impl Iterator<Item = (MonotonicTime, Nonce)> {
+        let nonces = self.entries.iter().copied();
+        nonces.take_while(move |&(created_at, _)| now < created_at + lifetime)
     }
 }
 
@@ -139,9 +160,43 @@ impl PeerSet {
         payload: &[u8],
         authenticator: MessageAuthenticator,
     ) -> Result<(), MessageError> {
+        let nonce_time =
+            self.verify_tag(now, handle, payload, authenticator, KEY_PROOF_LIFETIME)?;
         let neighbour = self
             .neighbours
             .get_mut(handle)
+            .ok_or(DistrustReason::NoContact)?;
+        // The window outlasts every present nonce, even if the contact ends.
+        neighbour.retained_until = now + KEY_PROOF_LIFETIME;
+        let (sequence, _) = authenticator.to_parts();
+        neighbour
+            .messages
+            .admit_message(now, nonce_time, u64::from_le_bytes(sequence))
+    }
+
+    pub(super) fn verify_response(
+        &self,
+        now: MonotonicTime,
+        handle: PeerHandle,
+        payload: &[u8],
+        response: MessageAuthenticator,
+    ) -> Result<(), MessageError> {
+        self.verify_tag(now, handle, payload, response, CHALLENGE_NONCE_LIFETIME)
+            .map(drop)
+    }
+
+    /// Returns the creation time of the nonce that `authenticator` covers.
+    fn verify_tag(
+        &self,
+        now: MonotonicTime,
+        handle: PeerHandle,
+        payload: &[u8],
+        authenticator: MessageAuthenticator,
+        nonce_lifetime: Duration,
+    ) -> Result<MonotonicTime, MessageError> {
+        let neighbour = self
+            .neighbours
+            .get(handle)
             .ok_or(DistrustReason::NoContact)?;
         let key = neighbour
             .get_pair_key(&self.cache)
@@ -150,7 +205,7 @@ impl PeerSet {
         let (sequence, tag) = authenticator.to_parts();
         let (nonce_time, _) = self
             .nonces
-            .iter_unexpired(now)
+            .iter_unexpired(now, nonce_lifetime)
             .find(|(_, nonce)| {
                 key.verify_tag(
                     &own_key_hash,
@@ -159,10 +214,6 @@ impl PeerSet {
                 )
             })
             .ok_or(MessageError::InvalidAuthenticator)?;
-        // The window outlasts every present nonce, even if the contact ends.
-        neighbour.retained_until = now + KEY_PROOF_LIFETIME;
-        neighbour
-            .messages
-            .admit_message(now, nonce_time, u64::from_le_bytes(sequence))
+        Ok(nonce_time)
     }
 }

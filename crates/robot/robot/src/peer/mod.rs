@@ -30,7 +30,7 @@ mod tests;
 mod verdict;
 
 pub use api::PeerLease;
-pub use application::MessageAuthenticator;
+pub use application::{CHALLENGE_TIMEOUT, MessageAuthenticator};
 pub use cache::CACHED_PEER_COUNT_MAX;
 pub use error::{ContactError, MessageError, PeerError};
 pub use key::{PUBLIC_KEY_BYTES, PairKeyRecord, RobotKey};
