@@ -6,8 +6,11 @@
   late. A query for the true period omits such a contact, but warns of a gap. Version 0.3.0 does the same.
 - **Cause:** a report carries only its age at transmission. `store_report` in `crates/server/gateway/src/contact_history.rs`
   subtracts it from the time at which the gateway reads the datagram, which waited in the socket during the pause.
-- **Proposed fix:** neither store nor acknowledge a report that was queued for more than a few seconds, by the kernel's receive
-  timestamp or by a gap in the gateway's own ticks. The robot then sends it again with its present age.
+- **Fix:** each UDP thread ticks at least once a second (`pause_detector.rs`). For 3 s after a gap of more than 3 s, it neither stores nor
+  acknowledges contact reports, so robots repeat them with their present age. The kernel's receive timestamps were not used, because they
+  follow steps of the wall clock.
+- **Cost:** one wake-up a second in an idle thread. After a pause, a report can arrive one retransmission later. A delay in the network, or a
+  pause that also stops the gateway's clock, is still not measured.
 - **Runs:** 3 of 3 with the trigger, and 0 of 1 with `--control`.
 - **Script:** `testing/regressions/reports/exposure-shifts-contact-after-gateway-pause.py`.
-- Status: open
+- Status: fixed

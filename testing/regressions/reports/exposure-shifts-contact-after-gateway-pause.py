@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Eleven robots name robot-0 as a neighbour, and the gateway is then frozen for 60 s. Their reports
 have different phases, so some are sent in its first seconds. --control leaves the gateway running.
 """

@@ -16,6 +16,7 @@ mod contact_history;
 mod gateway;
 mod join_table;
 mod outbox;
+mod pause_detector;
 mod responder;
 pub mod runtime;
 mod sessions;

@@ -31,6 +31,7 @@ use self::sources::{SourceKey, SourceTable};
 use self::time::TimeService;
 use crate::catalog::Catalog;
 use crate::contact_history::ContactHistory;
+use crate::pause_detector::PauseDetector;
 use crate::sessions::SessionTable;
 use crate::status_table::StatusTable;
 use crate::{AddressPair, Outbox};
@@ -69,6 +70,7 @@ pub(crate) struct Responder {
     pub(crate) sessions: Arc<Mutex<SessionTable>>,
     /// The encoded object of the current request. Reused to avoid an allocation.
     object_buffer: Vec<u8>,
+    pub(crate) pause_detector: PauseDetector,
 }
 
 impl Responder {
@@ -85,6 +87,7 @@ impl Responder {
             time: TimeService::default(),
             status_table,
             object_buffer: Vec::new(),
+            pause_detector: PauseDetector::default(),
         }
     }
 

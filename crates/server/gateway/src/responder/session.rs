@@ -133,6 +133,8 @@ impl Responder {
                     send_reply(SessionReply::Confirmation);
                 }
             }
+            // `age_ms` omits the time in the socket. The robot repeats the report with its present age.
+            SessionRequest::Contacts(_) if self.pause_detector.has_backlog(now) => {}
             SessionRequest::Contacts(report) => {
                 send_reply(SessionReply::ContactsStored(report.report_id));
                 let robot = self.sessions.lock().find_robot(sender);

@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::metrics::OutcomeCounts;
 use super::{BatchSocket, Shared};
 use crate::Outbox;
+use crate::pause_detector::TICK_INTERVAL;
 use crate::responder::Responder;
 
 #[derive(Debug)]
@@ -102,6 +103,7 @@ impl Worker {
         let mut counts = OutcomeCounts::default();
         let catalog = self.shared.catalog.read();
         let now = read_monotonic_time();
+        self.responder.pause_detector.record_tick(now);
         self.responder
             .prefetch_sessions(now, datagrams.clone().map(|(_, datagram)| datagram));
         for (source, datagram) in datagrams {
@@ -131,14 +133,15 @@ impl Worker {
         Ok(deadline)
     }
 
-    /// Waits for a datagram, a wake-up or `deadline`.
+    /// Waits for a datagram, a wake-up or `deadline`, for at most [`TICK_INTERVAL`].
     fn wait_until(&self, deadline: Option<MonotonicTime>) -> io::Result<()> {
-        let timeout = deadline.map_or(PollTimeout::NONE, |deadline| {
-            let micros = deadline
+        let duration = deadline.map_or(TICK_INTERVAL, |deadline| {
+            deadline
                 .saturating_duration_since(read_monotonic_time())
-                .as_micros();
-            PollTimeout::try_from(micros.div_ceil(1000)).unwrap_or(PollTimeout::MAX)
+                .min(TICK_INTERVAL)
         });
+        let timeout =
+            PollTimeout::try_from(duration.as_micros().div_ceil(1000)).unwrap_or(PollTimeout::MAX);
         let mut descriptors = [self.signal.event.as_fd(), self.socket.as_fd()]
             .map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN));
         match poll(&mut descriptors, timeout) {
