@@ -7,7 +7,9 @@
   request that `join` itself delivered disappears after the gateways' 10 minutes.
 - **Cause:** `sites.toml` keeps the move for as long as the configuration names north (`get_site` in `crates/robot/agent/src/site_state.rs`).
   `query_own_gateways` in `daemon/setup/search.rs` therefore sends the request only to south, whose gateways the operator's client does not ask.
-- **Proposed fix:** send a join request to the gateways of the configured site, which is the token's.
+- **Fix:** the request goes to the gateways of the configured site, which is the token's. The current site gets a plain lookup, which can show
+  that the robot is enrolled, but not that it waits.
+- **Cost:** one more lookup in each attempt of a moved robot that has a join request.
 - **Runs:** 2 of 2 with the trigger, 0 of 1 with `--control`.
 - **Script:** `testing/regressions/clients/join-after-move-asks-former-site.py`.
-- Status: open
+- Status: fixed

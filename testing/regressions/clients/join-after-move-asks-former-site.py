@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Joins north again after a move to south and a release. The control omits the move."""
 
 import json
@@ -53,6 +52,13 @@ def reproduce_bug(cluster):
         25,
         0.5,
     )
+    if is_listed:
+        wait_until(
+            lambda: agent.send_request("get_status")["setup"]["is_waiting_for_approval"],
+            "the agent to report that it waits",
+        )
+        cluster.run_qlease("robot", "approve", token_option, "--yes")
+        agent.wait_for_lease()
     output = cluster.run_qlease("agent", "status", "--config", agent.config_file)
     rows = [" ".join(row.split()) for row in output.splitlines()]
     status = "; ".join(row for row in rows if row.startswith(("lease", "site north", "site south")))

@@ -6,13 +6,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use qlease_config::file::FormatVersion;
-use qlease_config::{ConfigError, FileAccess, read_toml, write_toml};
+use qlease_config::{
+    ConfigError, FileAccess, HostAddress, read_toml, read_trust_bundle, write_toml,
+};
 use qlease_core::discovery::{DiscoveryQuery, LookupResult};
 use qlease_core::join::{JoinRequest, JoinSecret};
 use qlease_core::{Digest, RobotId};
 use serde::{Deserialize, Serialize};
 
 use crate::discovery::DiscoveryClient;
+use crate::site_state::SiteState;
 use crate::{AgentConfig, GatewayResolver, StateDirectory};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,6 +43,19 @@ impl JoinState {
             Some(_) => Self::IdInUse,
         });
         states.max().unwrap_or(Self::GatewayUnreachable)
+    }
+
+    /// Adds the lookup `results` of the site to which the robot was moved. That site can know its
+    /// grant, but has no request that waits.
+    pub(crate) fn add_lookup_results(
+        self,
+        results: &[(SocketAddr, LookupResult)],
+        key_hash: Digest,
+    ) -> Self {
+        match Self::from_results(results, key_hash) {
+            Self::Waiting => self,
+            state => self.max(state),
+        }
     }
 
     /// Describes why the robot is not enrolled, or returns `None` if it is.
@@ -97,14 +113,27 @@ pub async fn send_join_request(config: &AgentConfig, request: JoinRequest) -> Jo
     let Ok(mut client) = DiscoveryClient::open(config.listen_address).await else {
         return JoinState::GatewayUnreachable;
     };
-    let gateways = GatewayResolver::new(&config.gateways, config.listen_address)
-        .resolve_within(LOOKUP_TIMEOUT)
-        .await;
+    let mut query_gateways = async |gateways: &[HostAddress], query| {
+        let addresses = GatewayResolver::new(gateways, config.listen_address)
+            .resolve_within(LOOKUP_TIMEOUT)
+            .await;
+        client.look_up_robot(&addresses, &query).await
+    };
     let key_hash = request.claim.key_hash;
-    let results = client
-        .look_up_robot(&gateways, &DiscoveryQuery::Join(request))
-        .await;
-    JoinState::from_results(&results, key_hash)
+    let results = query_gateways(&config.gateways, DiscoveryQuery::Join(request)).await;
+    let state = JoinState::from_results(&results, key_hash);
+    let Some(gateways) = list_gateways_after_move(config) else {
+        return state;
+    };
+    let results = query_gateways(&gateways, DiscoveryQuery::LookUp(config.robot_id.clone())).await;
+    state.add_lookup_results(&results, key_hash)
+}
+
+/// Returns the gateways of the robot's current site, if that is not the configured one.
+fn list_gateways_after_move(config: &AgentConfig) -> Option<Vec<HostAddress>> {
+    let cluster = read_trust_bundle(&config.trust_bundle_file).ok()?.cluster;
+    let current = SiteState::load(&config.state_directory, cluster).apply_to_config(config);
+    (current.site != config.site).then_some(current.gateways)
 }
 
 /// Returns the stored request, unless it is absent or unreadable.

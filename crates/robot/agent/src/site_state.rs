@@ -126,6 +126,11 @@ impl SiteState {
             .collect()
     }
 
+    /// Returns the gateways of the configured site, which is the join token's, whatever the current one.
+    pub(crate) fn list_join_gateways(&self, config: &AgentConfig) -> Vec<HostAddress> {
+        self.list_gateways_with_fallback(config, &config.site)
+    }
+
     fn get_site<'a>(&'a self, config: &'a AgentConfig) -> &'a str {
         match &self.site_move {
             Some(site_move) if site_move.configured_site == config.site => &site_move.current_site,

@@ -12,9 +12,9 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
-use qlease_core::discovery::DiscoveryQuery;
+use qlease_core::discovery::{DiscoveryQuery, LookupResult};
 use qlease_core::join::JoinRequest;
-use qlease_core::{ClusterId, MonotonicTime};
+use qlease_core::{ClusterId, Digest, MonotonicTime};
 use qlease_robot::{ConservativeReason, MotionMode};
 
 use super::SetupTask;
@@ -155,25 +155,38 @@ impl SiteSearch {
     }
 
     async fn query_own_gateways(&mut self, task: &mut SetupTask<'_>) -> Vec<SocketAddr> {
-        let query = match &self.request {
-            Some(request) => DiscoveryQuery::Join(request.clone()),
-            None => DiscoveryQuery::LookUp(task.config.robot_id.clone()),
-        };
+        let key_hash = task.key.get_key_hash();
+        let mut join_state = None;
+        if let Some(request) = self.request.clone() {
+            let gateways = task.site_state.list_join_gateways(&task.config);
+            let gateways = resolve_gateways(task, &gateways).await;
+            let results = self
+                .look_up_robot(task, &gateways, &DiscoveryQuery::Join(request))
+                .await;
+            let state = JoinState::from_results(&results, key_hash);
+            if task.active_config.site == task.config.site {
+                self.join_state = state;
+                return list_claimants(&results, key_hash);
+            }
+            join_state = Some(state);
+        }
         let gateways = resolve_gateways(task, &task.active_config.gateways).await;
-        self.look_up_robot(task, &gateways, &query).await
+        let query = DiscoveryQuery::LookUp(task.config.robot_id.clone());
+        let results = self.look_up_robot(task, &gateways, &query).await;
+        if let Some(state) = join_state {
+            self.join_state = state.add_lookup_results(&results, key_hash);
+        }
+        list_claimants(&results, key_hash)
     }
 
-    /// Updates the directory, and returns the `gateways` that claim a grant for the robot's key.
+    /// Sends `query` to `gateways`, updates the directory, and returns their results.
     async fn look_up_robot(
         &mut self,
         task: &mut SetupTask<'_>,
         gateways: &[SocketAddr],
         query: &DiscoveryQuery,
-    ) -> Vec<SocketAddr> {
+    ) -> Vec<(SocketAddr, LookupResult)> {
         let results = task.client.look_up_robot(gateways, query).await;
-        if let DiscoveryQuery::Join(_) = query {
-            self.join_state = JoinState::from_results(&results, task.key.get_key_hash());
-        }
         let version = task.site_state.get_directory().version;
         // A random choice keeps a faulty gateway from being the source every time.
         let source = results
@@ -192,19 +205,16 @@ impl SiteSearch {
                 self.search = Backoff::default();
             }
         }
-        let key_hash = Some(task.key.get_key_hash());
-        let claims = results
-            .iter()
-            .filter(|(_, result)| result.key_hash == key_hash);
-        claims.map(|(gateway, _)| *gateway).collect()
+        results
     }
 
     async fn search_other_sites(&mut self, task: &mut SetupTask<'_>) {
         let candidates = self.list_candidates(task).await;
         let gateways = Vec::from_iter(candidates.iter().map(|(_, gateway)| *gateway));
         let query = DiscoveryQuery::LookUp(task.config.robot_id.clone());
-        let claimants = self.look_up_robot(task, &gateways, &query).await;
+        let results = self.look_up_robot(task, &gateways, &query).await;
         let (bundle, key_hash) = (task.get_trust_bundle(), task.key.get_key_hash());
+        let claimants = list_claimants(&results, key_hash);
         let mut fetches = FuturesUnordered::new();
         for (site, gateway) in candidates {
             if claimants.contains(&gateway) {
@@ -244,6 +254,14 @@ impl SiteSearch {
         });
         join_all(lookups).await.concat()
     }
+}
+
+/// Returns the gateways that claim a grant for `key_hash`.
+fn list_claimants(results: &[(SocketAddr, LookupResult)], key_hash: Digest) -> Vec<SocketAddr> {
+    let claims = results
+        .iter()
+        .filter(|(_, result)| result.key_hash == Some(key_hash));
+    claims.map(|(gateway, _)| *gateway).collect()
 }
 
 async fn resolve_gateways(task: &SetupTask<'_>, gateways: &[HostAddress]) -> Vec<SocketAddr> {
