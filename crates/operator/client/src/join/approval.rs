@@ -80,16 +80,15 @@ impl Client {
         if secret.compute_token_id() != token.record.token.id {
             return Err(JoinError::FileRequired);
         }
-        let gateways = match self.gateways.get(&token.site) {
-            Some(configured) => configured.clone(),
-            None => [
-                HostAddress::list_published(&self.get_gateway_directory().await?, &token.site),
-                file_gateways,
-            ]
-            .into_iter()
-            .find(|gateways| !gateways.is_empty())
-            .ok_or_else(|| JoinError::NoGateways(token.site.clone()))?,
-        };
+        let directory = self.get_gateway_directory().await?;
+        let gateways = [
+            self.list_site_gateways(&token.site, &directory),
+            HostAddress::list_published(&directory, &token.site),
+            file_gateways,
+        ]
+        .into_iter()
+        .find(|gateways| !gateways.is_empty())
+        .ok_or_else(|| JoinError::NoGateways(token.site.clone()))?;
         let requests = self.fetch_join_requests(&gateways, &secret).await?;
         let robot_ids = Vec::from_iter(requests.ages.keys().map(|(id, _)| id.clone()));
         let records = self.get_robots(&robot_ids).await?;
