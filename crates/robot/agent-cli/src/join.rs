@@ -1,5 +1,6 @@
 //! `qlease-agent join`: sets up a robot from a join token.
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +12,7 @@ use qlease_config::{
     ConfigFile, FileAccess, JoinTokenFile, read_toml, read_trust_bundle, write_toml,
 };
 use qlease_core::RobotId;
-use qlease_terminal::OutputFormat;
+use qlease_terminal::{OutputFormat, print_note};
 
 use crate::{
     CONFIG_FILE_NAME, SYSTEM_CONFIG_FILE, block_on, select_listen_address, write_key_and_bundle,
@@ -44,7 +45,15 @@ pub(crate) fn join_cluster(arguments: &JoinArguments, output: OutputFormat) -> a
     };
     let new_config = create_config(arguments, &token, &config_path)?;
     let expired_duration = qlease_clock::read_wall_time().saturating_duration_since(token.expiry);
-    let (config, state) = if expired_duration.is_zero() {
+    let (config, state) = if let Some(config) = load_config_if_superseded(&config_path, &token)? {
+        let message = format!(
+            "{}: the robot has changed to another cluster since it used this join token, so nothing was changed; to join the token's cluster again, use a new token",
+            arguments.token_file.display()
+        );
+        ensure!(block_on(is_join_finished(&config))?, message);
+        print_note(format_args!("warning: {message}"));
+        (config, JoinState::Enrolled)
+    } else if expired_duration.is_zero() {
         send_request(&config_path, &new_config, &token).with_context(|| {
             format!(
                 "join is incomplete, and may have written {}, the trust bundle and the key; repeat it, which keeps the key",
@@ -79,12 +88,34 @@ fn send_request(
     token: &JoinTokenFile,
 ) -> anyhow::Result<(AgentConfig, JoinState)> {
     let state_directory = write_key_and_bundle(config_path, config, &token.bundle)?;
+    let marker_path = get_marker_path(&state_directory, token);
+    File::create(&marker_path).with_context(|| marker_path.display().to_string())?;
     // A configuration without a request counts as a finished join, so the request comes first.
     let request = store_join_request(&state_directory, &config.robot_id, &token.secret)?;
     write_toml(config_path, config, FileAccess::Public)?;
     let config = AgentConfig::load(config_path)?;
     let state = block_on(send_join_request(&config, request))?;
     Ok((config, state))
+}
+
+/// Returns the path of the empty file that records a use of `token`.
+fn get_marker_path(state_directory: &Path, token: &JoinTokenFile) -> PathBuf {
+    state_directory.join(format!("used-token-{}", token.secret.compute_token_id()))
+}
+
+/// Returns the configuration if another cluster's trust bundle has replaced that of `token`, as in a
+/// recovery. A start script that repeats the command must not undo that.
+fn load_config_if_superseded(
+    config_path: &Path,
+    token: &JoinTokenFile,
+) -> anyhow::Result<Option<AgentConfig>> {
+    let Ok(config) = AgentConfig::load(config_path) else {
+        return Ok(None);
+    };
+    let is_superseded = read_trust_bundle(&config.trust_bundle_file)
+        .is_ok_and(|bundle| bundle.cluster != token.bundle.cluster)
+        && get_marker_path(&config.state_directory, token).try_exists()?;
+    Ok(is_superseded.then_some(config))
 }
 
 /// Finds the result of an earlier join to the cluster of `token`. A start script may repeat the
