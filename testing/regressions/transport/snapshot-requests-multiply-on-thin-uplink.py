@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restarts a gateway behind an uplink of 0.5 Mbit/s. --control leaves the uplink unlimited."""
 
 import os

@@ -112,6 +112,12 @@ impl FeedLink {
         let _ = self.link.try_send(codec::encode(request).into());
     }
 
+    /// Returns the time since a partial frame last advanced.
+    pub(super) fn poll_progress_age(&self) -> Option<Duration> {
+        let monitor = self.link.get_progress_monitor();
+        monitor.poll_progress_time().map(|time| time.elapsed())
+    }
+
     pub(super) fn send_probe(&mut self, replica: ReplicaId, probe: &[u8]) {
         if let Some(socket) = &self.socket {
             // The subscriber repeats a lost probe.

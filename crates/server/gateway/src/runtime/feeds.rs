@@ -65,6 +65,7 @@ pub(super) async fn run_feeds(
     loop {
         let now = read_monotonic_time();
         driver.close_wrong_links(now);
+        driver.report_snapshot_progress(now);
         driver.subscriber.handle_timeout(now);
         driver.flush_outputs(now);
         let timeout = driver
@@ -119,6 +120,16 @@ impl FeedDriver {
         if now >= *next_warning_time || matches!(error, FeedError::Suspended(..)) {
             *next_warning_time = now + WARNING_INTERVAL;
             tracing::warn!(%replica, %error, "rejected a feed message");
+        }
+    }
+
+    fn report_snapshot_progress(&mut self, now: MonotonicTime) {
+        for (replica, feed) in (0..).map(ReplicaId).zip(&self.replicas) {
+            if self.subscriber.is_awaiting_snapshot(replica)
+                && let Some(age) = feed.link.as_ref().and_then(FeedLink::poll_progress_age)
+            {
+                self.subscriber.record_snapshot_progress(now, replica, age);
+            }
         }
     }
 

@@ -202,6 +202,20 @@ impl Subscriber {
         attestations.get_latest_hash().is_some()
     }
 
+    pub(crate) fn is_awaiting_snapshot(&self, replica: ReplicaId) -> bool {
+        self.site_sync.is_awaiting_snapshot(replica)
+    }
+
+    /// Reports that a partial frame from `replica` advanced `age` before `now`.
+    pub(crate) fn record_snapshot_progress(
+        &mut self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+        age: Duration,
+    ) {
+        self.site_sync.record_progress(now, replica, age);
+    }
+
     /// Applies an `event` that starts or ends a connection.
     fn replace_connection(&mut self, replica: ReplicaId, event: FeedEvent) {
         if let Some(feed) = self.feeds.get_mut(usize::from(replica.0)) {
@@ -339,12 +353,14 @@ impl Subscriber {
     pub(crate) fn handle_timeout(&mut self, now: MonotonicTime) {
         self.publication_deadline.take_if(|time| *time <= now);
         self.handle_transport_timeout(now);
-        let snapshot_source = self
-            .site_sync
-            .choose_snapshot_source(now, |replica, header_hash| {
+        let snapshot_source = self.site_sync.choose_snapshot_source(
+            now,
+            self.bundle.get_fault_count_max(),
+            |replica, header_hash| {
                 let feed = &self.feeds[usize::from(replica.0)];
                 feed.state.is_connected() && feed.attestations.find_candidate(header_hash).is_some()
-            });
+            },
+        );
         if let Some(replica) = snapshot_source {
             self.feeds[usize::from(replica.0)]
                 .connection

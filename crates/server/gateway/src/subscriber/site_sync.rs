@@ -28,8 +28,15 @@ const CERTIFIED_HASH_COUNT_MAX: usize = 16;
 /// The first wait for a snapshot before another replica is asked. It doubles with each request.
 const SNAPSHOT_TIMEOUT_MIN: Duration = Duration::from_millis(200);
 
+/// The first wait of a starting gateway, whose uplink is still busy with the handshakes.
+const FIRST_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// The longest wait for a snapshot before another replica is asked.
 const SNAPSHOT_TIMEOUT_MAX: Duration = Duration::from_secs(2);
+
+/// How long a starting gateway asks nobody else while one snapshot is arriving. It bounds the delay
+/// that replicas can cause by trickling bytes.
+const SINGLE_SOURCE_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default)]
 struct Source {
@@ -37,7 +44,10 @@ struct Source {
     updates: VecDeque<(Digest, SiteUpdate)>,
     /// With the hash of its last header.
     snapshot: Option<(Digest, SiteSnapshot)>,
-    is_snapshot_requested: bool,
+    /// The requests for a snapshot that it has not answered.
+    snapshot_request_count: u64,
+    /// Until then, a snapshot from it counts as arriving.
+    progress_deadline: MonotonicTime,
     /// Whether its grants ever contradicted a certified header. Such a source is tried last.
     is_suspect: bool,
 }
@@ -61,6 +71,8 @@ pub(super) struct SiteSync {
     certified_hashes: VecDeque<Digest>,
     next_snapshot_time: MonotonicTime,
     snapshot_timeout: Duration,
+    /// The end of [`SINGLE_SOURCE_DURATION`], from the first request.
+    single_source_deadline: Option<MonotonicTime>,
     /// Rotates the snapshot source. It starts at the site ID to spread sites over the replicas.
     snapshot_counter: usize,
 }
@@ -75,7 +87,8 @@ impl SiteSync {
             sources: Default::default(),
             certified_hashes: VecDeque::new(),
             next_snapshot_time: MonotonicTime::ZERO,
-            snapshot_timeout: SNAPSHOT_TIMEOUT_MIN,
+            snapshot_timeout: FIRST_SNAPSHOT_TIMEOUT,
+            single_source_deadline: None,
             snapshot_counter: site.0 as usize,
         }
     }
@@ -131,9 +144,9 @@ impl SiteSync {
         snapshot: SiteSnapshot,
     ) -> Result<(), FeedError> {
         let source = &mut self.sources[usize::from(replica.0)];
-        if !std::mem::take(&mut source.is_snapshot_requested) {
-            return Err(FeedError::UnexpectedSnapshot);
-        }
+        source.snapshot_request_count =
+            (source.snapshot_request_count.checked_sub(1)).ok_or(FeedError::UnexpectedSnapshot)?;
+        source.progress_deadline = MonotonicTime::ZERO;
         let headers = &snapshot.headers;
         let is_linked = headers.len() <= SNAPSHOT_HEADER_COUNT_MAX
             && headers
@@ -194,10 +207,28 @@ impl SiteSync {
             .map(|_| self.next_snapshot_time)
     }
 
-    /// Chooses the replica to ask for a snapshot, if a request is due.
+    pub(super) fn is_awaiting_snapshot(&self, replica: ReplicaId) -> bool {
+        !self.certified_hashes.is_empty()
+            && self.sources[usize::from(replica.0)].snapshot_request_count > 0
+    }
+
+    pub(super) fn record_progress(
+        &mut self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+        age: Duration,
+    ) {
+        self.sources[usize::from(replica.0)].progress_deadline =
+            now + SNAPSHOT_TIMEOUT_MAX.saturating_sub(age);
+    }
+
+    /// Chooses the replica to ask for a snapshot, if a request is due. None is while more than
+    /// `fault_count_max` snapshots are arriving; fewer could all trickle on purpose. See also
+    /// [`SINGLE_SOURCE_DURATION`].
     pub(super) fn choose_snapshot_source(
         &mut self,
         now: MonotonicTime,
+        fault_count_max: usize,
         is_attester: impl Fn(ReplicaId, Digest) -> bool,
     ) -> Option<ReplicaId> {
         let &header_hash = self
@@ -206,13 +237,29 @@ impl SiteSync {
             .filter(|_| now >= self.next_snapshot_time)?;
         self.next_snapshot_time = now + self.snapshot_timeout;
         let replicas = (0..REPLICA_COUNT_MAX as u8).map(ReplicaId);
+        let is_sending =
+            |replica: &ReplicaId| now < self.sources[usize::from(replica.0)].progress_deadline;
+        let deadline = *(self.single_source_deadline).get_or_insert(now + SINGLE_SOURCE_DURATION);
+        let is_starting = self.version == SiteVersion::default() && now < deadline;
+        let sender_count_max = if is_starting { 0 } else { fault_count_max };
+        if replicas.clone().filter(is_sending).count() > sender_count_max {
+            return None;
+        }
         let attesters: Vec<_> = replicas
             .filter(|&replica| is_attester(replica, header_hash))
             .collect();
-        let replica = attesters[self.snapshot_counter.checked_rem(attesters.len())?];
-        self.snapshot_counter = self.snapshot_counter.wrapping_add(1);
+        let start_index = self.snapshot_counter.checked_rem(attesters.len())?;
+        let rotation = attesters
+            .iter()
+            .cycle()
+            .skip(start_index)
+            .take(attesters.len());
+        let (skipped_count, &replica) = rotation
+            .enumerate()
+            .find(|(_, replica)| !is_sending(replica))?;
+        self.snapshot_counter = self.snapshot_counter.wrapping_add(1 + skipped_count);
         self.snapshot_timeout = (2 * self.snapshot_timeout).min(SNAPSHOT_TIMEOUT_MAX);
-        self.sources[usize::from(replica.0)].is_snapshot_requested = true;
+        self.sources[usize::from(replica.0)].snapshot_request_count += 1;
         Some(replica)
     }
 
@@ -312,6 +359,70 @@ mod tests {
     use qlease_core::{GrantIndex, RemovalSet};
 
     use super::*;
+
+    /// Returns the replicas that are asked in 30 s, if the first `sender_count` of them keep sending.
+    fn list_snapshot_requests(sync: &mut SiteSync, sender_count: usize) -> Vec<ReplicaId> {
+        sync.insert_certified_hash(Digest::ZERO);
+        let mut requests = Vec::new();
+        for now in (0..30_000).step_by(100).map(MonotonicTime::from_millis) {
+            for &replica in requests.iter().take(sender_count) {
+                sync.record_progress(now, replica, Duration::ZERO);
+            }
+            requests.extend(sync.choose_snapshot_source(now, 2, |replica, _| replica.0 < 7));
+        }
+        requests
+    }
+
+    #[test]
+    fn snapshot_requests_pause_only_while_a_correct_replica_is_sending() {
+        let mut sync = SiteSync::new(SiteId(0));
+        assert_eq!(
+            list_snapshot_requests(&mut sync, 7),
+            [0, 1, 2].map(ReplicaId)
+        );
+        let now = MonotonicTime::from_millis(30_000) + SNAPSHOT_TIMEOUT_MAX;
+        assert_eq!(
+            sync.choose_snapshot_source(now, 2, |replica, _| replica.0 < 7),
+            Some(ReplicaId(3))
+        );
+
+        let requests = list_snapshot_requests(&mut SiteSync::new(SiteId(0)), 2);
+        assert_eq!(requests[..9], [0, 1, 2, 3, 4, 5, 6, 2, 3].map(ReplicaId));
+    }
+
+    #[test]
+    fn one_sender_delays_the_start_for_a_bounded_time_and_no_later_snapshot() {
+        for (version, expected_delay) in [(0, SINGLE_SOURCE_DURATION), (1, FIRST_SNAPSHOT_TIMEOUT)]
+        {
+            let mut sync = SiteSync::new(SiteId(0));
+            sync.version = SiteVersion(version);
+            sync.insert_certified_hash(Digest::ZERO);
+            let mut times = (0..30_000).step_by(100).map(MonotonicTime::from_millis);
+            let request_time = times.find(|&now| {
+                let source = sync.choose_snapshot_source(now, 2, |replica, _| replica.0 < 7);
+                sync.record_progress(now, ReplicaId(0), Duration::ZERO);
+                source == Some(ReplicaId(1))
+            });
+            assert_eq!(request_time, Some(MonotonicTime::ZERO + expected_delay));
+        }
+    }
+
+    #[test]
+    fn each_snapshot_request_admits_one_answer() {
+        let mut sync = SiteSync::new(SiteId(0));
+        let requests = list_snapshot_requests(&mut sync, 0);
+        let snapshot = SiteSnapshot {
+            headers: vec![SiteHeader::create_initial(SiteId(0))],
+            grants: Vec::new(),
+        };
+        for replica in requests {
+            sync.insert_snapshot(replica, snapshot.clone()).unwrap();
+        }
+        assert_eq!(
+            sync.insert_snapshot(ReplicaId(0), snapshot),
+            Err(FeedError::UnexpectedSnapshot)
+        );
+    }
 
     #[test]
     fn update_padded_with_redundant_changes_is_not_applied() {
