@@ -7,7 +7,9 @@
   of contacts and is reported as near until the client is freed.
 - **Cause:** `end_contact` in `crates/robot/agent/src/client/mod.rs` now gives up if it cannot lock the session within 2 s. Only
   `ApplicationSession::end_contact` in `session.rs`, behind that lock, removes the contact from those that a reconnection restores.
-- **Proposed fix:** keep the contacts under a lock of their own, and remove the entry before waiting for the connection.
+- **Fix:** a call that does not get the session leaves its robot in a shared set. The session's next use forgets those
+  contacts, and reconnects if it still had one.
+- **Cost:** such a contact lasts until the next request or reconnection.
 - **Runs:** 2 of 2 with the C library, 1 of 1 with the Python package, 0 of 1 with `--control`, and 0 of 2 with the libraries of 0.3.0.
 - **Script:** `testing/regressions/clients/library-restores-ended-contacts.py`.
-- Status: open
+- Status: fixed

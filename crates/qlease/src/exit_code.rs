@@ -1,7 +1,5 @@
 //! The exit codes that `docs/cli.md` documents.
 
-use std::process::ExitCode;
-
 use qlease_client::archive::ArchiveError;
 use qlease_client::join::JoinError;
 use qlease_client::{ClientError, InputError};
@@ -33,13 +31,13 @@ const REJECTED: u8 = 3;
 const OUTCOME_UNKNOWN: u8 = 4;
 const NO_QUORUM: u8 = 5;
 
-pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
+pub fn get_exit_code(error: &anyhow::Error) -> u8 {
     let client_error = match (error.downcast_ref(), error.downcast_ref()) {
         (Some(ArchiveError::Client(client_error)), _)
         | (_, Some(JoinError::Client(client_error))) => Some(client_error),
         _ => error.downcast_ref(),
     };
-    ExitCode::from(match (error.downcast_ref(), client_error) {
+    match (error.downcast_ref(), client_error) {
         (Some(CommandError::Usage(_)), _)
         | (_, Some(ClientError::Input(InputError::EmptySelector))) => USAGE,
         (
@@ -59,5 +57,5 @@ pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
             ),
         ) => NO_QUORUM,
         _ => GENERAL_ERROR,
-    })
+    }
 }

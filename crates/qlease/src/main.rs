@@ -12,8 +12,6 @@ mod deployment;
 mod exit_code;
 mod terminal;
 
-use std::process::ExitCode;
-
 use clap::Parser;
 use qlease_monitoring::LogArguments;
 
@@ -30,14 +28,11 @@ struct Cli {
     logging: LogArguments,
 }
 
-fn main() -> ExitCode {
+fn main() {
     qlease_cluster::set_parent_death_signal();
     let cli = Cli::parse();
     let log_guard = cli.logging.install_logger();
     let result = commands::run_command(cli.command);
-    qlease_terminal::finish_output(log_guard, result.as_ref().err());
-    result.map_or_else(
-        |error| exit_code::get_exit_code(&error),
-        |()| ExitCode::SUCCESS,
-    )
+    let error = result.as_ref().err();
+    qlease_terminal::exit_process(log_guard, error, error.map_or(0, exit_code::get_exit_code))
 }

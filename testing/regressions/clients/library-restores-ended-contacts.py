@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Ends contacts from ten threads at once while the agent is frozen.
 
 The control ends them from one thread.

@@ -67,18 +67,29 @@ pub fn print_note(note: impl Display) {
     write_standard_error(&format!("{note}\n"));
 }
 
-/// Flushes the log by dropping `log_guard`, and prints the process's fatal `error`, if any. Returns
-/// after [`EXIT_OUTPUT_TIMEOUT`] at the latest, so that a reader that has stopped cannot prevent the exit.
-pub fn finish_output(log_guard: impl Send + 'static, error: Option<&anyhow::Error>) {
+/// Flushes the log by dropping `log_guard`, prints the fatal `error`, if any, and ends the process. It
+/// waits at most [`EXIT_OUTPUT_TIMEOUT`], so that a reader that has stopped cannot prevent the exit.
+///
+/// It runs no exit handler. That of AWS-LC frees its random generator, and then any thread that is
+/// still in a TLS handshake aborts the process.
+#[allow(unsafe_code, reason = "the standard library has no `_exit`")]
+pub fn exit_process(
+    log_guard: impl Send + 'static,
+    error: Option<&anyhow::Error>,
+    exit_code: u8,
+) -> ! {
     let note = error.map(|error| format!("error: {error:#}"));
     let (sender, receiver) = mpsc::channel::<()>();
     // The wait ends when the sender is dropped, also if the thread cannot start.
     let _ = thread::Builder::new().spawn(move || {
         drop(log_guard);
         note.into_iter().for_each(print_note);
+        let _ = io::stdout().flush();
         drop(sender);
     });
     let _ = receiver.recv_timeout(EXIT_OUTPUT_TIMEOUT);
+    // SAFETY: `_exit` has no precondition.
+    unsafe { libc::_exit(exit_code.into()) }
 }
 
 /// Writes `text` to standard error without a line ending.

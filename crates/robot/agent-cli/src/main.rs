@@ -3,8 +3,6 @@
 #[cfg(qlease_insecure_signatures)]
 compile_error!("--cfg qlease_insecure_signatures is only for simulation and fuzzing");
 
-use std::process::ExitCode;
-
 use clap::Parser;
 use qlease_agent_cli::{AgentArguments, run_command};
 use qlease_monitoring::LogArguments;
@@ -18,10 +16,9 @@ struct Cli {
     arguments: AgentArguments,
 }
 
-fn main() -> ExitCode {
+fn main() {
     let cli = Cli::parse();
     let log_guard = cli.logging.install_logger();
     let result = run_command(cli.arguments);
-    qlease_terminal::finish_output(log_guard, result.as_ref().err());
-    result.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+    qlease_terminal::exit_process(log_guard, result.as_ref().err(), result.is_err().into())
 }

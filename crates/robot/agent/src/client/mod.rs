@@ -26,7 +26,7 @@ use self::connection::create_deadline;
 pub use self::connection::{ClientError, Connection};
 pub use self::entry::EntryChallenge;
 use self::sensed_robots::SensedRobots;
-use self::session::ApplicationSession;
+use self::session::{ApplicationSession, EndedContacts};
 use self::subscription::Subscription;
 use crate::protocol::{
     ErrorCode, Motion, Request, RequestError, Response, Status, Surroundings, check_payload_size,
@@ -41,19 +41,23 @@ pub struct AgentClient {
     socket_path: PathBuf,
     subscription: Subscription,
     session: Arc<parking_lot::Mutex<ApplicationSession>>,
+    ended_contacts: EndedContacts,
 }
 
 impl AgentClient {
     /// Connects to the running agent at `socket_path`.
     pub fn connect(socket_path: impl AsRef<Path>) -> Result<Self, ClientError> {
         let socket_path = std::path::absolute(socket_path)?;
+        let ended_contacts = EndedContacts::default();
         let session = Arc::new(parking_lot::Mutex::new(ApplicationSession::new(
             socket_path.clone(),
+            Arc::clone(&ended_contacts),
         )));
         Ok(Self {
             subscription: Subscription::start(socket_path.clone(), Arc::clone(&session))?,
             socket_path,
             session,
+            ended_contacts,
         })
     }
 
@@ -115,7 +119,15 @@ impl AgentClient {
 
     /// Ends this client's contact with `robot_id`, if it has one.
     pub fn end_contact(&self, robot_id: &RobotId) -> Result<(), ClientError> {
-        self.call_session(|session, deadline| session.end_contact(robot_id, deadline))
+        let mut has_session = false;
+        let result = self.call_session(|session, deadline| {
+            has_session = true;
+            session.end_contact(robot_id, deadline)
+        });
+        if !has_session && !self.subscription.is_inherited() {
+            lock_mutex(&self.ended_contacts).insert(robot_id.clone());
+        }
+        result
     }
 
     /// Computes the authenticator to send to `robot_id` together with `payload`.

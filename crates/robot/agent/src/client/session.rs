@@ -1,13 +1,14 @@
 //! The client's request connection, and the contacts that it begins again after reconnecting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use qlease_core::RobotId;
 
-use super::{ClientError, Connection};
+use super::{ClientError, Connection, lock_mutex};
 use crate::protocol::{Request, Response};
 
 #[derive(Debug)]
@@ -15,14 +16,19 @@ pub(super) struct ApplicationSession {
     socket_path: PathBuf,
     connection: Option<Connection>,
     contacts: BTreeMap<RobotId, Request>,
+    ended_contacts: EndedContacts,
 }
 
+/// The contacts whose `end_contact` gave up waiting for the session. Its next use ends them.
+pub(super) type EndedContacts = Arc<Mutex<BTreeSet<RobotId>>>;
+
 impl ApplicationSession {
-    pub(super) fn new(socket_path: PathBuf) -> Self {
+    pub(super) fn new(socket_path: PathBuf, ended_contacts: EndedContacts) -> Self {
         Self {
             socket_path,
             connection: None,
             contacts: BTreeMap::new(),
+            ended_contacts,
         }
     }
 
@@ -79,6 +85,12 @@ impl ApplicationSession {
         &mut self,
         deadline: Instant,
     ) -> Result<&mut Connection, ClientError> {
+        for robot_id in std::mem::take(&mut *lock_mutex(&self.ended_contacts)) {
+            // The agent ends all contacts of a closed connection, and the others are begun again.
+            if self.contacts.remove(&robot_id).is_some() {
+                self.connection = None;
+            }
+        }
         let connection = self
             .connection
             .take()
