@@ -8,8 +8,9 @@
   entry. `store_entries` in `ledger/audit_repair.rs` appends the fetched entries to that same segment, where they are unreadable too,
   and resumes the pass without a pause. The script damages the header before the first read. With two or more segments, every
   hourly pass opens the last one again, so by the code the time of the damage does not matter.
-- **Proposed fix:** that of [the failed restart](repaired-replica-cannot-restart.md). Also end the process if an entry cannot be
-  read back directly after its repair.
+- **Fix:** that of [the failed restart](repaired-replica-cannot-restart.md). The process also ends if an entry cannot be read back
+  directly after its repair, as when the segment was deleted.
+- **Cost:** one read for each repair response.
 - **Runs:** 3 of 3 with the trigger, and 0 of 3 with `--control` (a flipped bit in an entry).
 - **Test:** `testing/regressions/storage/audit-repair-repeats-after-header-damage.py`.
-- Status: open
+- Status: fixed

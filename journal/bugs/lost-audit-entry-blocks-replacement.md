@@ -9,10 +9,14 @@
   cause that it "would stop the cluster". The runbook's remedy is to wait.
 - **Cause:** `is_recovering` in `crates/server/replica/src/ledger/mod.rs` holds until the log is complete, also if no peer has the
   entry. `check_epoch_change` in `crates/qlease/src/commands/client/cluster.rs` needs five ready replicas and has no override.
-- **Proposed fix:** let the guard accept five connected, attesting replicas if the replaced one is not ready either, since it then
-  holds no complete log that the replacement could lose. Make the upgrade's first step say that a failed `backup create` must stop it, and
-  name the remedy: `robot export`, and a new cluster.
+- **Fix:** if a quorum attests and every replica that answers reports that it still fetches data, `status` names the gap and its remedy,
+  and the guard accepts five other connected, attesting replicas. While any replica reports a complete log, five must be ready as before.
+  It is not enough that the replaced replica is not ready: the others may be about to repair their logs. The upgrade's first step says
+  what a failed backup means.
+- **Cost:** in such a cluster a new replica may fetch only the entries before the gap, so keep the old data directory. A faulty replica
+  that claims to be ready blocks the replacement until it is stopped.
 - **Runs:** 1 of 1 with the upgrade. The script damages one entry on all replicas instead: 3 of 3, and 0 of 3 with `--control` (one
   intact copy).
 - **Test:** `testing/regressions/storage/lost-audit-entry-blocks-replacement.py`.
-- Status: open
+  It also starts the new replica, and needs its vote. A test in `health.rs` covers the cases that must still be refused.
+- Status: fixed

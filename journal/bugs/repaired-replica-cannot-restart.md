@@ -8,9 +8,11 @@
   showed seven ready, and a restart of the cluster left no quorum. Release 0.3.0 ends the process at the first read.
 - **Cause:** `AuditReader` in `crates/server/replica/src/storage/audit_log.rs` keeps the open segment with its salt, so neither the
   repair nor the verification reads the header again. `AuditWriter::open` needs it.
-- **Proposed fix:** after an unreadable entry, check the header of the writer's segment. Either write it again from the writer's salt
-  and sync it, or end the process with the corruption error. Both also fix
-  [the repeated repair](audit-repair-repeats-after-header-damage.md).
+- **Fix:** each append to the audit log compares the segment's header with the writer's salt, and writes it again if it differs. The
+  append's sync covers it. A repair is an append, so this also fixes [the repeated repair](audit-repair-repeats-after-header-damage.md).
+  A header that is damaged after the last append still fails the next start.
+- **Cost:** one cached read of 24 bytes for each append.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (the same damage without the header's 24 bytes).
 - **Test:** `testing/regressions/storage/repaired-replica-cannot-restart.py`.
-- Status: open
+  `an_append_repairs_the_header_of_the_audit_segment` in the replica's `tests/storage.rs` covers the storage alone.
+- Status: fixed

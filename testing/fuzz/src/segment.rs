@@ -30,10 +30,8 @@ pub(crate) fn check_file(input: &[u8]) -> bool {
         return false;
     };
     let mut files = FILES.clone();
-    files.insert(
-        FILE_NAMES[usize::from(*selector) % FILE_NAMES.len()].into(),
-        contents.into(),
-    );
+    let name = FILE_NAMES[usize::from(*selector) % FILE_NAMES.len()];
+    files.insert(name.into(), contents.into());
     let mut storage = MemoryStorage::from_files(&files).expect("memory is writable");
     let scan_result = storage.open_view().and_then(|view| {
         Table::ALL
@@ -41,13 +39,11 @@ pub(crate) fn check_file(input: &[u8]) -> bool {
             .try_for_each(|table| view.scan(table, &[], &mut |_, _| ControlFlow::Continue(())))
     });
     if let Err(error) = scan_result {
-        assert!(
-            matches!(
-                error,
-                StorageError::Corrupt(_) | StorageError::UnreadableAuditEntry(_)
-            ),
-            "{error}"
-        );
+        let is_expected = match error {
+            StorageError::UnreadableAuditEntry(_) => name.starts_with("audit-"),
+            _ => matches!(error, StorageError::Corrupt(_)),
+        };
+        assert!(is_expected, "{name}: {error}");
         return false;
     }
     storage

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Flips one bit in the header of the audit segment that a running replica appends to.
 
 The replica reads that header again whenever it changes segments. A second segment needs 1 GiB, so

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Zeroes the first 4 KiB of a running replica's audit segment, awaits the repair, and restarts it.
 
 The control spares the segment's header.

@@ -20,6 +20,8 @@ use crate::transport::{CallEvent, Lane, sanitize_text};
 /// The least time for which a server is awaited, unless the client's timeout is shorter.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 
+const AUDIT_GAP_PROBLEM: &str = "the replica attests, but no replica that answers has verified a complete audit log; if this lasts with all replicas running, an entry is lost: run `qlease robot export`, and import the robots into a new cluster";
+
 /// What the client observed of one replica.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct ReplicaReport {
@@ -264,6 +266,27 @@ impl ClusterHealth {
         has_connected_quorum(&peers, self.quorum_size)
     }
 
+    /// Returns whether a quorum attests although every replica that answers is still fetching data.
+    /// They cannot all trail each other, so each lacks an audit log entry or has not verified its log.
+    pub fn lacks_complete_audit_log(&self) -> bool {
+        let mut statuses = self.replicas.iter().flat_map(|replica| &replica.status);
+        self.has_quorum && statuses.all(|status| status.is_recovering)
+    }
+
+    /// Returns whether the other replicas form a quorum that can admit a replacement of `replaced_id`.
+    /// They must be ready, unless no replica has a complete audit log to wait for.
+    pub fn can_replace_replica(&self, replaced_id: ReplicaId) -> bool {
+        if !self.lacks_complete_audit_log() {
+            return self.has_ready_quorum_without(replaced_id);
+        }
+        let peers = Vec::from_iter(
+            self.replicas
+                .iter()
+                .filter(|replica| replica.id != replaced_id && replica.is_attesting()),
+        );
+        has_connected_quorum(&peers, self.quorum_size)
+    }
+
     /// Counts the sites that too few replicas attest because a revocation is overdue (R8).
     pub fn count_stalled_sites(&self) -> usize {
         let mut overdue_counts = BTreeMap::<_, usize>::new();
@@ -380,7 +403,7 @@ impl ClusterHealth {
         let data_loss = (lost_count > fault_count_max).then(|| {
             format!("{lost_count} replicas report an empty or rolled-back data directory, and at most {fault_count_max} can rejoin, so the cluster does not recover by itself; put the current directories back, or restore a backup into a new cluster")
         });
-        Self {
+        let mut health = Self {
             data_loss,
             cluster_id: bundle.cluster,
             epoch: bundle.epoch,
@@ -390,7 +413,15 @@ impl ClusterHealth {
             has_quorum: has_connected_quorum(&attesting, bundle.get_quorum_size()),
             tolerable_failure_count: compute_fault_margin(&correct, bundle.get_quorum_size()),
             replicas,
+        };
+        if health.lacks_complete_audit_log() {
+            for replica in &mut health.replicas {
+                if replica.state == ReplicaState::Recovering && replica.is_attesting() {
+                    replica.problem = Some(AUDIT_GAP_PROBLEM.into());
+                }
+            }
         }
+        health
     }
 }
 
@@ -463,6 +494,34 @@ mod tests {
         });
         assert_eq!((health.ready_count, health.tolerable_failure_count), (4, 0));
         assert!(health.has_quorum && !health.has_ready_quorum_without(ReplicaId(0)));
+    }
+
+    #[test]
+    fn replacement_needs_ready_peers_unless_every_audit_log_has_a_gap() {
+        for (complete_count, stopped_count, expected) in [
+            (0, 0, [true, true]),
+            (0, 1, [true, true]),
+            (0, 2, [false, true]),
+            (0, 3, [false, false]),
+            (1, 0, [false, false]),
+            (4, 0, [false, false]),
+            (5, 0, [false, true]),
+        ] {
+            let health = create_health(|index| ReplicaStatus {
+                is_recovering: index >= complete_count,
+                attestation_stop_reason: (index >= 7 - stopped_count).then(|| "stopped".into()),
+                ..ReplicaStatus::default()
+            });
+            assert_eq!(
+                [0, 6].map(|id| health.can_replace_replica(ReplicaId(id))),
+                expected,
+                "{complete_count} complete, {stopped_count} stopped"
+            );
+            assert_eq!(
+                health.replicas[1].problem.as_deref() == Some(AUDIT_GAP_PROBLEM),
+                complete_count == 0 && stopped_count <= 2
+            );
+        }
     }
 
     #[test]

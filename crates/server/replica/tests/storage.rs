@@ -89,3 +89,19 @@ fn r6_database_without_its_vote_log_is_refused() {
         ));
     }
 }
+
+#[test]
+fn an_append_repairs_the_header_of_the_audit_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut storage = DiskStorage::open(directory.path()).unwrap();
+    storage.commit(vec![put_key(Table::Audit, 1)]).unwrap();
+    let path = directory.path().join("audit-00000000.log");
+    let mut contents = std::fs::read(&path).unwrap();
+    contents[..24].fill(0);
+    std::fs::write(&path, contents).unwrap();
+    storage.commit(vec![put_key(Table::Audit, 2)]).unwrap();
+    drop(storage);
+    let storage = DiskStorage::open(directory.path()).unwrap();
+    let view = storage.open_view().unwrap();
+    assert_eq!(list_keys(&*view, Table::Audit, &[]), [1, 2]);
+}

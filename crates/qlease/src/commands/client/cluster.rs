@@ -91,11 +91,13 @@ pub async fn check_epoch_change(
             .iter()
             .filter(|replica| replica.id != *replica_id);
         let ready_count = others
+            .clone()
             .filter(|replica| replica.state == ReplicaState::Ready)
             .count();
+        let attesting_count = others.filter(|replica| replica.is_attesting()).count();
         anyhow::ensure!(
-            health.has_ready_quorum_without(*replica_id),
-            "{ready_count} other replicas are ready, expected at least {quorum_size} that reach each other; replacing replica {replica_id} now would stop the cluster"
+            health.can_replace_replica(*replica_id),
+            "{ready_count} other replicas are ready and {attesting_count} attest, expected at least {quorum_size} that reach each other; replacing replica {replica_id} now would stop the cluster or risk losing audit log entries; see `qlease status`"
         );
     }
     // R11: only a replica that holds its attestation key can sign a closing.

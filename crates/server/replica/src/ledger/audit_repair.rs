@@ -117,6 +117,7 @@ pub(super) fn store_entries(
         return Ok(());
     }
     let (view, mut writes) = (context.storage.open_view()?, Vec::new());
+    let mut last_written_key = None;
     let keys = (u64::from(chunk.index - AUDIT_ENTRIES_FLAG)..).map(encode_log_key);
     for (key, (_, value)) in keys.zip(chunk.records) {
         if !is_authentic(&*view, key, &value)? {
@@ -124,6 +125,7 @@ pub(super) fn store_entries(
         }
         if read_intact_record(&*view, Table::Audit, &key)?.as_ref() != Some(&value) {
             writes.push(Write::Put(Table::Audit, key.into(), value));
+            last_written_key = Some(key);
         }
     }
     drop(view);
@@ -131,8 +133,13 @@ pub(super) fn store_entries(
     context.close_transfers(|source, requested| {
         *requested == subject && (has_entries || source == peer)
     });
-    if has_entries {
+    if let Some(key) = last_written_key {
         context.storage.commit(writes)?;
+        // If a new copy is unreadable too, further repairs would only fill the disk.
+        if let Err(error) = context.storage.open_view()?.get(Table::Audit, &key) {
+            let description = format!("a repaired audit entry cannot be read back: {error}");
+            return Err(StorageError::Corrupt(description).into());
+        }
         context.audit_repair.failure_count = 0;
         context.audit_verifier.resume_pass();
     }

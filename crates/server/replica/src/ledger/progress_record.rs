@@ -13,8 +13,9 @@ use super::records::{PROGRESS_RECORD_MARKER, decode_record};
 use crate::message::{Progress, ProgressMark};
 use crate::storage::{Storage, StorageError, VoteRecords};
 
-/// The replica's own progress comes first, twice, so that one damaged sector does not make it rejoin.
-const OWN_COPY_COUNT: usize = 2;
+/// The replica's own progress is record 0 and this record, which starts the second 4 KiB block, so
+/// that one damaged block does not make it rejoin. The other records are the marks, in ID order.
+const SECOND_COPY_INDEX: usize = 8;
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
@@ -39,8 +40,9 @@ pub(super) struct ProgressRecord {
 
 impl ProgressRecord {
     pub(super) fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
-        let records = storage.read_progress_records()?;
-        let (copies, marks) = records.split_at(OWN_COPY_COUNT.min(records.len()));
+        let mut marks = storage.read_progress_records()?;
+        marks.resize(marks.len().max(SECOND_COPY_INDEX + 1), None);
+        let copies = [SECOND_COPY_INDEX, 0].map(|index| marks.remove(index));
         let copies = copies.iter().flatten().map(|copy| decode_record(copy));
         let own = Result::<Vec<OwnProgress>, _>::from_iter(copies)?
             .into_iter()
@@ -140,9 +142,11 @@ impl ProgressRecord {
         if !std::mem::take(&mut self.has_changed) {
             return Ok(());
         }
-        let mut records = vec![codec::encode(&self.own); OWN_COPY_COUNT];
-        let ids = (0..=u8::MAX).take(replica_count).map(ReplicaId);
+        let mut records = vec![codec::encode(&self.own)];
+        let mark_count = replica_count.max(SECOND_COPY_INDEX - 1);
+        let ids = (0..=u8::MAX).take(mark_count).map(ReplicaId);
         records.extend(ids.map(|id| codec::encode(&self.marks.get(&id))));
+        records.insert(SECOND_COPY_INDEX, records[0].clone());
         storage.write_progress_records(&records)
     }
 }

@@ -118,6 +118,8 @@ impl AuditWriter {
                     .append_frame(offset, &entry, &mut frames)
                     .map_err(segment.attach_path())?;
             }
+            // Neither a reader nor the next start could use the frames without the header's salt.
+            segment.repair_header()?;
             segment.write_durably(start, &frames)
         });
         Ok(())

@@ -65,11 +65,8 @@ impl SegmentSeries {
         index: u32,
     ) -> Result<Segment, StorageError> {
         let segment = self.open_file(directory, index)?;
-        let mut header = Vec::new();
-        (HEADER_CODEC.append_frame(index.into(), &segment.codec.salt, &mut header))
-            .and_then(|()| segment.file.set_length(0))
-            .map_err(segment.attach_path())?;
-        segment.write_durably(0, &header)?;
+        segment.file.set_length(0).map_err(segment.attach_path())?;
+        segment.write_durably(0, &segment.encode_header()?)?;
         directory
             .sync()
             .map_err(StorageError::with_path(directory.get_path()))?;
@@ -159,6 +156,24 @@ impl Segment {
             file: file.into(),
             path,
         })
+    }
+
+    /// Writes the header of a [`SegmentSeries`] segment again, without a sync, unless it is intact.
+    pub(super) fn repair_header(&self) -> Result<(), StorageError> {
+        let header = self.encode_header()?;
+        if matches!(self.read_bytes(0, header.len()), Ok(stored) if stored == header) {
+            return Ok(());
+        }
+        tracing::error!(path = %self.path.display(), "the segment's header is damaged; writing it again");
+        self.write_bytes(0, &header)
+    }
+
+    fn encode_header(&self) -> Result<Vec<u8>, StorageError> {
+        let mut header = Vec::new();
+        HEADER_CODEC
+            .append_frame(self.index.into(), &self.codec.salt, &mut header)
+            .map_err(self.attach_path())?;
+        Ok(header)
     }
 
     pub(super) fn get_length(&self) -> Result<u64, StorageError> {

@@ -149,7 +149,12 @@ fn r6_damage_at_any_position_of_the_logs_is_harmless_or_detected() {
 #[test]
 fn r6_replica_without_its_progress_record_rejoins_but_one_damaged_sector_is_harmless() {
     let mut cluster = ReplicaCluster::start();
-    for (damaged_offsets, expected) in [(&[30][..], false), (&[542], false), (&[30, 542], true)] {
+    for (damaged_offsets, expected) in [
+        (&[30][..], false),
+        (&[4126], false),
+        (&Vec::from_iter(0..4096), false),
+        (&[30, 4126], true),
+    ] {
         let mut files = read_files(&cluster, 6);
         for offset in damaged_offsets {
             files.get_mut(PROGRESS_FILE).unwrap()[*offset] ^= 1;
