@@ -1,6 +1,5 @@
 # A console revokes a robot after its rejected revocation was discarded
 
-- **Status:** open
 - **Found by** a model that wrote none of the code.
 - **Promise:** `decision discard` stops every process from sending a saved change. Only a decision that a replica already has can
   still commit.
@@ -10,7 +9,8 @@
 - **Cause:** `resolve_deleted_files` in `crates/operator/client/src/change/saved.rs` takes a deleted file whose decision is in the
   log for one that another process finished, and forgets the path. `verify_revoked_ids` in `change.rs` then signs the corrections
   without a file, so nothing stops them. The blocks of `--block-unknown` take the same path.
-- **Proposed fix:** keep the deleted path for the corrections. They are then looked up in the log, and count as discarded if they
-  are absent.
+- **Fix:** the corrections depend on a file of the change even after its deletion. If no file remains, they are looked up in the log,
+  and count as discarded if they are absent.
+- **Cost:** one more read for each such correction.
 - **Runs:** 3 of 3 with a console, 0 of 2 without. Release 0.3.0 also shows it.
-- **Test:** `testing/regressions/submission/console-corrects-discarded-revocation.py`
+- **Test:** `testing/regressions/submission/console-corrects-discarded-revocation.py`, and `crates/operator/client/tests/client/saved.rs`

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Discards a revocation of AMR-1 that the cluster has rejected, while a console is disconnected.
 
 --control runs no console.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes a recently admitted robot in a console that starts during an outage, on a full disk.
 
 --control leaves the disk empty.

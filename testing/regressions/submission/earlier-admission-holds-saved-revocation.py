@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes two robots during an outage, after a console has seen the admission of one of them.
 
 --control admits no robot.

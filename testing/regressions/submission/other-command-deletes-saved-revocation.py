@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Labels amr-2 before its enrolment, while its revocation is saved. --control sets no label."""
 
 from submission_harness import (

@@ -90,7 +90,7 @@ impl Client {
             .filter_map(AppliedEntry::get_baseline_sequence)
             .max()
         {
-            store.save_known_sequence(self.get_trust_bundle().cluster, sequence);
+            store.observe_sequence(self.get_trust_bundle().cluster, sequence);
         }
         if report.state == ChangeState::Acknowledged
             || report.state.is_final() && !change.keeps_failure
@@ -275,6 +275,7 @@ impl Client {
             } else {
                 AttemptResult::NotSent
             },
+            pending_file: change.find_correction_file(),
             ..change.states[0].clone()
         };
         let originals = change.decisions.iter().map(|signed| &signed.decision);

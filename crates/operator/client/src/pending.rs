@@ -174,16 +174,19 @@ impl PendingStore {
         remove_record(&self.get_context_path(decision));
     }
 
-    /// Notes for this process that the audit log has reached `sequence`.
-    pub(crate) fn observe_sequence(&self, sequence: u64) {
-        self.known_sequence.fetch_max(sequence, Ordering::Relaxed);
-    }
-
-    /// Notes the same for later processes. Without the record they only ask more often.
-    pub(crate) fn save_known_sequence(&self, cluster_id: ClusterId, sequence: u64) {
-        let sequence = sequence.max(self.read_known_sequence(cluster_id));
+    /// Notes that the audit log has reached `sequence`, for later processes too if the directory exists.
+    ///
+    /// A console calls this for each new log head, so the write is not durable. A lost or truncated
+    /// record only makes a resend ask more often.
+    pub(crate) fn observe_sequence(&self, cluster_id: ClusterId, sequence: u64) {
+        if self.known_sequence.fetch_max(sequence, Ordering::Relaxed) >= sequence {
+            return;
+        }
         let path = self.get_path(cluster_id, SEQUENCE_EXTENSION);
-        if let Err(error) = write_file(&path, &codec::encode(&sequence), FileAccess::Private) {
+        if read_record::<u64>(&path) >= Some(sequence) {
+            return;
+        }
+        if let Err(error) = fs::write(path, codec::encode(&sequence)) {
             tracing::debug!(%error, "cannot record the audit log sequence");
         }
     }

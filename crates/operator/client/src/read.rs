@@ -156,7 +156,7 @@ impl Client {
     pub async fn get_log_head(&self) -> Result<LogHead, ClientError> {
         let head = read_result!(self, Query::LogHead, QueryResult::LogHead(head) => head)?;
         if let Some(store) = &self.pending_store {
-            store.observe_sequence(head.sequence);
+            store.observe_sequence(self.get_trust_bundle().cluster, head.sequence);
         }
         Ok(head)
     }

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Client, ClientError, RobotView, UnappliedCause, UnappliedId, format_time};
 
-/// How long before a removal another entry can be signed and still count as possibly applied after
-/// it, if no version tells their order. It covers an outage and the error of an operator's clock.
-const UNKNOWN_ORDER_DURATION: Duration = Duration::from_secs(24 * 3600);
+/// How long before a revocation a reinstatement can be signed and still count as concurrent with it,
+/// if no version tells their order. It covers a submission and the error of an operator's clock.
+const UNKNOWN_ORDER_DURATION: Duration = Duration::from_secs(300);
 
 /// The part of the log that certainly precedes the signature of a change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -84,9 +84,7 @@ impl<'a> AppliedEntry<'a> {
 
     /// Returns the sequence, if a later removal would ask about this entry unless its baseline has it.
     pub(super) fn get_baseline_sequence(&self) -> Option<u64> {
-        let action = &self.change.action;
-        (is_reversed_by(action, &RobotAction::Revoke) && !is_enrolment(action))
-            .then_some(self.sequence)
+        matches!(self.change.action, RobotAction::Reinstate { .. }).then_some(self.sequence)
     }
 }
 
@@ -239,11 +237,12 @@ impl Client {
         Ok(missed)
     }
 
-    /// Describes an entry that one of `removals` would reverse, and that was or may have been applied
-    /// after they were signed at `created_at`.
+    /// Describes an entry that one of `removals` would reverse, that `baseline` does not include, and
+    /// that was signed after `created_at`.
     ///
-    /// Versions and sequences give the order where `baseline` has them. The log holds only the time at
-    /// which an entry was signed, so otherwise a recent entry counts as later.
+    /// The log holds no time of application, so the order of an entry that was signed earlier is
+    /// unknown. It counts only if each of `removals` repeats a revocation that was being lifted: the
+    /// previewed one or, without a preview, this key's own.
     pub(super) async fn find_added_trust(
         &self,
         removals: BTreeMap<&RobotId, &RobotAction>,
@@ -261,43 +260,62 @@ impl Client {
             })
             .map(|(id, record)| (id, record.last_sequence))
             .collect();
-        self.walk_histories(cursors, usize::MAX, |entry, change, _| {
+        let author = self.compute_key_fingerprint();
+        // The reinstatements whose previous entry is still to be read, and those that count.
+        let (mut candidates, mut reinstatements) = (BTreeMap::new(), BTreeMap::new());
+        let later_entry = self.walk_histories(cursors, usize::MAX, |entry, change, _| {
+            let (robot_id, decision) = (&change.robot_id, &entry.signed.decision);
+            if let Some((robot_id, description)) = candidates.remove_entry(robot_id) {
+                if change.action == RobotAction::Revoke && decision.author == author {
+                    reinstatements.insert(robot_id, description);
+                }
+                return ControlFlow::Continue(false);
+            }
             let Some(expected_version) = change.action.get_expected_version() else {
                 return ControlFlow::Continue(true);
             };
-            let signed_at = entry.signed.decision.created_at;
-            let previewed_version = baseline.versions.get(&change.robot_id);
+            let previewed_version = baseline.versions.get(robot_id);
             // The entry names a version (R5), so if it is older, all before it are older too.
             let is_older = match previewed_version {
                 Some(&version) => expected_version < version,
                 None => {
                     entry.record.sequence <= baseline.known_sequence
-                        || signed_at + UNKNOWN_ORDER_DURATION <= created_at
+                        || decision.created_at + UNKNOWN_ORDER_DURATION <= created_at
                 }
             };
-            let is_order_unknown = previewed_version.is_none() && signed_at <= created_at;
-            // The operator named the ID, so an enrolment that was signed earlier is no news.
-            if is_older
-                || !is_reversed_by(&change.action, removals[&change.robot_id])
-                || is_order_unknown && is_enrolment(&change.action)
-            {
+            if is_older || !is_reversed_by(&change.action, removals[robot_id]) {
                 return ControlFlow::Continue(!is_older);
             }
-            ControlFlow::Break(format!(
-                "{} {} applied `{}` to {} (signed at {}, log sequence {})",
-                if is_order_unknown {
-                    "possibly after that"
-                } else {
-                    "since then"
-                },
+            let description = format!(
+                "{} applied `{}` to {robot_id} (signed at {}, log sequence {})",
                 entry.get_author_name(),
                 change.action.get_name(),
-                change.robot_id,
-                format_time(signed_at),
+                format_time(decision.created_at),
                 entry.record.sequence
-            ))
-        })
-        .await
+            );
+            if decision.created_at > created_at {
+                return ControlFlow::Break(format!("since then {description}"));
+            }
+            match (&change.action, removals[robot_id], previewed_version) {
+                (RobotAction::Reinstate { .. }, RobotAction::Revoke, Some(&version))
+                    if expected_version == version =>
+                {
+                    reinstatements.insert(robot_id.clone(), description);
+                }
+                (RobotAction::Reinstate { .. }, RobotAction::Revoke, None) => {
+                    candidates.insert(robot_id.clone(), description);
+                    return ControlFlow::Continue(true);
+                }
+                _ => {}
+            }
+            ControlFlow::Continue(false)
+        });
+        let later_entry = later_entry.await?;
+        let is_repetition = reinstatements.len() == removals.len();
+        Ok(later_entry.or_else(|| {
+            let (_, description) = reinstatements.pop_first().filter(|_| is_repetition)?;
+            Some(format!("possibly after that {description}"))
+        }))
     }
 }
 
@@ -308,13 +326,6 @@ fn create_undone_id(robot_id: &RobotId, message: String) -> UnappliedId {
         message,
         suggestions: Vec::new(),
     }
-}
-
-fn is_enrolment(action: &RobotAction) -> bool {
-    matches!(
-        action,
-        RobotAction::Enrol { .. } | RobotAction::EnrolRevoked { .. }
-    )
 }
 
 fn is_recorded(entry: &AppliedEntry<'_>, revocations: &Revocations) -> bool {

@@ -73,7 +73,7 @@ impl Client {
         store.remove_decisions(paths)?;
         store.remove_context(&signed.decision);
         for state in &mut change.states {
-            state.is_discarded |= state.pending_file.take().is_some() && state.is_pending();
+            state.record_file_deletion(state.is_pending());
         }
         Ok(())
     }
@@ -162,9 +162,9 @@ impl Client {
                 ));
             }
             match result {
-                Ok(record) => (state.pending_file, state.is_discarded) = (None, record.is_none()),
+                Ok(record) => state.record_file_deletion(record.is_none()),
                 Err(ClientError::NoQuorum(_)) => return,
-                Err(_) => (state.pending_file, state.is_discarded) = (None, true),
+                Err(_) => state.record_file_deletion(true),
             }
         }
     }

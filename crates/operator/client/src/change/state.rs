@@ -43,6 +43,8 @@ pub(super) struct DecisionAttempts {
     /// The error of the last attempt.
     pub(super) error: Option<String>,
     pub(super) pending_file: Option<PathBuf>,
+    /// The former `pending_file`, once its deletion is known.
+    pub(super) deleted_file: Option<PathBuf>,
     pub(super) storage_error: Option<String>,
     /// Whether its file was deleted before it was committed.
     pub(super) is_discarded: bool,
@@ -117,6 +119,14 @@ impl SignedChange {
         self.states.iter().any(DecisionAttempts::is_pending)
     }
 
+    /// Returns the file whose deletion stops the corrections. It is deleted only if all files are.
+    pub(super) fn find_correction_file(&self) -> Option<PathBuf> {
+        (self.states.iter())
+            .filter_map(|state| state.pending_file.as_ref().or(state.deleted_file.as_ref()))
+            .min_by_key(|path| is_deleted(path))
+            .cloned()
+    }
+
     pub(super) fn list_applied_entries(&self) -> Vec<AppliedEntry<'_>> {
         let mut entries = Vec::new();
         for (signed, state) in self.decisions.iter().zip(&self.states) {
@@ -170,17 +180,23 @@ impl SignedChange {
             .filter(|unapplied| unapplied.cause == UnappliedCause::Unknown)
             .map(|unapplied| unapplied.id.as_str())
             .collect();
+        let is_revocation = self
+            .list_entries()
+            .any(|(entry, _)| entry.action == RobotAction::Revoke);
         move |earlier, blocks_unknown_ids| {
             let own = self.decisions.first().map(|signed| &signed.decision);
-            if own.is_some_and(|own| own.created_at <= earlier.decision.created_at) {
+            let Some(own) = own.filter(|own| own.created_at > earlier.decision.created_at) else {
                 return false;
-            }
-            let has_same_reason = own.is_none_or(|own| own.reason == earlier.decision.reason);
+            };
+            let has_same_reason = own.reason == earlier.decision.reason;
             let mut entries = earlier.decision.command.get_robot_changes().iter();
             entries.all(|entry| match actions.get(entry.robot_id.as_str()) {
                 // The revocation of an unknown ID has no effect.
                 _ if unknown_ids.contains(entry.robot_id.as_str()) => {
-                    has_same_reason && !blocks_unknown_ids && entry.action == RobotAction::Revoke
+                    is_revocation
+                        && has_same_reason
+                        && !blocks_unknown_ids
+                        && entry.action == RobotAction::Revoke
                 }
                 Some(RobotAction::Retire | RobotAction::RetireInactive { .. }) => true,
                 Some(RobotAction::Revoke | RobotAction::Block) if !has_same_reason => false,
@@ -269,6 +285,14 @@ impl SignedChange {
 impl DecisionAttempts {
     pub(super) fn is_pending(&self) -> bool {
         !self.is_discarded && matches!(self.result, AttemptResult::NotSent | AttemptResult::Unknown)
+    }
+
+    /// Records that `pending_file` is deleted, which discards the decision if `is_discarded`.
+    pub(super) fn record_file_deletion(&mut self, is_discarded: bool) {
+        if let Some(path) = self.pending_file.take() {
+            self.deleted_file = Some(path);
+            self.is_discarded |= is_discarded;
+        }
     }
 
     pub(super) fn add_result(&mut self, mut result: Result<Acknowledgement, ClientError>) {

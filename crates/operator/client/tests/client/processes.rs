@@ -4,11 +4,11 @@
 use std::collections::BTreeSet;
 
 use qlease_client::*;
-use qlease_core::SigningKey;
+use qlease_core::{SigningKey, WallTime};
 use qlease_fixtures::{TestCluster, create_key};
 use qlease_registry::{
-    Command, ConfigurationChange, DecisionDigest, Operator, RobotStatus, Role, RulesVersion,
-    SignedDecision, find_decision_record,
+    Command, ConfigurationChange, DecisionDigest, Operator, Outcome, RobotStatus, Role,
+    RulesVersion, SignedDecision, find_decision_record, find_log_entry,
 };
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -32,7 +32,9 @@ struct Revocation {
     recovery_count: u64,
     robot_id: &'static str,
     has_unknown_id: bool,
-    /// Whether the robot was reinstated after the signature.
+    created_at: WallTime,
+    has_versions: bool,
+    /// Whether a reinstatement has lifted it, or makes it need a confirmation.
     is_outdated: bool,
     /// Whether it was applied in full, discarded, or an operator saw its final result.
     is_settled: bool,
@@ -121,6 +123,7 @@ impl Model {
             // A preview without a quorum has no versions.
             (plan.is_verified, plan.robots) = (false, Vec::new());
         }
+        let has_versions = plan.is_verified;
         // `resend.rs` covers repetitions with one reason, which replace each other.
         let mut change = client.sign_change(plan, &self.revocations.len().to_string());
         self.revocations.push(Revocation {
@@ -129,6 +132,8 @@ impl Model {
             recovery_count: self.recovery_count,
             robot_id,
             has_unknown_id,
+            created_at: change.decisions[0].decision.created_at,
+            has_versions,
             is_outdated: false,
             is_settled: false,
             is_withdrawn: false,
@@ -186,9 +191,23 @@ impl Model {
         let robot_id = signed.decision.command.get_robot_changes()[0]
             .robot_id
             .as_str();
-        for revocation in &mut self.revocations {
-            revocation.is_outdated |=
-                record.outcomes[0].is_applied() && revocation.robot_id == robot_id;
+        let Outcome::Applied {
+            previous_sequence, ..
+        } = record.outcomes[0]
+        else {
+            return;
+        };
+        let lifted_entry = find_log_entry(&self.cluster.lock_state().records, previous_sequence);
+        let lifted_author = lifted_entry.unwrap().unwrap().signed.decision.author;
+        for index in 0..self.revocations.len() {
+            let revocation = &self.revocations[index];
+            let key = create_operator_key(revocation.key_index);
+            let is_outdated = revocation.robot_id == robot_id
+                && (self.is_committed(revocation.digest)
+                    || signed.decision.created_at > revocation.created_at
+                    || revocation.has_versions
+                    || key.get_public_key().compute_fingerprint() == lifted_author);
+            self.revocations[index].is_outdated |= is_outdated;
         }
     }
 

@@ -121,16 +121,17 @@ async fn a_resend_names_the_ids_that_the_preview_left_out() {
 }
 
 #[tokio::test]
-async fn a_revocation_without_a_quorum_asks_only_about_a_reinstatement_that_its_client_has_not_seen()
- {
-    for (is_seen, expected) in [
-        (true, ChangeState::Acknowledged),
-        (false, ChangeState::NeedsConfirmation),
+async fn an_earlier_reinstatement_holds_only_an_unaware_repetition_of_the_lifted_revocation() {
+    for (ids, observer, expected) in [
+        ("twin", "none", ChangeState::NeedsConfirmation),
+        ("twin", "reinstatement", ChangeState::Acknowledged),
+        ("twin", "log read", ChangeState::Acknowledged),
+        ("twin, north-01", "none", ChangeState::Acknowledged),
     ] {
         let cluster = start_fleet(RulesVersion::LATEST).await;
         let directory = tempfile::tempdir().unwrap();
         let connect = || connect_with_pending_directory(&cluster, directory.path());
-        let client = if is_seen {
+        let client = if observer == "reinstatement" {
             connect()
         } else {
             cluster.client.clone()
@@ -140,12 +141,76 @@ async fn a_revocation_without_a_quorum_asks_only_about_a_reinstatement_that_its_
                 .await
                 .unwrap();
         }
-        let plan = plan_without_quorum(&cluster, "twin", PlanOptions::default()).await;
+        if observer == "log read" {
+            connect().get_log_head().await.unwrap();
+        }
+        let plan = plan_without_quorum(&cluster, ids, PlanOptions::default()).await;
         connect().sign_change(plan, "stolen");
-        assert_eq!(
-            resend_change(&cluster, directory.path()).await.state,
-            expected
-        );
+        let report = resend_change(&cluster, directory.path()).await;
+        assert_eq!(report.state, expected, "{ids}, observer: {observer}");
+    }
+}
+
+#[tokio::test]
+async fn an_admission_that_was_signed_earlier_does_not_hold_a_revocation() {
+    for has_quorum in [false, true] {
+        let cluster = start_fleet(RulesVersion::LATEST).await;
+        let directory = tempfile::tempdir().unwrap();
+        let plan = match has_quorum {
+            true => plan_with_quorum(&cluster.client, "twin", RobotOperation::Revoke).await,
+            false => plan_without_quorum(&cluster, "twin", PlanOptions::default()).await,
+        };
+        let zones = vec!["lift".to_owned()];
+        apply_operation(
+            &cluster.client,
+            select_ids("twin"),
+            RobotOperation::Admit { zones },
+        )
+        .await
+        .unwrap();
+        connect_with_pending_directory(&cluster, directory.path()).sign_change(plan, "stolen");
+        let report = resend_change(&cluster, directory.path()).await;
+        assert_eq!(report.state, ChangeState::Acknowledged);
+    }
+}
+
+#[tokio::test]
+async fn another_action_on_an_unknown_id_keeps_its_saved_revocation() {
+    for ids in ["new", "new, twin"] {
+        let cluster = start_fleet(RulesVersion::LATEST).await;
+        let directory = tempfile::tempdir().unwrap();
+        let connect = || connect_with_pending_directory(&cluster, directory.path());
+        let plan = plan_without_quorum(&cluster, "new", PlanOptions::default()).await;
+        connect().sign_change(plan, "stolen");
+
+        let (client, zones) = (connect(), vec!["dock".to_owned()]);
+        let plan = plan_with_quorum(&client, ids, RobotOperation::RemoveZones { zones }).await;
+        let mut change = client.sign_change(plan, "stolen");
+        client.submit_change(&mut change, |_, _| ()).await;
+        assert_eq!(client.load_pending_changes().len(), 1, "{ids}");
+    }
+}
+
+#[tokio::test]
+async fn a_discard_stops_the_corrections_and_blocks_of_a_committed_revocation() {
+    for (id, options) in [
+        ("NORTH-01", PlanOptions::default()),
+        ("new", BLOCK_UNKNOWN_IDS),
+    ] {
+        let cluster = start_fleet(RulesVersion::LATEST).await;
+        let directory = tempfile::tempdir().unwrap();
+        let connect = || connect_with_pending_directory(&cluster, directory.path());
+        let plan = plan_without_quorum(&cluster, id, options).await;
+        let (sender, other) = (connect(), connect());
+        let mut change = sender.sign_change(plan, "stolen");
+        cluster.lock_state().apply_decision(&change.decisions[0]);
+        other
+            .discard_change(&mut other.load_pending_changes().remove(0).unwrap())
+            .unwrap();
+        let expected_status = get_status(&cluster, &id.to_lowercase());
+        let report = sender.submit_change(&mut change, |_, _| ()).await;
+        assert_eq!(report.state, ChangeState::Discarded);
+        assert_eq!(get_status(&cluster, &id.to_lowercase()), expected_status);
     }
 }
 

@@ -108,12 +108,21 @@ pub(crate) async fn resend_kept_changes(
     }
 }
 
-/// Describes a saved change that the console cannot finish without an operator.
+/// Describes a change that the console cannot finish without an operator.
 fn describe_held_change(
     operation: &Operation,
     kept_digests: &BTreeSet<DecisionDigest>,
 ) -> Option<String> {
     let report = operation.report.as_ref()?;
+    if report.state == ChangeState::NeedsConfirmation
+        && (report.decisions.iter()).all(|decision| decision.storage_error.is_some())
+    {
+        return Some(format!(
+            "{}. It could not be saved and is not sent again. If it is still wanted, make the change \
+             again. Restarting the console ends this alert.",
+            describe_failure(report)
+        ));
+    }
     let mut digests = report.decisions.iter().map(|decision| decision.digest);
     let digest = digests.find(|digest| kept_digests.contains(digest))?;
     let cause = describe_failure(report);
