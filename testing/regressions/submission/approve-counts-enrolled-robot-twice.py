@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """A token for two enrols one robot, which is retired, and then one more waits. --control omits the retirement."""
 
 from submission_harness import (

@@ -1,15 +1,16 @@
 //! Compares the waiting robots with the registry, and plans their enrolment.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::ControlFlow;
 use std::str::FromStr;
 
 use qlease_config::HostAddress;
 use qlease_core::{Digest, RobotId};
-use qlease_registry::{RobotChange, RobotRecord, RobotStatus};
+use qlease_registry::{RobotAction, RobotChange, RobotRecord, RobotStatus};
 use serde::{Deserialize, Serialize};
 
 use super::{JoinError, TokenReference, TokenView};
-use crate::{ChangePlan, Client, UnappliedCause};
+use crate::{ChangePlan, Client, ClientError, UnappliedCause};
 
 /// The robots that hold a token and are not enrolled with their key.
 #[derive(Clone, Debug, Serialize)]
@@ -20,6 +21,9 @@ pub struct WaitingList {
     pub robots: Vec<WaitingRobot>,
     /// The gateways that did not answer or that listed forged requests.
     pub warnings: Vec<String>,
+    /// The number of `robots` that count against the token.
+    #[serde(skip)]
+    claim_count: usize,
 }
 
 /// An authentic join request.
@@ -110,11 +114,35 @@ impl Client {
             let enrolment = robot.record.enrolment.as_ref();
             enrolment.is_none_or(|enrolment| enrolment.key_hash != robot.key_hash)
         });
+        let (mut claim_count, now) = (robots.len(), qlease_clock::read_wall_time());
+        if token.record.check_approval(now, claim_count).is_err() {
+            claim_count -= self.count_former_enrolments(&robots).await?;
+        }
         Ok(WaitingList {
             token,
             robots,
             warnings: requests.warnings,
+            claim_count,
         })
+    }
+
+    /// Counts the `robots` that were enrolled with their requested key. A gateway keeps a request
+    /// after its approval, so it is listed again after a retirement or a key rotation.
+    async fn count_former_enrolments(&self, robots: &[WaitingRobot]) -> Result<usize, ClientError> {
+        let cursors = (robots.iter())
+            .map(|robot| (&robot.id, robot.record.last_sequence))
+            .collect();
+        let mut enrolments = HashSet::new();
+        self.walk_histories::<()>(cursors, usize::MAX, |_, change, _| {
+            if let RobotAction::Enrol { key_hash, .. } = change.action {
+                enrolments.insert((change.robot_id.clone(), key_hash));
+            }
+            ControlFlow::Continue(true)
+        })
+        .await?;
+        Ok((robots.iter())
+            .filter(|robot| enrolments.contains(&(robot.id.clone(), robot.key_hash)))
+            .count())
     }
 }
 
@@ -125,7 +153,7 @@ impl WaitingList {
         let mut key_hashes = BTreeMap::new();
         if choices.is_empty() {
             // A request with a problem counts too: it may be the robot that a stranger displaces.
-            record.check_approval(now, self.robots.len())?;
+            record.check_approval(now, self.claim_count)?;
             key_hashes.extend(self.robots.iter().map(|robot| (&robot.id, None)));
         }
         for choice in choices {
