@@ -212,6 +212,26 @@ tests:
       - { expr: *silent, eval_time: 59m, exp_samples: *north }
       - { expr: *silent, eval_time: 60m, exp_samples: [] }
 
+  - name: robots that fall silent while their gateways are down alert until they return
+    interval: 1m
+    input_series:
+      # All gateways are down from 5 to 15 minutes, and then report unknown modes for a minute.
+      - { series: 'up{job="qlease-gateway", instance="a", site="north"}', values: 1x4 0x9 1x20 }
+      - { series: 'up{job="qlease-gateway", instance="b", site="south"}', values: 1x4 0x9 1x20 }
+      # The robots of north return at 30 minutes.
+      - { series: 'qlease:robots{site="north", mode="normal"}', values: 40x4 stale _x9 0x14 40x5 }
+      - { series: 'qlease:robots{site="north", mode="silent"}', values: 10x4 stale _x9 0 50x13 10x5 }
+      - { series: 'qlease:robots{site="north", mode="unknown"}', values: 0x4 stale _x9 50 0x19 }
+      # Those of south return with their gateways, except the ones that were silent before.
+      - { series: 'qlease:robots{site="south", mode="normal"}', values: 40x4 stale _x9 0 40x19 }
+      - { series: 'qlease:robots{site="south", mode="silent"}', values: 60x4 stale _x9 0 60x19 }
+      - { series: 'qlease:robots{site="south", mode="unknown"}', values: 0x4 stale _x9 100 0x19 }
+    promql_expr_test:
+      - { expr: *silent, eval_time: 15m, exp_samples: [] }
+      - { expr: *silent, eval_time: 16m, exp_samples: *north }
+      - { expr: *silent, eval_time: 29m, exp_samples: *north }
+      - { expr: *silent, eval_time: 30m, exp_samples: [] }
+
   - name: renewals are late if every gateway's certificate is old for over 1% of the time
     interval: 1m
     input_series:

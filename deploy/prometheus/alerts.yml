@@ -122,9 +122,19 @@ groups:
         expr: sum by (site) (qlease:robots{mode=~"silent|unknown"} or qlease:robots * 0)
       - record: qlease:silent_robots
         expr: sum by (site) (qlease:robots{mode="silent"} or qlease:robots * 0)
+      # These two keep their previous value while the site has no counts, or has unknown robots.
+      - record: qlease:last_known_reporting_robots
+        expr: >-
+          (qlease:reporting_robots unless on (site) qlease:robots{mode="unknown"} > 0)
+          or on (site) qlease:last_known_reporting_robots and on (site) (up{job="qlease-gateway"} or qlease:robots)
+      - record: qlease:last_known_silent_robots
+        expr: >-
+          (qlease:silent_robots unless on (site) qlease:robots{mode="unknown"} > 0)
+          or on (site) qlease:last_known_silent_robots and on (site) (up{job="qlease-gateway"} or qlease:robots)
       # Exists during an outage, and is the count of unreported robots below which it has ended. The
       # first operand keeps the previous value. Robots that are switched off are silent too, so an
       # outage starts only with a tenth of a site in one minute, or half of its running robots in two.
+      # The last operand applies the same conditions to the counts before and after a gateway outage.
       - record: qlease:outage_threshold_robots
         expr: >-
           (qlease:outage_threshold_robots
@@ -136,6 +146,12 @@ groups:
             and qlease:silent_robots - min_over_time(qlease:silent_robots[2m]) >= 5
             and (qlease:reporting_robots < qlease:reporting_robots offset 2m / 2 - 1
               or qlease:reporting_robots offset 1m - qlease:reporting_robots
+                >= (qlease:reporting_robots + qlease:unreported_robots) / 10)
+          or on (site)
+          min_over_time(qlease:last_known_silent_robots[2m])
+            + clamp_min(qlease:last_known_reporting_robots offset 2m / 20, 5) <= qlease:silent_robots
+            and (qlease:last_known_reporting_robots < qlease:last_known_reporting_robots offset 2m / 2 - 1
+              or qlease:last_known_reporting_robots offset 1m - qlease:last_known_reporting_robots
                 >= (qlease:reporting_robots + qlease:unreported_robots) / 10)
       - alert: QleaseRobotsSilent
         expr: qlease:outage_threshold_robots
