@@ -1,6 +1,8 @@
 //! Operators, approvals, key rotation, backup and restore.
 
+use qlease_client::{Client, ClientError};
 use qlease_cluster::Node;
+use qlease_registry::{Acknowledgement, Command, RobotAction, RobotChange};
 
 use crate::harness::TestCluster;
 
@@ -47,6 +49,40 @@ fn operator_changes_need_the_threshold_but_one_operator_can_revoke() {
     let decisions = cluster.run_for_json("audit list --operator eva");
     assert_eq!(decisions.as_array().unwrap().len(), 1);
     assert_eq!(decisions[0]["entries"][0]["target"], "a");
+}
+
+/// Signs `action` with the key of `config_file`, without the checks of a preview.
+#[tokio::main]
+async fn submit_action(
+    cluster: &TestCluster,
+    config_file: &str,
+    robot_id: &str,
+    action: RobotAction,
+) -> Result<Acknowledgement, ClientError> {
+    let client = Client::from_config_file(&cluster.directory.path().join(config_file)).unwrap();
+    let robot_id = robot_id.parse().unwrap();
+    let command = Command::ChangeRobots(vec![RobotChange { robot_id, action }]);
+    client
+        .with_timeout(qlease_client::DEFAULT_TIMEOUT * 10)
+        .submit_command(command, "test")
+        .await
+}
+
+#[test]
+fn replicas_refuse_a_block_that_a_responder_signed() {
+    let cluster = TestCluster::start();
+    cluster.import_robots();
+    cluster.create_operator_files("eva");
+    cluster.run_for_json(
+        "operator add eva --public-key eva/operator.pub --role responder --site north --yes",
+    );
+    submit_action(&cluster, "eva.toml", "r0", RobotAction::Revoke).unwrap();
+    let error = submit_action(&cluster, "eva.toml", "spare-1", RobotAction::Block).unwrap_err();
+    assert!(
+        error.to_string().contains("does not permit this decision"),
+        "{error}"
+    );
+    assert_eq!(cluster.list_ids("--status revoked"), "r0");
 }
 
 #[test]
