@@ -24,6 +24,31 @@ const formatIdList = (ids) =>
   ids.slice(0, LISTED_ID_COUNT_MAX).join(", ") +
   (ids.length > LISTED_ID_COUNT_MAX ? ` and ${ids.length - LISTED_ID_COUNT_MAX} more` : "");
 
+/** @type {(word: string) => string} Removes letter case and surrounding punctuation, as the server does. */
+const normalizeId = (word) => word.replace(/^[.:_-]+|[.:_-]+$/g, "").toLowerCase();
+
+/**
+ * Lists the alternative replacements of an unapplied item. A row that mentions robots has one: all of those
+ * robots, and as `remainingItems` its other words that may be mistyped IDs.
+ * @param {Schemas["UnappliedIds"][number]} unapplied
+ * @returns {{ ids: string[], remainingItems: string[] }[]}
+ */
+function listCorrections({ id: text, cause, suggestions }) {
+  const words = text.split(/[^\w.:-]+/);
+  const [wordKeys, suggestionKeys] = [words, suggestions].map((ids) => new Set(ids.map(normalizeId)));
+  // Robots whose IDs differ only in letter case are alternatives, unless the text has each of them.
+  const isUnambiguous =
+    suggestionKeys.size === suggestions.length || suggestions.every((id) => text.includes(id));
+  const isMentioned = suggestions.length > 0 && [...suggestionKeys].every((key) => wordKeys.has(key));
+  if (cause !== "invalid" || !isMentioned || !isUnambiguous)
+    return suggestions.map((id) => ({ ids: [id], remainingItems: [] }));
+  // The prefix makes the item invalid, so that the next preview reports it and neither selects nor blocks it.
+  const remainingItems = words
+    .filter((word) => /\d/.test(word) && /[a-z]/i.test(word) && !suggestionKeys.has(normalizeId(word)))
+    .map((word) => `... ${word}`);
+  return [{ ids: suggestions, remainingItems }];
+}
+
 /** @param {Schemas["Operation"]} operation */
 export function describeSelector({ selector }) {
   if (!selector) return createElement("p", {}, "This change was signed earlier and kept on disk.");
@@ -51,16 +76,15 @@ export function createFindings(operation, replaceId) {
   const table = createPagedTable(notApplied, {
     ...UNAPPLIED_COLUMNS,
     ...(replaceId && {
-      "Closest matches": ({ id, suggestions }) => {
-        // A row that mentions several robots is replaced by all of them, so that none is lost.
-        const isMentioned = suggestions.length > 1 && suggestions.every((match) => id.includes(match));
-        const choices =
-          isMentioned && /[\s,;|]/.test(id) ? [suggestions] : suggestions.map((match) => [match]);
-        return createRow(
-          ...choices.map((ids) => createButton(`Use ${formatIdList(ids)}`, () => replaceId(id, ids))),
-          createRemoveButton(id, replaceId),
-        );
-      },
+      "Closest matches": (unapplied) =>
+        createRow(
+          ...listCorrections(unapplied).map(({ ids, remainingItems }) =>
+            createButton(`Use ${formatIdList(ids)}`, () =>
+              replaceId(unapplied.id, [...ids, ...remainingItems]),
+            ),
+          ),
+          createRemoveButton(unapplied.id, replaceId),
+        ),
     }),
   });
   return [

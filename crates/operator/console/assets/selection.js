@@ -20,13 +20,14 @@ export class SelectionState {
  * @param {object} action
  * @param {(robotCount: string) => string} action.formatLabel
  * @param {(robot: Robot) => boolean} action.isPreselected
+ * @param {boolean} [action.isDisabled]
  * @param {(robots: Robot[]) => Promise<void>} action.submitSelection
  */
 export function createSelectionTable(
   robots,
   columns,
   state,
-  { formatLabel, isPreselected, submitSelection },
+  { formatLabel, isPreselected, isDisabled = false, submitSelection },
 ) {
   /** @type {(robot: Robot) => string} A choice does not pass to another key that claims the ID. */
   const getChoiceKey = ({ id, key_hash }) => (key_hash ? `${id}=${key_hash}` : id);
@@ -36,7 +37,8 @@ export function createSelectionTable(
   const button = createElement("button", {});
   const updateButton = () => {
     const count = robots.filter(isSelected).length;
-    [button.textContent, button.disabled] = [formatLabel(formatCount(count, "robot")), count === 0];
+    button.textContent = formatLabel(formatCount(count, "robot"));
+    button.disabled = isDisabled || count === 0;
   };
   /** @param {Robot} robot */
   const createCheckbox = (robot) => {

@@ -15,6 +15,12 @@ const joinRobot = (id) =>
   cluster.runCommand("agent", "join", id, "--token-file", getPath("token"), "--dir", getPath(id));
 const listEnrolledIds = () => cluster.runCommand("robot", "list", "--label", "lot=1").map(({ id }) => id);
 
+function createDeferred() {
+  const deferred = {};
+  deferred.promise = new Promise((resolve) => (deferred.resolve = resolve));
+  return deferred;
+}
+
 /** Only a decision or a handshake makes a request this long, because both carry a signature. */
 const SIGNATURE_SIZE = 2420;
 let isPauseArmed = false;
@@ -120,5 +126,39 @@ test("a token whose creation timed out is named", async (context) => {
   const [id] = (await page.getByText("may still be created").textContent()).match(/[0-9a-f]{16}/);
   cluster.signalThreeReplicas("SIGCONT");
   await page.getByRole("link", { name: id }).waitFor();
+  assert.deepEqual(pageErrors, []);
+});
+
+test("an approval cannot be repeated until the waiting list shows its result", async (context) => {
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  const terms = { site: "north", zones: ["zone-0"], labels: "lot=2", count: 5, lifetime_s: 3600 };
+  const { id, token_file: text } = (await callApi("/join-tokens", terms)).result;
+  writeFileSync(getPath("token"), text);
+  joinRobot("slow-1");
+  await page.goto(cluster.url);
+  await page.goto(`${cluster.origin}/#/join/${id}`);
+  const { promise: approvalRoute, resolve: holdApproval } = createDeferred();
+  await page.route("**/approve", (route) => holdApproval(route));
+  await page.getByLabel("Select slow-1").check();
+  await clickButton("Approve 1 robot");
+  // Another robot makes a refresh replace the button.
+  joinRobot("slow-2");
+  await page.getByLabel("Select slow-2").waitFor();
+  const button = page.getByRole("button", { name: /^Approve / });
+  assert.equal(await button.isDisabled(), true);
+  assert.equal(await page.getByText("Approving 1 robot…").count(), 1);
+
+  const { promise: listRoute, resolve: holdList } = createDeferred();
+  await page.route("**/waiting", (route) => holdList(route), { times: 1 });
+  const heldRoutes = await Promise.all([approvalRoute, listRoute]);
+  await heldRoutes[0].continue();
+  await waitForText("The enrolment of 1 robot is acknowledged.");
+  await page.getByLabel("Select slow-2").check();
+  assert.equal(await button.isDisabled(), true);
+  await heldRoutes[1].continue();
+  await page.getByLabel("Select slow-1").waitFor({ state: "detached" });
+  await button.and(page.locator(":enabled")).waitFor();
+  assert.equal(await page.getByText("The enrolment of 1 robot is acknowledged.").count(), 1);
+  assert.equal((await callApi("/robots/slow-1")).result.robot.status, "active");
   assert.deepEqual(pageErrors, []);
 });

@@ -56,6 +56,30 @@ test("one click selects all robots that a sentence mentions", async () => {
   assert.deepEqual(await listSelectedIds(), ["north-0100", "north-0101", "north-0102"]);
 });
 
+test("one click selects all robots of a row, in any letter case and with any separator", async () => {
+  for (const text of ["north-0002/north-0003", "please revoke North-0003 and north-0002"]) {
+    await previewRevocation(text);
+    assert.deepEqual(await page.getByRole("button", { name: /^Use / }).allInnerTexts(), [
+      "Use north-0002, north-0003",
+    ]);
+    await clickButton("Use north-0002, north-0003");
+    await waitForText("Revoke 2 robots");
+    assert.deepEqual(await listSelectedIds(), ["north-0002", "north-0003"]);
+  }
+});
+
+test("a mistyped ID stays reported after the other robots of its row are selected", async () => {
+  await previewRevocation("please revoke north-O103, north-0001 and north-0002");
+  await clickButton("Use north-0001, north-0002");
+  await waitForText("Revoke 2 robots");
+  assert.deepEqual(await listSelectedIds(), ["north-0001", "north-0002"]);
+  assert.equal(await page.getByText("1 ID will not be applied.").count(), 1);
+  await clickButton("Use north-0103");
+  await waitForText("Revoke 3 robots");
+  assert.deepEqual(await listSelectedIds(), ["north-0001", "north-0002", "north-0103"]);
+  assert.equal(await page.getByText("will not be applied").count(), 0);
+});
+
 test("an empty list of IDs does not select a site", async () => {
   const request = { selector: { ids: [], site: "north" }, change: { action: "revoke" } };
   const { status, result } = await callApi("/operations", request);

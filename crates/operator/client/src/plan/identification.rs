@@ -53,20 +53,25 @@ impl Client {
             mentioned_ids,
         } = self.read_id_records(selector, lookup.annotated_ids).await?;
         plan.not_applied = invalid_ids;
-        let mut robots = self.match_spellings(robots, lookup, plan).await?;
-        plan.name_unselected_ids(mentioned_ids, &robots);
+        let mut candidates = Candidates::new();
+        let mut robots = self
+            .match_spellings(robots, lookup, plan, &mut candidates)
+            .await?;
+        plan.name_unselected_ids(mentioned_ids, &robots, &candidates);
         if lookup.annotated_ids == AnnotatedIds::Report {
             plan.exclude_all_if_ambiguous(&mut robots);
         }
         Ok(robots.into_iter().collect())
     }
 
-    /// Returns the known `robots`, and those that the others spell differently. Adds the rest to `plan`.
+    /// Returns the known `robots`, and those that the others spell differently. Adds the rest to `plan`,
+    /// and the robots that it searched to `candidates`.
     async fn match_spellings(
         &self,
         robots: Vec<(RobotId, RobotRecord)>,
         lookup: Lookup,
         plan: &mut ChangePlan,
+        candidates: &mut Candidates,
     ) -> Result<BTreeMap<RobotId, RobotRecord>, ClientError> {
         let (mut robots, unknown_robots): (BTreeMap<_, _>, BTreeMap<_, _>) = robots
             .into_iter()
@@ -79,8 +84,7 @@ impl Client {
             .keys()
             .map(|robot_id| normalize_id(robot_id.as_str()))
             .collect();
-        let mut candidates = Candidates::new();
-        let search = self.search_candidates(keys, lookup, &mut candidates);
+        let search = self.search_candidates(keys, lookup, candidates);
         // The search of a large fleet must not hold back the robots that are identified.
         let is_search_complete = if robots.is_empty() || lookup.accepts_unknown_ids {
             search.await.map(|()| true)?
@@ -91,11 +95,7 @@ impl Client {
             )
         };
         for (given_id, record) in unknown_robots {
-            let matches = candidates.get(&normalize_id(given_id.as_str()));
-            if let Some((id, record)) = matches
-                .filter(|matches| matches.len() == 1)
-                .and_then(BTreeMap::first_key_value)
-            {
+            if let Some((id, record)) = find_unique_match(&given_id, candidates) {
                 robots.insert(id.clone(), record.clone());
                 // The search finds the given ID itself if its robot enrolled after the first read.
                 if *id != given_id {
@@ -119,7 +119,7 @@ impl Client {
         }
         let suggested_id_count = COMPARISON_COUNT_MAX.div_ceil(candidates.len().max(1));
         for unapplied in plan.not_applied.iter_mut().take(suggested_id_count) {
-            unapplied.suggestions = find_closest_ids(&normalize_id(&unapplied.id), &candidates);
+            unapplied.suggestions = find_closest_ids(&normalize_id(&unapplied.id), candidates);
         }
         Ok(robots)
     }
@@ -200,17 +200,27 @@ impl Client {
 
 impl ChangePlan {
     /// Names each of `mentioned_ids` that is not in `robots`: as a suggestion for the text that is
-    /// reported with it, or else in `ignored_ids`.
+    /// reported with it, or else in `ignored_ids`. Also suggests the `candidates` that such text
+    /// spells differently.
     fn name_unselected_ids(
         &mut self,
-        mut mentioned_ids: BTreeSet<RobotId>,
+        mentioned_ids: BTreeSet<RobotId>,
         robots: &BTreeMap<RobotId, RobotRecord>,
+        candidates: &Candidates,
     ) {
-        mentioned_ids.retain(|id| !robots.contains_key(id));
         let mut ignored_ids = mentioned_ids.clone();
+        ignored_ids.retain(|id| !robots.contains_key(id));
         for unapplied in &mut self.not_applied {
-            let mut ids = find_mentioned_ids(&unapplied.id);
-            ids.retain(|id| mentioned_ids.contains(id));
+            let (mut ids, other_words): (BTreeSet<_>, _) = find_mentioned_ids(&unapplied.id)
+                .into_iter()
+                .partition(|word| mentioned_ids.contains(word));
+            if unapplied.cause == UnappliedCause::Invalid {
+                let matches = other_words
+                    .iter()
+                    .filter_map(|word| find_unique_match(word, candidates));
+                ids.extend(matches.map(|(id, _)| id.clone()));
+            }
+            ids.retain(|id| !robots.contains_key(id));
             for id in &ids {
                 ignored_ids.remove(id);
             }
@@ -243,6 +253,17 @@ impl ChangePlan {
 /// Removes letter case, and the punctuation that a sentence or a list puts around an ID.
 fn normalize_id(text: &str) -> String {
     text.trim_matches(['.', ':', '-', '_']).to_ascii_lowercase()
+}
+
+/// Returns the candidate that equals `id` after [`normalize_id`], if there is exactly one.
+fn find_unique_match<'a>(
+    id: &RobotId,
+    candidates: &'a Candidates,
+) -> Option<(&'a RobotId, &'a RobotRecord)> {
+    candidates
+        .get(&normalize_id(id.as_str()))
+        .filter(|matches| matches.len() == 1)
+        .and_then(BTreeMap::first_key_value)
 }
 
 fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {

@@ -68,6 +68,10 @@ class TokenPage {
   selection = new SelectionState();
   /** @type {Schemas["Report"] | undefined} The approval whose outcome is still unknown. */
   pendingReport;
+  /** True from the start of an approval until a waiting list that was requested after its end has loaded. */
+  isApproving = false;
+  /** @type {((value?: unknown) => void) | undefined} Set while `approveRobots` waits for that list. */
+  notifyListLoaded;
 
   /** @param {string} id */
   constructor(id) {
@@ -79,6 +83,7 @@ class TokenPage {
   loadControls = async () => createElement("div", {}, this.fileField, this.result);
 
   async loadContent() {
+    const { notifyListLoaded } = this;
     await this.resolveApproval();
     /** @type {[Schemas["Overview"], Schemas["JoinToken"][]]} */
     const [overview, tokens] = await Promise.all([getOverview(), callApi("/join-tokens")]);
@@ -101,7 +106,11 @@ class TokenPage {
       const list = await this.callTokenApi("waiting", { token_file: await this.readFile() });
       this.refreshIntervalMs =
         list.robots.length > LONG_LIST.robotCount ? LONG_LIST.refreshIntervalMs : undefined;
-      return [summary, ...createWaitingList(list, this.selection, this.approveRobots)];
+      if (notifyListLoaded) {
+        [this.isApproving, this.notifyListLoaded] = [false, undefined];
+        notifyListLoaded();
+      }
+      return [summary, ...createWaitingList(list, this.selection, this.approveRobots, this.isApproving)];
     } catch (error) {
       // A leaked token must remain revocable without its file or a gateway.
       this.fileField.hidden = false;
@@ -116,9 +125,11 @@ class TokenPage {
 
   /** @param {Schemas["WaitingRobot"][]} selection */
   approveRobots = async (selection) => {
+    if (this.isApproving) return;
+    this.isApproving = true;
     const robots = selection.map(({ id, key_hash }) => ({ id, key_hash }));
     this.pendingReport = undefined;
-    this.result.replaceChildren();
+    this.result.replaceChildren(createAlert("neutral", `Approving ${formatCount(robots.length, "robot")}…`));
     // A refresh replaces the button's form, so an error there would vanish.
     try {
       /** @type {Schemas["Report"]} */
@@ -129,6 +140,8 @@ class TokenPage {
     }
     this.result.scrollIntoView({ block: "nearest" });
     requestRefresh();
+    // The shown list still has the approved robots, so their form stays disabled until it is reloaded.
+    await new Promise((resolve) => (this.notifyListLoaded = resolve));
   };
 
   /** @param {Schemas["Report"]} report */
@@ -245,8 +258,9 @@ const createTokenTable = (tokens) =>
  * @param {Schemas["WaitingList"]} list
  * @param {SelectionState} selection
  * @param {(robots: Schemas["WaitingRobot"][]) => Promise<void>} approveRobots
+ * @param {boolean} isApproving
  */
-function createWaitingList({ token, robots, warnings }, selection, approveRobots) {
+function createWaitingList({ token, robots, warnings }, selection, approveRobots, isApproving) {
   const isUsable = token.state === "usable";
   /** @type {Record<string, (robot: Schemas["WaitingRobot"]) => Node | string>} */
   const columns = {
@@ -269,8 +283,10 @@ function createWaitingList({ token, robots, warnings }, selection, approveRobots
           Problem: (robot) => robot.problem,
           Action: (robot) =>
             robot.is_approvable
-              ? createForm([], createElement("button", { disabled: !isUsable }, "Choose this key"), () =>
-                  approveRobots([robot]),
+              ? createForm(
+                  [],
+                  createElement("button", { disabled: !isUsable || isApproving }, "Choose this key"),
+                  () => approveRobots([robot]),
                 )
               : null,
         },
@@ -284,6 +300,7 @@ function createWaitingList({ token, robots, warnings }, selection, approveRobots
             formatLabel: (robotCount) => `Approve ${robotCount}`,
             // A robot can arrive or change its key just before the click, so none is ticked unseen.
             isPreselected: () => false,
+            isDisabled: isApproving,
             submitSelection: approveRobots,
           })
         : createTable(ready, columns, "No robot waits with this token."),
