@@ -4,9 +4,10 @@ use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::feed::{
     FEED_MESSAGE_SIZE_MAX, FeedMessage, SNAPSHOT_HEADER_COUNT_MAX, SiteSnapshot, SiteUpdate,
 };
+use qlease_core::grant::ZONE_COUNT_MAX;
 use qlease_core::merkle::LEAF_COUNT_MAX;
-use qlease_core::{GrantIndex, SiteHeader, SiteId, codec};
-use qlease_fixtures::TestCluster;
+use qlease_core::{Grant, GrantIndex, RobotId, SiteHeader, SiteId, ZoneId, codec};
+use qlease_fixtures::{TestCluster, create_grant};
 
 #[track_caller]
 fn assert_count_limit(count_max: usize, create_message: impl Fn(usize) -> FeedMessage) {
@@ -59,4 +60,20 @@ fn epoch_change_has_at_most_one_closing_for_each_replica() {
         change.closings = vec![change.closings[0].clone(); count];
         FeedMessage::EpochChange(change)
     });
+}
+
+#[test]
+#[should_panic(expected = "known bug largest-site-exceeds-feed-message")]
+fn snapshot_of_the_largest_site_fits_a_message() {
+    let grant = Grant {
+        robot: RobotId::new(&"a".repeat(64)).unwrap(),
+        zones: (0..ZONE_COUNT_MAX as u16).map(ZoneId).collect(),
+        ..create_grant(0)
+    };
+    let grant_size = codec::encode(&grant).len();
+    assert!(250_000 * grant_size <= FEED_MESSAGE_SIZE_MAX);
+    assert!(
+        LEAF_COUNT_MAX as usize * grant_size <= FEED_MESSAGE_SIZE_MAX,
+        "known bug largest-site-exceeds-feed-message: a grant has {grant_size} bytes"
+    );
 }
