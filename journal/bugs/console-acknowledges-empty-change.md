@@ -1,0 +1,12 @@
+# The console's API acknowledges a change whose content is empty or misspelt
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** Status 200 of `submit` means that the change was applied (CO4). The API rejects an empty condition or an unknown field
+  elsewhere in the same request.
+- **Symptom:** `{"action": "remove_zones", "zones": []}` and `{"action": "update_labels", "label": {"firmware": "2.1"}}` both give 200
+  and change nothing; only `unchanged_ids` shows that. `{"action": "revoke", "zones": ["lift"]}` ignores `zones`, and revokes a robot
+  that lacks the zone.
+- **Cause:** `RobotOperation` in `crates/operator/client/src/selection.rs` has no `deny_unknown_fields`, and accepts empty lists.
+- **Related:** A wrong method, as in `GET /api/v1/operations`, gives an error that is not JSON (CO12). The script omits it.
+- **Test:** `testing/regressions/submission/console-acknowledges-empty-change.py`, expected to fail.

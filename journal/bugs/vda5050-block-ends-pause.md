@@ -1,0 +1,14 @@
+# Blocking a released ID ends the pause of its retired vehicle
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** A retired robot's vehicle stays paused, also after `robot release`, until its ID is enrolled again or an active robot
+  has its labels (CL24).
+- **Symptom:** After `robot retire`, `robot release` and `robot revoke --block-unknown`, the resumed vehicle gets no `startPause`.
+  Lifting the block pauses it again.
+- **Cause:** A blocked ID has the status `revoked` and no site. `fetch_revoked_robots` in
+  `integrations/vda5050/qlease_vda5050/registry.py` filters by site, and `fetch_vehicles` in `retired.py` lists only `retired` and
+  `unenrolled`, so neither finds it.
+- **Related:** `robot move` of a revoked robot also ends its pause at the former site, where the vehicle may still stand. That was
+  run once, and the script omits it.
+- **Test:** `testing/regressions/clients/vda5050-block-ends-pause.py`, expected to fail.

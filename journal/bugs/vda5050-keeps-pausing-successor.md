@@ -1,0 +1,11 @@
+# The VDA 5050 bridge keeps pausing a vehicle for minutes after it is enrolled again
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** A retired robot's vehicle stays paused until an active robot of the site has its two labels. The bridge reads about 50
+  retirements a second (`docs/integrations.md`).
+- **Symptom:** In a site with 400 earlier retirements, a vehicle was retired and enrolled under a new ID. For 160 s it got a
+  `startPause` whenever it resumed.
+- **Cause:** `_schedule_checks` in `integrations/vda5050/qlease_vda5050/retired.py` rechecks at most four retirements in each poll, in
+  rotation, and a poll takes over a second. By reading, the same delay applies to the pause that is due once a successor loses the labels.
+- **Test:** `testing/regressions/clients/vda5050-keeps-pausing-successor.py`, expected to fail.
