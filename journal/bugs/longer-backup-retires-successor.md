@@ -1,0 +1,12 @@
+# A longer backup retires the successor of a retired robot
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** the restore of a longer backup names a robot with another status or key, and leaves it unchanged (`docs/backups.md`).
+- **Symptom:** `amr-1` was retired after the first backup. After the recovery, the operator repeated the retirement, released the ID and
+  enrolled a new robot with it. The restore of the longer backup retired the new robot, exited with 0 and did not name it. The new
+  robot's key can never be used again.
+- **Cause:** `restore_removals` in `crates/operator/client/src/inventory/restore.rs` sends `Retire` for each retired ID of the backup,
+  whichever key the ID has in the new cluster. The comparison that names robots runs afterwards, and finds both retired.
+- **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (both backups have the retirement).
+- **Test:** `testing/regressions/recovery/longer-backup-retires-successor.py`, expected to fail.
