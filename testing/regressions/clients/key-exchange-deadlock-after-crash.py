@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Kills amr-2 before it stores a pair key, and loses its first ciphertext.
 
 The control loses none.

@@ -58,7 +58,17 @@ impl PeerSet {
         let deadline = compute_deadline(stamp.get_time() + KEY_PROOF_LIFETIME, latest_now, now)
             .map_err(|_| PeerError::StaleProof)?;
         let Some(key) = self.find_proof_key(gateway, peer, stamp, proof) else {
-            if matches!(proof.kind, ProofKind::Request | ProofKind::Retransmission) {
+            let needs_exchange = match proof.kind {
+                ProofKind::Request | ProofKind::Retransmission => true,
+                // The peer may use a candidate whose ciphertext was lost. While the robot holds any
+                // other key its timeouts repeat only proofs, and a peer without a contact has none.
+                ProofKind::Answer => self
+                    .neighbours
+                    .find_neighbour(peer)
+                    .is_some_and(Neighbour::is_request_stalled),
+                ProofKind::Refresh => false,
+            };
+            if needs_exchange {
                 self.handle_exchange(context, gateway, peer, None)?;
             }
             return Err(PeerError::InvalidTag);

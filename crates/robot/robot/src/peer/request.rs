@@ -202,6 +202,12 @@ impl Neighbour {
         }
     }
 
+    /// Returns whether a contact's request has had [`SILENT_TIMEOUT_COUNT`] timeouts.
+    pub(super) fn is_request_stalled(&self) -> bool {
+        self.contact.is_some()
+            && matches!(self.request, RequestState::Pending { timeout_count, .. } if timeout_count >= SILENT_TIMEOUT_COUNT)
+    }
+
     /// Ends the request if an item from `gateway` has supplied all that was missing.
     pub(super) fn finish_request(
         &mut self,

@@ -192,7 +192,6 @@ fn many_absent_peers_starve_neither_a_new_nor_a_returning_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug key-exchange-deadlock-after-crash")]
 fn one_sided_contact_survives_a_lost_pair_key_and_any_two_lost_items() {
     for (first, second) in (0..12).flat_map(|second| (0..second).map(move |first| (first, second)))
     {
@@ -205,8 +204,32 @@ fn one_sided_contact_survives_a_lost_pair_key_and_any_two_lost_items() {
         site.advance_ms(5000);
         assert!(
             site.check_zone(0, 1, ZONE).is_trusted(),
-            "known bug key-exchange-deadlock-after-crash: lost items {first} and {second}"
+            "lost items {first} and {second}"
         );
+    }
+}
+
+/// A restart during an exchange leaves the other robot with an outdated candidate.
+#[test]
+fn one_sided_contact_converges_after_restarts_and_heavy_loss() {
+    for seed in 0..200 {
+        println!("seed {seed}");
+        let mut site = Site::new(2);
+        let mut rng = ChaCha20Rng::seed_from_u64(seed);
+        let mut loss_rng = ChaCha20Rng::from_rng(&mut rng);
+        site.filter = Box::new(move |_| loss_rng.random_bool(0.6));
+        site.begin_contact(0, 1);
+        for _ in 0..3 {
+            let restarted = usize::from(rng.random_bool(0.8));
+            site.restart_robot(restarted, create_key(restarted));
+            site.begin_contact(0, 1);
+            let duration_ms_max = if rng.random() { 300 } else { 3000 };
+            site.advance_ms(rng.random_range(1..duration_ms_max));
+        }
+        site.filter = Box::new(|_| true);
+        // Proofs from before the last restart expire after 3 s.
+        site.advance_ms(3500);
+        site.assert_trust(0, 1);
     }
 }
 
