@@ -224,10 +224,17 @@ def read_gateway_metrics() -> str:
 
 
 def wait_for_feeds(state: str) -> None:
-    """Waits until the feeds of all six running replicas are in `state`."""
-    wait_until(
-        f"six feeds on {state}", lambda: read_gateway_metrics().count(f'state="{state}"') == 6, 30
-    )
+    """Waits until the feeds of all six running replicas are in `state`, or the spare on standby.
+
+    A pause of 60 ms on a loaded host looks like a thin uplink, and starts a standby of a minute.
+    """
+
+    def has_state() -> bool:
+        metrics = read_gateway_metrics()
+        counts = [metrics.count(f'state="{name}"') for name in (state, "standby")]
+        return counts in ([6, 0], [5, 1])
+
+    wait_until(f"six feeds on {state}", has_state, 30)
 
 
 def main() -> int:

@@ -15,7 +15,7 @@ use serde_json::Value;
 use super::Incident;
 use super::page::Section;
 use crate::environment::{Mount, assert_contains, copy_directory, write_setting};
-use crate::harness::PROGRAM;
+use crate::harness::{PROGRAM, TestCluster};
 
 const DEPLOYMENT: &str = include_str!("../../../../../docs/deployment.md");
 const REPLICA_UNIT: &str = include_str!("../../../../../deploy/systemd/qlease-replica.service");
@@ -100,6 +100,11 @@ fn failed_replica_rejoins_after_each_remedy() {
     incident.section.cover_passage("| A full disk |", 2);
     repair_full_disk(&incident);
 
+    incident
+        .section
+        .cover_passage("| No replica has a complete audit log |", 4);
+    move_robots_after_audit_gap(&incident.section.take_command("qlease robot export"));
+
     incident.assert_covered();
 }
 
@@ -179,6 +184,51 @@ fn damage_file(incident: &Incident, name: &str) {
         1,
     );
     assert_contains(&output, name.trim_start_matches("data/"));
+}
+
+/// Damages the same audit entry on all replicas of another cluster, which cannot be repaired.
+fn move_robots_after_audit_gap(export_command: &str) {
+    let incident = Incident::start("A replica is down");
+    incident.cluster.import_robots();
+    let log_files = [0, 1, 2, 3, 4, 5, 6].map(|index| {
+        fs::read_dir(incident.get_path(&format!("replica-{index}/data")))
+            .unwrap()
+            .map(Result::unwrap)
+            .find(|entry| entry.file_name().to_string_lossy().starts_with("audit-"))
+            .unwrap()
+            .path()
+    });
+    let get_log_sizes = || {
+        log_files
+            .each_ref()
+            .map(|path| path.metadata().unwrap().len())
+    };
+    let offset = get_log_sizes().into_iter().max().unwrap() as usize - 100;
+    incident.run_in_terminal("qlease robot revoke r0 --reason test", 0);
+    wait_until("all replicas have the entry", || {
+        get_log_sizes().windows(2).all(|pair| pair[0] == pair[1])
+    });
+    let replicas = [0, 1, 2, 3, 4, 5, 6].map(Node::Replica);
+    incident.cluster.nodes.kill_nodes(&replicas);
+    for path in &log_files {
+        let mut content = fs::read(path).unwrap();
+        content[offset] ^= 1;
+        fs::write(path, content).unwrap();
+    }
+    incident.cluster.nodes.start_all().unwrap();
+    incident.wait_for_status("the gap is reported", |status| {
+        status["has_quorum"] == true && status.to_string().contains("complete audit log")
+    });
+    incident.run_in_terminal("qlease robot revoke r1 --reason test --timeout 60", 0);
+    incident.run_in_terminal(&format!("{export_command} > export.csv"), 0);
+    let export = fs::read_to_string(incident.get_path("export.csv")).unwrap();
+    drop(incident);
+
+    let new_cluster = TestCluster::start();
+    new_cluster.write_file("export.csv", &export);
+    new_cluster.run_for_json("robot import export.csv --yes");
+    assert_eq!(new_cluster.list_ids("--status revoked"), "r0 r1");
+    assert_eq!(new_cluster.list_ids("--status active"), "r2 r3");
 }
 
 /// Follows the steps to which the runbook links.
