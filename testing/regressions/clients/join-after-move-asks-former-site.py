@@ -57,7 +57,8 @@ def reproduce_bug(cluster):
             lambda: agent.send_request("get_status")["setup"]["is_waiting_for_approval"],
             "the agent to report that it waits",
         )
-        cluster.run_qlease("robot", "approve", token_option, "--yes")
+        # A gateway may still hold the request of the retired key.
+        cluster.run_qlease("robot", "approve", f"amr-1={key_hash}", token_option, "--yes")
         agent.wait_for_lease()
     output = cluster.run_qlease("agent", "status", "--config", agent.config_file)
     rows = [" ".join(row.split()) for row in output.splitlines()]
