@@ -1,0 +1,12 @@
+# `robot approve` counts a released robot a second time
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** `approve` refuses only if more robots wait than the token has left.
+- **Symptom:** a token for two enrolled one robot, which was retired, and its ID was released. `robot waiting` listed its retired key
+  without a problem. When the second robot joined, `approve` enrolled nothing and exited with 1. Naming the robot avoids it.
+- **Cause:** [the fix for retired robots](approve-counts-enrolled-robot-twice.md) corrects only `claim_count`. After a release,
+  `set_problems` in `crates/operator/client/src/join/approval.rs` finds the old request approvable, so `plan_approval` counts it in
+  its second check.
+- **Runs:** 3 of 3 with the trigger, and 0 of 1 with `--control` (no release).
+- **Test:** `testing/regressions/submission/approve-counts-released-robot-twice.py`, expected to fail.
