@@ -1,6 +1,6 @@
 # The console's API acknowledges a change whose content is empty or misspelt
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** Status 200 of `submit` means that the change was applied (CO4). The API rejects an empty condition or an unknown field
   elsewhere in the same request.
@@ -8,5 +8,7 @@
   and change nothing; only `unchanged_ids` shows that. `{"action": "revoke", "zones": ["lift"]}` ignores `zones`, and revokes a robot
   that lacks the zone.
 - **Cause:** `RobotOperation` in `crates/operator/client/src/selection.rs` has no `deny_unknown_fields`, and accepts empty lists.
+- **Fix:** The planner refuses an empty change for the console and the command line, and the API refuses a field that the action does not use.
+- **Cost:** A program that sent such a field now gets 422.
 - **Related:** A wrong method, as in `GET /api/v1/operations`, gives an error that is not JSON (CO12). The script omits it.
-- **Test:** `testing/regressions/submission/console-acknowledges-empty-change.py`, expected to fail.
+- **Test:** `testing/regressions/submission/console-acknowledges-empty-change.py`.

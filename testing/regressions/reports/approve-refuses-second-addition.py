@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """With a threshold of 2, two additions of operators are proposed. Each is then approved and
 submitted in turn. --control approves both before it submits the first.
 """

@@ -1,6 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
-"""Submits a zone removal without zones, and a label update with a misspelt field.
+"""Submits a zone removal without zones, and two changes with a field that they do not use.
 
 The control submits the correct requests.
 """
@@ -24,6 +23,8 @@ def check_scenario(_replicas: object) -> tuple[bool, str]:
     label_status = submit_change({"action": "update_labels", label_field: {"firmware": "2.1"}})
     _, page = call_api("/robots")
     zones, labels = page["robots"][0]["zones"], page["robots"][0]["labels"]
+    if not IS_CONTROL and submit_change({"action": "revoke", "zones": ["lift"]}) == 200:
+        return True, "revoke ignored its field zones"
     return (zone_status == 200 and "dock" in zones) or (label_status == 200 and not labels), (
         f"remove_zones: status {zone_status}, zones {zones}; "
         f"update_labels: status {label_status}, labels {labels}"

@@ -85,6 +85,8 @@ pub enum InputError {
     NotEnrolled(RobotId),
     #[error("no robots are selected; give IDs or a condition such as a site or a status")]
     EmptySelector,
+    #[error("the change names no zone or label")]
+    EmptyChange,
     #[error("the list of IDs has no robot ID")]
     NoIds,
     #[error("{0}")]

@@ -141,6 +141,9 @@ impl Client {
         if selector.is_unconditional() {
             return Err(InputError::EmptySelector.into());
         }
+        if operation.is_empty() {
+            return Err(InputError::EmptyChange.into());
+        }
         if *operation != RobotOperation::Revoke || !selector.has_only_ids() {
             return self
                 .plan_verified_change(selector, operation, options)

@@ -252,6 +252,17 @@ impl Selection {
 }
 
 impl RobotOperation {
+    /// Returns whether the operation could change no robot.
+    pub(crate) fn is_empty(&self) -> bool {
+        match self {
+            Self::Admit { zones } | Self::RemoveZones { zones } => zones.is_empty(),
+            Self::UpdateLabels { labels, remove } => {
+                *labels == Labels::default() && remove.is_empty()
+            }
+            _ => false,
+        }
+    }
+
     /// An action that adds trust, or retires a robot that is not active, expects the version in
     /// `record`. It fails if the robot has changed since the preview (R5).
     pub(crate) fn plan_action(

@@ -7,7 +7,9 @@ use qlease_client::{
 };
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{RobotStatus, encode_reason};
-use serde::Deserialize;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+use serde_json::Map;
 use serde_json::value::RawValue;
 
 use super::signer::Signer;
@@ -19,6 +21,7 @@ use crate::operation::{Operation, OperationState, start_submission};
 #[serde(deny_unknown_fields)]
 pub(super) struct PreviewRequest {
     selector: Selector,
+    #[serde(deserialize_with = "deserialize_change")]
     change: RobotOperation,
     #[serde(default)]
     block_unknown_ids: bool,
@@ -26,6 +29,25 @@ pub(super) struct PreviewRequest {
     lift_all_revocations: bool,
     #[serde(rename = "replaces")]
     _replaces: Option<String>,
+}
+
+/// Rejects a field that the action does not use. `deny_unknown_fields` skips unit variants.
+fn deserialize_change<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<RobotOperation, D::Error> {
+    let fields = Map::deserialize(deserializer)?;
+    let change = RobotOperation::deserialize(&fields).map_err(D::Error::custom)?;
+    let used_fields = serde_json::to_value(&change).map_err(D::Error::custom)?;
+    match fields
+        .iter()
+        .find(|(name, value)| !value.is_null() && used_fields.get(name).is_none())
+    {
+        Some((name, _)) => Err(D::Error::custom(format!(
+            "action {} has no field {name:?}",
+            fields["action"]
+        ))),
+        None => Ok(change),
+    }
 }
 
 /// The field of a [`PreviewRequest`] that takes effect even if the others are invalid.

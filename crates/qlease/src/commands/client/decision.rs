@@ -192,10 +192,19 @@ fn check_approvable(
             "only an administrator can propose or approve this change".into(),
         ));
     }
-    match signed.decision.command {
+    match &signed.decision.command {
+        // An addition stays valid after other additions, which `configuration` does not count.
+        Command::Configure {
+            expected_version,
+            change: change @ ConfigurationChange::AddOperator(_),
+        } if *expected_version < configuration.version
+            && configuration.clone().apply_change(change).is_ok() =>
+        {
+            Ok(())
+        }
         Command::Configure {
             expected_version, ..
-        } if expected_version != configuration.version => Err(CommandError::Rejected(format!(
+        } if *expected_version != configuration.version => Err(CommandError::Rejected(format!(
             "the proposal is for configuration version {expected_version}, but the cluster has version {}; it was applied, or must be proposed again",
             configuration.version
         ))),
@@ -232,7 +241,13 @@ fn write_proposal(
         } else {
             "Run `qlease decision submit"
         };
-        format!("{path} has {approval_count} of {threshold} approvals. {next_step} {path}`.")
+        let condition = match signed.decision.command {
+            Command::Configure { expected_version, .. } if expected_version != configuration.version => {
+                " The configuration has changed since the proposal, so the cluster applies it only if those changes added operators."
+            }
+            _ => "",
+        };
+        format!("{path} has {approval_count} of {threshold} approvals. {next_step} {path}`.{condition}")
     });
     Ok(())
 }
