@@ -113,6 +113,17 @@ tests:
           - { labels: '{alertname="QleaseGatewayDown"}', value: 1 }
           - { labels: '{alertname="QleaseSiteWithoutLeases"}', value: 1 }
 
+  - name: one of two gateways cannot use its state directory
+    interval: 1m
+    input_series:
+      - { series: 'qlease_gateway_storage_failed{instance="a"}', values: 1 0 1 }
+      - { series: 'qlease_gateway_storage_failed{instance="b"}', values: 1 1 1 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="QleaseGatewayStorageFailed", alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{instance="b"}', value: 1 }
+
   - name: one of two gateways sees a cloned key
     interval: 1m
     input_series:

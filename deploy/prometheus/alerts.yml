@@ -85,6 +85,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A gateway is unreachable or has no fresh certificate.
+      - alert: QleaseGatewayStorageFailed
+        expr: qlease_gateway_storage_failed == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A gateway cannot use its state directory, so a restart can make it trust replaced replica keys.
       # A renewal counts from its certificate's issue time, so it is at least as slow as this age.
       - record: qlease:late_certificate_ratio
         expr: >-

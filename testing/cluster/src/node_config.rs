@@ -74,6 +74,7 @@ impl LocalCluster {
                             .get_node_directory(node)
                             .join(GATEWAY_KEY_FILE_NAME),
                     ),
+                    state_directory: Some(self.layout.get_node_directory(node)),
                     udp: Default::default(),
                 };
                 self.write_with_overrides(node, &config, &self.spec.gateway_overrides)

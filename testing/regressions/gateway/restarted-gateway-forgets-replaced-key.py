@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Replaces replica 3, and restarts a gateway that has followed that while no replica answers.
 
 The control first installs the new trust bundle at the gateway.

@@ -12,6 +12,9 @@ use zeroize::Zeroizing;
 /// The largest TOML file in bytes. A trust bundle of 16 replicas takes about 130 kB.
 pub const TOML_SIZE_MAX: u64 = 4 << 20;
 
+/// The size of a test write and of a reserve file, which fits a trust bundle of seven replicas.
+const RESERVE_SIZE: usize = 64 * 1024;
+
 /// A file could not be read, parsed or written.
 #[derive(Debug, thiserror::Error)]
 #[error("{path}: {cause}")]
@@ -158,7 +161,55 @@ pub fn write_file(path: &Path, bytes: &[u8], access: FileAccess) -> Result<(), C
         file.persist(path)?;
         File::open(directory)?.sync_all()
     };
-    replace_file().map_err(|cause| ConfigError::new(path, cause))
+    replace_file()
+        .or_else(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                replace_from_reserve(path, bytes, access).or(Err(error))
+            }
+            _ => Err(error),
+        })
+        .map_err(|cause| ConfigError::new(path, cause))
+}
+
+/// Fails if `directory` is read-only or full. The test file has no name.
+pub fn check_write_access(directory: &Path) -> Result<(), ConfigError> {
+    tempfile::tempfile_in(directory)
+        .and_then(|mut file| file.write_all(&vec![0; RESERVE_SIZE]))
+        .map_err(|cause| ConfigError::new(directory, cause))
+}
+
+/// Allocates `PATH.reserve`, in whose blocks [`write_file`] can replace `path` on a full file system.
+/// Only one process may write `path`.
+pub fn reserve_space(path: &Path) -> Result<(), ConfigError> {
+    let reserve_path = get_reserve_path(path);
+    if reserve_path.is_file() {
+        return Ok(());
+    }
+    write_file(&reserve_path, &vec![0; RESERVE_SIZE], FileAccess::Private)
+}
+
+fn get_reserve_path(path: &Path) -> PathBuf {
+    path.with_added_extension("reserve")
+}
+
+/// Overwrites the reserve file in place, because a truncation would give its blocks to other writers.
+fn replace_from_reserve(path: &Path, bytes: &[u8], access: FileAccess) -> io::Result<()> {
+    let reserve_path = get_reserve_path(path);
+    let mut file = File::options().write(true).open(&reserve_path)?;
+    file.write_all(bytes)?;
+    file.set_len(bytes.len() as u64)?;
+    file.set_permissions(Permissions::from_mode(access as u32))?;
+    file.sync_all()?;
+    // The replaced file's blocks become the next reserve.
+    let retired_path = path.with_added_extension("retired");
+    std::fs::remove_file(&retired_path).ok();
+    let link_result = std::fs::hard_link(path, &retired_path);
+    std::fs::rename(&reserve_path, path)?;
+    File::open(get_parent_directory(path))?.sync_all()?;
+    link_result
+        .and_then(|()| std::fs::rename(retired_path, reserve_path))
+        .ok();
+    Ok(())
 }
 
 /// Writes `value` as TOML with [`write_file`].

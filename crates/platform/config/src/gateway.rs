@@ -1,13 +1,18 @@
 //! The configuration file of `qlease gateway`.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use qlease_core::TrustBundle;
+use qlease_core::{ClusterId, Digest, TrustBundle};
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::read_bundle_for_addresses;
-use crate::{ConfigError, ConfigFile, HostAddress};
+use crate::file::{FormatVersion, get_parent_directory};
+use crate::{ConfigError, ConfigFile, FileAccess, HostAddress, read_toml, write_toml};
+
+/// The directory that `qlease-gateway.service` creates.
+const SERVICE_STATE_DIRECTORY: &str = "/var/lib/qlease-gateway";
 
 /// The settings of one gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +28,9 @@ pub struct GatewayConfig {
     pub trust_bundle_file: PathBuf,
     /// The gateway's private key. Only a cluster whose feeds are still open serves a gateway without one.
     pub key_file: Option<PathBuf>,
+    /// Where the gateway stores the newest trust bundle. The default is `/var/lib/qlease-gateway` if
+    /// that exists, and otherwise the directory of `key_file`, or else of `trust_bundle_file`.
+    pub state_directory: Option<PathBuf>,
     /// The HTTP address of the metrics and health endpoints. Without it, none is served.
     pub monitoring_address: Option<SocketAddr>,
     /// How robots' datagrams are received and sent.
@@ -60,10 +68,69 @@ impl Default for UdpConfig {
     }
 }
 
+/// Damage can leave a valid bundle with a wrong key or epoch, under which a gateway serves no lease.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredBundleFile {
+    format_version: FormatVersion,
+    bundle_hash: Digest,
+    bundle: TrustBundle,
+}
+
 impl GatewayConfig {
     /// Reads `trust_bundle_file` and checks it against `replica_addresses`.
     pub fn read_trust_bundle(&self) -> Result<TrustBundle, ConfigError> {
         read_bundle_for_addresses(&self.trust_bundle_file, &self.replica_addresses)
+    }
+
+    /// Returns `state_directory` or its default.
+    pub fn get_state_directory(&self) -> &Path {
+        let adjacent_file = self.key_file.as_ref().unwrap_or(&self.trust_bundle_file);
+        self.state_directory
+            .as_deref()
+            .or_else(|| Some(Path::new(SERVICE_STATE_DIRECTORY)).filter(|path| path.exists()))
+            .unwrap_or(get_parent_directory(adjacent_file))
+    }
+
+    /// Returns the file for the newest bundle of `cluster`.
+    pub fn get_stored_bundle_file(&self, cluster: ClusterId) -> PathBuf {
+        self.get_state_directory()
+            .join(format!("gateway.{cluster}.newest-bundle.toml"))
+    }
+
+    /// Reads the bundle of `cluster` that [`Self::write_stored_bundle`] wrote, if there is one (R11).
+    pub fn read_stored_bundle(
+        &self,
+        cluster: ClusterId,
+    ) -> Result<Option<TrustBundle>, ConfigError> {
+        let path = self.get_stored_bundle_file(cluster);
+        let StoredBundleFile {
+            bundle_hash,
+            bundle,
+            ..
+        } = match read_toml(&path) {
+            Err(error) if error.cause.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        if bundle.compute_hash() != bundle_hash || bundle.cluster != cluster {
+            let message = format!("bundle does not match bundle_hash and cluster {cluster}");
+            return Err(ConfigError::from_message(&path, message));
+        }
+        Ok(Some(bundle))
+    }
+
+    /// Creates or replaces the stored bundle of the cluster of `bundle`.
+    pub fn write_stored_bundle(&self, bundle: &TrustBundle) -> Result<(), ConfigError> {
+        let file = StoredBundleFile {
+            format_version: FormatVersion,
+            bundle_hash: bundle.compute_hash(),
+            bundle: bundle.clone(),
+        };
+        write_toml(
+            &self.get_stored_bundle_file(bundle.cluster),
+            &file,
+            FileAccess::Public,
+        )
     }
 }
 
@@ -71,6 +138,7 @@ impl ConfigFile for GatewayConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
         let mut paths = vec![&mut self.trust_bundle_file];
         paths.extend(&mut self.key_file);
+        paths.extend(&mut self.state_directory);
         paths
     }
 

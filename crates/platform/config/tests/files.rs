@@ -103,6 +103,27 @@ fn configuration_saved_on_windows_loads_with_paths_relative_to_the_file() {
 }
 
 #[test]
+fn r11_gateway_stores_one_bundle_for_each_cluster() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("gateway.toml");
+    fs::write(&path, format!("{GATEWAY_CONFIG}state_directory = 'state'")).unwrap();
+    let config = GatewayConfig::load(&path).unwrap();
+    assert_eq!(config.get_state_directory(), directory.path().join("state"));
+    let lost = TestCluster::new(1).advance_epoch().next_bundle;
+    let mut recovered = TestCluster::new(2).bundle;
+    recovered.cluster.0 = lost.cluster.0.map(|byte| !byte);
+    config.write_stored_bundle(&lost).unwrap();
+    assert_eq!(config.read_stored_bundle(recovered.cluster).unwrap(), None);
+    config.write_stored_bundle(&recovered).unwrap();
+    for bundle in [lost, recovered] {
+        assert_eq!(
+            config.read_stored_bundle(bundle.cluster).unwrap(),
+            Some(bundle)
+        );
+    }
+}
+
+#[test]
 fn invalid_configuration_names_the_cause() {
     let directory = tempdir().unwrap();
     let path = directory.path().join("gateway.toml");

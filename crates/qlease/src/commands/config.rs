@@ -126,7 +126,11 @@ impl ConfigArguments {
             }
             ConfigKind::Gateway => {
                 let config = GatewayConfig::load(path)?;
-                qlease_gateway::check_startup(&config)?;
+                let storage_error = qlease_gateway::check_startup(&config)?.storage_error;
+                warnings.extend(
+                    storage_error
+                        .map(|error| format!("cannot read the stored trust bundle: {error}")),
+                );
                 check_distinct(path, &config.replica_addresses)?;
                 ValidConfig::Gateway(config)
             }

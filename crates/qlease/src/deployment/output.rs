@@ -66,6 +66,7 @@ impl Deployment {
                     replica_addresses: self.list_replica_addresses(),
                     trust_bundle_file: Path::new("/etc/qlease").join(TRUST_BUNDLE_FILE_NAME),
                     key_file: Some(Path::new(&get_key_directory(gateway)).join("gateway.key")),
+                    state_directory: None,
                     monitoring_address: Some(create_address(get_monitoring_port(gateway.port))),
                     udp: UdpConfig::default(),
                 };

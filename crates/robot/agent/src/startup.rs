@@ -6,6 +6,7 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use qlease_config::file::check_write_access;
 use qlease_config::{ConfigError, HostAddress, read_trust_bundle};
 use qlease_core::{Digest, SiteId, TrustBundle};
 use qlease_robot::{RobotConfig, RobotSettings};
@@ -82,7 +83,7 @@ pub fn check_startup(config: &AgentConfig) -> Result<StartupReport, AgentError> 
     let report = StartupReport {
         key_hash: StateDirectory::read_key(directory)?.get_key_hash(),
         trust_bundle: StateDirectory::select_trust_bundle(directory, installed_bundle)?.into(),
-        storage_error: StateDirectory::check_write_access(directory).err(),
+        storage_error: check_write_access(directory).err(),
     };
     check_socket_path(&config.socket_path).map_err(|cause| AgentError::UnixSocket {
         path: config.socket_path.clone(),

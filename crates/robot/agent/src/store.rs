@@ -1,11 +1,11 @@
 //! The agent's files: its private key, the newest epoch and the pair keys.
 
 use std::fs::{File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use qlease_config::bundle::select_newest_bundle;
-use qlease_config::file::{FormatVersion, check_absent, create_directory};
+use qlease_config::file::{FormatVersion, check_absent, create_directory, reserve_space};
 use qlease_config::keys::check_private_access;
 use qlease_config::{
     ConfigError, FileAccess, read_file, read_toml, write_file, write_toml, write_trust_bundle,
@@ -21,9 +21,6 @@ const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
 
 /// Above the size of the largest cache whose robot IDs all have the maximum length.
 const PAIR_KEY_FILE_SIZE_MAX: usize = 9 << 20;
-
-/// The size of the test write, which is about that of a trust bundle of seven replicas.
-const WRITE_CHECK_SIZE: usize = 64 * 1024;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -97,11 +94,9 @@ impl StateDirectory {
         &self.path
     }
 
-    /// Fails if the directory at `path` is read-only or full. The test file has no name.
-    pub(crate) fn check_write_access(path: &Path) -> Result<(), ConfigError> {
-        tempfile::tempfile_in(path)
-            .and_then(|mut file| file.write_all(&vec![0; WRITE_CHECK_SIZE]))
-            .map_err(|cause| ConfigError::new(path, cause))
+    /// Lets [`Self::write_trust_bundle`] succeed after the file system has become full (R11).
+    pub(crate) fn reserve_bundle_space(&self) -> Result<(), ConfigError> {
+        reserve_space(&self.path.join(EPOCH_FILE_NAME))
     }
 
     /// Returns the stored bundle if its epoch is newer than that of `installed` (R11).

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_config::ConfigError;
+use qlease_config::file::check_write_access;
 use qlease_core::{Epoch, TrustBundle};
 use qlease_robot::PairKeyRecord;
 
@@ -58,6 +59,12 @@ impl StateWriter {
     ) {
         let mut shutdown = pin!(shutdown);
         let mut is_running = true;
+        // `write_changes` repeats this, and reports a failure.
+        let task = tokio::task::spawn_blocking(move || {
+            self.directory.reserve_bundle_space().ok();
+            self
+        });
+        self = task.await.expect("writing a file does not panic");
         while is_running {
             let has_failed = agent.lock().storage_error.is_some();
             let interval = if has_failed {
@@ -95,8 +102,9 @@ impl StateWriter {
             self.directory.write_pair_keys(&current.pair_keys)?;
             self.stored.pair_keys = current.pair_keys;
         }
+        self.directory.reserve_bundle_space()?;
         // Other files are written rarely, and an operator must know beforehand that they cannot be.
-        StateDirectory::check_write_access(self.directory.get_path())
+        check_write_access(self.directory.get_path())
     }
 }
 

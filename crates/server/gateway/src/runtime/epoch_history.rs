@@ -1,4 +1,4 @@
-//! Fetches the epoch changes that precede the configured bundle, when a robot asks for one (R11).
+//! Fetches the epoch changes that precede the initial bundle, when a robot asks for one (R11).
 //!
 //! The gateway has no bundle that could verify the first of them, so it takes that from f + 1
 //! replicas that agree on its result. Each later one is verified, and crosses the uplink once.

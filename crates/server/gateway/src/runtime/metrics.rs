@@ -50,6 +50,7 @@ pub(super) struct Metrics {
     site_version: Gauge,
     grants: Gauge,
     pub(super) cloned_keys: Gauge,
+    pub(super) storage_failed: Gauge,
     certificate_expiry: Gauge,
     certificate_age: Histogram,
 }
@@ -102,6 +103,11 @@ impl Metrics {
                 registry,
                 "cloned_keys",
                 "Robots whose key several processes used at once in the last five minutes",
+            ),
+            storage_failed: register_metric(
+                registry,
+                "storage_failed",
+                "Whether the state directory is full, read-only or damaged",
             ),
             grants: register_metric(registry, "grants", "Grants in the newest certified version"),
             certificate_expiry: register_metric(
@@ -170,7 +176,7 @@ impl Metrics {
 
 /// Records how old a lease would be if it left now, which is a renewal's latency without the radio (P5).
 pub(super) async fn sample_certificate_ages(shared: Arc<Shared>) -> std::io::Result<()> {
-    // The configured epoch must show before any replica has answered.
+    // The initial epoch must show before any replica has answered.
     shared
         .metrics
         .record_catalog(qlease_clock::read_monotonic_time(), &shared.catalog.read());

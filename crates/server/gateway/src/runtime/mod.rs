@@ -1,5 +1,6 @@
 //! The gateway process: UDP threads for robots, and Tokio tasks for replicas and operators.
 
+mod bundle_store;
 mod directory;
 mod epoch_history;
 mod feed_link;
@@ -19,6 +20,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use qlease_clock::read_monotonic_time;
@@ -52,6 +54,9 @@ const NONCE_QUEUE_LENGTH: usize = 16_384;
 /// The number of Tokio threads. With two, a large status response does not delay the feeds.
 const TASK_THREAD_COUNT: usize = 2;
 
+/// How long a stopping gateway keeps serving while it stores a new epoch.
+const BUNDLE_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Why a gateway could not start, or stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum RuntimeError {
@@ -69,19 +74,34 @@ pub enum RuntimeError {
     Io(#[from] io::Error),
 }
 
+/// The state with which a gateway starts.
+#[derive(Debug)]
+pub struct StartupReport {
+    /// The newer of the configured and the stored trust bundle (R11).
+    pub trust_bundle: TrustBundle,
+    /// Why the stored bundle cannot be read.
+    pub storage_error: Option<ConfigError>,
+}
+
 /// Runs a gateway until SIGTERM or SIGINT.
 pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
-    let (bundle, identity) = read_files(config)?;
+    let (report, identity) = read_files(config)?;
+    if let Some(error) = report.storage_error {
+        tracing::warn!(%error, "cannot read the stored trust bundle, so trust_bundle_file is used");
+    }
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(TASK_THREAD_COUNT)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
         let shutdown = listen_for_shutdown()?;
-        let mut server = Server::start(config, bundle, identity).await?;
+        let mut server = Server::start(config, report.trust_bundle, identity).await?;
         tracing::info!(site = config.site, address = %server.local_address, "gateway started");
         tokio::select! {
-            () = shutdown => Ok(()),
+            () = shutdown => {
+                server.wait_for_bundle_write().await;
+                Ok(())
+            }
             error = server.wait_for_failure() => Err(error.into()),
         }
     });
@@ -91,17 +111,22 @@ pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
 }
 
 /// Runs the checks with which [`run`] starts, except binding its ports. Changes nothing.
-pub fn check_startup(config: &GatewayConfig) -> Result<(), RuntimeError> {
-    read_files(config).map(drop)
+pub fn check_startup(config: &GatewayConfig) -> Result<StartupReport, RuntimeError> {
+    read_files(config).map(|(report, _)| report)
 }
 
 /// Without `key_file`, the identity is a temporary key, which only open feeds accept.
-fn read_files(config: &GatewayConfig) -> Result<(TrustBundle, Identity), RuntimeError> {
+fn read_files(config: &GatewayConfig) -> Result<(StartupReport, Identity), RuntimeError> {
     let key = match &config.key_file {
         Some(path) => read_signing_key(path)?,
         None => SigningKey::generate(SignatureSuite::MlDsa44),
     };
-    Ok((config.read_trust_bundle()?, Identity::new(&key)?))
+    let (trust_bundle, storage_error) = bundle_store::read_newest_bundle(config)?;
+    let report = StartupReport {
+        trust_bundle,
+        storage_error,
+    };
+    Ok((report, Identity::new(&key)?))
 }
 
 /// The state that the threads share.
@@ -133,6 +158,9 @@ impl Shared {
 struct Server {
     local_address: SocketAddr,
     tasks: JoinSet<io::Result<()>>,
+    shared: Arc<Shared>,
+    /// The epoch of the last attempt to store the trust bundle.
+    attempted_epoch: watch::Receiver<Epoch>,
 }
 
 impl Server {
@@ -192,40 +220,13 @@ impl Server {
                     .map_err(|_| io::Error::other("a UDP thread panicked"))?
             });
         }
-        let connections = Arc::<replica_connection::ConnectionPool>::default();
-        tasks.spawn(directory::follow_directory(
+        let (epoch_sender, attempted_epoch) = watch::channel(bundle.epoch);
+        tasks.spawn(bundle_store::persist_bundles(
             shared.clone(),
-            config.replica_addresses.clone(),
-            identity.clone(),
-            connections.clone(),
+            Arc::new(config.clone()),
+            epoch_sender,
         ));
-        tasks.spawn(epoch_history::fetch_requested_changes(
-            shared.clone(),
-            config.replica_addresses.clone(),
-            identity.clone(),
-            bundle.epoch,
-        ));
-        tasks.spawn(status_server::serve_status(
-            listener,
-            shared.clone(),
-            OperatorKeys::new(
-                config.replica_addresses.clone(),
-                identity.clone(),
-                connections,
-            ),
-        ));
-        tasks.spawn(zone_names::follow_epochs(shared.clone()));
-        for (id, address) in bundle
-            .iter_replica_ids()
-            .zip(config.replica_addresses.clone())
-        {
-            tasks.spawn(follow_replica(
-                shared.clone(),
-                id,
-                address,
-                identity.clone(),
-            ));
-        }
+        spawn_replica_clients(&mut tasks, &shared, config, &bundle, &identity, listener);
         let endpoints = config
             .replica_addresses
             .iter()
@@ -240,7 +241,22 @@ impl Server {
         Ok(Self {
             local_address,
             tasks,
+            shared,
+            attempted_epoch,
         })
+    }
+
+    async fn wait_for_bundle_write(&mut self) {
+        let epoch = self.shared.catalog.read().epochs.get_current_epoch();
+        let write = self
+            .attempted_epoch
+            .wait_for(|attempted| *attempted >= epoch);
+        if tokio::time::timeout(BUNDLE_WRITE_TIMEOUT, write)
+            .await
+            .is_err()
+        {
+            tracing::warn!(%epoch, "storing the trust bundle timed out");
+        }
     }
 
     /// Waits until a thread or task ends, and returns the cause.
@@ -250,5 +266,50 @@ impl Server {
             Some(Err(panic)) => panic.into(),
             Some(Ok(Ok(()))) | None => io::Error::other("a gateway task ended unexpectedly"),
         }
+    }
+}
+
+/// Spawns the tasks that use the replicas' client protocol.
+fn spawn_replica_clients(
+    tasks: &mut JoinSet<io::Result<()>>,
+    shared: &Arc<Shared>,
+    config: &GatewayConfig,
+    bundle: &TrustBundle,
+    identity: &Identity,
+    listener: Listener,
+) {
+    let connections = Arc::<replica_connection::ConnectionPool>::default();
+    tasks.spawn(directory::follow_directory(
+        shared.clone(),
+        config.replica_addresses.clone(),
+        identity.clone(),
+        connections.clone(),
+    ));
+    tasks.spawn(epoch_history::fetch_requested_changes(
+        shared.clone(),
+        config.replica_addresses.clone(),
+        identity.clone(),
+        bundle.epoch,
+    ));
+    tasks.spawn(status_server::serve_status(
+        listener,
+        shared.clone(),
+        OperatorKeys::new(
+            config.replica_addresses.clone(),
+            identity.clone(),
+            connections,
+        ),
+    ));
+    tasks.spawn(zone_names::follow_epochs(shared.clone()));
+    for (id, address) in bundle
+        .iter_replica_ids()
+        .zip(config.replica_addresses.clone())
+    {
+        tasks.spawn(follow_replica(
+            shared.clone(),
+            id,
+            address,
+            identity.clone(),
+        ));
     }
 }

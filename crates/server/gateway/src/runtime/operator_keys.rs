@@ -2,7 +2,7 @@
 //!
 //! The gateway asks at start and on status requests. A key counts if f + 1 replicas list it, so
 //! faulty replicas can add no reader, and a quorum of answers always includes that many correct ones.
-//! The configured bundle may name replaced replicas, so until a quorum has certified the site, a key
+//! The initial bundle may name replaced replicas, so until a quorum has certified the site, a key
 //! needs a quorum too.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -40,7 +40,8 @@ pub enum ProbeError {
 /// Subscribes at `replica`, waits for its first valid attestation, and then probes UDP.
 /// The caller sets the timeout.
 pub async fn probe_feed(config: &GatewayConfig, replica: ReplicaId) -> Result<(), ProbeError> {
-    let (bundle, identity) = read_files(config)?;
+    let (report, identity) = read_files(config)?;
+    let bundle = report.trust_bundle;
     bundle.get_replica_keys(replica).map_err(FeedError::from)?;
     let endpoint = create_endpoint(&config.replica_addresses[usize::from(replica.0)], &identity);
     let connection = connect(&endpoint).await?;
