@@ -101,6 +101,7 @@ impl Console {
             pending_errors,
             feed_warnings,
             disks,
+            restore_detector: Default::default(),
         });
         let router = create_router(state, token.clone(), public_origin);
         tasks.spawn(monitor.poll_cluster(snapshot_sender));

@@ -8,6 +8,7 @@
 //! active is restored as revoked, and a person decides which of them to reinstate.
 
 mod configuration;
+mod detection;
 mod plan;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use qlease_registry::{
 };
 
 pub use self::configuration::copy_configuration;
+pub use self::detection::{RestoreDetector, format_restore_reason, is_restore_reason};
 pub use self::plan::{Omission, RestorePlan};
 use super::create_changes;
 use crate::archive::{Removal, RemovalHistory, VerifiedArchive};

@@ -8,8 +8,8 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::{Extension, Json};
-use futures::{StreamExt, stream};
-use qlease_client::inventory::write_audit_csv;
+use futures::{StreamExt, future, stream};
+use qlease_client::inventory::{is_restore_reason, write_audit_csv};
 use qlease_client::{
     AuditFilter, Client, ClientError, DecisionSearch, DecisionState, DecisionSummary,
 };
@@ -50,7 +50,7 @@ pub(super) struct DecisionQuery {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct EventQuery {
-    after: Option<u64>,
+    after: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -147,16 +147,28 @@ pub(super) async fn stream_events(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
     let cluster_id = state.client.get_trust_bundle().cluster;
-    let position = parse_last_event_id(&headers)?.or(query.after.map(|sequence| (sequence, None)));
+    let position = match (headers.get("last-event-id"), &query.after) {
+        (Some(value), _) => Some(parse_event_id("Last-Event-ID", value.as_bytes())?),
+        (None, Some(text)) => Some(parse_event_id("after", text.as_bytes())?),
+        (None, None) => None,
+    };
+    let is_bare_sequence = matches!(position, Some((1.., None)));
     let after = match position {
         Some((sequence, Some(actual))) if actual == cluster_id.to_string() => sequence,
         Some((_, Some(actual))) => {
             return Err(ApiError::UnknownEvent(format!(
-                "Last-Event-ID is of cluster {actual:?}, expected cluster {cluster_id}"
+                "the event ID is of cluster {actual:?}, expected cluster {cluster_id}"
             )));
         }
+        Some((0, None)) => 0,
         Some((sequence, None)) => {
             check_sequence(&state.client, sequence).await?;
+            let mut detector = state.restore_detector.lock().await;
+            if detector.detect_restore(&state.client).await? {
+                return Err(ApiError::UnknownEvent(format!(
+                    "sequence {sequence} is ambiguous in a recovered cluster, expected an event's whole ID"
+                )));
+            }
             sequence
         }
         None => state.client.get_log_head().await?.sequence,
@@ -176,7 +188,11 @@ pub(super) async fn stream_events(
             }
         },
     );
-    let events = batches.flatten().map(move |decision| {
+    // A restore can begin after the check above. The follower's next request then gets the error.
+    let decisions = batches.flatten().take_while(move |decision| {
+        future::ready(!(is_bare_sequence && is_restore_reason(&decision.reason)))
+    });
+    let events = decisions.map(move |decision| {
         Event::default()
             .event("decision")
             .id(format_id(decision.sequence))
@@ -218,20 +234,20 @@ fn encode_csv(decisions: &[DecisionSummary]) -> Vec<u8> {
 }
 
 /// Returns the sequence, and the cluster unless the ID is only a number, as those of release 0.3 are.
-fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<(u64, Option<&str>)>, ApiError> {
-    let Some(value) = headers.get("last-event-id") else {
-        return Ok(None);
-    };
-    let position = value
-        .to_str()
+fn parse_event_id<'a>(
+    parameter: &str,
+    value: &'a [u8],
+) -> Result<(u64, Option<&'a str>), ApiError> {
+    let position = str::from_utf8(value)
         .ok()
         .and_then(|text| match text.split_once('-') {
             Some((sequence, cluster)) => Some((sequence.parse().ok()?, Some(cluster))),
             None => Some((text.parse().ok()?, None)),
         });
-    position.map(Some).ok_or_else(|| {
+    position.ok_or_else(|| {
         ApiError::InvalidRequest(format!(
-            "Last-Event-ID is {value:?}, expected the ID of an event or a sequence number"
+            "{parameter} is {:?}, expected the ID of an event or a sequence number",
+            String::from_utf8_lossy(value)
         ))
     })
 }
@@ -239,7 +255,7 @@ fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<(u64, Option<&str>)
 /// Rejects a `sequence` beyond the log's head, which can only be from another cluster.
 async fn check_sequence(client: &Client, sequence: u64) -> Result<(), ApiError> {
     for _ in 0..HEAD_READ_COUNT_MAX {
-        if sequence == 0 || sequence <= client.get_log_head().await?.sequence {
+        if sequence <= client.get_log_head().await?.sequence {
             return Ok(());
         }
         tokio::time::sleep(EVENT_POLL_INTERVAL).await;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use qlease_client::archive::VerifiedArchive;
 use qlease_client::format_time;
-use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan};
+use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan, format_restore_reason};
 use qlease_config::file::check_absent;
 use qlease_config::{OutputKind, write_output_file};
 use serde_json::json;
@@ -70,7 +70,6 @@ async fn restore_backup(
 ) -> anyhow::Result<()> {
     let archive = arguments.archive.read_archive(session)?;
     let (backup, session) = (&archive.registry, session.connect()?);
-    let cluster_id = backup.get_trust_bundle().cluster;
     session
         .client
         .check_restore(&archive)
@@ -93,10 +92,7 @@ async fn restore_backup(
         )
     })?;
 
-    let reason = format!(
-        "restored from cluster {cluster_id} at log sequence {} ({backup_time})",
-        backup.log_head().sequence
-    );
+    let reason = format_restore_reason(&archive);
     let active_robots = if arguments.assume_no_later_revocations {
         ActiveRobots::Active
     } else {
