@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes a robot on a healthy cluster while 130 other revocations from its host are in progress.
 
 The others start while three replicas are paused, and are then paused themselves, so that the result
 does not depend on which command connects first. The control has 20 others.
 """
 
+import resource
 import signal
 from pathlib import Path
 
@@ -26,6 +26,8 @@ def has_refused_connection(index):
 
 def check_bug(cluster):
     command_count = 20 if cluster.is_control else 130
+    # With this few descriptors, a replica gives operators no higher limit than other clients.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (2048, 2048))
     cluster.start_cluster()
     cluster.import_robots(command_count + 1)
     for index in 4, 5, 6:

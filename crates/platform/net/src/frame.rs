@@ -74,28 +74,45 @@ impl FrameReader {
                 return Ok(frame);
             }
             on_progress(self.buffer.len());
-            if self.buffer.capacity() == self.buffer.len() {
-                self.buffer.reserve(BUFFER_BYTES);
-            }
-            let read = self.stream.read_buf(&mut self.buffer);
-            match self.aborted.run_until_cancelled(read).await {
-                None => return Err(NetError::Aborted),
-                Some(Ok(0)) => return Err(NetError::Closed),
-                Some(Ok(_)) => {}
-                // Frames are self-delimiting, so a missing close_notify cannot truncate one.
-                Some(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                    return Err(NetError::Closed);
-                }
-                Some(Err(error)) => return Err(error.into()),
-            }
+            self.fill_buffer().await?;
         }
     }
 
+    /// Waits for the announced length of the next frame, and leaves that frame unread. Cancel safe.
+    pub async fn peek_frame_length(&mut self) -> Result<usize, NetError> {
+        loop {
+            if let Some(length) = self.get_frame_length() {
+                return Ok(length);
+            }
+            self.fill_buffer().await?;
+        }
+    }
+
+    async fn fill_buffer(&mut self) -> Result<(), NetError> {
+        if self.buffer.capacity() == self.buffer.len() {
+            self.buffer.reserve(BUFFER_BYTES);
+        }
+        let read = self.stream.read_buf(&mut self.buffer);
+        match self.aborted.run_until_cancelled(read).await {
+            None => Err(NetError::Aborted),
+            Some(Ok(0)) => Err(NetError::Closed),
+            Some(Ok(_)) => Ok(()),
+            // Frames are self-delimiting, so a missing close_notify cannot truncate one.
+            Some(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(NetError::Closed)
+            }
+            Some(Err(error)) => Err(error.into()),
+        }
+    }
+
+    fn get_frame_length(&self) -> Option<usize> {
+        Some(u32::from_le_bytes(*self.buffer.first_chunk::<PREFIX_BYTES>()?) as usize)
+    }
+
     fn take_frame(&mut self) -> Result<Option<Bytes>, NetError> {
-        let Some(prefix) = self.buffer.first_chunk::<PREFIX_BYTES>() else {
+        let Some(length) = self.get_frame_length() else {
             return Ok(None);
         };
-        let length = u32::from_le_bytes(*prefix) as usize;
         if length > self.max_frame_bytes {
             return Err(NetError::FrameTooLarge {
                 length,

@@ -15,6 +15,7 @@ use qlease_net::{
     Protocol, ServerKey,
 };
 use qlease_registry::{REQUEST_SIZE_MAX, Request};
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
@@ -109,7 +110,13 @@ impl Network {
         mut bundle: watch::Receiver<Arc<TrustBundle>>,
     ) {
         let (event_sender, mut link_events) = mpsc::channel(self.addresses.len());
-        let mut connections = Connections::default();
+        let descriptor_count_max = getrlimit(Resource::Nofile)
+            .current
+            .map_or(usize::MAX, |count| count as usize);
+        let mut connections = Connections {
+            operators: ConnectionPool::for_operators(descriptor_count_max),
+            ..Connections::default()
+        };
         bundle.mark_changed();
         loop {
             tokio::select! {
@@ -276,7 +283,7 @@ impl Network {
         } else {
             Origin::Host(address.ip())
         };
-        let result = pool.spawn_task(origin, |budget| async move {
+        let result = pool.spawn_task(Instant::now(), origin, |budget, eviction| async move {
             let local_ip = connection.get_local_address().ok().map(|local| local.ip());
             let (reader, writer) = connection.split(frame_size_max);
             let router = dispatcher.context.router.clone();
@@ -284,7 +291,10 @@ impl Network {
                 link,
                 Route::Accepted(writer.spawn_queue(queue_bytes), budget, local_ip),
             );
-            dispatcher.read_frames(reader, address, link, quota).await;
+            let reading = dispatcher.clone().read_frames(reader, address, link, quota);
+            if eviction.run_until_cancelled(reading).await.is_none() {
+                dispatcher.queue_inputs(link, (Inputs::from_disconnection(link), None));
+            }
             router.remove_route(link);
         });
         if let Err(error) = result {
@@ -390,6 +400,13 @@ impl Dispatcher {
                 next_report_time = Instant::now() + UPLOAD_REPORT_INTERVAL;
                 self.queue_inputs(link, (LedgerInput::UploadProgress.into(), None));
             }
+        };
+        let is_large_request = self.operator_key.is_some()
+            && reader.peek_frame_length().await? > UNKNOWN_CLIENT_FRAME_SIZE_MAX;
+        let _upload_permit = if is_large_request {
+            Some(quota.acquire_upload_permit().await)
+        } else {
+            None
         };
         let frame = reader.read_frame_with_progress(report_upload).await?;
         if let Some(frame) = self.context.environment.filter_inbound(link, frame) {

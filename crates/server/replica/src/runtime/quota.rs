@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
 use qlease_core::rate_limit::TokenBucket;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// The most frames of one sender that wait for a worker.
 const QUEUE_SLOT_COUNT: u32 = 64;
 
 /// The same for an operator, whose decisions the network threads verify while the ledger commits.
 const OPERATOR_SLOT_COUNT: u32 = 1024;
+
+/// The most large requests of one operator that are being received. It bounds their memory.
+const UPLOAD_COUNT_MAX: usize = 256;
 
 /// The size in bytes of all slots together. A larger frame takes several.
 const QUEUE_SIZE: usize = 4 << 20;
@@ -28,6 +31,7 @@ const BURST_WINDOW: Duration = Duration::from_millis(900);
 pub(super) struct Quota {
     slots: Arc<Semaphore>,
     slot_count: u32,
+    uploads: Semaphore,
     cpu_budget: Mutex<TokenBucket>,
     network_thread: tokio::sync::Mutex<()>,
 }
@@ -52,6 +56,7 @@ impl Quota {
         Arc::new(Self {
             slots: Arc::new(Semaphore::new(slot_count as usize)),
             slot_count,
+            uploads: Semaphore::new(UPLOAD_COUNT_MAX),
             cpu_budget: Mutex::default(),
             network_thread: tokio::sync::Mutex::default(),
         })
@@ -85,6 +90,14 @@ impl Quota {
             quota: self.clone(),
             _slots: slots,
         }
+    }
+
+    /// Waits until the sender may send another large request.
+    pub(super) async fn acquire_upload_permit(&self) -> SemaphorePermit<'_> {
+        self.uploads
+            .acquire()
+            .await
+            .expect("the semaphore is never closed")
     }
 
     /// Runs `work` on the calling network thread. All connections of the sender occupy at most one.
