@@ -9,7 +9,7 @@ use qlease_client::{Client, ClientOptions, SiteStatus};
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_cluster::{ClusterSpec, LocalCluster, Node};
 use qlease_core::status::SlowdownReason;
-use qlease_core::{RobotId, SignatureSuite, SigningKey, SiteId};
+use qlease_core::{Digest, RobotId, SignatureSuite, SigningKey, SiteId};
 use qlease_fixtures::{create_enrol_action, create_robot_id, create_zones, wait_for_ok_async};
 use qlease_registry::{
     Command, ConfigurationChange, Operator, RobotAction, RobotChange, Role, SiteDefinition,
@@ -66,8 +66,8 @@ async fn wait_for_status(
     .await;
 }
 
-/// Checks that a key reads no report until it is an operator's.
-async fn check_report_access(cluster: &LocalCluster, administrator: &Client) {
+/// Checks that a key reads no report until it is an operator's, and returns that operator's client and fingerprint.
+async fn check_report_access(cluster: &LocalCluster, administrator: &Client) -> (Client, Digest) {
     let mut options = ClientOptions::from_config(&cluster.get_operator_config()).unwrap();
     options.signing_key = SigningKey::generate(SignatureSuite::MlDsa44);
     let change = ConfigurationChange::AddOperator(Operator {
@@ -75,6 +75,7 @@ async fn check_report_access(cluster: &LocalCluster, administrator: &Client) {
         public_key: options.signing_key.get_public_key().clone(),
         role: Role::Viewer,
     });
+    let fingerprint = options.signing_key.get_public_key().compute_fingerprint();
     let client = Client::connect(options).unwrap();
     let gateways = [cluster.get_address(GATEWAY).into()];
     let status = client.fetch_site_status(&gateways, None, TIMEOUT).await;
@@ -96,10 +97,16 @@ async fn check_report_access(cluster: &LocalCluster, administrator: &Client) {
         status.robots.len() == ROBOT_COUNT
     })
     .await;
+    (client, fingerprint)
 }
 
 /// Checks a gateway whose first status request arrives after it has lost the replicas.
-async fn check_reports_during_outage(cluster: &LocalCluster, client: &Client, directory: &Path) {
+async fn check_reports_during_outage(
+    cluster: &LocalCluster,
+    client: &Client,
+    (viewer, viewer_key): (Client, Digest),
+    directory: &Path,
+) {
     cluster.kill_nodes(&[GATEWAY]);
     let log_file = cluster.get_layout().get_log_file(GATEWAY);
     std::fs::remove_file(&log_file).unwrap();
@@ -107,17 +114,26 @@ async fn check_reports_during_outage(cluster: &LocalCluster, client: &Client, di
     cluster.write_operator_config().unwrap();
     run_qlease(directory, "lease fetch robot-1 --out lease").assert_success();
     // A status request would itself make the gateway fetch the keys, so the test reads the log.
-    wait_for_ok_async(async || {
+    let check_log = |expected_count| {
         let log = std::fs::read_to_string(&log_file).unwrap();
-        log.contains("fetched the operator keys")
+        (log.matches("fetched the operator keys").count() == expected_count)
             .then_some(())
             .ok_or(log)
-    })
-    .await;
+    };
+    wait_for_ok_async(async || check_log(1)).await;
+    let removal = Command::Configure {
+        expected_version: client.get_configuration().await.unwrap().version,
+        change: ConfigurationChange::RemoveOperator(viewer_key),
+    };
+    client.submit_command(removal, "test").await.unwrap();
+    wait_for_ok_async(async || check_log(2)).await;
     cluster.kill_nodes(&Vec::from_iter((0..7).map(Node::Replica)));
     let gateways = [cluster.get_address(GATEWAY).into()];
     let status = client.fetch_site_status(&gateways, None, TIMEOUT).await;
     assert_eq!(status.gateways[0].error, None);
+    let status = viewer.fetch_site_status(&gateways, None, TIMEOUT).await;
+    let error = status.gateways[0].error.as_deref();
+    assert!(error.is_some_and(|error| error.contains("withheld")));
 }
 
 #[test]
@@ -158,7 +174,7 @@ async fn check_status_reports() {
         count_normal_robots(status) == ROBOT_COUNT
     })
     .await;
-    check_report_access(&cluster, &client).await;
+    let viewer = check_report_access(&cluster, &client).await;
 
     client
         .change_robots(
@@ -189,7 +205,7 @@ async fn check_status_reports() {
         count_normal_robots(status) == ROBOT_COUNT - 1
     })
     .await;
-    check_reports_during_outage(&cluster, &client, directory.path()).await;
+    check_reports_during_outage(&cluster, &client, viewer, directory.path()).await;
 }
 
 fn count_normal_robots(status: &SiteStatus) -> usize {

@@ -1,6 +1,6 @@
 //! Learns from the replicas which keys may read robots' status reports.
 //!
-//! The gateway asks at start and on status requests. A key counts if f + 1 replicas list it, so
+//! The gateway asks periodically and on status requests. A key counts if f + 1 replicas list it, so
 //! faulty replicas can add no reader, and a quorum of answers always includes that many correct ones.
 //! The initial bundle may name replaced replicas, so until a quorum has certified the site, a key
 //! needs a quorum too.
@@ -10,16 +10,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_config::HostAddress;
+use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::{Digest, MonotonicTime, TrustBundle};
 use qlease_net::Identity;
 use qlease_registry::{Request, Response};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 
 use super::replica_connection::{ConnectionPool, create_client_endpoint};
 
-/// How long a listed key is accepted without asking again, and so how long a removed one can read.
-const CACHE_LIFETIME: Duration = Duration::from_secs(30);
+/// How long after the start of a fetch a listed key is accepted without another, and so how long a
+/// removed one can read.
+const CACHE_LIFETIME: Duration = Duration::from_millis(2500);
 
 /// The shortest interval between two fetches, which any client with an unlisted key can cause.
 const FETCH_INTERVAL_MIN: Duration = Duration::from_secs(1);
@@ -31,6 +34,8 @@ pub(super) struct OperatorKeys {
     replica_addresses: Vec<HostAddress>,
     identity: Identity,
     connections: Arc<ConnectionPool>,
+    /// Each is locked during a request to its replica, which can outlast the fetch.
+    request_locks: [Arc<Mutex<()>>; REPLICA_COUNT_MAX],
     /// Locked during a fetch, so that concurrent requests share its result.
     cache: Mutex<KeyCache>,
 }
@@ -45,6 +50,7 @@ impl OperatorKeys {
             replica_addresses,
             identity,
             connections,
+            request_locks: Default::default(),
             cache: Mutex::default(),
         }
     }
@@ -53,27 +59,31 @@ impl OperatorKeys {
     pub(super) async fn contains_key(&self, bundle: &TrustBundle, fingerprint: &Digest) -> bool {
         let mut cache = self.cache.lock().await;
         if cache.is_fetch_due(qlease_clock::read_monotonic_time(), fingerprint) {
-            let answers = self.fetch_answers(bundle).await;
-            cache.record_answers(qlease_clock::read_monotonic_time(), bundle, &answers);
+            self.update_cache(&mut cache, bundle).await;
         }
         cache.keys.contains(fingerprint)
     }
 
-    /// Fetches the keys unless some are known, and returns whether some are known afterwards.
+    /// Fetches the keys, and returns how many are known afterwards.
     /// Requires that a quorum of `bundle` has certified the site since the gateway started.
-    pub(super) async fn fill_empty_cache(&self, bundle: &TrustBundle) -> bool {
+    pub(super) async fn refresh_cache(&self, bundle: &TrustBundle) -> usize {
         let mut cache = self.cache.lock().await;
         cache.is_epoch_confirmed = true;
-        if cache.keys.is_empty() {
-            let answers = self.fetch_answers(bundle).await;
-            cache.record_answers(qlease_clock::read_monotonic_time(), bundle, &answers);
-        }
-        !cache.keys.is_empty()
+        self.update_cache(&mut cache, bundle).await;
+        cache.keys.len()
+    }
+
+    async fn update_cache(&self, cache: &mut KeyCache, bundle: &TrustBundle) {
+        let start_time = qlease_clock::read_monotonic_time();
+        let answers = self.fetch_answers(bundle).await;
+        let now = qlease_clock::read_monotonic_time();
+        cache.fetch_duration = now.saturating_duration_since(start_time);
+        cache.record_answers(now, bundle, &answers);
     }
 
     /// Returns the first quorum of answers, or those that arrive within [`FETCH_TIMEOUT`].
     async fn fetch_answers(&self, bundle: &TrustBundle) -> Vec<BTreeSet<Digest>> {
-        let mut tasks = JoinSet::new();
+        let (mut tasks, deadline) = (JoinSet::new(), Instant::now() + FETCH_TIMEOUT);
         for ((address, keys), replica) in self
             .replica_addresses
             .iter()
@@ -82,21 +92,23 @@ impl OperatorKeys {
         {
             let endpoint = create_client_endpoint(address, keys, &self.identity);
             let connections = self.connections.clone();
-            tasks.spawn(tokio::time::timeout(FETCH_TIMEOUT, async move {
+            let lock = self.request_locks[usize::from(replica.0)].clone();
+            tasks.spawn(async move {
+                let _guard = timeout_at(deadline, lock.lock()).await?;
                 connections
                     .send_request(replica, &endpoint, Request::GetOperatorKeys)
                     .await
-            }));
+            });
         }
         let mut answers = Vec::new();
         while answers.len() < bundle.get_quorum_size()
-            && let Some(result) = tasks.join_next().await
+            && let Ok(Some(result)) = timeout_at(deadline, tasks.join_next()).await
         {
-            if let Ok(Ok(Ok(Response::OperatorKeys(keys)))) = result {
+            if let Ok(Ok(Response::OperatorKeys(keys))) = result {
                 answers.push(keys);
             }
         }
-        // Cancelling the other requests would close their connections.
+        // Cancelling the other requests would close their connections, and load the uplink with handshakes.
         tasks.detach_all();
         answers
     }
@@ -106,20 +118,21 @@ impl OperatorKeys {
 struct KeyCache {
     keys: BTreeSet<Digest>,
     fetched_at: Option<MonotonicTime>,
+    fetch_duration: Duration,
     is_epoch_confirmed: bool,
 }
 
 impl KeyCache {
     fn is_fetch_due(&self, now: MonotonicTime, fingerprint: &Digest) -> bool {
         let interval = if self.keys.contains(fingerprint) {
-            CACHE_LIFETIME
+            CACHE_LIFETIME.saturating_sub(self.fetch_duration)
         } else {
             FETCH_INTERVAL_MIN
         };
         self.fetched_at.is_none_or(|time| time + interval <= now)
     }
 
-    /// Only a quorum of answers removes keys, so operators keep seeing the fleet during an outage.
+    /// Only f + 1 answers that lack a key remove it, so operators keep seeing the fleet during an outage.
     fn record_answers(
         &mut self,
         now: MonotonicTime,
@@ -130,6 +143,13 @@ impl KeyCache {
         if answers.len() >= bundle.get_quorum_size() {
             self.keys.clear();
         }
+        self.keys.retain(|key| {
+            // A replica without state lists no key.
+            let omissions = answers
+                .iter()
+                .filter(|keys| !keys.is_empty() && !keys.contains(key));
+            omissions.count() <= bundle.get_fault_count_max()
+        });
         let mut counts = BTreeMap::<Digest, usize>::new();
         for fingerprint in answers.iter().flatten() {
             *counts.entry(*fingerprint).or_default() += 1;
@@ -164,7 +184,7 @@ mod tests {
     }
 
     #[test]
-    fn two_faulty_replicas_change_no_key_and_only_a_quorum_removes_one() {
+    fn two_faulty_replicas_change_no_key_and_a_quorum_replaces_one() {
         let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
         cache.is_epoch_confirmed = true;
         for (listed_keys, expected) in [
@@ -185,6 +205,7 @@ mod tests {
         let cache = KeyCache {
             keys: [OPERATOR].into(),
             fetched_at: Some(start),
+            fetch_duration: Duration::ZERO,
             is_epoch_confirmed: true,
         };
         assert!(!cache.is_fetch_due(start, &OTHER));
@@ -193,9 +214,17 @@ mod tests {
         assert!(cache.is_fetch_due(start + CACHE_LIFETIME, &OPERATOR));
     }
 
-    /// `operator remove` states that the key stops working at once. This allows the 2.5 s of P3.
     #[test]
-    #[should_panic(expected = "known bug removed-operator-reads-reports")]
+    fn three_replicas_with_state_remove_a_key_without_a_quorum() {
+        let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
+        cache.keys = [OPERATOR, OTHER].into();
+        cache.record_answers(MonotonicTime::ZERO, &bundle, &vec![BTreeSet::new(); 3]);
+        assert_eq!(cache.keys, [OPERATOR, OTHER].into());
+        cache.record_answers(MonotonicTime::ZERO, &bundle, &vec![[OTHER].into(); 3]);
+        assert_eq!(cache.keys, [OTHER].into());
+    }
+
+    #[test]
     fn removed_key_is_not_accepted_without_a_fetch_after_2500_ms() {
         let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
         let answers = vec![BTreeSet::from([OPERATOR]); bundle.get_quorum_size()];
@@ -203,7 +232,7 @@ mod tests {
         assert!(cache.keys.contains(&OPERATOR));
         assert!(
             cache.is_fetch_due(MonotonicTime::from_millis(2500), &OPERATOR),
-            "known bug removed-operator-reads-reports: the cached key is still accepted"
+            "the cached key is still accepted"
         );
     }
 }

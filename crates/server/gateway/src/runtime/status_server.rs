@@ -29,6 +29,10 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const PREFETCH_DELAY_MIN: Duration = Duration::from_secs(1);
 const PREFETCH_DELAY_MAX: Duration = Duration::from_secs(60);
 
+/// The interval between later fetches without a status request. A gateway that loses its uplink knows
+/// of every removal that is older.
+const KEY_REFRESH_INTERVAL: Duration = Duration::from_secs(20);
+
 const CLONE_COUNT_INTERVAL: Duration = Duration::from_secs(2);
 
 struct StatusServer {
@@ -71,10 +75,10 @@ pub(super) async fn serve_status(
 }
 
 impl StatusServer {
-    /// Learns the keys as soon as the replicas certify the site. The first status request may arrive
-    /// only after an outage has begun, when the replicas cannot confirm its key.
+    /// Learns the keys as soon as the replicas certify the site, and keeps them current. A status request
+    /// may arrive only after an outage has begun, when the replicas cannot confirm its key.
     async fn prefetch_operator_keys(self: Arc<Self>) {
-        let mut delay = PREFETCH_DELAY_MIN;
+        let (mut delay, mut logged_count) = (PREFETCH_DELAY_MIN, 0);
         loop {
             tokio::time::sleep(delay).await;
             let now = read_monotonic_time();
@@ -82,11 +86,15 @@ impl StatusServer {
                 continue;
             }
             let bundle = self.get_newest_bundle();
-            if self.operator_keys.fill_empty_cache(&bundle).await {
-                tracing::info!("fetched the operator keys");
-                return;
+            let key_count = self.operator_keys.refresh_cache(&bundle).await;
+            if std::mem::replace(&mut logged_count, key_count) != key_count {
+                tracing::info!(key_count, "fetched the operator keys");
             }
-            delay = (delay * 2).min(PREFETCH_DELAY_MAX);
+            if key_count > 0 {
+                delay = KEY_REFRESH_INTERVAL;
+            } else {
+                delay = (delay * 2).min(PREFETCH_DELAY_MAX);
+            }
         }
     }
 
