@@ -1,6 +1,6 @@
 # Blocking a released ID ends the pause of its retired vehicle
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A retired robot's vehicle stays paused, also after `robot release`, until its ID is enrolled again or an active robot
   has its labels (CL24).
@@ -11,4 +11,7 @@
   `unenrolled`, so neither finds it.
 - **Related:** `robot move` of a revoked robot also ends its pause at the former site, where the vehicle may still stand. That was
   run once, and the script omits it.
-- **Test:** `testing/regressions/clients/vda5050-block-ends-pause.py`, expected to fail.
+- **Fix:** `robot explain` gives the former site and labels of every ID without a site, and the bridge treats a blocked ID like a released one.
+  A moved robot belongs to its new site's bridge, which is unchanged.
+- **Cost:** The bridge lists all revoked robots once a minute, and when the retired or released IDs change.
+- **Test:** `testing/regressions/clients/vda5050-block-ends-pause.py`.

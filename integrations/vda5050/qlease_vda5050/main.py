@@ -31,6 +31,8 @@ REGISTRY_POLL_INTERVAL_S = 1
 
 PAUSE_POLL_INTERVAL_S = 0.1
 RECONNECT_DELAY_MAX_S = 2
+# Paho closes a connection after at most twice this time without an answer.
+KEEPALIVE_S = 4
 
 MQTT_PORT = 1883
 MQTT_TLS_PORT = 8883
@@ -60,7 +62,7 @@ def main() -> None:
         arguments.vda_version,
         arguments.topic_prefix.rstrip("/") or TOPIC_PREFIXES[arguments.vda_version[0]],
     )
-    client.connect_async(arguments.broker_host, arguments.broker_port)
+    client.connect_async(arguments.broker_host, arguments.broker_port, KEEPALIVE_S)
     client.loop_start()
     sources: dict[str, FetchVehicles] = {
         "revoked": lambda: fetch_revoked_robots(arguments.qlease, arguments.site),

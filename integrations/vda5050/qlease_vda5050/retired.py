@@ -28,6 +28,9 @@ RESULT_TIMEOUT_S = 0.5
 # The list of the site's robots only orders the checks, and can be large.
 SITE_LIST_INTERVAL_S = 60
 
+# The interval of that list while one poll cannot recheck all retirements.
+BACKLOG_SITE_LIST_INTERVAL_S = 3
+
 # A robot's ID and version. A released ID can be retired again, with a higher version.
 Retirement = tuple[str, int]
 
@@ -44,7 +47,11 @@ class RetiredRobots:
         self._program = program
         self._site = site
         self._site_robot_ids: set[str] = set()
+        self._active_vehicles: set[Vehicle | None] = set()
         self._site_listed_at = -math.inf
+        self._unblocked: set[Retirement] = set()
+        self._blocked: set[Retirement] = set()
+        self._blocked_list_deadline = -math.inf
         self._poll_numbers = count()
         self._listed: set[Retirement] = set()
         self._queue: PriorityQueue[tuple[bool, int, Retirement]] = PriorityQueue()
@@ -65,12 +72,7 @@ class RetiredRobots:
         """Return each checked robot's vehicle by robot ID, unless it was enrolled again."""
         if not all(worker.is_alive() for worker in self._workers):
             raise RuntimeError("a worker that checks retirements stopped")
-        # In the other order, a release between the two commands would hide its robot.
-        retirements = {
-            (robot["id"], robot["version"])
-            for status in ("retired", "unenrolled")
-            for robot in list_robots(self._program, f"--status={status}")
-        }
+        retirements = self._list_retirements()
         self._schedule_checks(retirements)
         self._refresh_site_robot_ids()
         with self._condition:
@@ -80,6 +82,25 @@ class RetiredRobots:
                 for (robot_id, version), vehicle in self._vehicles.items()
                 if (robot_id, version) in retirements and vehicle not in self._enrolled_again
             }
+
+    def _list_retirements(self) -> set[Retirement]:
+        """Return the retired, released and blocked IDs."""
+        # In another order, a release or block between two commands would hide its robot.
+        unblocked = {
+            (robot["id"], robot["version"])
+            for status in ("retired", "unenrolled")
+            for robot in list_robots(self._program, f"--status={status}")
+        }
+        # Only the list of all sites' revoked robots has the blocked IDs, and it can be large.
+        if unblocked != self._unblocked or time.monotonic() >= self._blocked_list_deadline:
+            self._blocked = {
+                (robot["id"], robot["version"])
+                for robot in list_robots(self._program, "--status=revoked")
+                if robot["site"] is None
+            }
+            self._unblocked = unblocked
+            self._blocked_list_deadline = time.monotonic() + SITE_LIST_INTERVAL_S
+        return unblocked | self._blocked
 
     def _schedule_checks(self, retirements: set[Retirement]) -> None:
         poll_number = next(self._poll_numbers)
@@ -98,10 +119,29 @@ class RetiredRobots:
                 self._queue.put(entry)
 
     def _refresh_site_robot_ids(self) -> None:
-        if time.monotonic() >= self._site_listed_at + SITE_LIST_INTERVAL_S:
+        has_backlog = len(self._recheck_queue) > WORKER_COUNT
+        interval_s = BACKLOG_SITE_LIST_INTERVAL_S if has_backlog else SITE_LIST_INTERVAL_S
+        if time.monotonic() >= self._site_listed_at + interval_s:
             self._site_listed_at = time.monotonic()
             robots = list_robots(self._program, f"--site={self._site}")
             self._site_robot_ids.update(robot["id"] for robot in robots)
+            active_vehicles = {
+                parse_vehicle(robot["labels"]) for robot in robots if robot["status"] == "active"
+            }
+            added = active_vehicles - self._enrolled_again
+            removed = self._active_vehicles - active_vehicles
+            self._recheck_vehicles((added | removed) - {None})
+            self._active_vehicles = active_vehicles
+
+    def _recheck_vehicles(self, vehicles: set[Vehicle | None]) -> None:
+        """Check the retirements of `vehicles` out of turn, but after the site's new ones."""
+        with self._condition:
+            for item in [
+                item for item in self._recheck_queue if self._vehicles.get(item) in vehicles
+            ]:
+                self._recheck_queue.remove(item)
+                self._pending_count += 1
+                self._queue.put((False, 1, item))
 
     def _run_checks(self) -> None:
         while True:
@@ -126,7 +166,9 @@ class RetiredRobots:
                 run_robot_command(self._program, "explain", "--", retirement[0])
             )
             site, labels = explanation.get("former_site"), explanation.get("former_labels")
-            if site not in (None, self._site):
+            # An ID whose whole history has no site was blocked without ever being enrolled.
+            has_whole_history = any(event["version"] == 1 for event in explanation["history"])
+            if site != self._site and (site is not None or has_whole_history):
                 return False
             if site is None or labels is None:
                 self._log_state(retirement, "is not paused: its site and labels are unavailable")

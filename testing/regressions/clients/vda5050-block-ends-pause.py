@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Blocks the ID of a retired and released robot, and then resumes its vehicle.
 
 The control does not block the ID.

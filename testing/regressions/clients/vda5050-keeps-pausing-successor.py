@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Enrols a retired vehicle under a new ID in a site with 160 earlier retirements, and resumes it.
 
 The control has no earlier retirements.

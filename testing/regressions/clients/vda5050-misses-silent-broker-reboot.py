@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Restarts the broker as after a power loss of its host, and then resumes a revoked vehicle.
 
 The control kills only the broker's process, so the bridge's connection is closed.

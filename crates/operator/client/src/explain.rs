@@ -26,9 +26,9 @@ pub struct Explanation {
     pub report: Option<ReportedStatus>,
     /// The latest changes, newest first. Empty if too few replicas have that part of the audit log.
     pub history: Vec<HistoryEvent>,
-    /// The last site of a retired or released robot, if that part of the audit log is available.
+    /// The last site of a retired, released or blocked ID, if that part of the audit log is available.
     pub former_site: Option<String>,
-    /// The last labels of a retired or released robot, if that part of the audit log is available.
+    /// The last labels of a retired, released or blocked ID, if that part of the audit log is available.
     pub former_labels: Option<Labels>,
 }
 
@@ -88,11 +88,9 @@ impl Client {
         let robot = sites.describe_robot(robot_id, &record);
         let revocation = self.explain_revocations(robot_id, record).await;
         let events = events.unwrap_or_default();
-        let former = match robot.status {
-            RobotStatus::Retired | RobotStatus::Unenrolled => {
-                self.find_former_enrolment(robot_id, &events).await
-            }
-            _ => Default::default(),
+        let former = match robot.site {
+            None => self.find_former_enrolment(robot_id, &events).await,
+            Some(_) => Default::default(),
         };
         let history: Vec<_> = events
             .into_iter()
