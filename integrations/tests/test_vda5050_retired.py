@@ -23,14 +23,17 @@ class FakeRegistry:
     def run_command(self, _program: str, subcommand: str, *arguments: str) -> str:
         if subcommand == "list":
             lists = {("--status=retired",): self.retired_ids, ("--site=north",): self.enrolled_ids}
-            return json.dumps([{"id": item, "version": 2} for item in lists.get(arguments, [])])
+            fields = {"version": 2, "status": "active", "labels": {}}
+            return json.dumps([{"id": item, **fields} for item in lists.get(arguments, [])])
         robot_id = arguments[-1]
         self.explained_ids.append(robot_id)
         self.permits.acquire()
         if robot_id in self.failing_ids:
             raise RegistryError("timeout")
         labels = {"vda5050.manufacturer": "acme", "vda5050.serial_number": robot_id}
-        return json.dumps({"former_site": robot_id.split("-")[0], "former_labels": labels})
+        return json.dumps(
+            {"former_site": robot_id.split("-")[0], "former_labels": labels, "history": []}
+        )
 
 
 @pytest.fixture
