@@ -33,6 +33,7 @@ of 1 s did the same. The backlog then stayed overdue, which kept the window open
 opens by 4 MiB a second, and overdue commits count as progress unless they only trickle.
 
 The price is that a blocked revocation behind 9,000 others of its author reaches the replicas after 7 s.
+That was [fixed later](bugs/revocation-deadline-starts-late.md).
 
 ## The bounded window on separate hosts
 

@@ -15,6 +15,12 @@ pub trait Application {
         Default::default()
     }
 
+    /// Returns whether `replica_id` has sent nothing for so long that no proposal is expected from it.
+    /// This affects only speed, so replicas may disagree.
+    fn is_replica_unreachable(&self, _replica_id: ReplicaId) -> bool {
+        false
+    }
+
     /// Builds a valid payload of at most [`PAYLOAD_SIZE_MAX`](crate::PAYLOAD_SIZE_MAX).
     ///
     /// This is also called without pending work, to finish a height that other replicas started.

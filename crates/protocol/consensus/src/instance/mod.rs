@@ -260,6 +260,9 @@ impl Instance {
                 step: Step::Propose,
             }));
         }
+        if let Some(step) = self.find_skippable_step(application) {
+            return Ok(Some(VerifiedInput::Timeout { round, step }));
+        }
         let statements = self.host.signatures.list_round(round);
         let nil_precommits =
             statements.filter(|signed| signed.statement.claim == Claim::Precommit(None));
@@ -293,6 +296,22 @@ impl Instance {
                 None => return Ok(None),
             }
         }
+    }
+
+    /// Returns the current step if it waits for the block of an unreachable proposer. Without that block
+    /// this replica can only vote nil. Rounds after the first f always wait, because the network may be slow.
+    fn find_skippable_step(&self, application: &dyn Application) -> Option<Step> {
+        let (parameters, round) = (&self.host.parameters, self.get_round());
+        let step = match &self.core.driver {
+            driver if driver.step_is_propose() => Step::Propose,
+            driver if driver.step_is_prevote() => Step::Prevote,
+            _ => return None,
+        };
+        let mut statements = self.host.signatures.list_round(round);
+        let is_skippable = (round as usize) < parameters.validators.get_fault_count_max()
+            && application.is_replica_unreachable(parameters.select_proposer(round))
+            && statements.all(|signed| signed.statement.claim.step() != Step::Propose);
+        is_skippable.then_some(step)
     }
 
     fn poll_deferred_proposal(&mut self) -> Option<VerifiedInput> {

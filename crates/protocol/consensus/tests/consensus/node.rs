@@ -24,11 +24,17 @@ pub(crate) struct Mempool {
     now: MonotonicTime,
     arrival_times: BTreeMap<u8, MonotonicTime>,
     pub(crate) committed_requests: BTreeSet<u8>,
+    /// Bit i is set if replica i counts as unreachable.
+    pub(crate) unreachable_bits: u8,
 }
 
 impl Application for Mempool {
     fn has_pending_work(&self) -> bool {
         !self.arrival_times.is_empty()
+    }
+
+    fn is_replica_unreachable(&self, replica_id: ReplicaId) -> bool {
+        self.unreachable_bits & (1 << replica_id.0) != 0
     }
 
     fn build_payload(&mut self) -> Vec<u8> {

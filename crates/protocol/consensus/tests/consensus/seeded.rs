@@ -151,34 +151,44 @@ impl AdversarialNetwork {
 
 #[test]
 fn random_schedules_keep_agreement_and_recover() {
-    run_seeds(false, false);
+    run_seeds(false, false, false);
 }
 
 #[test]
 fn certificates_assembled_by_byzantine_replicas_break_nothing() {
-    run_seeds(true, false);
+    run_seeds(true, false, false);
 }
 
 #[test]
 fn restarts_that_lose_the_first_proposal_break_nothing() {
-    run_seeds(true, true);
+    run_seeds(true, true, false);
 }
 
-fn run_seeds(assembles_certificates: bool, syncs_summary: bool) {
+#[test]
+fn false_reports_of_unreachable_replicas_break_nothing() {
+    run_seeds(true, true, true);
+}
+
+fn run_seeds(assembles_certificates: bool, syncs_summary: bool, suspects_peers: bool) {
     let seeds = std::env::var("QLEASE_SEEDS").unwrap_or_else(|_| "0..24".to_owned());
     let (start, end) = seeds
         .split_once("..")
         .expect("QLEASE_SEEDS has the form START..END");
     for seed in start.parse::<u64>().unwrap()..end.parse().unwrap() {
         assert!(
-            std::panic::catch_unwind(|| run_seed(seed, assembles_certificates, syncs_summary))
-                .is_ok(),
+            std::panic::catch_unwind(|| run_seed(
+                seed,
+                assembles_certificates,
+                syncs_summary,
+                suspects_peers
+            ))
+            .is_ok(),
             "seed {seed} failed"
         );
     }
 }
 
-fn run_seed(seed: u64, assembles_certificates: bool, syncs_summary: bool) {
+fn run_seed(seed: u64, assembles_certificates: bool, syncs_summary: bool, suspects_peers: bool) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let first = rng.random_range(0..7u8);
     let faulty_replicas = [first, (first + rng.random_range(1..7)) % 7];
@@ -196,6 +206,9 @@ fn run_seed(seed: u64, assembles_certificates: bool, syncs_summary: bool) {
     cluster.nodes.extend(faulty_replicas.map(Node::new));
     for node in &mut cluster.nodes {
         node.syncs_summary = syncs_summary;
+        if suspects_peers {
+            node.mempool.unreachable_bits = rng.random();
+        }
     }
 
     for request in 0..FAULT_STEP_COUNT {

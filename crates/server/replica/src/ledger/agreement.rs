@@ -59,6 +59,7 @@ impl Agreement {
             is_delayed: now >= self.pacer.get_proposal_time() + context.options.timeouts.propose,
             peers_ready_at: self.peers_ready_at,
             mempool,
+            peers,
             nonces: peers.list_pending_nonces(),
             objection_times: &mut self.objection_times,
             registry: &log.state.registry,

@@ -3,6 +3,9 @@
 //! A decision's effect changes only with its robots, so it is evaluated on arrival and again after a
 //! block has changed one of them. Until then, it counts as affecting each site that the block changed
 //! and that its author may change.
+//!
+//! A decision may have waited unread behind its author's full window. Waiting while that window commits
+//! is backpressure, so its deadline counts from its arrival or the window's last progress, whichever is earlier.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -20,7 +23,9 @@ const EVALUATED_CHANGE_COUNT_MAX: usize = 100_000;
 #[derive(Debug)]
 struct Removal {
     decision: VerifiedDecision,
-    deadline: MonotonicTime,
+    received_at: MonotonicTime,
+    /// Whether the decision may have been submitted long before `received_at`.
+    is_delayed: bool,
     sites: BTreeSet<SiteId>,
     /// If false, `sites` is a superset of the affected sites.
     is_exact: bool,
@@ -43,6 +48,7 @@ impl DeadlineTracker {
         now: MonotonicTime,
         arrival_index: u64,
         decision: VerifiedDecision,
+        is_delayed: bool,
         registry: &Registry,
     ) {
         let removals = self
@@ -51,7 +57,8 @@ impl DeadlineTracker {
             .or_default();
         let changes = decision.get_signed().decision.command.get_robot_changes();
         let removal = Removal {
-            deadline: now + REVOCATION_DEADLINE,
+            received_at: now,
+            is_delayed,
             sites: registry.find_sites_losing_trust(decision.get_signed()),
             is_exact: true,
             robot_hashes: sort_hashes(changes.iter().map(hash_robot_id).collect()),
@@ -87,14 +94,17 @@ impl DeadlineTracker {
     }
 
     /// Returns, for each site, when its oldest effective revocation becomes overdue.
+    /// `get_progress_time` returns the last progress of an author's window.
     pub(super) fn compute_site_deadlines(
         &mut self,
         registry: &Registry,
+        get_progress_time: impl Fn(Digest) -> MonotonicTime,
     ) -> BTreeMap<SiteId, MonotonicTime> {
         self.removals.retain(|_, removals| !removals.is_empty());
         self.invalidate_evaluations(registry);
         let mut deadlines = BTreeMap::new();
-        for removals in self.removals.values_mut() {
+        for (author, removals) in &mut self.removals {
+            let progressed_at = get_progress_time(*author);
             let mut change_count = 0;
             for removal in removals.values_mut() {
                 let signed = removal.decision.get_signed();
@@ -103,9 +113,15 @@ impl DeadlineTracker {
                     removal.sites = registry.find_sites_losing_trust(signed);
                     removal.is_exact = true;
                 }
+                let start_time = if removal.is_delayed {
+                    removal.received_at.min(progressed_at)
+                } else {
+                    removal.received_at
+                };
+                let overdue_at = start_time + REVOCATION_DEADLINE;
                 for site in &removal.sites {
-                    let deadline = deadlines.entry(*site).or_insert(removal.deadline);
-                    *deadline = removal.deadline.min(*deadline);
+                    let deadline = deadlines.entry(*site).or_insert(overdue_at);
+                    *deadline = overdue_at.min(*deadline);
                 }
             }
         }

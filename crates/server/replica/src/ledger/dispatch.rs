@@ -23,7 +23,7 @@ impl Ledger {
     ) -> Result<(), ReplicaError> {
         match input {
             LedgerInput::PeerConnected(peer) => {
-                self.reset_backoff(peer);
+                self.reset_backoff(now, peer);
                 self.send_heartbeat(now, [peer]);
             }
             LedgerInput::Peer(peer, message) => self.handle_peer_message(now, peer, message)?,
@@ -362,7 +362,7 @@ impl Ledger {
             self.mempool.remove_holder(peer);
         }
         if !was_connected || change == SessionChange::Started {
-            self.reset_backoff(peer);
+            self.reset_backoff(now, peer);
         }
         if change == SessionChange::Duplicated {
             self.context.evidence.record_violation(
@@ -377,7 +377,8 @@ impl Ledger {
     }
 
     /// Repeats messages at the shortest interval again, because `peer` may have lost them.
-    fn reset_backoff(&mut self, peer: ReplicaId) {
+    fn reset_backoff(&mut self, now: MonotonicTime, peer: ReplicaId) {
+        self.outgoing_transfers.handle_reconnection(now, peer);
         self.context.incoming_transfers.handle_reconnection(peer);
         self.decision_fetcher.reset_backoff(peer);
         self.holding_reporter.handle_reconnection(peer);

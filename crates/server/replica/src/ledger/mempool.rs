@@ -5,7 +5,7 @@ mod holders;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
+use qlease_core::{Digest, Height, MonotonicTime, ReplicaId, SiteId};
 use qlease_registry::{
     BACKLOG_SIZE_MAX, DECISION_SIZE_MAX, DecisionDigest, DecisionRecord, KeyRegistration, Outcome,
     Registry, Rejection, RulesVersion, SignedDecision, VerifiedDecision, VerifiedSignatures,
@@ -87,7 +87,7 @@ pub(super) struct Mempool {
     class_sizes: [usize; 2],
     pub(super) key_registrations: BTreeMap<ReplicaId, PendingRegistration>,
     pub(super) block_space: BlockSpace,
-    pub(super) deadlines: DeadlineTracker,
+    deadlines: DeadlineTracker,
 }
 
 impl Mempool {
@@ -125,14 +125,19 @@ impl Mempool {
         self.bulk_arrival_count += u64::from(demand.is_bulk());
         let queue = self.queues.entry(demand.queue).or_default();
         queue.arrival_indexes.insert(self.arrival_count);
+        let backlog = self.backlogs.entry(demand.queue).or_default();
         if demand.queue.priority == Priority::RemovesTrust {
-            self.deadlines
-                .add_decision(now, self.arrival_count, decision.clone(), registry);
+            self.deadlines.add_decision(
+                now,
+                self.arrival_count,
+                decision.clone(),
+                backlog.can_delay_decision(),
+                registry,
+            );
         }
         let hash = decision.get_hash();
         // Before rules version 3, peers report only bulk decisions on arrival.
         let is_available = rules_version < RulesVersion::V3 && !demand.is_bulk();
-        let backlog = self.backlogs.entry(demand.queue).or_default();
         let pending = PendingDecision {
             decision,
             demand,
@@ -160,6 +165,17 @@ impl Mempool {
             })
             .map(|(id, ..)| id.author)
             .collect()
+    }
+
+    /// R8: returns, for each site, when its first effective revocation becomes overdue.
+    pub(super) fn compute_site_deadlines(
+        &mut self,
+        registry: &Registry,
+    ) -> BTreeMap<SiteId, MonotonicTime> {
+        self.deadlines.compute_site_deadlines(registry, |author| {
+            let priority = Priority::RemovesTrust;
+            self.backlogs[&QueueId { priority, author }].get_progress_time()
+        })
     }
 
     /// Iterates over the small decisions that lack a quorum only because the reports are in transit.

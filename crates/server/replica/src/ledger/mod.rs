@@ -428,14 +428,12 @@ impl Ledger {
     }
 
     /// R8: a new deadline is [`REVOCATION_DEADLINE`] away, so the heartbeat interval is often enough.
+    /// One of a removal that waited behind a full window is nearer, and can be published that much late.
     fn publish_deadlines(&mut self, now: MonotonicTime) {
         let Some(log) = self.phase.get_log() else {
             return;
         };
-        let by_site = self
-            .mempool
-            .deadlines
-            .compute_site_deadlines(&log.state.registry);
+        let by_site = self.mempool.compute_site_deadlines(&log.state.registry);
         self.context
             .events
             .push_back(LedgerEvent::Deadlines(Deadlines {

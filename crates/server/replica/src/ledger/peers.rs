@@ -97,6 +97,18 @@ impl Peers {
         nonces.collect()
     }
 
+    /// Returns whether `id` was connected, and has since been silent for [`HEARTBEAT_TIMEOUT`].
+    /// Time before `start_time` does not count.
+    pub(super) fn has_timed_out(
+        &self,
+        id: ReplicaId,
+        start_time: MonotonicTime,
+        now: MonotonicTime,
+    ) -> bool {
+        let peer = self.0.get(&id);
+        peer.is_some_and(|peer| now >= peer.received_at.max(start_time) + HEARTBEAT_TIMEOUT)
+    }
+
     /// Iterates over the last heartbeats of the peers that are connected at `now`.
     pub(super) fn iter_connected(
         &self,

@@ -1,17 +1,17 @@
-//! Builds payloads, and detects proposers that censor (R8).
+//! Builds payloads, and detects proposers that censor (R8) or pad their blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qlease_consensus::{Application, PayloadVerdict};
 use qlease_core::{Height, MonotonicTime, ReplicaId, codec};
 use qlease_registry::{
-    DecisionDigest, Registry, RulesVersion, SignedDecision, find_decision_record,
+    DecisionDigest, KeyRegistration, Registry, RulesVersion, SignedDecision, find_decision_record,
 };
 
 use super::block_space::{Demand, Priority};
 use super::mempool::{Mempool, PendingDecision};
-use super::peers::PendingNonce;
+use super::peers::{Peers, PendingNonce};
 use super::records::RegistryRecords;
 use crate::ReplicaError;
 use crate::message::{PAYLOAD_CONTENT_SIZE_MAX, Payload, V2_PAYLOAD_DECISION_COUNT_MAX};
@@ -44,6 +44,7 @@ pub(super) struct PayloadSource<'a> {
     /// When a slow replica has finished the last block.
     pub(super) peers_ready_at: MonotonicTime,
     pub(super) mempool: &'a Mempool,
+    pub(super) peers: &'a Peers,
     pub(super) nonces: Vec<PendingNonce>,
     /// When the last [`OBJECTION_DURATION`] of each replica began.
     pub(super) objection_times: &'a mut BTreeMap<ReplicaId, MonotonicTime>,
@@ -61,6 +62,11 @@ impl Application for PayloadSource<'_> {
 
     fn estimate_commit_spread(&self) -> Duration {
         self.peers_ready_at.saturating_duration_since(self.now)
+    }
+
+    fn is_replica_unreachable(&self, replica_id: ReplicaId) -> bool {
+        self.peers
+            .has_timed_out(replica_id, self.resumed_at, self.now)
     }
 
     fn build_payload(&mut self) -> Vec<u8> {
@@ -95,18 +101,46 @@ impl Application for PayloadSource<'_> {
         else {
             return PayloadVerdict::Invalid;
         };
-        match self.detect_omitted_decision(payload) {
-            Ok(false) if !self.detect_omitted_replica_entry(payload) => PayloadVerdict::Valid,
-            Ok(_) => PayloadVerdict::OmitsOverdueWork,
-            Err(error) => {
-                self.failure = Some(error);
-                PayloadVerdict::Invalid
-            }
-        }
+        self.check_entries(payload).unwrap_or_else(|error| {
+            self.failure = Some(error);
+            PayloadVerdict::Invalid
+        })
     }
 }
 
 impl PayloadSource<'_> {
+    fn check_entries(&mut self, payload: &Payload) -> Result<PayloadVerdict, ReplicaError> {
+        // Before rules version 4, a replica of an earlier release may lock a padded block, which the
+        // others must then be able to commit.
+        if self.registry.get_rules_version() >= RulesVersion::V4 && self.detect_padding(payload)? {
+            Ok(PayloadVerdict::Invalid)
+        } else if self.detect_omitted_decision(payload)?
+            || self.detect_omitted_replica_entry(payload)
+        {
+            Ok(PayloadVerdict::OmitsOverdueWork)
+        } else {
+            Ok(PayloadVerdict::Valid)
+        }
+    }
+
+    /// Returns whether `payload` repeats an entry, or has one that the state before the block refuses
+    /// or has applied. A correct proposer drops those after each block, in
+    /// [`Mempool::revalidate_entries`] and [`Mempool::remove_decision`].
+    fn detect_padding(&self, payload: &Payload) -> Result<bool, ReplicaError> {
+        let records = RegistryRecords::new(self.storage.open_view()?);
+        let mut digests = BTreeSet::new();
+        for signed in &payload.decisions {
+            let digest = signed.compute_digest();
+            if !digests.insert(digest) || !self.is_applicable(signed, &digest, &records)? {
+                return Ok(true);
+            }
+        }
+        let mut replica_ids = BTreeSet::new();
+        Ok(!payload.key_registrations.iter().all(|registration| {
+            replica_ids.insert(registration.replica_id) && self.is_registration_valid(registration)
+        }))
+    }
+
     /// Iterates over the decisions that a proposal can contain. Byzantine peers may have announced
     /// bulk decisions that they do not hold, so after a failed round those yield to revocations.
     fn iter_candidates(&self) -> impl Iterator<Item = &PendingDecision> {
@@ -172,9 +206,7 @@ impl PayloadSource<'_> {
                 // A replica that restarts signs its registration again, so the proposer's copy may differ.
                 self.is_overdue(pending.received_at)
                     && !payload.key_registrations.iter().any(|included| {
-                        *included == pending.registration
-                            || (included.replica_id == **id
-                                && self.registry.verify_key_registration(included).is_ok())
+                        included.replica_id == **id && self.is_registration_valid(included)
                     })
             });
         let replica_ids = nonces
@@ -191,6 +223,12 @@ impl PayloadSource<'_> {
 
     fn is_overdue(&self, received_at: MonotonicTime) -> bool {
         received_at.max(self.resumed_at) + OVERDUE_AGE <= self.now
+    }
+
+    fn is_registration_valid(&self, registration: &KeyRegistration) -> bool {
+        let pending = self.mempool.key_registrations.get(&registration.replica_id);
+        pending.is_some_and(|pending| pending.registration == *registration)
+            || self.registry.verify_key_registration(registration).is_ok()
     }
 
     fn is_applicable(

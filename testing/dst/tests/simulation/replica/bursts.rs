@@ -7,7 +7,7 @@ use qlease_core::{Digest, Height, ReplicaId, SiteId};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_fixtures::{create_site_enrolment, take_verification_count};
 use qlease_registry::{ClientRequest, Request, Role, SignedDecision};
-use qlease_replica::message::PeerMessage;
+use qlease_replica::message::{AUDIT_ENTRIES_FLAG, PeerMessage};
 use qlease_replica::{ClientId, ConnectionId, LinkId};
 
 use super::create_revocation;
@@ -296,7 +296,6 @@ fn r8_other_uploads_do_not_make_a_bulk_decision_stop_a_site() {
 
 /// R8 lets a censored revocation keep its site attested for 3 s.
 #[test]
-#[should_panic(expected = "known bug revocation-deadline-starts-late")]
 fn r8_deadline_of_a_revocation_behind_a_full_window_counts_from_its_submission() {
     let mut cluster = ReplicaCluster::start();
     let mut upload = Upload::new(&mut cluster, 1500);
@@ -317,13 +316,25 @@ fn r8_deadline_of_a_revocation_behind_a_full_window_counts_from_its_submission()
     let duration_ms = step_count.expect("the site stops") * STEP_MS;
     assert!(
         duration_ms <= 3000 + 2 * STEP_MS,
-        "known bug revocation-deadline-starts-late: the site stopped after {duration_ms} ms"
+        "the site stopped after {duration_ms} ms"
     );
+}
+
+#[test]
+fn r8_stall_that_opens_the_window_and_then_ends_stops_no_site() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 1500);
+    cluster.filter = Box::new(|_, _, message| !matches!(message, PeerMessage::Consensus(_)));
+    for _ in 0..1700 / STEP_MS {
+        upload.run_step(&mut cluster, [usize::MAX; 7]);
+    }
+    assert_eq!(upload.read_counts, [1500; 7]);
+    cluster.remove_filter();
+    upload.finish_upload(&mut cluster, [usize::MAX; 7], &ALL);
 }
 
 /// A correct peer needs the log once, and once more if a response is lost.
 #[test]
-#[should_panic(expected = "known bug peer-rereads-whole-log")]
 fn peer_that_repeats_its_requests_for_ten_seconds_gets_the_log_at_most_twice() {
     let mut cluster = ReplicaCluster::start();
     for index in 1..4 {
@@ -343,8 +354,49 @@ fn peer_that_repeats_its_requests_for_ten_seconds_gets_the_log_at_most_twice() {
     let repeated_size: usize = (1..40).map(|_| request_log()).sum();
     assert!(
         repeated_size <= log_size,
-        "known bug peer-rereads-whole-log: {repeated_size} more bytes of a log of {log_size}"
+        "{repeated_size} more bytes of a log of {log_size}"
     );
+}
+
+#[test]
+fn peer_that_requests_overlapping_audit_entries_gets_each_about_twice() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 50);
+    upload.finish_upload(&mut cluster, [50; 7], &ALL);
+    let entry_count = Rc::new(Cell::new(0));
+    let counter = entry_count.clone();
+    cluster.filter = Box::new(move |_, _, message| {
+        if let PeerMessage::Chunk(chunk) = message {
+            counter.update(|count| count + chunk.records.len());
+        }
+        true
+    });
+    for sequence in (1..=40).rev() {
+        let index = AUDIT_ENTRIES_FLAG + sequence;
+        cluster.deliver_message(
+            0,
+            LinkId::Replica(ReplicaId(6)),
+            &PeerMessage::GetChunk { index },
+        );
+        cluster.run_millis(200);
+    }
+    assert!(
+        (52..=130).contains(&entry_count.get()),
+        "{entry_count:?} of 52"
+    );
+}
+
+#[test]
+fn disconnected_proposers_cost_no_timeout() {
+    let mut cluster = ReplicaCluster::start();
+    let mut indexes = ALL;
+    indexes.rotate_left(cluster.get_status(6).proposer.unwrap().0.into());
+    cluster.kill_nodes(&indexes[..2]);
+    cluster.run_millis(1600);
+    let id = cluster.submit_command(&ALL, create_revocation(0));
+    let latency = cluster.wait_until(|cluster| cluster.list_responses(id).count() == 5);
+    // One delay of 2 ms for each failed round, and three for the commit.
+    assert_eq!(latency.as_millis(), 10);
 }
 
 /// Returns the milliseconds until a second operator's revocation is acknowledged. It is submitted in a

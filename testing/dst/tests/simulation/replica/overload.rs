@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_consensus::{Block, Claim, Message, SignedStatement, Statement, ValidatorSet};
-use qlease_core::{Digest, SigningKey, SiteId, codec};
+use qlease_core::{Digest, ReplicaId, Signature, SigningKey, SiteId, codec};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_fixtures::create_site_enrolment;
 use qlease_fixtures::take_verification_count;
-use qlease_registry::{Command, ConfigurationChange, Request, Response, Role, SignedDecision};
+use qlease_registry::{
+    Command, ConfigurationChange, KeyRegistration, Request, Response, Role, SignedDecision,
+};
 use qlease_replica::message::{Nonce, Payload, PeerMessage};
 use qlease_replica::storage::Table;
 
@@ -374,17 +376,15 @@ fn late_heartbeats_of_an_ended_process_are_no_evidence_and_two_live_processes_ar
     assert!(is_accused_after_alternation(3000));
 }
 
-/// Nothing is submitted, so the log may grow by the certificates of its blocks and little else.
-#[test]
-#[should_panic(expected = "known bug proposer-pads-blocks")]
-fn proposer_cannot_fill_the_disks_with_decisions_that_nobody_signed() {
+/// Lets the proposer apply `pad_payload`. Nothing is submitted, so the log may grow by the
+/// certificates of its blocks and little else.
+#[track_caller]
+fn assert_padding_is_not_stored(
+    mut cluster: ReplicaCluster,
+    pad_payload: impl Fn(&mut Payload) + 'static,
+) {
     const BLOCK_SIZE_MAX: usize = 32 << 10;
-    let mut cluster = ReplicaCluster::start();
-    let mut forged = cluster.sign_command(create_revocation(0));
-    forged.decision.author = Digest([7; 32]);
-    let proposer = rewrite_payloads(&mut cluster, move |_, payload| {
-        payload.decisions = vec![forged.clone(); 700]
-    });
+    let proposer = rewrite_payloads(&mut cluster, move |_, payload| pad_payload(payload));
     // A new recovery nonce in each heartbeat keeps the log busy.
     let mut pad_block = std::mem::replace(&mut cluster.filter, Box::new(|_, _, _| true));
     let mut nonce_count = 0u128;
@@ -409,7 +409,85 @@ fn proposer_cannot_fill_the_disks_with_decisions_that_nobody_signed() {
     let (height, size) = measure_log(&cluster);
     let (block_count, size) = (height - first_height, size - first_size);
     assert!(
-        size <= block_count * BLOCK_SIZE_MAX,
-        "known bug proposer-pads-blocks: {block_count} blocks took {size} bytes in 2 s"
+        block_count > 0 && size <= block_count * BLOCK_SIZE_MAX,
+        "{block_count} blocks took {size} bytes in 2 s"
     );
+}
+
+#[test]
+fn proposer_cannot_fill_the_disks_with_decisions_that_nobody_signed() {
+    let mut cluster = ReplicaCluster::start();
+    let mut forged = cluster.sign_command(create_revocation(0));
+    forged.decision.author = Digest([7; 32]);
+    assert_padding_is_not_stored(cluster, move |payload| {
+        payload.decisions = vec![forged.clone(); 700]
+    });
+}
+
+#[test]
+fn proposer_cannot_fill_the_disks_with_copies_of_a_valid_decision() {
+    let mut cluster = ReplicaCluster::start();
+    let signed = cluster.sign_command(create_revocation(0));
+    assert_padding_is_not_stored(cluster, move |payload| {
+        payload.decisions = vec![signed.clone(); 700]
+    });
+}
+
+#[test]
+fn proposer_cannot_fill_the_disks_with_an_applied_decision() {
+    let mut cluster = ReplicaCluster::start();
+    let signed = cluster.sign_command(create_site_enrolment("north", 1..2000));
+    let id = cluster.send_request(&ALL, Request::Submit(signed.clone()));
+    cluster.wait_until(|cluster| cluster.list_receipt_times(id).len() == 7);
+    assert_padding_is_not_stored(cluster, move |payload| {
+        payload.decisions = vec![signed.clone()]
+    });
+}
+
+#[test]
+fn proposer_cannot_fill_the_disks_with_a_key_registration() {
+    let cluster = ReplicaCluster::start();
+    let signature = Signature::from_bytes(&vec![0; 100_000]);
+    let registration = KeyRegistration {
+        epoch: cluster.bundle.epoch,
+        replica_id: ReplicaId(0),
+        registration_index: 1,
+        attestation_key: cluster.operator_key.get_public_key().clone(),
+        identity_signature: signature.clone(),
+        possession_signature: signature,
+    };
+    assert_padding_is_not_stored(cluster, move |payload| {
+        payload.key_registrations = vec![registration.clone()]
+    });
+}
+
+#[test]
+fn correct_proposer_loses_no_round_when_the_author_of_pending_decisions_is_removed() {
+    let mut cluster = ReplicaCluster::start();
+    let key = add_south_operator(&mut cluster);
+    cluster.filter = Box::new(|_, _, message| {
+        if let PeerMessage::Consensus(Message::Vote(vote)) = message {
+            assert_ne!(vote.statement.claim, Claim::Prevote(None));
+        }
+        true
+    });
+    let mut ids = Vec::new();
+    for step in 0..100 {
+        if step == 50 {
+            let change =
+                ConfigurationChange::RemoveOperator(key.get_public_key().compute_fingerprint());
+            cluster.submit_command(
+                &ALL,
+                Command::Configure {
+                    expected_version: 1,
+                    change,
+                },
+            );
+        }
+        let signed = sign_revocations(&mut cluster, &key, 0, 1);
+        ids.push(cluster.send_request(&ALL, Request::Submit(signed)));
+        cluster.run_millis(1);
+    }
+    cluster.decide_command(create_revocation(0));
+    assert!(is_committed(&cluster, ids[0]) && !is_committed(&cluster, ids[99]));
 }

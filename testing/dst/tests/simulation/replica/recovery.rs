@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qlease_core::{Height, WallTime};
-use qlease_dst::{ALL, ReplicaCluster};
+use qlease_dst::{ALL, PeerFilter, ReplicaCluster};
 use qlease_fixtures::create_site_enrolment;
 use qlease_registry::{Query, Request, Response};
 use qlease_replica::message::PeerMessage;
@@ -265,6 +265,88 @@ fn two_byzantine_replicas_and_an_empty_replica_do_not_make_a_current_replica_req
     cluster.start_nodes(&[6]);
     cluster.run_millis(4000);
     cluster.wait_until_attesting(&[2, 3, 4, 5]);
+}
+
+#[test]
+fn replica_that_repeatedly_loses_its_disk_recovers_equally_fast_each_time() {
+    for is_disk_empty in [false, true] {
+        let mut cluster = ReplicaCluster::start();
+        let storage = if is_disk_empty {
+            MemoryStorage::default()
+        } else {
+            cluster.replicas[6].disk.contents.copy_contents()
+        };
+        cluster.decide_command(create_site_enrolment("north", 100..10_100));
+        commit_enrolments(&mut cluster, 30);
+        let durations = Vec::from_iter((0..6).map(|_| {
+            cluster.run_millis(2000);
+            cluster.replicas[6].disk.contents = storage.copy_contents();
+            cluster.start_nodes(&[6]);
+            cluster.wait_until(|cluster| !cluster.get_status(6).is_recovering)
+        }));
+        let duration_max = durations[0] + Duration::from_millis(300);
+        assert!(
+            durations.iter().all(|duration| *duration <= duration_max),
+            "{durations:?}"
+        );
+    }
+}
+
+#[test]
+fn block_that_was_lost_many_times_is_fetched_without_delay() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.filter = Box::new(|_, receiver, message| {
+        receiver != 6 || !matches!(message, PeerMessage::Consensus(_) | PeerMessage::Blocks(_))
+    });
+    cluster.decide_command(create_revocation(0));
+    cluster.run_millis(3000);
+    assert!(cluster.get_status(6).height < cluster.get_status(0).height);
+    cluster.remove_filter();
+    let duration =
+        cluster.wait_until(|cluster| cluster.get_status(6).height == cluster.get_status(0).height);
+    // The longest timeout of a request.
+    assert!(duration <= Duration::from_millis(2100), "{duration:?}");
+}
+
+/// Replica 6 receives what it would if 0 and 1 were correct, and 2 and 3 had crashed. That is why it
+/// cannot rejoin then (`journal/bugs/empty-replica-cannot-rejoin-beside-two-faulty.md`).
+#[test]
+fn r6_empty_disk_attests_nothing_although_four_peers_agree_on_a_state_without_a_revocation() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.run_millis(1000);
+    let stale_header = cluster.get_attested_header(4);
+    let [first_copy, second_copy] =
+        [0, 1].map(|index| cluster.replicas[index].disk.contents.copy_contents());
+    let isolate_nodes = |indexes: [usize; 2]| -> PeerFilter {
+        Box::new(move |sender, receiver, _| {
+            indexes.contains(&sender) == indexes.contains(&receiver)
+        })
+    };
+    cluster.filter = isolate_nodes([4, 5]);
+    cluster.decide_command(create_revocation(0));
+
+    // The Byzantine replicas 0 and 1 return to their earlier state.
+    cluster.filter = isolate_nodes([2, 3]);
+    cluster.kill_nodes(&[0, 1, 6]);
+    cluster.run_millis(10);
+    for (index, storage) in [
+        (0, first_copy),
+        (1, second_copy),
+        (6, MemoryStorage::default()),
+    ] {
+        cluster.replicas[index].disk.contents = storage;
+    }
+    let restarted_at = cluster.get_time();
+    cluster.start_nodes(&[0, 1, 6]);
+    cluster.run_millis(60_000);
+    assert_eq!(cluster.get_attested_header(4), stale_header);
+    for index in [0, 1, 5, 6] {
+        assert_eq!(
+            cluster.get_status(index).height,
+            cluster.get_status(4).height
+        );
+    }
+    assert_eq!(cluster.list_attestations(6, restarted_at), []);
 }
 
 /// The documented target for a replica with an empty disk is 60 s.

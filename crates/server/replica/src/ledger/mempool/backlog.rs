@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use qlease_core::MonotonicTime;
+use qlease_registry::BACKLOG_SIZE_MAX;
 
 use crate::event::REVOCATION_DEADLINE;
 
@@ -30,6 +31,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A stalled window opens by [`BACKLOG_SIZE_MIN`] at this interval, so one failed round admits little.
 const OPENING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// R8: after this long without a commit the window admits all that a client can have sent. That leaves
+/// 1 s to read it before its deadline.
+const FULL_OPENING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The uncommitted decisions of one source.
 #[derive(Debug, Default)]
@@ -74,7 +79,19 @@ impl BacklogWindow {
         self.size.checked_sub(limit).is_none_or(|excess| {
             let step_count = (excess / BACKLOG_SIZE_MIN) as u32;
             now >= self.progressed_at + STALL_TIMEOUT + OPENING_INTERVAL * step_count
+                || (now >= self.progressed_at + FULL_OPENING_TIMEOUT
+                    && self.size < BACKLOG_SIZE_MAX)
         })
+    }
+
+    /// Returns whether the next decision may have waited unread for room in the window.
+    pub(super) fn can_delay_decision(&self) -> bool {
+        self.size >= BACKLOG_SIZE_MIN
+    }
+
+    /// Returns since when the entries have waited without a timely commit.
+    pub(super) fn get_progress_time(&self) -> MonotonicTime {
+        self.progressed_at
     }
 
     /// Returns whether the peers probably hold all entries already, because they have reported or
@@ -149,8 +166,6 @@ impl BacklogWindow {
 mod tests {
     use std::collections::VecDeque;
 
-    use qlease_registry::BACKLOG_SIZE_MAX;
-
     use super::*;
 
     const DECISION_SIZE: usize = 2650;
@@ -202,6 +217,15 @@ mod tests {
             .for_each(|entry| window.record_replication(entry));
         assert_eq!(get_state(&window, now), (true, true));
         assert_eq!(get_state(&window, now + QUEUEING_DURATION), (false, false));
+    }
+
+    #[test]
+    fn r8_stalled_window_admits_a_whole_client_window_one_second_before_its_deadline() {
+        let (mut window, now) = (BacklogWindow::default(), MonotonicTime::from_millis(5000));
+        let oldest = window.add_entry(now, BACKLOG_SIZE_MAX - DECISION_SIZE);
+        let opening_time = now + REVOCATION_DEADLINE - Duration::from_secs(1);
+        assert!(!window.has_room(opening_time - Duration::from_millis(1), &oldest));
+        assert!(window.has_room(opening_time, &oldest));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! the responder's memory, and not in a socket buffer or a link's queue ahead of votes. Each segment
 //! shows progress, so timeouts do not depend on the size of a response or the rate of a link.
 
+mod budget;
 mod incoming;
 mod outgoing;
 mod path;
@@ -18,3 +19,6 @@ const SEGMENT_SIZE_MIN: usize = 4 << 10;
 
 /// Credit is granted, and sent, in parts of this fraction, so that data flows evenly.
 const PART_COUNT: usize = 8;
+
+/// A response of up to this many bytes, such as a block with a few decisions, is sent whole.
+const WHOLE_RESPONSE_SIZE_MAX: usize = 32 << 10;

@@ -6,12 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use qlease_core::{MonotonicTime, ReplicaId};
 
-use super::{PART_COUNT, SEGMENT_SIZE_MIN};
+use super::budget::ResponseBudget;
+use super::{PART_COUNT, SEGMENT_SIZE_MIN, WHOLE_RESPONSE_SIZE_MAX};
 use crate::link::{LinkId, Outbox, encode_frame};
 use crate::message::{PeerMessage, Segment, TransferId};
-
-/// A response of up to this many bytes, such as a block with a few decisions, is sent whole.
-const WHOLE_RESPONSE_SIZE_MAX: usize = 32 << 10;
 
 /// The responses that are kept for one peer. A correct peer has one transfer for each subject type.
 const RESPONSE_COUNT_MAX: usize = 5;
@@ -27,12 +25,14 @@ struct Requester {
     /// The transfer and the credit for the response to the next request.
     next_transfer: Option<(TransferId, u32)>,
     responses: BTreeMap<TransferId, Response>,
+    budget: ResponseBudget,
 }
 
 struct Response {
     frame: Bytes,
     sent_size: usize,
     credited_at: MonotonicTime,
+    is_budgeted: bool,
 }
 
 impl OutgoingTransfers {
@@ -45,7 +45,7 @@ impl OutgoingTransfers {
         self.0.entry(peer).or_default().next_transfer = Some((id, credit));
     }
 
-    /// Answers the last request of `peer` with `response`, if there is one.
+    /// Answers the last request of `peer` with `response`, if there is one and the peer's budget admits it.
     pub(in crate::ledger) fn send_response(
         &mut self,
         now: MonotonicTime,
@@ -55,10 +55,17 @@ impl OutgoingTransfers {
     ) {
         let requester = self.0.entry(peer).or_default();
         let transfer = requester.next_transfer.take();
-        let Some(frame) = response.as_ref().map(encode_frame) else {
+        let Some(response) = response else {
             return;
         };
+        let (frame, budget) = (encode_frame(&response), &mut requester.budget);
+        // R8: the forwarding of pending decisions is never refused.
+        let is_budgeted = !matches!(response, PeerMessage::Decisions(_));
+        if is_budgeted && !budget.admit_response(now, &response, frame.len()) {
+            return;
+        }
         let Some((id, credit)) = transfer.filter(|_| frame.len() > WHOLE_RESPONSE_SIZE_MAX) else {
+            budget.charge_bytes(frame.len() * usize::from(is_budgeted));
             return outbox.send_frame([LinkId::Replica(peer)], &frame);
         };
         if requester.responses.len() == RESPONSE_COUNT_MAX {
@@ -70,6 +77,7 @@ impl OutgoingTransfers {
                 frame,
                 sent_size: 0,
                 credited_at: now,
+                is_budgeted,
             },
         );
         self.send_segments(now, peer, id, credit, outbox);
@@ -84,12 +92,16 @@ impl OutgoingTransfers {
         credit: u32,
         outbox: &mut Outbox,
     ) {
-        let Some(response) = self.0.entry(peer).or_default().responses.get_mut(&id) else {
+        let requester = self.0.entry(peer).or_default();
+        let Some(response) = requester.responses.get_mut(&id) else {
             return;
         };
         response.credited_at = now;
         let size = response.frame.len();
         let range = response.sent_size..(credit as usize).clamp(response.sent_size, size);
+        requester
+            .budget
+            .charge_bytes(range.len() * usize::from(response.is_budgeted));
         let segment_size = range.len().div_ceil(PART_COUNT).max(SEGMENT_SIZE_MIN);
         for bytes in response.frame[range].chunks(segment_size) {
             let segment = Segment {
@@ -110,9 +122,19 @@ impl OutgoingTransfers {
         self.0.entry(peer).or_default().responses.remove(&id);
     }
 
-    /// Forgets the transfers of a peer that has restarted.
+    /// Forgets the transfers of a peer that has restarted. Its budget stays, since any peer can claim that.
     pub(in crate::ledger) fn remove_peer(&mut self, peer: ReplicaId) {
-        self.0.remove(&peer);
+        let requester = self.0.entry(peer).or_default();
+        (requester.next_transfer, requester.responses) = Default::default();
+    }
+
+    /// Lets `peer` request again what it may have lost.
+    pub(in crate::ledger) fn handle_reconnection(&mut self, now: MonotonicTime, peer: ReplicaId) {
+        self.0
+            .entry(peer)
+            .or_default()
+            .budget
+            .handle_reconnection(now);
     }
 
     pub(in crate::ledger) fn remove_expired_responses(&mut self, now: MonotonicTime) {
