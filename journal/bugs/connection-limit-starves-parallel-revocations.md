@@ -11,7 +11,9 @@
   and a key may now send 256 large requests at once, which bounds their memory.
 - **Rejected by argument:** A queue for 256 slots. Clients reconnect at once, so idle connections would keep taking turns, each with a handshake.
 - **Result:** With seven replicas and all commands on four busy cores, and the default timeout, 400 of 400 revocations succeeded instead of 194.
-  Of 800, 534 succeeded instead of 64. The others timed out after they were sent, although no connection was refused.
+  Of 800, 534 succeeded instead of 64. The others timed out after they were sent, although no connection was refused: they need about 100 s
+  of processor time. 1,200 need 460 s, and 1,190 succeeded with `--timeout 60`.
+- **Failed attempt:** Keeping a refused connection open for 2 s, to slow its handshakes. 1,200 commands took 113 s instead of 118 s, in one run each.
 - **Cost:** One host can use an eighth of a replica's file descriptors. Above 1,024 commands, a long upload can be evicted and start again.
 - **Tests:** `connection-limit-starves-parallel-revocations.py` and `parallel-revocations-are-refused.py` in `testing/regressions/transport`, and
   those of `admission.rs`.
