@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Frees a client while a forked worker, which never uses the library, is running.
 
 The control forks no worker.

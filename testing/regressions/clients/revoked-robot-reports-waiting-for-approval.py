@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Reboots a revoked robot whose start script repeats `join`.
 
 The control starts only the agent.
@@ -32,7 +31,8 @@ def reproduce_bug(cluster: Cluster) -> tuple[bool, str]:
     time.sleep(5)
     status = cluster.run_qlease("agent", "status", "--config", agent.config_file)
     lease_row = next(line for line in status.splitlines() if line.startswith("lease"))
-    return "none: waiting for an operator" in lease_row, f"status prints {lease_row!r}"
+    names_revocation = "it is revoked" in lease_row and "robot explain" in lease_row
+    return "robot approve" in lease_row and not names_revocation, f"status prints {lease_row!r}"
 
 
 run_reproduction(reproduce_bug)

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Replaces the IPv4 gateway through which a robot joined with an IPv6 gateway.
 
 The control's new gateway has an IPv4 address.

@@ -18,6 +18,8 @@ def submit_change(change: dict[str, object]) -> int:
 
 def check_scenario(_replicas: object) -> tuple[bool, str]:
     start_console()
+    status, error = call_api("/operations")
+    assert (status, error["code"]) == (405, "invalid_request"), error
     zone_status = submit_change({"action": "remove_zones", "zones": ["dock"] if IS_CONTROL else []})
     label_field = "labels" if IS_CONTROL else "label"
     label_status = submit_change({"action": "update_labels", label_field: {"firmware": "2.1"}})

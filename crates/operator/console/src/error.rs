@@ -51,6 +51,8 @@ pub(crate) enum ApiError {
     UnknownEvent(String),
     #[error("{0} does not exist")]
     NotFound(String),
+    #[error("this route does not accept the request's method; see the Allow header")]
+    MethodNotAllowed,
     #[error("{0}")]
     InvalidRequest(String),
     #[error("{0} operations are in progress or less than a minute old; retry later")]
@@ -81,6 +83,7 @@ impl IntoResponse for ApiError {
             Self::ReplacedPreview | Self::SignedPreview => (StatusCode::GONE, "outdated_preview"),
             Self::UnknownEvent(_) => (StatusCode::GONE, "unknown_event"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
+            Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "invalid_request"),
             Self::TooManyOperations(_) => (StatusCode::TOO_MANY_REQUESTS, "too_many_operations"),
             Self::Body(rejection) => (rejection.status(), "invalid_request"),
             Self::InvalidRequest(_)

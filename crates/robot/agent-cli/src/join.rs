@@ -1,7 +1,7 @@
 //! `qlease-agent join`: sets up a robot from a join token.
 
 use std::fs::File;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -138,7 +138,7 @@ fn create_config(
         Some(_) => ("state", "agent.sock"),
         None => ("/var/lib/qlease-agent", "/run/qlease/agent.sock"),
     };
-    let default_address = select_listen_address(&token.gateways);
+    let default_address = select_listen_address();
     let mut config = if config_path.exists() {
         read_toml(config_path)?
     } else {
@@ -167,7 +167,7 @@ fn create_config(
         .gateways
         .iter()
         .any(|gateway| gateway.as_str().starts_with('['));
-    if has_ipv6_gateway && config.listen_address == select_listen_address(&[]) {
+    if has_ipv6_gateway && config.listen_address == (Ipv4Addr::UNSPECIFIED, 0).into() {
         config.listen_address = default_address;
     }
     config.listen_address = arguments.listen_address.unwrap_or(config.listen_address);

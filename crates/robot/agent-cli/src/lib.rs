@@ -9,7 +9,7 @@ mod doctor;
 mod join;
 
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -154,7 +154,7 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
         site: arguments.site,
         listen_address: arguments
             .listen_address
-            .unwrap_or_else(|| select_listen_address(&gateways)),
+            .unwrap_or_else(select_listen_address),
         gateways,
         socket_path: arguments.socket_path,
         trust_bundle_file: "trust-bundle.toml".into(),
@@ -169,11 +169,10 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
     Ok(config_path)
 }
 
-/// Selects a free port, of both IP versions if a gateway may need IPv6 and this host has it.
-fn select_listen_address(gateways: &[HostAddress]) -> SocketAddr {
-    let is_ipv4 = |gateway: &HostAddress| gateway.as_str().parse::<SocketAddrV4>().is_ok();
+/// Selects a free port, of both IP versions if this host has them. A later gateway may need either.
+fn select_listen_address() -> SocketAddr {
     let dual_stack = (Ipv6Addr::UNSPECIFIED, 0).into();
-    if !gateways.iter().all(is_ipv4) && qlease_agent::bind_udp_socket(dual_stack).is_ok() {
+    if qlease_agent::bind_udp_socket(dual_stack).is_ok() {
         dual_stack
     } else {
         (Ipv4Addr::UNSPECIFIED, 0).into()

@@ -1,7 +1,7 @@
 //! Converts the configured gateways to the addresses that a UDP socket can reach.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -160,9 +160,18 @@ impl GatewayResolver {
     }
 }
 
-/// Binds a UDP socket. The address `[::]` also reaches IPv4 hosts, whatever `net.ipv6.bindv6only` is.
+/// Binds a UDP socket. The address `[::]` also reaches IPv4 hosts, whatever `net.ipv6.bindv6only` is,
+/// and even if the kernel has no IPv6.
 pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    let socket = match Socket::new(Domain::for_address(address), Type::DGRAM, None) {
+        Err(error)
+            if error.raw_os_error() == Some(libc::EAFNOSUPPORT)
+                && address.ip() == Ipv6Addr::UNSPECIFIED =>
+        {
+            return bind_udp_socket((Ipv4Addr::UNSPECIFIED, address.port()).into());
+        }
+        result => result?,
+    };
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
         socket.set_tclass_v6(IP_TRAFFIC_CLASS)?;

@@ -65,7 +65,7 @@ impl JoinState {
                 Some("no gateway answers the join request, which the running agent repeats")
             }
             Self::Waiting => Some(
-                "waiting for an operator to run `qlease robot approve`; a robot cannot tell whether its token was revoked or is used up, but `qlease robot waiting` can",
+                "a new robot waits for an operator to run `qlease robot approve`; it cannot tell whether its token was revoked or is used up, or whether it is revoked itself, but `qlease robot waiting` and `qlease robot explain` can",
             ),
             Self::IdInUse => Some(
                 "a gateway says that this ID is enrolled with another key; if this robot replaces that one, an operator runs `qlease robot rotate-key`",

@@ -1,6 +1,7 @@
 //! What an agent has learned about its site and gateways since it was configured.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use qlease_config::file::FormatVersion;
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::AgentConfig;
 
 const FILE_NAME: &str = "sites.toml";
+/// The configured gateways, from which a lost state is learned again, may no longer exist.
+const COPY_FILE_NAME: &str = "sites.copy.toml";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteState {
@@ -39,9 +42,16 @@ struct SiteMove {
 }
 
 impl SiteState {
-    /// Reads the state of `cluster`. A missing or damaged one starts empty and is learned again.
+    /// Reads the state of `cluster`. It starts empty if it is missing, or if both copies are damaged.
     pub(crate) fn load(state_directory: &Path, cluster: ClusterId) -> Self {
-        let mut state = read_toml(&state_directory.join(FILE_NAME)).unwrap_or_else(|_| Self {
+        let stored = match read_toml(&state_directory.join(FILE_NAME)) {
+            Err(error) if error.cause.kind() != ErrorKind::NotFound => {
+                tracing::warn!(%error, "cannot read the stored site and gateways; reading their copy");
+                read_toml(&state_directory.join(COPY_FILE_NAME))
+            }
+            result => result,
+        };
+        let mut state = stored.unwrap_or_else(|_| Self {
             format_version: FormatVersion,
             cluster,
             withdrawn_gateways: Vec::new(),
@@ -62,7 +72,15 @@ impl SiteState {
     }
 
     pub(crate) fn store(&self, state_directory: &Path) -> Result<(), ConfigError> {
-        write_toml(&state_directory.join(FILE_NAME), self, FileAccess::Public)
+        let [copy_result, result] = [COPY_FILE_NAME, FILE_NAME]
+            .map(|name| write_toml(&state_directory.join(name), self, FileAccess::Public));
+        result.and(copy_result)
+    }
+
+    /// Returns whether the two stored copies are equal, or both missing.
+    pub(crate) fn has_equal_copies(state_directory: &Path) -> bool {
+        let read_copy = |name| std::fs::read(state_directory.join(name)).ok();
+        read_copy(FILE_NAME) == read_copy(COPY_FILE_NAME)
     }
 
     pub(crate) fn get_directory(&self) -> &GatewayDirectory {

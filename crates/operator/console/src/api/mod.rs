@@ -72,6 +72,7 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/events", get(decisions::stream_events))
         .merge(join::create_router())
         .fallback(async |OriginalUri(uri)| ApiError::NotFound(format!("route {:?}", uri.path())))
+        .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)
         .layer(from_fn_with_state(state.clone(), signer::identify_signer))
         .with_state(state)
 }

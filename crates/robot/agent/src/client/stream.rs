@@ -1,6 +1,7 @@
 //! A Unix stream whose calls share one deadline, which no signal or partial transfer restarts.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -12,6 +13,8 @@ pub(super) struct DeadlineStream {
     pub(super) stream: UnixStream,
     /// Without one, calls wait indefinitely.
     pub(super) deadline: Option<Instant>,
+    /// The process that connected.
+    process_id: u32,
 }
 
 impl DeadlineStream {
@@ -19,6 +22,7 @@ impl DeadlineStream {
         let connection = Self {
             stream: Socket::new(Domain::UNIX, Type::STREAM, None)?.into(),
             deadline: Some(deadline),
+            process_id: std::process::id(),
         };
         let (socket, address) = (SockRef::from(&connection.stream), SockAddr::unix(path)?);
         loop {
@@ -36,6 +40,15 @@ impl DeadlineStream {
             // A socket timeout of 0 µs means none.
             Some(timeout) if timeout.as_micros() == 0 => Err(ErrorKind::TimedOut.into()),
             timeout => Ok(timeout),
+        }
+    }
+}
+
+impl Drop for DeadlineStream {
+    fn drop(&mut self) {
+        // A forked child's descriptor keeps a closed socket connected. The child must not end it.
+        if std::process::id() == self.process_id {
+            self.stream.shutdown(Shutdown::Both).ok();
         }
     }
 }

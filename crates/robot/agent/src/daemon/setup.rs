@@ -41,7 +41,9 @@ pub(super) struct SetupTask<'a> {
 impl SetupTask<'_> {
     /// Runs until the future is dropped.
     pub(super) async fn follow_changes(mut self, mut watcher: FileWatcher) {
-        let (mut search, mut stored_state) = (SiteSearch::new(), self.site_state.clone());
+        let mut search = SiteSearch::new();
+        let is_stored = self.access_state(SiteState::has_equal_copies).await;
+        let mut stored_state = is_stored.then(|| self.site_state.clone());
         loop {
             let mut reload = pin!(watcher.wait_for_files(self.agent, self.config.clone()));
             // A reload cancels the search, which can take seconds. It applies what that has learnt.
@@ -62,12 +64,14 @@ impl SetupTask<'_> {
         }
     }
 
-    async fn store_site_state(&self, stored_state: &mut SiteState) {
-        if *stored_state != self.site_state || self.agent.lock().site_storage_error.is_some() {
+    async fn store_site_state(&self, stored_state: &mut Option<SiteState>) {
+        if stored_state.as_ref() != Some(&self.site_state)
+            || self.agent.lock().site_storage_error.is_some()
+        {
             let state = self.site_state.clone();
             let result = self.access_state(move |path| state.store(path)).await;
             if result.is_ok() {
-                *stored_state = self.site_state.clone();
+                *stored_state = Some(self.site_state.clone());
             }
             self.agent.lock().site_storage_error = result.err().map(|error| error.to_string());
         }
