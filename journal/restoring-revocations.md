@@ -19,8 +19,8 @@ also had the administrators that the backup had removed.
 ## Decision
 
 Each revocation or retirement in force becomes one decision with the original time and reason, followed by the original
-author's name. It depends only on the backup and the restoring key, so R5 makes a second run harmless. Another
-administrator's second run adds duplicates, which errs towards revoked. Decisions that share no robot are sent together, 256
+author's name. A second run finds it in the audit log, and does not repeat it
+(`bugs/restore-by-other-key-repeats-removals.md`). Decisions that share no robot are sent together, 256
 at a time; those that share one keep their order.
 
 The revocations come from the log and not from the state, which lacks those of rules version 1 and those beyond the eighth.

@@ -11,4 +11,9 @@
   `created_at` of the last entry. No replica checks that time, and an archive records no time of its own.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (a correct clock). The date 1970 showed in one upgrade from 0.3.0.
 - **Test:** `testing/regressions/recovery/backup-time-hides-later-revocation.py`, for the fast clock.
-- **Status:** open
+- **Status:** fixed
+- **Fix:** an export reads the median of the replicas' clocks before it reads the end of the log, and stores it in a trailer. `verify`
+  and `restore` print that time. The time of the last decision skips the replicas' own decisions, which have none.
+- **Limit:** files of earlier releases and backups from data directories have no such time, because no block records one. Their restore
+  says so, and the runbook then requires checking incident records of every date.
+- **Cost:** 16 bytes for each part, which 0.3.0 ignores when it verifies or restores. An export takes up to 1.5 s longer while a replica is down.

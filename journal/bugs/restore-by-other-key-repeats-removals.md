@@ -12,4 +12,13 @@
   when they equal the backup's again.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (one key makes both restores).
 - **Test:** `testing/regressions/recovery/restore-by-other-key-repeats-removals.py`.
-- **Status:** open
+- **Status:** fixed
+- **Fix:** a restore reads the new cluster's audit log (`restore/history.rs`), and one planner decides every removal
+  (`restore/removal_plan.rs`). Each removal applies at most once. It is recognized by its request ID, or by the log sequence in the reason
+  of a restore's enrolments, or of one closing decision where the cluster already had robots. Neither depends on the author, who must be an administrator, and 0.3.0 wrote the same IDs and enrolments. A robot loses its key if and only if the backup
+  retired that key. The second decision for each retirement, which existed for its digest, is gone. A shorter backup after a longer one is refused.
+- **Rejected:** changing no robot that an operator has changed. The runbook's reinstatement changes every robot, so a longer backup would apply no revocation.
+- **Cost:** a restore reads the whole audit log once, keeps a summary of each robot, and fails before any change if an entry is unavailable.
+  It lists the cluster's robots three times instead of once. The closing decision retires a key that is already retired, or the hash zero.
+- **Limit:** a removal has no expected version. If an ID gets a new robot while a restore is sending its decisions, that restore can still remove it.
+- **Property test:** `a_later_restore_applies_only_new_removals_and_keeps_all_other_decisions`.

@@ -12,6 +12,7 @@
 - **Fix:** the plan starts from all robots of the new cluster, and revokes each one whose key the backup retired, or has under
   another, revoked ID. That ID stays blocked without a key. `restore_last_enrolments` continues after `RobotKeyInUse`, which also
   ended the repetition of a restore that release 0.3 began.
+  The holder of a retired key now also loses it: see `reinstatement-trusts-key-that-backup-retired.md`.
 - **Cost:** a restore reads all robots of the new cluster, instead of the backup's IDs.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the keys are enrolled under their old IDs).
 - **Test:** `testing/regressions/recovery/restore-trusts-retired-key-under-other-id.py`, and

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: backup-time-hides-later-revocation.py PATH_TO_QLEASE [--control].
 
 An operator whose clock is an hour fast makes the last decision of a backup. A robot is revoked after

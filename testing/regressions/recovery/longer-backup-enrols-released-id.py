@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restores a longer backup after the new cluster has retired two robots and released their IDs.
 
 The longer backup has a new key for amr-2. --control does not release the IDs.

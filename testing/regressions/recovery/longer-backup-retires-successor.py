@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restores a longer backup after its retirement was repeated, and the ID was given to a new robot.
 
 --control makes the retirement before the first backup.

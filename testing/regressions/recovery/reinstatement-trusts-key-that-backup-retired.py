@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Lifts the revocation that a longer backup's restore makes for an admission and for a retired key.
 
 --control restores only the longer backup.

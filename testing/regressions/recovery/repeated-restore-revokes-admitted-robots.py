@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: repeated-restore-revokes-admitted-robots.py PATH_TO_QLEASE [--control].
 
 After a restore, one robot is admitted to a zone, one is moved, and its former site is retired. The

@@ -19,8 +19,8 @@ pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
 pub(crate) use self::restore::UNCONFIRMED_REASON_SUFFIX;
 pub use self::restore::{
-    ActiveRobots, Omission, RestoreDetector, RestoreError, RestorePlan, copy_configuration,
-    format_restore_reason, is_restore_reason,
+    ActiveRobots, Conflict, Omission, RemovalPlan, RestoreDetector, RestoreError, RestoreHistory,
+    RestorePlan, copy_configuration, format_restore_reason, is_restore_reason,
 };
 use crate::{InputError, SiteDirectory};
 

@@ -350,7 +350,7 @@ fn allocate_creation_time() -> WallTime {
     }
 }
 
-fn split_into_batches(changes: &[RobotChange]) -> Vec<Vec<RobotChange>> {
+pub(crate) fn split_into_batches(changes: &[RobotChange]) -> Vec<Vec<RobotChange>> {
     let mut batches = Vec::new();
     let mut batch = Vec::new();
     let mut batch_bytes = 0;

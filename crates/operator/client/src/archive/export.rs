@@ -1,6 +1,6 @@
 //! Exports the log of a running cluster.
 
-use qlease_core::{EpochChange, TrustBundle};
+use qlease_core::{EpochChange, TrustBundle, WallTime};
 use qlease_registry::{Acknowledgement, LogHead};
 
 use super::format::{Checkpoint, Start};
@@ -30,6 +30,8 @@ impl Client {
                 return Err(ArchiveError::UnrelatedPart);
             }
         }
+        // In this order, `head` covers every decision that was acknowledged before `export_time`.
+        let export_time = self.read_cluster_time().await;
         let head = self.get_log_head().await?;
         if head.sequence == 0 {
             return Err(ArchiveError::EmptyLog);
@@ -59,7 +61,7 @@ impl Client {
                 writer.write_entry(entry, options.keeps_signatures)?;
             }
         }
-        let archive = writer.finish_part(|part| {
+        let archive = writer.finish_part(export_time, |part| {
             let Start::Genesis(genesis) = &part.header.start else {
                 return part.verify_hash_chain().map(|()| None);
             };
@@ -72,6 +74,15 @@ impl Client {
             head,
             archive,
         })
+    }
+
+    /// Returns the median of the replicas' clocks, if a quorum answers.
+    async fn read_cluster_time(&self) -> Option<WallTime> {
+        let replicas = self.get_cluster_health().await.replicas.into_iter();
+        let mut times =
+            Vec::from_iter(replicas.filter_map(|replica| Some(replica.status?.wall_time)));
+        times.sort_unstable();
+        (times.len() >= self.get_trust_bundle().get_quorum_size()).then(|| times[times.len() / 2])
     }
 
     /// Returns the changes from `first_bundle` to the first epoch whose replicas signed `checkpoint`.

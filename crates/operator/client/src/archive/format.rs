@@ -17,6 +17,8 @@ use super::final_block::FinalBlock;
 pub(super) const MAGIC: &[u8] = b"qlease-archive/2\n";
 /// Format 1 has one part, without compression and with whole log entries.
 pub(super) const FORMAT_1_MAGIC: &[u8] = b"qlease-archive\n";
+/// Starts the optional trailer of a body, which readers of release 0.3 ignore. The export time follows.
+pub(super) const TIME_TRAILER_TAG: [u8; 8] = *b"exported";
 /// A header can hold the genesis state and a block.
 const FRAME_SIZE_MAX: usize = RESPONSE_SIZE_MAX + PAYLOAD_SIZE_MAX;
 

@@ -277,7 +277,7 @@ impl Candidate {
             let is_in_final_block = entry.record.height == self.block.block.height;
             writer.write_entry(entry, options.keeps_signatures || is_in_final_block)?;
         }
-        writer.finish_part(|part| part.verify_hash_chain())?;
+        writer.finish_part(None, |part| part.verify_hash_chain())?;
         Ok(ExportedPart {
             decision_count,
             head: log.head,

@@ -6,13 +6,13 @@ use std::io::{self, BufRead, BufReader, Read};
 use borsh::BorshDeserialize;
 use flate2::CrcReader;
 use flate2::bufread::DeflateDecoder;
-use qlease_core::{Digest, EpochChange, TrustBundle};
+use qlease_core::{Digest, EpochChange, TrustBundle, WallTime};
 use qlease_registry::{Acknowledgement, LogEntry, LogHead};
 
 use super::final_block::verify_certificate;
 use super::format::{
     BodyCheck, Checkpoint, CompactEntry, FORMAT_1_MAGIC, Header, MAGIC, Signatures, Start,
-    read_frame,
+    TIME_TRAILER_TAG, read_frame,
 };
 use super::{ArchiveError, PartSource};
 
@@ -24,6 +24,8 @@ pub(super) struct PartReader<'a> {
     /// The hash of each epoch's bundle.
     pub(super) bundle_hashes: Vec<Digest>,
     pub(super) newest_bundle: TrustBundle,
+    /// No signature covers it.
+    pub(super) export_time: Option<WallTime>,
     frames: ByteReader<'a>,
     is_format_1: bool,
     head: LogHead,
@@ -33,8 +35,9 @@ impl<'a> PartReader<'a> {
     /// Verifies the checksum, the epoch changes and the checkpoint's signatures.
     pub(super) fn open(source: &'a impl PartSource) -> Result<Self, ArchiveError> {
         let (mut frames, check) = open_body(source)?;
+        let mut export_time = None;
         let header = if let Some(check) = &check {
-            check_body(open_body(source)?.0, check)?;
+            export_time = check_body(open_body(source)?.0, check)?;
             frames = Box::new(BufReader::new(DeflateDecoder::new(frames)));
             read_frame(&mut frames)?
         } else {
@@ -51,6 +54,7 @@ impl<'a> PartReader<'a> {
         let mut reader = Self {
             bundle_hashes: vec![first_bundle.compute_hash()],
             newest_bundle: first_bundle.clone(),
+            export_time,
             frames,
             is_format_1: check.is_none(),
             head: header.start.compute_head(),
@@ -149,14 +153,22 @@ fn open_body(
     Ok((Box::new(reader), check))
 }
 
-fn check_body(body: impl Read, expected: &BodyCheck) -> Result<(), ArchiveError> {
-    let mut body = CrcReader::new(body);
-    match io::copy(&mut body, &mut io::sink())?.cmp(&expected.size) {
+/// Returns the export time, if `body` has one.
+fn check_body(body: impl Read, expected: &BodyCheck) -> Result<Option<WallTime>, ArchiveError> {
+    const TRAILER_SIZE: u64 = (TIME_TRAILER_TAG.len() + size_of::<WallTime>()) as u64;
+    let (mut body, mut trailer) = (CrcReader::new(body), Vec::new());
+    let trailer_offset = expected.size.saturating_sub(TRAILER_SIZE);
+    let size = io::copy(&mut body.by_ref().take(trailer_offset), &mut io::sink())?
+        + io::copy(&mut body.by_ref().take(TRAILER_SIZE), &mut trailer)?
+        + io::copy(&mut body, &mut io::sink())?;
+    match size.cmp(&expected.size) {
         Ordering::Less => Err(ArchiveError::Truncated),
         Ordering::Greater => Err(ArchiveError::TrailingData),
         Ordering::Equal if body.crc().sum() != expected.crc32 => {
             Err(ArchiveError::ChecksumMismatch)
         }
-        Ordering::Equal => Ok(()),
+        Ordering::Equal => Ok(trailer
+            .strip_prefix(&TIME_TRAILER_TAG)
+            .and_then(|bytes| WallTime::try_from_slice(bytes).ok())),
     }
 }

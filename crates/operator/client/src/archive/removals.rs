@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use qlease_core::{Digest, RobotId, SiteId, WallTime};
+use qlease_core::{Digest, RobotId, SiteId, WallTime, ZoneId};
 use qlease_registry::{
     Command, ConfigurationChange, DecisionDigest, Genesis, Labels, LogEntry, RobotAction,
 };
@@ -29,11 +29,20 @@ pub struct Removal {
 
 /// The last key, site and labels of a robot. The registry drops them at its retirement.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the fields are those of `Enrolment`")]
+#[allow(
+    missing_docs,
+    reason = "the undocumented fields are those of `Enrolment`"
+)]
 pub struct LastEnrolment {
     pub key_hash: Digest,
     pub site_id: SiteId,
     pub labels: Labels,
+    /// The log sequence of the robot's last move, or 0.
+    pub move_sequence: u64,
+    /// The log sequence of the last removal from each zone since that move.
+    pub zone_removal_sequences: BTreeMap<ZoneId, u64>,
+    /// The log sequence of the ID's last retirement that a release has followed, or 0.
+    pub released_retirement_sequence: u64,
 }
 
 /// The removals that are in force after the entries added so far.
@@ -85,7 +94,7 @@ impl RemovalHistory {
         });
         let changes = command.get_robot_changes().iter().zip(outcomes);
         for (change, _) in changes.filter(|(_, outcome)| outcome.is_applied()) {
-            self.update_enrolment(&change.robot_id, &change.action);
+            self.update_enrolment(&change.robot_id, &change.action, entry.record.sequence);
             let mut removals = self.robots.remove(&change.robot_id).unwrap_or_default();
             let is_retired = removals.first().is_some_and(|first| first.is_retirement);
             match change.action {
@@ -110,7 +119,7 @@ impl RemovalHistory {
         }
     }
 
-    fn update_enrolment(&mut self, robot_id: &RobotId, action: &RobotAction) {
+    fn update_enrolment(&mut self, robot_id: &RobotId, action: &RobotAction, sequence: u64) {
         match (action, self.enrolments.get_mut(robot_id)) {
             (
                 RobotAction::Enrol {
@@ -125,17 +134,36 @@ impl RemovalHistory {
                     labels,
                     ..
                 },
-                _,
+                previous,
             ) => {
                 let enrolment = LastEnrolment {
                     key_hash: *key_hash,
                     site_id: *site_id,
                     labels: labels.clone(),
+                    move_sequence: 0,
+                    zone_removal_sequences: BTreeMap::new(),
+                    released_retirement_sequence: previous
+                        .map_or(0, |last| last.released_retirement_sequence),
                 };
                 self.enrolments.insert(robot_id.clone(), enrolment);
             }
             (RobotAction::RotateKey { key_hash, .. }, Some(last)) => last.key_hash = *key_hash,
-            (RobotAction::Move { site_id, .. }, Some(last)) => last.site_id = *site_id,
+            (RobotAction::Move { site_id, .. }, Some(last)) => {
+                (last.site_id, last.move_sequence) = (*site_id, sequence);
+                last.zone_removal_sequences.clear();
+            }
+            (RobotAction::RemoveZones { site_id, zones }, Some(last))
+                if last.site_id == *site_id =>
+            {
+                let removals = zones.iter().map(|zone_id| (zone_id, sequence));
+                last.zone_removal_sequences.extend(removals);
+            }
+            (RobotAction::Release { .. }, Some(last)) => {
+                let mut removals = self.robots.get(robot_id).into_iter().flatten();
+                if let Some(retirement) = removals.find(|removal| removal.is_retirement) {
+                    last.released_retirement_sequence = retirement.sequence;
+                }
+            }
             (RobotAction::SetLabels { labels, .. }, Some(last)) => last.labels = labels.clone(),
             _ => {}
         }
@@ -144,6 +172,11 @@ impl RemovalHistory {
     /// Returns the last enrolment of `robot_id`, even if it is retired.
     pub fn get_last_enrolment(&self, robot_id: &RobotId) -> Option<&LastEnrolment> {
         self.enrolments.get(robot_id)
+    }
+
+    /// Returns the revocations of `robot_id`, oldest first, or its retirement.
+    pub fn get_removals(&self, robot_id: &RobotId) -> &[Arc<Removal>] {
+        self.robots.get(robot_id).map_or(&[], Vec::as_slice)
     }
 
     /// Iterates over each revoked robot with its revocations, oldest first, and each retired robot

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use qlease_core::{Epoch, TrustBundle};
+use qlease_core::{Epoch, TrustBundle, WallTime};
 use qlease_registry::{DecisionDigest, Genesis, LogEntry, LogHead, LogVerifier, Registry};
 
 use super::final_block::{BlockCheck, FinalBlock, list_decisions};
@@ -19,8 +19,20 @@ pub struct VerifiedArchive {
     pub removals: RemovalHistory,
     /// The last entry. Its signatures may be empty.
     pub last_entry: LogEntry,
+    /// The clock reading of the last operator who made a decision. No replica checks it.
+    pub last_decision_time: WallTime,
+    /// The replicas' time when the last part was exported. Every decision that was acknowledged before
+    /// is in the archive. A part from data directories or from a release before 0.4 has none.
+    pub export_time: Option<WallTime>,
     /// The number of decisions that only the replicas' signatures authenticate.
     pub unsigned_decision_count: u64,
+}
+
+impl VerifiedArchive {
+    /// Returns the export time, or the time of the last decision if there is none.
+    pub fn get_end_time(&self) -> WallTime {
+        self.export_time.unwrap_or(self.last_decision_time)
+    }
 }
 
 /// Verifies `parts`, oldest first, against `trusted_bundle`, which may be of any epoch that they cover.
@@ -83,6 +95,8 @@ pub(super) struct Replay {
     verifier: LogVerifier,
     removals: RemovalHistory,
     last_entry: Option<LogEntry>,
+    last_decision_time: WallTime,
+    export_time: Option<WallTime>,
     unsigned_decision_count: u64,
     /// Whether each decision of a final block is in the log so far. A block can repeat a decision (R5).
     is_logged: HashMap<DecisionDigest, bool>,
@@ -94,6 +108,8 @@ impl Replay {
             verifier: LogVerifier::new(genesis)?,
             removals: RemovalHistory::new(genesis),
             last_entry: None,
+            last_decision_time: WallTime::default(),
+            export_time: None,
             unsigned_decision_count: 0,
             is_logged: HashMap::new(),
         })
@@ -109,6 +125,7 @@ impl Replay {
     }
 
     pub(super) fn add_part(&mut self, mut part: PartReader<'_>) -> Result<(), ArchiveError> {
+        self.export_time = part.export_time;
         let final_block = match &part.header.checkpoint {
             Checkpoint::Block(block) => Some(block.clone()),
             _ => None,
@@ -156,6 +173,9 @@ impl Replay {
         self.is_logged
             .entry(entry.record.digest)
             .and_modify(|is_logged| *is_logged = true);
+        if !entry.signed.decision.is_by_replicas() {
+            self.last_decision_time = entry.signed.decision.created_at;
+        }
         self.last_entry = Some(entry);
         Ok(())
     }
@@ -165,6 +185,8 @@ impl Replay {
             registry: self.verifier.into_registry(),
             removals: self.removals,
             last_entry: self.last_entry.ok_or(ArchiveError::EmptyLog)?,
+            last_decision_time: self.last_decision_time,
+            export_time: self.export_time,
             unsigned_decision_count: self.unsigned_decision_count,
         })
     }

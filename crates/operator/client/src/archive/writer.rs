@@ -7,11 +7,13 @@ use std::path::PathBuf;
 use flate2::write::DeflateEncoder;
 use flate2::{Compression, CrcWriter};
 use qlease_config::{OutputKind, resolve_output_file};
-use qlease_core::EpochChange;
+use qlease_core::{EpochChange, WallTime};
 use qlease_registry::{LogEntry, LogHead};
 use tempfile::NamedTempFile;
 
-use super::format::{BodyCheck, Checkpoint, CompactEntry, Header, MAGIC, Start, write_frame};
+use super::format::{
+    BodyCheck, Checkpoint, CompactEntry, Header, MAGIC, Start, TIME_TRAILER_TAG, write_frame,
+};
 use super::reader::PartReader;
 use super::{ArchiveError, ExportOptions};
 
@@ -90,13 +92,17 @@ impl PartWriter {
     /// Completes the part, and makes it the output file if `verify_part` accepts it.
     pub(super) fn finish_part<T>(
         self,
+        export_time: Option<WallTime>,
         verify_part: impl FnOnce(PartReader<'_>) -> Result<T, ArchiveError>,
     ) -> Result<T, ArchiveError> {
-        let body = self
+        let mut body = self
             .frames
             .into_inner()
             .map_err(io::Error::from)?
             .finish()?;
+        if let Some(time) = export_time {
+            borsh::to_writer(&mut body, &(TIME_TRAILER_TAG, time))?;
+        }
         let mut check = BodyCheck {
             size: 0,
             crc32: body.crc().sum(),

@@ -6,30 +6,45 @@
 //!
 //! A backup cannot show the revocations made after it. So by default a robot that it lists as
 //! active is restored as revoked, and a person decides which of them to reinstate.
+//!
+//! A restore can be repeated, also with a longer backup, after operators have changed the new cluster.
+//! [`RemovalPlan`] then decides which removals are new, and [`RestorePlan`] only adds missing robots.
 
 mod configuration;
 mod detection;
+mod history;
 mod plan;
+mod removal_plan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use qlease_core::{ReplicaId, RobotId, ZoneSet};
+use qlease_core::{Digest, ReplicaId, RobotId, SiteId};
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{
-    Command, DECISION_ENTRY_COUNT_MAX, Decision, EntryError, Outcome, RobotAction, RobotChange,
-    RobotFilter, RobotRecord, RobotStatus,
+    Command, Decision, EntryError, Outcome, RobotAction, RobotChange, RobotFilter, RobotRecord,
+    RobotStatus,
 };
 
 pub use self::configuration::copy_configuration;
 pub use self::detection::{RestoreDetector, format_restore_reason, is_restore_reason};
+pub use self::history::RestoreHistory;
 pub use self::plan::{Omission, RestorePlan};
-use super::create_changes;
-use crate::archive::{Removal, RemovalHistory, VerifiedArchive};
+pub use self::removal_plan::{Conflict, RemovalPlan};
+use crate::archive::{Removal, VerifiedArchive};
+use crate::submit::split_into_batches;
 use crate::{Client, ClientError};
 
 /// Ends the reason of a revocation that lasts until an operator confirms the robot.
 pub(crate) const UNCONFIRMED_REASON_SUFFIX: &str = "; revoked until confirmed";
+
+/// Ends the reason of a decision that only records that a backup's removals are restored.
+const COMPLETION_REASON_SUFFIX: &str = "; removals restored";
+
+/// Precedes the original author's name in the reason of a restored removal.
+const REMOVAL_REASON_MARKER: &str = " [restored; decided by ";
+
+type RequestId = [u8; 16];
 
 /// Most decisions in flight. Each waits out the receipt delay, so this restores about 300 separate
 /// revocations a second.
@@ -52,6 +67,10 @@ pub enum RestoreError {
         "backup is from this cluster; a replica that lost its disk catches up by itself, and a restore needs a new cluster"
     )]
     SameCluster,
+    #[error(
+        "backup ends at log sequence {actual}, but this cluster was restored from one that ends at {expected_min}; use that backup"
+    )]
+    ShorterBackup { expected_min: u64, actual: u64 },
     #[error(
         "the backup removed the keys of these operators, or gives them another role; remove each, and add it with a new key if needed:{}",
         .0.iter().map(|name| format!("\n  qlease operator remove {name}")).collect::<String>()
@@ -83,82 +102,106 @@ pub enum RestoreError {
 }
 
 impl Client {
-    /// Restores the sites, the unusable keys, and each revocation and retirement of `archive`. With
-    /// the same operator key, a second call repeats no revocation.
+    /// Plans the removals of `archive` that no restore has applied to this cluster. It changes nothing.
+    pub async fn plan_removal_restore<'a>(
+        &self,
+        archive: &'a VerifiedArchive,
+        history: &mut RestoreHistory,
+    ) -> Result<RemovalPlan<'a>, RestoreError> {
+        self.check_restore(archive).await?;
+        let robots = self.read_robots_and_history(archive, history).await?;
+        let (expected_min, actual) = (
+            history.started_sequence,
+            archive.registry.log_head().sequence,
+        );
+        if actual < expected_min {
+            return Err(RestoreError::ShorterBackup {
+                expected_min,
+                actual,
+            });
+        }
+        let sites = self.get_site_directory().await?;
+        let open_site_ids = BTreeSet::from_iter(
+            configuration::iter_restorable_sites(&archive.registry, &sites, history)
+                .map(|definition| SiteId::from_name(&definition.name)),
+        );
+        Ok(RemovalPlan::create(
+            archive,
+            &robots,
+            history,
+            &open_site_ids,
+        ))
+    }
+
+    /// Restores the sites, the unusable keys, and the removals of [`Self::plan_removal_restore`], whose
+    /// conflicts it returns.
     pub async fn restore_removals(
         &self,
         archive: &VerifiedArchive,
-        reason: &str,
-    ) -> Result<(), RestoreError> {
-        self.check_restore(archive).await?;
-        self.restore_sites_and_access_keys(&archive.registry, reason)
+        history: &mut RestoreHistory,
+    ) -> Result<BTreeMap<RobotId, Conflict>, RestoreError> {
+        let plan = self.plan_removal_restore(archive, history).await?;
+        let reason = &format_restore_reason(archive);
+        self.restore_sites_and_access_keys(&archive.registry, history, reason)
             .await?;
-        self.restore_last_enrolments(archive).await?;
-        for stage in group_into_stages(&archive.removals) {
-            let decisions = stage.iter().flat_map(|(removal, robot_ids)| {
-                robot_ids.chunks(DECISION_ENTRY_COUNT_MAX / 2).map(|chunk| {
-                    self.create_removal_decision(removal, plan_removal(removal, chunk))
+        for stage in group_into_stages(plan.changes_by_removal) {
+            let decisions = stage.into_iter().flat_map(|(removal, changes)| {
+                let batches = split_into_batches(&changes).into_iter();
+                batches.map(|batch| {
+                    self.create_removal_decision(removal, Command::ChangeRobots(batch))
                 })
             });
             self.apply_decisions(decisions.collect()).await?;
         }
+        let batches = self.sign_robot_changes(plan.enrolment_changes, reason);
+        self.apply_decisions(batches.into_iter().map(|batch| batch.decision).collect())
+            .await?;
         self.retire_replica_keys(archive, reason).await?;
-        self.retire_robot_keys_and_sites(&archive.registry, reason)
-            .await
+        self.retire_robot_keys_and_sites(&archive.registry, history, reason)
+            .await?;
+        // The enrolments record this too, but a cluster that already has robots may need none.
+        if history.restored_sequence < archive.registry.log_head().sequence
+            && !history.used_robot_keys.is_empty()
+        {
+            // No command is empty, so this one names a key that is retired or cannot exist.
+            let key_hash = archive.registry.list_retired_robot_keys().pop_first();
+            let command = Command::RetireRobotKeys(vec![key_hash.unwrap_or(Digest::ZERO)]);
+            let signed =
+                self.sign_decision(command, &format!("{reason}{COMPLETION_REASON_SUFFIX}"));
+            self.apply_decisions(vec![signed.decision]).await?;
+        }
+        Ok(plan.conflicts)
     }
 
-    /// Enrols and retires each retired robot in one decision. That puts its last site and labels in
-    /// the audit log, where integrations find the vehicle that they must keep paused.
-    async fn restore_last_enrolments(&self, archive: &VerifiedArchive) -> Result<(), RestoreError> {
-        let history = &archive.removals;
-        let retired_robots =
-            Vec::from_iter(history.iter_robots().filter_map(|(robot_id, removals)| {
-                let retirement = removals.first().filter(|removal| removal.is_retirement)?;
-                Some((robot_id, retirement, history.get_last_enrolment(robot_id)?))
-            }));
-        let robot_ids = Vec::from_iter(retired_robots.iter().map(|(id, ..)| (*id).clone()));
-        let records = self.get_robots(&robot_ids).await?;
-        let mut changes_by_removal: BTreeMap<&Removal, Vec<RobotChange>> = BTreeMap::new();
-        for ((robot_id, retirement, last), current) in retired_robots.into_iter().zip(records) {
-            let current = current.unwrap_or_default();
-            let is_blocked = current.status == RobotStatus::Revoked && current.enrolment.is_none();
-            if current.version == 0 || is_blocked {
-                let enrolment = RobotAction::EnrolRevoked {
-                    expected_version: current.version + 1,
-                    key_hash: last.key_hash,
-                    site_id: last.site_id,
-                    zones: ZoneSet::default(),
-                    labels: last.labels.clone(),
-                };
-                let actions = [RobotAction::Block, enrolment, RobotAction::Retire];
-                let changes = changes_by_removal.entry(retirement).or_default();
-                changes.extend(create_changes(robot_id, actions));
-            }
-        }
-        let decisions = changes_by_removal
-            .into_iter()
-            .flat_map(|(removal, changes)| {
-                let batches = self.sign_robot_changes(changes, "").into_iter();
-                batches.map(|batch| self.create_removal_decision(removal, batch.decision.command))
-            });
-        self.apply_decisions(decisions.collect()).await
+    /// Returns all robots, and updates `history` to a state that is at least as new.
+    async fn read_robots_and_history(
+        &self,
+        archive: &VerifiedArchive,
+        history: &mut RestoreHistory,
+    ) -> Result<BTreeMap<RobotId, RobotRecord>, ClientError> {
+        // The first update can take minutes, which would make the records stale.
+        self.update_restore_history(archive, history).await?;
+        let robots = self.list_robots(&RobotFilter::default()).await?;
+        self.update_restore_history(archive, history).await?;
+        Ok(robots.into_iter().collect())
     }
 
     /// Plans the enrolments of `archive`. Call it after [`Self::restore_removals`] has succeeded.
     pub async fn plan_enrolment_restore(
         &self,
         archive: &VerifiedArchive,
+        history: &mut RestoreHistory,
         active_robots: ActiveRobots,
     ) -> Result<RestorePlan, ClientError> {
         let backup = &archive.registry;
-        let robots = BTreeMap::from_iter(self.list_robots(&RobotFilter::default()).await?);
-        let mut plan = RestorePlan::create(backup, &robots, active_robots);
+        let robots = self.read_robots_and_history(archive, history).await?;
+        let sites = self.get_site_directory().await?;
+        let mut plan = RestorePlan::create(backup, &robots, history, &sites, active_robots);
         let revoked_robots = robots.iter().filter(|(robot_id, current)| {
             current.status == RobotStatus::Revoked
                 && backup
                     .get_robot(robot_id)
                     .is_some_and(|record| record.status == RobotStatus::Active)
-                && plan.conflicting_ids.binary_search(robot_id).is_err()
         });
         let revoked_robots = revoked_robots.map(|(id, record)| (id.clone(), record.clone()));
         let unconfirmed_ids = self
@@ -166,7 +209,7 @@ impl Client {
             .await?;
         plan.unconfirmed_ids.extend(unconfirmed_ids);
         plan.unconfirmed_ids.sort();
-        plan.omissions = self.list_configuration_omissions(archive).await?;
+        plan.omissions = self.list_configuration_omissions(archive, &sites).await?;
         plan.add_robot_omissions(backup, &robots);
         Ok(plan)
     }
@@ -177,13 +220,12 @@ impl Client {
         &self,
         archive: &VerifiedArchive,
         changes: &[RobotChange],
-        reason: &str,
     ) -> Result<(), RestoreError> {
-        let reason = format!("{reason}{UNCONFIRMED_REASON_SUFFIX}");
+        let reason = format_restore_reason(archive) + UNCONFIRMED_REASON_SUFFIX;
         let batches = self.sign_robot_changes(changes.into(), &reason);
         let decisions = Vec::from_iter(batches.into_iter().map(|batch| {
             let decision = Decision {
-                created_at: archive.last_entry.signed.decision.created_at,
+                created_at: archive.get_end_time(),
                 ..batch.decision
             };
             decision.sign(&self.signing_key)
@@ -225,10 +267,9 @@ impl Client {
         Ok(unconfirmed_ids)
     }
 
-    /// The decision depends only on the arguments, the cluster and this operator's key, so it
-    /// applies at most once (R5).
+    /// The request ID identifies `removal` to a later restore.
     fn create_removal_decision(&self, removal: &Removal, command: Command) -> Decision {
-        let suffix = format!(" [restored; decided by {}]", removal.author);
+        let suffix = format!("{REMOVAL_REASON_MARKER}{}]", removal.author);
         let kept_size = removal
             .reason
             .floor_char_boundary(REASON_SIZE_MAX.saturating_sub(suffix.len()));
@@ -236,7 +277,7 @@ impl Client {
         reason.truncate(reason.floor_char_boundary(REASON_SIZE_MAX));
         Decision {
             cluster_id: self.get_trust_bundle().cluster,
-            request_id: std::array::from_fn(|index| removal.digest.0[index]),
+            request_id: compute_request_id(removal),
             created_at: removal.created_at,
             author: self.compute_key_fingerprint(),
             reason,
@@ -258,16 +299,8 @@ impl Client {
     }
 }
 
-fn plan_removal(removal: &Removal, robot_ids: &[&RobotId]) -> Command {
-    // No removal but `Block` applies to an ID that was never enrolled.
-    let actions = [
-        Some(RobotAction::Block),
-        removal.is_retirement.then_some(RobotAction::Retire),
-    ];
-    let changes = robot_ids
-        .iter()
-        .flat_map(|robot_id| create_changes(robot_id, actions.iter().flatten().cloned()));
-    Command::ChangeRobots(changes.collect())
+fn compute_request_id(removal: &Removal) -> RequestId {
+    std::array::from_fn(|index| removal.digest.0[index])
 }
 
 fn check_outcomes(decision: &Decision, outcomes: &[Outcome]) -> Result<(), RestoreError> {
@@ -275,8 +308,7 @@ fn check_outcomes(decision: &Decision, outcomes: &[Outcome]) -> Result<(), Resto
     for (index, outcome) in outcomes.iter().enumerate() {
         match (outcome, changes.get(index)) {
             (Outcome::Applied { .. }, _) => {}
-            // Only `restore_last_enrolments` passes this action. The ID is retired without its last
-            // enrolment, and the plan revokes a robot that holds the key.
+            // The ID is retired without its last enrolment, and a robot that holds the key loses it.
             (
                 Outcome::Rejected(EntryError::RobotKeyInUse),
                 Some(RobotChange {
@@ -293,23 +325,22 @@ fn check_outcomes(decision: &Decision, outcomes: &[Outcome]) -> Result<(), Resto
     Ok(())
 }
 
-/// Groups the removals, each with its robots, so that those of one stage share no robot and each
+/// Groups the removals, each with its changes, so that those of one stage share no robot and each
 /// robot's removals keep their order.
-fn group_into_stages(history: &RemovalHistory) -> Vec<Vec<(&Removal, Vec<&RobotId>)>> {
-    let mut robots_by_removal: BTreeMap<&Removal, Vec<&RobotId>> = BTreeMap::new();
-    for (robot_id, removals) in history.iter_robots() {
-        for removal in removals {
-            robots_by_removal.entry(removal).or_default().push(robot_id);
-        }
-    }
-    let mut next_stage_indexes: BTreeMap<&RobotId, usize> = BTreeMap::new();
+fn group_into_stages(
+    changes_by_removal: BTreeMap<&Removal, Vec<RobotChange>>,
+) -> Vec<Vec<(&Removal, Vec<RobotChange>)>> {
+    let mut next_stage_indexes: BTreeMap<RobotId, usize> = BTreeMap::new();
     let mut stages = Vec::new();
-    for (removal, robot_ids) in robots_by_removal {
-        let indexes = robot_ids.iter().filter_map(|id| next_stage_indexes.get(id));
+    for (removal, changes) in changes_by_removal {
+        let robot_ids = changes.iter().map(|change| &change.robot_id);
+        let indexes = robot_ids
+            .clone()
+            .filter_map(|id| next_stage_indexes.get(id));
         let index = indexes.max().copied().unwrap_or(0);
-        next_stage_indexes.extend(robot_ids.iter().map(|id| (*id, index + 1)));
+        next_stage_indexes.extend(robot_ids.map(|id| (id.clone(), index + 1)));
         stages.resize_with(stages.len().max(index + 1), Vec::new);
-        stages[index].push((removal, robot_ids));
+        stages[index].push((removal, changes));
     }
     stages
 }

@@ -1,10 +1,14 @@
 //! Restoring a backup in a new cluster.
 
+mod repetition;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+use qlease_client::Client;
 use qlease_client::archive::{ExportOptions, VerifiedArchive, verify_archive};
 use qlease_client::inventory::{
-    ActiveRobots, Omission, RestoreError, RestorePlan, copy_configuration,
+    ActiveRobots, Conflict, Omission, RestoreError, RestoreHistory, RestorePlan,
+    copy_configuration, format_restore_reason,
 };
 use qlease_core::{Digest, RobotId, SiteId, Timing, WallTime, ZoneSet};
 use qlease_fixtures::{
@@ -82,21 +86,39 @@ async fn restore_backup(
     target: &MockCluster,
     active_robots: ActiveRobots,
 ) -> RestorePlan {
-    let client = &target.client;
-    client.restore_removals(backup, "").await.unwrap();
+    restore_with_client(backup, &target.client, active_robots)
+        .await
+        .1
+}
+
+async fn restore_with_client(
+    backup: &VerifiedArchive,
+    client: &Client,
+    active_robots: ActiveRobots,
+) -> (BTreeMap<RobotId, Conflict>, RestorePlan) {
+    let history = &mut RestoreHistory::default();
+    let conflicts = client.restore_removals(backup, history).await.unwrap();
     let plan = client
-        .plan_enrolment_restore(backup, active_robots)
+        .plan_enrolment_restore(backup, history, active_robots)
         .await
         .unwrap();
+    let reason = format_restore_reason(backup);
+    for acknowledgement in client
+        .change_robots(plan.changes.clone(), &reason)
+        .await
+        .unwrap()
+    {
+        let outcomes = acknowledgement.record.outcomes;
+        assert!(
+            outcomes.iter().all(|outcome| outcome.is_applied()),
+            "{outcomes:?}"
+        );
+    }
     client
-        .change_robots(plan.changes.clone(), "")
+        .restore_unconfirmed_robots(backup, &plan.unconfirmed_changes)
         .await
         .unwrap();
-    client
-        .restore_unconfirmed_robots(backup, &plan.unconfirmed_changes, "")
-        .await
-        .unwrap();
-    plan
+    (conflicts, plan)
 }
 
 /// Applies `command` without the network, and returns the outcomes unless it is refused.
@@ -334,7 +356,8 @@ async fn read_state(cluster: &MockCluster) -> RestoredState {
     let sites = registry.iter_sites();
     RestoredState {
         robots,
-        retired_robot_keys: registry.list_retired_robot_keys(),
+        // A restore's closing decision can name this hash, which no key has.
+        retired_robot_keys: &registry.list_retired_robot_keys() - &[Digest::ZERO].into(),
         retired_replica_keys: registry.get_retired_replica_keys().clone(),
         sites: sites
             .map(|site| (site.get_definition().clone(), site.is_retired()))
@@ -374,7 +397,11 @@ async fn a_restore_of_any_history_reproduces_the_whole_state_or_is_refused() {
         for generation in 1..=2 {
             let target = start_target_from_backup(generation + 1, &backup).await;
             // An interrupted restore, and its repetition.
-            target.client.restore_removals(&backup, "").await.unwrap();
+            target
+                .client
+                .restore_removals(&backup, &mut RestoreHistory::default())
+                .await
+                .unwrap();
             restore_backup(&backup, &target, ActiveRobots::Active).await;
             assert_eq!(
                 read_state(&target).await,
@@ -394,10 +421,13 @@ async fn a_restore_of_any_history_reproduces_the_whole_state_or_is_refused() {
         );
         let head = target.lock_state().registry.log_head();
         let is_reproducible = zone_names[0] == "bay" && expected.approval_threshold == 1;
-        let result = target.client.restore_removals(&backup, "").await;
+        let result = target
+            .client
+            .restore_removals(&backup, &mut RestoreHistory::default())
+            .await;
         assert_eq!(result.is_ok(), is_reproducible, "seed {seed}: {result:?}");
         result_names.insert(match result {
-            Ok(()) => "restored",
+            Ok(_) => "restored",
             Err(RestoreError::LowerThreshold {
                 expected: 2,
                 actual: 1,
@@ -448,25 +478,29 @@ async fn a_restore_of_any_history_reproduces_the_whole_state_or_is_refused() {
     );
 }
 
-/// Asserts that no removal of `expected` is missing, and returns the robots that `plan` must name.
+/// Asserts that no removal of `expected` is missing, and returns the robots that the restore must name.
 fn compare_robots(
     actual: &RestoredState,
     expected: &RestoredState,
-    plan: &RestorePlan,
+    conflicts: &BTreeMap<RobotId, Conflict>,
     seed: u64,
 ) -> Vec<Omission> {
     let mut omissions = Vec::new();
     for robot_id in BTreeSet::from_iter(actual.robots.keys().chain(expected.robots.keys())) {
         let (robot, expected_robot) = (&actual.robots[robot_id], expected.robots.get(robot_id));
         let context = format!("seed {seed}, {robot_id}: {robot:?}, expected {expected_robot:?}");
-        if let Some((key_hash, ..)) = robot.enrolment
-            && expected.retired_robot_keys.contains(&key_hash)
-        {
-            assert!(plan.conflicting_ids.contains(robot_id), "{context}");
+        if let Some((key_hash, site_id, zones, _)) = &robot.enrolment {
+            assert!(!expected.retired_robot_keys.contains(key_hash), "{context}");
+            if robot.status == Active {
+                let granted = expected_robot.unwrap().enrolment.as_ref().unwrap();
+                assert!(
+                    *site_id == granted.1 && zones.iter().all(|id| granted.2.contains(id)),
+                    "{context}"
+                );
+                assert!(!conflicts.contains_key(robot_id), "{context}");
+            }
         }
-        if plan.conflicting_ids.contains(robot_id) {
-            assert_eq!(robot.status, Revoked, "{context}");
-        } else if expected_robot.is_none_or(|other| {
+        if expected_robot.is_none_or(|other| {
             (other.status, &other.enrolment) != (robot.status, &robot.enrolment)
         }) {
             omissions.push(Omission::Robot(robot_id.clone()));
@@ -513,7 +547,10 @@ async fn a_longer_backup_after_a_shorter_one_is_reproduced_or_refused_or_each_di
             .filter(|(key, _)| expected.removed_operator_keys.contains(key));
         let removed_names = Vec::from_iter(removed.map(|(_, operator)| operator.name.clone()));
         if !removed_names.is_empty() {
-            let result = target.client.restore_removals(&longer, "").await;
+            let result = target
+                .client
+                .restore_removals(&longer, &mut RestoreHistory::default())
+                .await;
             assert!(
                 matches!(&result, Err(RestoreError::RemovedOperators(names)) if *names == removed_names),
                 "seed {seed}: {result:?}"
@@ -522,7 +559,8 @@ async fn a_longer_backup_after_a_shorter_one_is_reproduced_or_refused_or_each_di
             case_names.insert("refusal");
             continue;
         }
-        let plan = restore_backup(&longer, &target, ActiveRobots::Active).await;
+        let (conflicts, plan) =
+            restore_with_client(&longer, &target.client, ActiveRobots::Active).await;
         let mut actual = read_state(&target).await;
 
         let mut omissions = Vec::new();
@@ -549,18 +587,10 @@ async fn a_longer_backup_after_a_shorter_one_is_reproduced_or_refused_or_each_di
                 .all(|key| expected.gateway_keys.contains(key)),
             "seed {seed}"
         );
-        let robot_omissions = compare_robots(&actual, &expected, &plan, seed);
+        let robot_omissions = compare_robots(&actual, &expected, &conflicts, seed);
         case_names.extend(robot_omissions.first().map(|_| "robot"));
-        case_names.extend(plan.conflicting_ids.first().map(|_| "conflict"));
+        case_names.extend(conflicts.keys().next().map(|_| "conflict"));
         omissions.extend(robot_omissions);
-        // The registry lists a key as retired only after its robot has lost it.
-        let held_keys = actual
-            .robots
-            .values()
-            .filter_map(|robot| Some(robot.enrolment.as_ref()?.0));
-        actual
-            .retired_robot_keys
-            .extend(held_keys.filter(|key| expected.retired_robot_keys.contains(key)));
         assert_eq!(plan.omissions, omissions, "seed {seed}");
         if actual.robots == expected.robots {
             case_names.insert("equal robots");
@@ -612,15 +642,22 @@ async fn a_retired_or_revoked_key_is_revoked_under_any_id() {
     );
     source.revoke_robot("revoked").await;
 
-    let plan = restore_backup(&create_backup(&source).await, &target, ActiveRobots::Active).await;
+    let backup = create_backup(&source).await;
+    let (conflicts, _) = restore_with_client(&backup, &target.client, ActiveRobots::Active).await;
     assert_eq!(
-        Vec::from_iter(plan.conflicting_ids.iter().map(RobotId::as_str)),
+        Vec::from_iter(conflicts.keys().map(RobotId::as_str)),
         ["retired-copy", "revoked-copy"]
     );
     let registry = &target.lock_state().registry;
     assert_eq!(
         Vec::from_iter(registry.iter_robots().map(|(_, record)| record.status)),
-        [RobotStatus::Retired, Revoked, Revoked, Revoked, Active]
+        [
+            RobotStatus::Retired,
+            RobotStatus::Retired,
+            Revoked,
+            Revoked,
+            Active
+        ]
     );
 }
 
@@ -644,14 +681,21 @@ async fn a_repeated_restore_lists_each_unconfirmed_robot_and_adds_to_the_same_ch
         source.enrol_robot(id).await;
     }
     let (backup, client) = (create_backup(&source).await, &target.client);
-    client.restore_removals(&backup, "").await.unwrap();
+    client
+        .restore_removals(&backup, &mut RestoreHistory::default())
+        .await
+        .unwrap();
     let plan = client
-        .plan_enrolment_restore(&backup, ActiveRobots::Revoked)
+        .plan_enrolment_restore(
+            &backup,
+            &mut RestoreHistory::default(),
+            ActiveRobots::Revoked,
+        )
         .await
         .unwrap();
     // The interruption omits the two changes of the last robot.
     client
-        .restore_unconfirmed_robots(&backup, &plan.unconfirmed_changes[..6], "")
+        .restore_unconfirmed_robots(&backup, &plan.unconfirmed_changes[..6])
         .await
         .unwrap();
     let reinstatement = RobotAction::Reinstate {
@@ -771,7 +815,10 @@ async fn removed_operators_roles_and_gateway_keys_do_not_return() {
     for seed in [10, 12] {
         change_configuration(&target, create_addition(seed, Role::Administrator));
         let head = target.lock_state().registry.log_head();
-        let result = target.client.restore_removals(&backup, "").await;
+        let result = target
+            .client
+            .restore_removals(&backup, &mut RestoreHistory::default())
+            .await;
         assert!(
             matches!(result, Err(RestoreError::RemovedOperators(names)) if names == [format!("operator-{seed}")])
         );

@@ -114,13 +114,15 @@ pub fn describe_part(part: &ExportedPart) -> (Value, String) {
 fn describe_archive(archive: &VerifiedArchive) -> (Value, String) {
     let registry = &archive.registry;
     let head = registry.log_head();
-    let last_decision_at = format_time(archive.last_entry.signed.decision.created_at);
+    let last_decision_at = format_time(archive.last_decision_time);
+    let exported_at = archive.export_time.map(format_time);
     let summary = json!({
         "cluster_id": registry.get_trust_bundle().cluster,
         "decision_count": head.sequence,
         "unsigned_decision_count": archive.unsigned_decision_count,
         "log_hash": head.log_hash,
         "last_decision_at": last_decision_at,
+        "exported_at": exported_at,
         "replica_fingerprints": archive.removals.get_replica_keys(),
         "site_count": registry.iter_sites().len(),
         "robot_count": registry.iter_robots().len(),
@@ -129,8 +131,9 @@ fn describe_archive(archive: &VerifiedArchive) -> (Value, String) {
         0 => "a quorum of replicas, and each decision's operators",
         _ => "a quorum of replicas; only `qlease audit export` keeps all those of operators",
     };
+    let exported_at = exported_at.as_deref().unwrap_or("not recorded");
     let text = format!(
-        "Verified {} of cluster {}, with {} and {}.\nLast decision: {last_decision_at}\nLog hash:      {}\nSignatures:    {signers}",
+        "Verified {} of cluster {}, with {} and {}.\nExported:      {exported_at}\nLast decision: {last_decision_at}, by its author's clock\nLog hash:      {}\nSignatures:    {signers}",
         format_count(head.sequence as usize, "decision"),
         registry.get_trust_bundle().cluster,
         format_count(registry.iter_sites().len(), "site"),

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 
 use qlease_client::archive::VerifiedArchive;
 use qlease_client::format_time;
-use qlease_client::inventory::{ActiveRobots, RestoreError, RestorePlan, format_restore_reason};
+use qlease_client::inventory::{
+    ActiveRobots, RestoreError, RestoreHistory, RestorePlan, format_restore_reason,
+};
 use qlease_config::file::check_absent;
 use qlease_config::{OutputKind, write_output_file};
 use serde_json::json;
@@ -70,9 +72,10 @@ async fn restore_backup(
 ) -> anyhow::Result<()> {
     let archive = arguments.archive.read_archive(session)?;
     let (backup, session) = (&archive.registry, session.connect()?);
-    session
+    let mut history = RestoreHistory::default();
+    let preview = session
         .client
-        .check_restore(&archive)
+        .plan_removal_restore(&archive, &mut history)
         .await
         .map_err(convert_error)?;
     arguments
@@ -80,10 +83,21 @@ async fn restore_backup(
         .as_deref()
         .map(check_absent)
         .transpose()?;
-    let backup_time = format_time(archive.last_entry.signed.decision.created_at);
-    print_note(format_args!(
-        "warning: the backup ends at {backup_time} and lacks any later revocation"
-    ));
+    let backup_time = format_time(archive.get_end_time());
+    if archive.export_time.is_some() {
+        print_note(format_args!(
+            "warning: the backup ends at {backup_time} and lacks any later revocation"
+        ));
+    } else {
+        print_note(format_args!(
+            "warning: the backup does not record when it ends, and lacks any later revocation; check your incident records of \
+             every date, because only its author's clock dates the last decision to {backup_time}"
+        ));
+    }
+    let print_conflict = |(robot_id, conflict): (&_, &_)| {
+        print_note(format_args!("warning: robot {robot_id}: {conflict}"));
+    };
+    preview.conflicts.iter().for_each(print_conflict);
     arguments.confirmation.require_confirmation(|| {
         format!(
             "Restore {} and {}?",
@@ -92,19 +106,38 @@ async fn restore_backup(
         )
     })?;
 
-    let reason = format_restore_reason(&archive);
     let active_robots = if arguments.assume_no_later_revocations {
         ActiveRobots::Active
     } else {
         ActiveRobots::Revoked
     };
-    let result = session.client.restore_removals(&archive, &reason).await;
-    result.map_err(convert_error)?;
+    let result = session
+        .client
+        .restore_removals(&archive, &mut history)
+        .await;
+    let conflicts = result.map_err(convert_error)?;
+    // The cluster can have changed during the confirmation.
+    conflicts
+        .iter()
+        .filter(|&(robot_id, conflict)| preview.conflicts.get(robot_id) != Some(conflict))
+        .for_each(print_conflict);
     let plan = session
         .client
-        .plan_enrolment_restore(&archive, active_robots)
+        .plan_enrolment_restore(&archive, &mut history, active_robots)
         .await?;
-    restore_enrolments(&archive, plan, &reason, arguments, &session).await
+    restore_enrolments(&archive, plan, arguments, &session).await?;
+    let unresolved = conflicts
+        .iter()
+        .filter(|(_, conflict)| conflict.is_unresolved());
+    let unresolved_ids = Vec::from_iter(unresolved.map(|(robot_id, _)| robot_id.as_str()));
+    if !unresolved_ids.is_empty() {
+        return Err(CommandError::Rejected(format!(
+            "the backup is restored, except for its removals of these robots; see the warnings: {}",
+            unresolved_ids.join(", ")
+        ))
+        .into());
+    }
+    Ok(())
 }
 
 /// Keeps the type of a client error, which selects the exit code.
@@ -119,15 +152,9 @@ fn convert_error(error: RestoreError) -> anyhow::Error {
 async fn restore_enrolments(
     archive: &VerifiedArchive,
     plan: RestorePlan,
-    reason: &str,
     arguments: &RestoreArguments,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    for robot_id in &plan.conflicting_ids {
-        print_note(format_args!(
-            "warning: revoking {robot_id}, which this cluster has with a retired key, a revoked robot's key, or a site or zone that the backup does not grant it"
-        ));
-    }
     for omission in &plan.omissions {
         print_note(format_args!("warning: {omission}"));
     }
@@ -139,10 +166,12 @@ async fn restore_enrolments(
             .collect();
         write_output_file(path, lines.concat().as_bytes(), OutputKind::Text)?;
     }
-    let report = session.apply_changes(plan.changes, reason).await;
+    let report = session
+        .apply_changes(plan.changes, &format_restore_reason(archive))
+        .await;
     let result = session
         .client
-        .restore_unconfirmed_robots(archive, &plan.unconfirmed_changes, reason)
+        .restore_unconfirmed_robots(archive, &plan.unconfirmed_changes)
         .await;
     check_report(&report)?;
     result.map_err(convert_error)?;

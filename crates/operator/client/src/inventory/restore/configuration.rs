@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use qlease_core::Digest;
-use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX, Genesis, Registry, RulesVersion};
+use qlease_core::{Digest, SiteId};
+use qlease_registry::{
+    Command, DECISION_ENTRY_COUNT_MAX, Genesis, Registry, RulesVersion, SiteDefinition,
+};
 
-use super::{Omission, RestoreError};
+use super::{Omission, RestoreError, RestoreHistory};
 use crate::archive::VerifiedArchive;
 use crate::{Client, ClientError, SiteDirectory};
 
@@ -64,16 +66,16 @@ impl Client {
         check_zone_ids(&archive.registry, &self.get_site_directory().await?)
     }
 
-    /// Opens every site of `backup`, and retires its removed operator keys and withdrawn gateway keys.
+    /// Opens the restorable sites of `backup`, and retires its removed operator keys and withdrawn gateway keys.
     pub(super) async fn restore_sites_and_access_keys(
         &self,
         backup: &Registry,
+        history: &RestoreHistory,
         reason: &str,
     ) -> Result<(), RestoreError> {
         let sites = self.get_site_directory().await?;
-        let site_commands = backup
-            .iter_sites()
-            .filter_map(|site| sites.plan_site(site.get_definition()));
+        let site_commands = iter_restorable_sites(backup, &sites, history)
+            .filter_map(|definition| sites.plan_site(definition));
         let operator_commands =
             split_keys(&backup.get_configuration().removed_operator_keys).map(|operator_keys| {
                 Command::RetireAccessKeys {
@@ -96,11 +98,12 @@ impl Client {
         check_zone_ids(backup, &self.get_site_directory().await?)
     }
 
-    /// Retires the retired robot keys (R5) and the retired sites of `backup`. A site to which this
-    /// cluster has given a robot or a gateway key was opened again on purpose, and stays open.
+    /// Retires the retired robot keys (R5) and the retired sites of `backup`. A site stays open if an
+    /// operator has changed it, or if it has a robot or a gateway key.
     pub(super) async fn retire_robot_keys_and_sites(
         &self,
         backup: &Registry,
+        history: &RestoreHistory,
         reason: &str,
     ) -> Result<(), RestoreError> {
         let (sites, (_, gateway_keys)) =
@@ -110,6 +113,7 @@ impl Client {
             .filter(|site| site.is_retired())
             .filter_map(|site| sites.find_site(&site.get_definition().name).ok())
             .filter(|site| site.active_count + site.revoked_count == 0)
+            .filter(|site| !history.operator_site_ids.contains(&site.id))
             .filter(|site| {
                 gateway_keys
                     .iter()
@@ -135,10 +139,12 @@ impl Client {
         self.apply_commands(commands.collect(), reason).await
     }
 
-    /// Lists the operators and keys of `archive` that this cluster lacks and a restore does not add.
+    /// Lists the operators and keys of `archive` that this cluster lacks and a restore does not add,
+    /// and the sites that only one of `archive` and `sites` has open.
     pub(super) async fn list_configuration_omissions(
         &self,
         archive: &VerifiedArchive,
+        sites: &SiteDirectory,
     ) -> Result<Vec<Omission>, ClientError> {
         let (current, (_, gateway_keys), rules_version) = futures::try_join!(
             self.get_configuration(),
@@ -161,6 +167,12 @@ impl Client {
                 omissions.push(Omission::GatewayKey(key.name.clone()));
             }
         }
+        for site in backup.iter_sites() {
+            let name = &site.get_definition().name;
+            if site.is_retired() == sites.find_site(name).is_ok() {
+                omissions.push(Omission::Site(name.clone()));
+            }
+        }
         if rules_version < RulesVersion::V4 && !list_retired_replica_keys(archive).is_empty() {
             omissions.push(Omission::RetiredReplicaKeys);
         }
@@ -177,6 +189,19 @@ impl Client {
             .map(|command| self.sign_decision(command, reason).decision);
         self.apply_decisions(decisions.collect()).await
     }
+}
+
+/// Iterates over the sites of `backup`, except those that an operator of the new cluster has retired.
+pub(super) fn iter_restorable_sites<'a>(
+    backup: &'a Registry,
+    sites: &SiteDirectory,
+    history: &RestoreHistory,
+) -> impl Iterator<Item = &'a SiteDefinition> {
+    let definitions = backup.iter_sites().map(|site| site.get_definition());
+    definitions.filter(|SiteDefinition { name, .. }| {
+        sites.find_site(name).is_ok()
+            || !history.operator_site_ids.contains(&SiteId::from_name(name))
+    })
 }
 
 /// The registry lacks the keys that were replaced before rules version 4, and the log's replacements

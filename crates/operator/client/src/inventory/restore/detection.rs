@@ -18,11 +18,17 @@ const MATCH_BATCH_SIZE: usize = 10;
 /// Returns the reason of the decisions that restore `archive`.
 pub fn format_restore_reason(archive: &VerifiedArchive) -> String {
     format!(
-        "{REASON_PREFIX} {} {REASON_INFIX} {} ({})",
-        archive.registry.get_trust_bundle().cluster,
+        "{}{} ({})",
+        format_reason_prefix(archive),
         archive.registry.log_head().sequence,
-        format_time(archive.last_entry.signed.decision.created_at)
+        format_time(archive.get_end_time())
     )
+}
+
+/// Returns the part of that reason before the log sequence.
+pub(super) fn format_reason_prefix(archive: &VerifiedArchive) -> String {
+    let cluster_id = archive.registry.get_trust_bundle().cluster;
+    format!("{REASON_PREFIX} {cluster_id} {REASON_INFIX} ")
 }
 
 /// Returns whether `reason` contains a result of [`format_restore_reason`].

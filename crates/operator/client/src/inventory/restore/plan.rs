@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use qlease_core::{Digest, RobotId};
+use qlease_core::RobotId;
 use qlease_registry::{Enrolment, Registry, RobotAction, RobotChange, RobotRecord, RobotStatus};
 
-use super::ActiveRobots;
+use super::{ActiveRobots, RestoreHistory};
+use crate::SiteDirectory;
 use crate::inventory::create_changes;
 
 /// A part of a backup that a restore does not apply to the new cluster.
@@ -14,6 +15,8 @@ use crate::inventory::create_changes;
 pub enum Omission {
     /// The robot has another status, key, zones or labels. A restore cannot know which are newer.
     Robot(RobotId),
+    /// The site with this name is retired in only one of the backup and the new cluster.
+    Site(String),
     /// The operator with this name is missing. Adding one needs the approval threshold.
     Operator(String),
     /// The gateway key with this name is missing.
@@ -27,7 +30,11 @@ impl fmt::Display for Omission {
         match self {
             Self::Robot(robot_id) => write!(
                 formatter,
-                "robot {robot_id} keeps its status, key, zones and labels in this cluster, which differ from the backup's"
+                "robot {robot_id} has another status, key, site, zones or labels in this cluster than in the backup"
+            ),
+            Self::Site(name) => write!(
+                formatter,
+                "site {name:?} is retired in only one of this cluster and the backup, and keeps its status"
             ),
             Self::Operator(name) => write!(
                 formatter,
@@ -55,113 +62,95 @@ pub struct RestorePlan {
     pub existing_count: usize,
     /// The robots that are revoked until an operator confirms them, by this or an earlier restore.
     pub unconfirmed_ids: Vec<RobotId>,
-    /// The robots that are revoked because the new cluster trusts them further than the backup.
-    pub conflicting_ids: Vec<RobotId>,
     /// What the backup holds and the new cluster still lacks after the plan's changes.
     pub omissions: Vec<Omission>,
-    /// The changes of all robots but those of `unconfirmed_ids`.
+    /// The changes of all robots but those of `unconfirmed_ids`. Their reason must be that of
+    /// [`super::format_restore_reason`].
     pub changes: Vec<RobotChange>,
     /// The changes of `unconfirmed_ids`, for [`crate::Client::restore_unconfirmed_robots`].
     pub unconfirmed_changes: Vec<RobotChange>,
 }
 
 impl RestorePlan {
-    /// Plans the changes that `robots`, all those of the new cluster, need to match `backup`.
+    /// Plans to enrol the robots of `backup` that have no key in `robots`, all those of the new cluster.
+    /// It skips an ID that an operator has released or unblocked, a used key and a retired site.
     pub(super) fn create(
         backup: &Registry,
         robots: &BTreeMap<RobotId, RobotRecord>,
+        history: &RestoreHistory,
+        sites: &SiteDirectory,
         active_robots: ActiveRobots,
     ) -> Self {
         let mut plan = Self::default();
-        let retired_keys = backup.list_retired_robot_keys();
-        let revoked_ids_by_key =
-            BTreeMap::from_iter(backup.iter_robots().filter_map(|(robot_id, record)| {
-                let key_hash = record.enrolment.as_ref()?.key_hash;
-                (record.status == RobotStatus::Revoked).then_some((key_hash, robot_id))
-            }));
-        let mut conflicting_keys = BTreeSet::new();
-        for (robot_id, current) in robots {
-            let Some(existing) = &current.enrolment else {
-                continue;
-            };
-            let granted = backup
-                .get_robot(robot_id)
-                .and_then(|record| record.enrolment.as_ref());
-            if retired_keys.contains(&existing.key_hash)
-                || revoked_ids_by_key
-                    .get(&existing.key_hash)
-                    .is_some_and(|id| *id != robot_id)
-                || granted.is_some_and(|granted| exceeds_grant(existing, granted))
-            {
-                conflicting_keys.insert(existing.key_hash);
-                plan.conflicting_ids.push(robot_id.clone());
-                plan.changes
-                    .extend(create_changes(robot_id, [RobotAction::Revoke]));
-            }
-        }
+        let open_site_ids = BTreeSet::from_iter(
+            (backup.iter_sites())
+                .filter_map(|site| Some(sites.find_site(&site.get_definition().name).ok()?.id)),
+        );
         let unknown = RobotRecord::default();
         for (robot_id, record) in backup.iter_robots() {
             let current = robots.get(robot_id).unwrap_or(&unknown);
-            plan.add_robot(robot_id, record, current, &conflicting_keys, active_robots);
+            let was_active = record.status == RobotStatus::Active;
+            plan.existing_count += usize::from(was_active && current.version > 0);
+            plan.removed_count +=
+                usize::from(!was_active && record.status != RobotStatus::Unenrolled);
+            let is_blocked = current.status == RobotStatus::Revoked && current.enrolment.is_none();
+            let is_released = history
+                .robots
+                .get(robot_id)
+                .is_some_and(|robot| robot.is_released);
+            if let Some(enrolment) = &record.enrolment
+                && (current.version == 0 || is_blocked && !is_released)
+                && !history.used_robot_keys.contains(&enrolment.key_hash)
+                && open_site_ids.contains(&enrolment.site_id)
+            {
+                plan.add_robot(robot_id, enrolment, was_active, current, active_robots);
+            }
         }
         plan
     }
 
-    /// Names each robot that the plan does not revoke, and leaves different from that of `backup`.
+    /// Names each robot that the plan leaves different from that of `backup`.
     /// `unconfirmed_ids` must be complete and sorted.
     pub(super) fn add_robot_omissions(
         &mut self,
         backup: &Registry,
         robots: &BTreeMap<RobotId, RobotRecord>,
     ) {
-        let changed_ids = BTreeSet::from_iter(self.changes.iter().map(|change| &change.robot_id));
-        for (robot_id, current) in robots {
-            let Some(record) = backup.get_robot(robot_id) else {
-                continue;
+        let changes = self.changes.iter().chain(&self.unconfirmed_changes);
+        let enrolled_ids = BTreeSet::from_iter(changes.map(|change| &change.robot_id));
+        let unknown = RobotRecord::default();
+        for (robot_id, record) in backup.iter_robots() {
+            let current = robots.get(robot_id).unwrap_or(&unknown);
+            let has_equal_status = current.status == record.status
+                || self.unconfirmed_ids.binary_search(robot_id).is_ok();
+            let is_equal = if enrolled_ids.contains(robot_id) {
+                has_equal_status || current.version == 0
+            } else {
+                has_equal_status && has_equal_enrolment(current, record)
             };
-            let is_enrolled_by_plan = current.enrolment.is_none() && changed_ids.contains(robot_id);
-            let is_unconfirmed = self.unconfirmed_ids.binary_search(robot_id).is_ok();
-            let is_equal = (current.status == record.status || is_unconfirmed)
-                && (is_enrolled_by_plan || has_equal_enrolment(current, record));
-            if !is_equal
-                && current.status != RobotStatus::Unenrolled
-                && self.conflicting_ids.binary_search(robot_id).is_err()
-            {
+            if !is_equal {
                 self.omissions.push(Omission::Robot(robot_id.clone()));
             }
         }
     }
 
-    /// `record` is the backup's, and `current` the new cluster's.
+    /// `enrolment` and `was_active` are the backup's. `current` is unknown or blocked in the new cluster.
     fn add_robot(
         &mut self,
         robot_id: &RobotId,
-        record: &RobotRecord,
+        enrolment: &Enrolment,
+        was_active: bool,
         current: &RobotRecord,
-        conflicting_keys: &BTreeSet<Digest>,
         active_robots: ActiveRobots,
     ) {
-        let (is_new, was_active) = (
-            current.status == RobotStatus::Unenrolled,
-            record.status == RobotStatus::Active,
-        );
-        self.existing_count += usize::from(was_active && !is_new);
-        self.removed_count += usize::from(!was_active && record.status != RobotStatus::Unenrolled);
-        let Some(Enrolment {
+        let Enrolment {
             key_hash,
             site_id,
             zones,
             labels,
             ..
-        }) = record.enrolment.clone()
-        else {
-            return;
-        };
+        } = enrolment.clone();
         let expected_version = current.version;
-        // A revoked robot whose key another ID holds stays blocked without a key.
-        if current.enrolment.is_some() || !was_active && conflicting_keys.contains(&key_hash) {
-            return;
-        }
         if current.status == RobotStatus::Revoked {
             let action = RobotAction::EnrolRevoked {
                 expected_version,
@@ -171,7 +160,7 @@ impl RestorePlan {
                 labels,
             };
             self.changes.extend(create_changes(robot_id, [action]));
-        } else if is_new {
+        } else {
             let action = RobotAction::Enrol {
                 expected_version,
                 key_hash,
@@ -182,7 +171,7 @@ impl RestorePlan {
             // Both entries share a decision, so the robot appears in no site header.
             let revoked_enrolment = create_changes(robot_id, [action.clone(), RobotAction::Revoke]);
             match active_robots {
-                // Its restored revocations were lifted while it had no key.
+                // Its revocations have not been restored.
                 _ if !was_active => self.changes.extend(revoked_enrolment),
                 ActiveRobots::Revoked => {
                     self.unconfirmed_ids.push(robot_id.clone());
@@ -195,14 +184,6 @@ impl RestorePlan {
             }
         }
     }
-}
-
-fn exceeds_grant(existing: &Enrolment, granted: &Enrolment) -> bool {
-    existing.site_id != granted.site_id
-        || existing
-            .zones
-            .iter()
-            .any(|zone_id| !granted.zones.contains(zone_id))
 }
 
 /// Ignores the grant's index and version, which each cluster assigns itself.
