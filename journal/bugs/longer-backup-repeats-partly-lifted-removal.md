@@ -10,4 +10,5 @@
   `restore_removals` from repeating a removal. The digest covers the robots for which the removal is still in force, and those differ.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (the longer backup lifts nothing).
 - **Test:** `testing/regressions/recovery/longer-backup-repeats-partly-lifted-removal.py`.
-- **Status:** open
+- **Status:** fixed
+- **Fix and cost:** those of `restore-by-other-key-repeats-removals.md`. A restore decides for each robot whether a removal is new.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: longer-backup-repeats-partly-lifted-removal.py PATH_TO_QLEASE [--control].
 
 After a restore, a revoked robot is reinstated, and a retired ID is given to a new robot. The same key
