@@ -8,4 +8,8 @@
   `crates/operator/client/src/feed_access.rs` requires a lower one.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (no recovery).
 - **Test:** `testing/regressions/recovery/superseded-key-kept-after-recovery.py`.
-- **Status:** open
+- **Status:** fixed
+- **Fix:** the genesis state lists the keys oldest first, and that order decides between keys of the sequence 0.
+- **Limit:** 0.3.0 listed them by fingerprint, so a cluster that it recovered needs `gateway-key withdraw FINGERPRINT`. Keys whose
+  order the backup lacks get that of their fingerprints.
+- **Cost:** one read of the genesis state while a gateway has two such keys.

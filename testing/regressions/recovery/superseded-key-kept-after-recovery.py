@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: superseded-key-kept-after-recovery.py PATH_TO_QLEASE [--control].
 
 A gateway uses the newer of its two registered keys. The cluster is recovered before

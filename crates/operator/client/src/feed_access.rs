@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::{Digest, ReplicaId, SiteId};
-use qlease_registry::{GatewayKeyRecord, Query, QueryResult, Request, Response, SiteSummary};
+use qlease_registry::{
+    GatewayKeyRecord, Genesis, Query, QueryResult, Request, Response, RulesVersion, SiteSummary,
+};
 use serde::Serialize;
 
 use crate::read::read_result;
@@ -41,6 +43,9 @@ pub struct GatewayKeyView {
     pub name: String,
     /// The audit log sequence of the decision that added the key.
     pub sequence: u64,
+    /// Orders the keys of one gateway that a recovery copied, which all have the sequence 0.
+    #[serde(skip)]
+    genesis_index: Option<usize>,
     /// The key's fingerprint.
     pub fingerprint: Digest,
     /// Whether a gateway subscribes with the key now.
@@ -56,13 +61,19 @@ impl Client {
             self.collect_subscriptions()
         )?;
         let fault_count_max = self.get_trust_bundle().get_fault_count_max();
-        Ok(FeedAccess::new(
-            is_key_required,
-            records,
-            &sites,
-            &reports,
-            fault_count_max,
-        ))
+        let mut access =
+            FeedAccess::new(is_key_required, records, &sites, &reports, fault_count_max);
+        let has_unordered_keys = access.keys.windows(2).any(|pair| {
+            (&pair[0].site, &pair[0].name, 0) == (&pair[1].site, &pair[1].name, pair[1].sequence)
+        });
+        if has_unordered_keys {
+            let genesis = self.get_genesis().await?;
+            for key in &mut access.keys {
+                key.genesis_index = find_genesis_index(&genesis, key.fingerprint);
+            }
+            access.keys.sort();
+        }
+        Ok(access)
     }
 
     pub(crate) async fn get_gateway_keys(
@@ -130,7 +141,10 @@ impl FeedAccess {
                 let newest_in_use = keys.iter().rfind(|key| key.is_connected);
                 keys.iter().filter(move |key| {
                     !key.is_connected
-                        && newest_in_use.is_some_and(|newest| key.sequence < newest.sequence)
+                        && newest_in_use.is_some_and(|newest| {
+                            (key.sequence, key.genesis_index)
+                                < (newest.sequence, newest.genesis_index)
+                        })
                 })
             })
             .collect()
@@ -176,6 +190,7 @@ impl FeedAccess {
                     site: directory.get_site_name(key.site_id),
                     name: key.name,
                     sequence,
+                    genesis_index: None,
                     fingerprint: key.fingerprint,
                 }
             },
@@ -202,6 +217,13 @@ impl FeedAccess {
             }),
         }
     }
+}
+
+/// From rules version 4, the genesis state of a recovery lists the gateway keys oldest first. No other
+/// genesis state has sites.
+pub(crate) fn find_genesis_index(genesis: &Genesis, fingerprint: Digest) -> Option<usize> {
+    let index = (genesis.gateway_keys.iter()).position(|key| key.fingerprint == fingerprint);
+    index.filter(|_| genesis.rules_version >= RulesVersion::V4 && !genesis.sites.is_empty())
 }
 
 fn format_sites(names: &[String]) -> String {

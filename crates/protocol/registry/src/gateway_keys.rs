@@ -86,6 +86,11 @@ impl GatewayKeys {
         self.records.values().map(|record| &record.key)
     }
 
+    /// Iterates over the registered keys with the sequences of their additions.
+    pub fn iter_records(&self) -> impl Iterator<Item = &GatewayKeyRecord> {
+        self.records.values()
+    }
+
     /// Checks that the key with `fingerprint` may read the feed of `site_id`.
     pub fn check_access(&self, fingerprint: &Digest, site_id: SiteId) -> Result<(), FeedRefusal> {
         match self.records.get(fingerprint) {

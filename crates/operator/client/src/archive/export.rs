@@ -40,7 +40,11 @@ impl Client {
             .sequence
             .checked_sub(previous_head.sequence)
             .ok_or(ArchiveError::UnrelatedPart)?;
-        let receipts = self.get_acknowledgement(head.decision_digest).await?;
+        let receipts = match self.get_acknowledgement(head.decision_digest).await {
+            // An export submits no decision whose outcome could be unknown.
+            Err(ClientError::OutcomeUnknown { details, .. }) => Err(ClientError::NoQuorum(details)),
+            result => result,
+        }?;
         let epoch_changes = self
             .fetch_epoch_chain(start.get_bundle(), &receipts)
             .await?;

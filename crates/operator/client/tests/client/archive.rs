@@ -173,3 +173,30 @@ async fn only_a_backup_under_rules_version_3_omits_signatures() {
         assert_eq!(unsigned_count - first_count, expected_unsigned_count);
     }
 }
+
+#[tokio::test]
+async fn an_export_without_receipts_reports_no_quorum() {
+    let (cluster, directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
+    cluster.enrol_robot("a").await;
+    cluster.lock_state().behaviours = [Behaviour::WithoutReceipts; 7];
+    let client = qlease_client::Client::connect(qlease_client::ClientOptions {
+        timeout: SHORT_TIMEOUT,
+        ..cluster.options.clone()
+    })
+    .unwrap();
+    let options = ExportOptions {
+        output_file: directory.path().join("archive"),
+        ..ExportOptions::default()
+    };
+    let error = client
+        .export_archive(&options, |_, _| ())
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(
+            error,
+            ArchiveError::Client(qlease_client::ClientError::NoQuorum(_))
+        ),
+        "{error:?}"
+    );
+}

@@ -27,6 +27,8 @@ pub(crate) enum Behaviour {
     /// log entries and epoch changes.
     Byzantine,
     Rejecting,
+    /// Answers everything but requests for a receipt.
+    WithoutReceipts,
 }
 
 pub(crate) struct MockCluster {
@@ -178,7 +180,9 @@ impl ClusterState {
             usize::from(matches!(request, Request::Query(Query::LogEntries { .. })));
         self.submission_count += usize::from(matches!(request, Request::Submit(_)));
         Some(match (behaviour, request) {
-            (Behaviour::Silent, _) => return None,
+            (Behaviour::Silent, _) | (Behaviour::WithoutReceipts, Request::GetReceipt(_)) => {
+                return None;
+            }
             (Behaviour::Unavailable, _) => Response::Unavailable("recovering".into()),
             (Behaviour::Rejecting, _) => Response::Rejected(Rejection::RemovedOperator(*caller)),
             (_, Request::Submit(signed)) => {
@@ -263,7 +267,9 @@ impl ClusterState {
     fn answer_query(&self, behaviour: Behaviour, caller: &Digest, query: &Query) -> Response {
         let is_altered_log = behaviour == Behaviour::Byzantine
             && matches!(query, Query::LogEntries { .. } | Query::LogMatches(_));
-        let response = if behaviour == Behaviour::Correct || is_altered_log {
+        let response = if matches!(behaviour, Behaviour::Correct | Behaviour::WithoutReceipts)
+            || is_altered_log
+        {
             self.registry.answer_query(caller, query, &self.records)
         } else {
             let (initial, _) = Registry::create(self.registry.get_genesis()).unwrap();
