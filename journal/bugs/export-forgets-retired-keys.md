@@ -9,4 +9,5 @@
   has none. Only a restore submits `RetireRobotKeys`.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (a restore).
 - **Test:** `testing/regressions/recovery/export-forgets-retired-keys.py`.
-- **Status:** open
+- **Status:** open, and no fix was tried. No query returns the retired keys, and the audit log is incomplete in this procedure.
+  A fix needs a paged query, a form for those keys in the CSV file, and an import that submits `RetireRobotKeys`.
