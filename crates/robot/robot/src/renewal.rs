@@ -194,9 +194,10 @@ impl RenewalClient {
         for transfer in &mut self.transfers {
             transfer.end_backoff(&self.channel, gateway_index);
         }
-        if near_count <= CROWD_NEIGHBOUR_COUNT && !self.channel.traffic.has_queue(gateway_index) {
-            self.schedule.keep_gap_margin(now);
-        }
+        let traffic = &mut self.channel.traffic;
+        traffic.record_delivery();
+        let has_spare_airtime = near_count <= CROWD_NEIGHBOUR_COUNT && !traffic.is_congested();
+        self.schedule.keep_gap_margin(now, has_spare_airtime);
         self.timeout = self.compute_timeout();
     }
 

@@ -249,7 +249,7 @@ impl Robot {
         self.outbox.pop_event()
     }
 
-    /// Returns when the next scheduled renewal is due. Later ones follow at most one renewal interval apart.
+    /// Returns when the next scheduled renewal is due. Later ones follow one renewal interval apart.
     pub fn get_next_renewal_time(&self) -> MonotonicTime {
         self.renewal.get_next_renewal_time()
     }

@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 
 use self::estimator::GatewayEstimate;
 use self::policy::{
-    BATCH_SPACING, EXCHANGE_BURST_DURATION, IDLE_ROUND_TRIP_MAX, REFRESH_AGE, RENEWAL_TIMEOUT,
-    REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
+    BATCH_SPACING, CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION, IDLE_ROUND_TRIP_MAX,
+    QUEUE_SHARE_GAIN, REFRESH_AGE, RENEWAL_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
 };
 use crate::transfer::GatewayMapping;
 
@@ -47,6 +47,8 @@ pub(crate) struct TrafficControl {
     suspected_gateway: Option<usize>,
     exchanges: TokenBucket,
     first_answer_at: Option<MonotonicTime>,
+    /// The share of recent deliveries that arrived behind a queue.
+    queue_share: f32,
 }
 
 impl TrafficControl {
@@ -57,6 +59,7 @@ impl TrafficControl {
             suspected_gateway: None,
             exchanges: TokenBucket::default(),
             first_answer_at: None,
+            queue_share: 0.0,
         }
     }
 
@@ -93,6 +96,19 @@ impl TrafficControl {
     /// Returns whether the round trip to `gateway` is longer than on an idle radio.
     pub(crate) fn has_queue(&self, gateway: usize) -> bool {
         self.get_round_trip(gateway) > IDLE_ROUND_TRIP_MAX
+    }
+
+    /// Records a delivery from any gateway. Only the preferred gateway's round trip counts as a queue,
+    /// so that a faulty one which the robot does not use cannot report congestion.
+    pub(crate) fn record_delivery(&mut self) {
+        let preferred = self.open_gateways.first();
+        let has_queue = preferred.is_some_and(|&gateway| self.has_queue(gateway));
+        self.queue_share += QUEUE_SHARE_GAIN * (f32::from(has_queue) - self.queue_share);
+    }
+
+    /// Returns whether more of the recent deliveries have shown a queue than jitter explains.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.queue_share > CONGESTED_QUEUE_SHARE
     }
 
     /// Returns the earliest time at which the robot may start or repeat a key exchange.

@@ -58,9 +58,13 @@ fn slow_radio_keeps_the_renewal_budget_with_the_whole_fleet() {
 #[should_panic(expected = "known bug crowded-zone-slows-robots")]
 fn crowded_zone_keeps_full_speed_on_many_seeds() {
     let crowd = "faults = [{ kind = 'crowd_robots', robots.count = 180, mean_count = 30 }]";
-    for seed in [5004, 5023, 5017].into_iter().chain(1..=100) {
-        let report = run_seed("crowded-zone", crowd, "", seed);
-        assert_targets("crowded-zone-slows-robots", &report, &FULL_SPEED_LIMITS);
+    // Misses need site changes during the gathering, which few seeds have by chance.
+    let site_changes = "decisions.bursts = [{ at_s = 11, duration_s = 10, count = 8 }]";
+    for overrides in [site_changes, ""] {
+        for seed in [5004, 5023, 5017].into_iter().chain(1..=100) {
+            let report = run_seed("crowded-zone", crowd, overrides, seed);
+            assert_targets("crowded-zone-slows-robots", &report, &FULL_SPEED_LIMITS);
+        }
     }
 }
 
@@ -90,11 +94,20 @@ fn boot_without_pair_keys_keeps_full_speed() {
 #[should_panic(expected = "known bug withholding-gateway-slows-dense-site")]
 fn withholding_gateway_slows_no_robot_on_many_seeds() {
     let conditions = format!("{DENSE_RADIO}\nfaults = [{{ kind = 'byzantine_gateways' }}]");
-    let overrides = resize_incident(250, 75);
-    for seed in 4..=40 {
-        let report = run_seed("withholding-gateway", &conditions, &overrides, seed);
-        let bug_name = "withholding-gateway-slows-dense-site";
-        assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);
+    let later_incident = resize_incident(250, 75);
+    // Misses need a site change during the failover, which few seeds have by chance.
+    let concurrent_incident = format!(
+        "{later_incident}faults = [
+           {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
+           {{ at_s = 12.5, kind = 'byzantine_gateways', gateways = [{{ index = 0 }}], behaviours = ['withhold_relayed'] }},
+         ]"
+    );
+    for overrides in [concurrent_incident, later_incident] {
+        for seed in 4..=40 {
+            let report = run_seed("withholding-gateway", &conditions, &overrides, seed);
+            let bug_name = "withholding-gateway-slows-dense-site";
+            assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);
+        }
     }
 }
 

@@ -164,9 +164,6 @@ impl Application {
                 _ => tracing::debug!(robot = self.profile.index, at_s = now.as_seconds(), ?event),
             }
         }
-        let monotonic = self.profile.read_clocks(context, now).monotonic;
-        self.renewals
-            .advance_phase(monotonic, self.core.get_next_renewal_time());
         if has_lease_changed || !changed_handles.is_empty() {
             self.update_verdicts(context, context.clock.now(), |handle| {
                 has_lease_changed || changed_handles.contains(&handle)

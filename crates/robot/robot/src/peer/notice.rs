@@ -137,6 +137,7 @@ impl PeerSet {
                     gateway,
                     late_gateway: None,
                     timeout_count: 0,
+                    sent_at: context.now,
                     timeout: context.now,
                 }
             } else {

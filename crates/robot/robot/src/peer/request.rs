@@ -27,6 +27,7 @@ pub(super) enum RequestState {
         /// The latest gateway that failed to deliver in time.
         late_gateway: Option<usize>,
         timeout_count: u32,
+        sent_at: MonotonicTime,
         timeout: MonotonicTime,
     },
 }
@@ -65,6 +66,20 @@ impl Neighbour {
     ) -> Option<PlannedRequest> {
         let is_early = self.contact?.is_early;
         let (due_at, late_gateway) = match self.request {
+            // The timeout shrinks with the round trip, or it would outlast a queue by up to a second.
+            // Key exchanges and requests after a notice keep their backoff.
+            RequestState::Pending {
+                gateway,
+                timeout_count,
+                sent_at,
+                timeout,
+                ..
+            } if self.get_pair_key(cache).is_some() && !self.has_notice() => {
+                let duration = context
+                    .traffic
+                    .compute_request_timeout(gateway, timeout_count);
+                (timeout.min(sent_at + duration), Some(gateway))
+            }
             RequestState::Pending {
                 gateway, timeout, ..
             } => (timeout, Some(gateway)),
@@ -163,6 +178,7 @@ impl Neighbour {
             gateway: request.gateway,
             late_gateway,
             timeout_count,
+            sent_at: context.now,
             timeout: context.now + duration,
         };
         match late_gateway {

@@ -10,6 +10,7 @@ use super::cache::PeerCache;
 use super::exchange::OutboundMessage;
 use super::neighbour::{AnswerKey, Neighbour};
 use super::proof::FullStamp;
+use super::request::RequestState;
 use super::set::{PeerContext, PeerSet};
 use crate::traffic::policy::REFRESH_AGE;
 
@@ -93,6 +94,15 @@ impl PeerSet {
     pub(super) fn schedule_all(&mut self, context: &PeerContext<'_>) {
         for neighbour in self.neighbours.iter() {
             neighbour.schedule_batches(context, &self.cache, &mut self.timers);
+        }
+    }
+
+    /// Advances the timers to the timeouts of pending requests, after a new round-trip sample.
+    pub(crate) fn reschedule_requests(&mut self, context: &PeerContext<'_>) {
+        for neighbour in self.neighbours.iter() {
+            if matches!(neighbour.request, RequestState::Pending { .. }) {
+                neighbour.schedule_batches(context, &self.cache, &mut self.timers);
+            }
         }
     }
 

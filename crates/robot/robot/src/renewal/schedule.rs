@@ -1,6 +1,6 @@
 //! When a robot renews: on its phase, before a short lease ends, and when a gateway gives it cause.
 //!
-//! The phase moves only by small steps, so neither an outage nor a removal synchronizes the fleet.
+//! The phase never moves, so neither an outage nor a site change synchronizes the fleet.
 
 use core::time::Duration;
 
@@ -23,8 +23,8 @@ const MISSED_EVENT_COUNT_MAX: u64 = 32;
 pub(super) struct Schedule {
     interval: Duration,
     next_scheduled_at: MonotonicTime,
-    /// How far `next_scheduled_at` can advance: by under a quarter of the interval.
-    scheduled_at_min: MonotonicTime,
+    /// When an additional renewal keeps [`GAP_MARGIN`].
+    margin_renewal_at: Option<MonotonicTime>,
     /// The scheduled renewal that is due and not finished.
     pending_scheduled_at: Option<MonotonicTime>,
     /// At the latest when the lease has only the renewal budget left.
@@ -41,7 +41,7 @@ impl Schedule {
         Self {
             interval,
             next_scheduled_at: now + channel.sample_delay(interval),
-            scheduled_at_min: MonotonicTime::MAX,
+            margin_renewal_at: None,
             pending_scheduled_at: None,
             renewal_due_at: now,
             short_lease_count: 0,
@@ -57,24 +57,31 @@ impl Schedule {
 
     /// Returns when the next renewal of any kind is due.
     pub(super) fn get_due_time(&self) -> MonotonicTime {
+        self.get_regular_due_time()
+            .min(self.margin_renewal_at.unwrap_or(MonotonicTime::MAX))
+    }
+
+    fn get_regular_due_time(&self) -> MonotonicTime {
         self.next_scheduled_at.min(self.renewal_due_at)
     }
 
     /// Returns whether chain values are useful. Just before a renewal they would leave it nothing to fetch.
     pub(super) fn needs_chain_values(&self, now: MonotonicTime) -> bool {
-        self.renewed_at + CHAIN_VALUE_INTERVAL <= now && now + RENEWAL_BUDGET < self.get_due_time()
+        self.renewed_at + CHAIN_VALUE_INTERVAL <= now
+            && now + RENEWAL_BUDGET < self.get_regular_due_time()
     }
 
-    /// Advances the phase, so that the lease has [`GAP_MARGIN`] left at the next renewal. It waits until
-    /// chain values are overdue, which they are if a site change has ended the chains.
-    pub(super) fn keep_gap_margin(&mut self, now: MonotonicTime) {
-        let target = self.scheduled_at_min.max(self.valid_until - GAP_MARGIN);
-        // An unanswered renewal is still being retried, so an earlier next one would gain nothing.
-        if self.pending_scheduled_at.is_none()
-            && (self.scheduled_at_min - 2 * RENEWAL_BUDGET..target).contains(&now)
-        {
-            self.next_scheduled_at = self.next_scheduled_at.min(target);
-        }
+    /// Plans an additional renewal for when the lease has [`GAP_MARGIN`] left, within the last quarter of
+    /// the interval. Chain values cancel it, unless a site change has ended the chains. So does a call
+    /// without `has_spare_airtime`, because these renewals concentrate the site's downloads.
+    pub(super) fn keep_gap_margin(&mut self, now: MonotonicTime, has_spare_airtime: bool) {
+        let earliest = self.next_scheduled_at - self.interval * 6 / 25;
+        let target = earliest.max(self.valid_until - GAP_MARGIN);
+        // An unanswered renewal is still being retried, so another one would gain nothing.
+        let is_needed = self.pending_scheduled_at.is_none()
+            && target < self.next_scheduled_at
+            && (earliest - 2 * RENEWAL_BUDGET..target).contains(&now);
+        self.margin_renewal_at = (is_needed && has_spare_airtime).then_some(target);
     }
 
     /// Makes the latest scheduled time up to `now` pending, and reports unfinished earlier ones.
@@ -100,7 +107,6 @@ impl Schedule {
             }
             self.next_scheduled_at += self.interval;
         }
-        self.scheduled_at_min = self.next_scheduled_at - self.interval * 6 / 25;
         self.renewal_due_at = now;
     }
 
@@ -113,6 +119,7 @@ impl Schedule {
         valid_until: Option<MonotonicTime>,
     ) -> Option<MonotonicTime> {
         (self.renewed_at, self.valid_until) = (now, valid_until.unwrap_or(now));
+        self.margin_renewal_at = None;
         let ending_at = self.valid_until - RENEWAL_BUDGET;
         let earliest =
             now + compute_backoff(POLL_DELAY_INITIAL, self.short_lease_count, self.interval);
@@ -146,6 +153,32 @@ impl Schedule {
             self.renewal_due_at = self
                 .renewal_due_at
                 .min(now + channel.sample_delay(RECOVERY_SPREAD));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn margin_renewal_keeps_the_phase_and_congestion_cancels_it() {
+        let from_millis = MonotonicTime::from_millis;
+        let mut schedule = Schedule {
+            interval: Duration::from_secs(2),
+            next_scheduled_at: from_millis(2000),
+            margin_renewal_at: None,
+            pending_scheduled_at: None,
+            renewal_due_at: from_millis(2500),
+            short_lease_count: 0,
+            renewed_at: MonotonicTime::ZERO,
+            valid_until: from_millis(2800),
+            requested_renewals: TokenBucket::default(),
+        };
+        for (now_ms, has_spare_airtime, expected_ms) in [(1000, true, 1750), (1600, false, 2000)] {
+            schedule.keep_gap_margin(from_millis(now_ms), has_spare_airtime);
+            assert_eq!(schedule.get_due_time(), from_millis(expected_ms));
+            assert_eq!(schedule.get_next_scheduled_time(), from_millis(2000));
         }
     }
 }

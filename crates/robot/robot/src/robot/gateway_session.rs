@@ -119,6 +119,8 @@ impl Robot {
                 self.apply_lease_change(now, change);
             }
         }
+        let (peers, context) = self.borrow_peers(now);
+        peers.reschedule_requests(&context);
         let near_count = self.peers.iter_near_robots().count();
         self.renewal.handle_delivery(now, gateway, near_count);
         if core::mem::take(&mut self.peers.needs_renewal) {

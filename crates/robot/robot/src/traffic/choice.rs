@@ -83,7 +83,10 @@ impl TrafficControl {
 
     /// Records that a contact has repeated a request through `gateway`, so it has missed the robot's proof.
     pub(crate) fn record_peer_retransmission(&mut self, now: MonotonicTime, gateway: usize) {
-        if !self.is_suspected(gateway) {
+        if self.suspected_gateway == Some(gateway) {
+            // This is the first of the two misses that the way back takes.
+            self.suspected_gateway = None;
+        } else if !self.is_suspected(gateway) {
             self.record_answer(now, gateway, self.open_gateways.first().copied());
         }
     }
@@ -180,6 +183,28 @@ mod tests {
         traffic.record_round_trip(1, Duration::from_millis(200));
         traffic.record_peer_retransmission(AFTER_STARTUP, 1);
         assert_eq!(get_preferred(&traffic), 0);
+    }
+
+    #[test]
+    fn two_peer_retransmissions_reverse_a_failover() {
+        let mut traffic = create_traffic_control();
+        traffic.record_answer(AFTER_STARTUP, 1, Some(0));
+        for expected in [1, 0] {
+            traffic.record_peer_retransmission(AFTER_STARTUP, 0);
+            assert_eq!(get_preferred(&traffic), expected);
+        }
+    }
+
+    #[test]
+    fn only_a_lasting_queue_at_the_preferred_gateway_counts_as_congestion() {
+        for (slow_gateway, delivery_count, expected) in
+            [(0, 3, false), (0, 7, true), (1, 100, false)]
+        {
+            let mut traffic = create_traffic_control();
+            traffic.record_round_trip(slow_gateway, Duration::from_millis(30));
+            (0..delivery_count).for_each(|_| traffic.record_delivery());
+            assert_eq!(traffic.is_congested(), expected);
+        }
     }
 
     #[test]

@@ -108,9 +108,14 @@ pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(650);
 pub(crate) const CHAIN_VALUE_INTERVAL: Duration = Duration::from_millis(700);
 /// What a lease should have left at the next renewal, so that a roaming gap of 1 s does not end it.
 pub(crate) const GAP_MARGIN: Duration = Duration::from_millis(1050);
-/// With more near robots, no renewal advances for that margin. A crowd shares one access point, and
-/// advanced renewals would make it download a new certificate in less time than the channel needs.
+/// With more near robots, no renewal is added for that margin. A crowd shares one access point, and
+/// early renewals would make it download a new certificate in less time than the channel needs.
 pub(crate) const CROWD_NEIGHBOUR_COUNT: usize = 20;
+/// None is added either if more than this share of recent deliveries arrived behind a queue. One delivery
+/// shows little: a busy access point has moments without a queue, and an idle one has jitter.
+pub(super) const CONGESTED_QUEUE_SHARE: f32 = 0.25;
+/// The weight of a delivery in that share. Seven in a row reach the limit.
+pub(super) const QUEUE_SHARE_GAIN: f32 = 1.0 / 24.0;
 
 // Sessions and reports.
 

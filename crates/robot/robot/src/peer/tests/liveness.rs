@@ -51,6 +51,25 @@ fn next_batch_repairs_a_lost_request_without_a_retransmission() {
 }
 
 #[test]
+fn request_timeout_shrinks_when_the_queue_has_drained() {
+    let mut site = Site::with_trusted_pair(3);
+    site.end_mutual_contact(0, 1);
+    site.advance_ms(4000);
+    let traffic = &mut site.robots[0].renewal.channel.traffic;
+    for gateway in [0, 1].repeat(20) {
+        traffic.record_round_trip(gateway, Duration::from_millis(120));
+    }
+    site.filter = Box::new(|_| false);
+    site.begin_contact(0, 1);
+    site.advance_ms(100);
+    site.filter = Box::new(|_| true);
+    // Its items give robot 0 short round-trip samples.
+    site.begin_contact(2, 0);
+    site.advance_ms(250);
+    site.assert_trust(0, 1);
+}
+
+#[test]
 fn one_sided_contact_stays_trusted_in_either_role() {
     for (verifier, peer) in [(0, 1), (1, 0)] {
         let mut site = Site::new(2);

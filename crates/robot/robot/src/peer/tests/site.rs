@@ -288,6 +288,7 @@ impl Site {
                 .traffic
                 .record_round_trip(message.gateway, self.link_delay);
             peers.handle_item(&mut context, message.gateway, message.item);
+            peers.reschedule_requests(&context);
         }
     }
 
