@@ -1,6 +1,6 @@
 # A withholding gateway slows robots on a dense access point (K12, T2)
 
-- **Status:** open, but rarer
+- **Status:** open
 - **Found by:** the project's own measurements.
 - **Symptom:** Four of seeds 1 to 12 exceeded 0.01% degraded time before the burst, with up to 0.063%.
 - **Cause:** In the traced runs, the failover coincided with the certificate downloads after a site change. Three mistakes added to that:
@@ -17,6 +17,8 @@
   |---|--:|--:|
   | 0 s | 0.065 | 0.0035 |
   | 1 s, during the downloads | 4.4 | 0.88 |
+
+  The test's own scenario still misses on two of the unused seeds 101 to 112, with 0.012 and 0.047%. `early-contacts` passes on all twelve.
 
 - **Failed attempts:**
 
