@@ -206,6 +206,14 @@ class Cluster:
         Path("robots.csv").write_text("id,site,zones,key_hash\n" + "".join(rows))
         self.run_operator("robot import robots.csv --yes --timeout 60")
 
+    def rotate_keys(self, count: int) -> None:
+        """A rotation is refused until the replicas have registered their next keys."""
+        command = "cluster rotate-keys --yes --timeout 60"
+        for _ in range(count):
+            require_condition(
+                lambda: self.run_operator(command, check=False).returncode == 0, 90, "a rotation"
+            )
+
     def register_gateway(self):
         self.run_qlease("keygen gateway --site north --name north-1 --out-dir north-1")
         self.run_operator("gateway-key add north-1/gateway.pub --yes --timeout 60")

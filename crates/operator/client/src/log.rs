@@ -5,7 +5,6 @@
 //! has it is enough.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::ReplicaId;
@@ -14,12 +13,9 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
 use crate::change::AppliedEntry;
-use crate::retry::RESEND_INTERVAL;
+use crate::retry::{HEDGE_DELAY, RESEND_INTERVAL};
 use crate::transport::CallEvent;
 use crate::{Client, ClientError, DecisionSummary, EntryResult, SiteDirectory, UnappliedId};
-
-/// Delay before each further replica is asked for a page that has not arrived.
-const HEDGE_DELAY: Duration = Duration::from_millis(300);
 
 /// What the cluster knows about a decision digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

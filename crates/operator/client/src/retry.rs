@@ -8,6 +8,9 @@ use qlease_registry::Response;
 
 /// Interval at which a request without a final response is repeated.
 pub(crate) const RESEND_INTERVAL: Duration = Duration::from_secs(3);
+/// Delay before each further replica is asked for data that any one of them can supply.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(300);
+
 /// First delay before a replica is asked again after an inconclusive response. It exceeds the
 /// round trip of a wide-area link, so that a healthy cluster is asked once.
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);

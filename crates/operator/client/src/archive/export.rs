@@ -99,9 +99,13 @@ impl Client {
         let mut bundle = first_bundle.clone();
         while checkpoint.verify(&bundle).is_err() {
             let changes = fetch_epoch_changes(&self.transport, &bundle, self.timeout).await;
-            let change = changes.map_err(ClientError::NoQuorum)?.swap_remove(0);
-            bundle = change.next_bundle.clone();
-            chain.push(change);
+            for change in changes.map_err(ClientError::NoQuorum)? {
+                bundle = change.next_bundle.clone();
+                chain.push(change);
+                if checkpoint.verify(&bundle).is_ok() {
+                    break;
+                }
+            }
         }
         Ok(chain)
     }

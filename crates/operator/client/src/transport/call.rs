@@ -10,10 +10,14 @@ use super::channel::{ChannelEvent, RequestChannel};
 use super::progress::CallProgress;
 use super::{Lane, Transport};
 use crate::TimeoutDetails;
-use crate::retry::{RESEND_INTERVAL, RetrySchedule};
+use crate::retry::{HEDGE_DELAY, RESEND_INTERVAL, RetrySchedule};
 
 /// How often a waiting call samples the progress of the connections.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The shortest time without progress after which a hedged call gives up a transfer. It allows for
+/// replacing a source that has stalled for [`RESEND_INTERVAL`].
+const STALL_TIMEOUT_MIN: Duration = RESEND_INTERVAL.saturating_mul(2);
 
 pub(crate) enum CallEvent {
     Reply(Box<Reply>),
@@ -39,6 +43,8 @@ pub(crate) struct Call<'a> {
     deadline: MonotonicTime,
     /// Whether `timeout` counts from the last progress instead of the start.
     extends_deadline: bool,
+    /// Whether one correct replica's response is enough; see [`Transport::call_any`].
+    is_hedged: bool,
     progress: CallProgress,
     /// The start of the call in the current epoch.
     start_time: MonotonicTime,
@@ -50,6 +56,16 @@ impl Transport {
     pub(crate) fn call_all(&self, request: Request, timeout: Duration) -> Call<'_> {
         let replica_ids = self.trust_bundle.borrow().iter_replica_ids();
         self.call_replicas(replica_ids, request, timeout)
+    }
+
+    /// Starts sending `request`, whose response proves itself, to f + 1 replicas. One more is asked
+    /// after each [`HEDGE_DELAY`]. While more than f responses advance, no replica is asked and
+    /// `timeout` restarts.
+    pub(crate) fn call_any(&self, request: Request, timeout: Duration) -> Call<'_> {
+        Call {
+            is_hedged: true,
+            ..self.call_replicas(self.list_log_sources(), request, timeout)
+        }
     }
 
     /// Starts sending `request` to `replica_ids`.
@@ -72,6 +88,7 @@ impl Transport {
             timeout,
             deadline: now + timeout,
             extends_deadline: false,
+            is_hedged: false,
             progress: CallProgress::default(),
             start_time: now,
             next_sample_time: now + PROGRESS_INTERVAL,
@@ -98,8 +115,7 @@ impl Call<'_> {
                 self.sample_progress(now);
             }
             while let Some(replica_id) = self.schedule.poll_transmit(now) {
-                let bundle = self.get_trust_bundle();
-                if self.progress.should_defer_request(now, replica_id, bundle) {
+                if self.should_defer_request(now, replica_id) {
                     self.schedule
                         .defer_send(replica_id, now + PROGRESS_INTERVAL);
                     continue;
@@ -138,6 +154,21 @@ impl Call<'_> {
         Err(self.channel.describe_timeout(self.timeout))
     }
 
+    fn should_defer_request(&self, now: MonotonicTime, replica_id: ReplicaId) -> bool {
+        let bundle = self.get_trust_bundle();
+        if self.is_hedged {
+            let preferred_ids = self.replica_ids.iter().take_while(|&&id| id != replica_id);
+            let delay_count = preferred_ids.skip(bundle.get_fault_count_max()).count();
+            let slow_link_time = self.progress.find_slow_link_time(bundle);
+            if now < self.start_time + HEDGE_DELAY * delay_count as u32
+                || slow_link_time.is_some_and(|time| now < time + RESEND_INTERVAL)
+            {
+                return true;
+            }
+        }
+        self.progress.should_defer_request(now, replica_id, bundle)
+    }
+
     fn sample_progress(&mut self, now: MonotonicTime) {
         self.next_sample_time = now + PROGRESS_INTERVAL;
         let bundle = &self.channel.trust_bundle;
@@ -146,6 +177,12 @@ impl Call<'_> {
             if let Some(time) = time.filter(|&time| time > self.start_time) {
                 self.progress.record_progress(replica_id, time);
             }
+        }
+        if self.is_hedged
+            && let Some(time) = self.progress.find_slow_link_time(bundle)
+        {
+            let stall_timeout = self.timeout.max(STALL_TIMEOUT_MIN);
+            self.deadline = self.deadline.max(time + stall_timeout);
         }
         if self.extends_deadline
             && let Some(time) = self.progress.find_progress_time(&self.replica_ids, bundle)

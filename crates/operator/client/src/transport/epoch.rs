@@ -40,7 +40,7 @@ pub(crate) async fn fetch_epoch_changes(
     bundle: &TrustBundle,
     timeout: Duration,
 ) -> Result<Vec<EpochChange>, TimeoutDetails> {
-    let mut call = transport.call_all(
+    let mut call = transport.call_any(
         Request::GetEpochChanges {
             after: bundle.epoch,
         },

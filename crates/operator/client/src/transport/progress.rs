@@ -48,6 +48,14 @@ impl CallProgress {
                 && self.progress_times.keys().any(is_advancing))
     }
 
+    /// Returns the last time since which more than f replicas have advanced.
+    pub(super) fn find_slow_link_time(&self, bundle: &TrustBundle) -> Option<MonotonicTime> {
+        select_latest(
+            self.progress_times.values(),
+            bundle.get_fault_count_max() + 1,
+        )
+    }
+
     /// Returns the last time at which the link was slow, and a quorum of `addressed_ids`, or all of
     /// them if they are fewer, had answered or was advancing.
     pub(super) fn find_progress_time(
@@ -55,10 +63,7 @@ impl CallProgress {
         addressed_ids: &[ReplicaId],
         bundle: &TrustBundle,
     ) -> Option<MonotonicTime> {
-        let link_time = select_latest(
-            self.progress_times.values(),
-            bundle.get_fault_count_max() + 1,
-        )?;
+        let link_time = self.find_slow_link_time(bundle)?;
         let required_count = addressed_ids.len().min(bundle.get_quorum_size());
         let is_addressed = |id: &&ReplicaId| addressed_ids.contains(id);
         let missing_count =

@@ -204,7 +204,8 @@ impl ClusterState {
                 unreachable!("only gateways send this request")
             }
             (_, Request::GetEpochChanges { after }) => {
-                let mut changes = self.epoch_changes[after.0 as usize..].to_vec();
+                let mut changes =
+                    Vec::from_iter(self.epoch_changes.iter().skip(after.0 as usize).cloned());
                 for change in changes
                     .iter_mut()
                     .filter(|_| behaviour == Behaviour::Byzantine)
