@@ -15,7 +15,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// File descriptors that accepted connections leave for files, name lookups and outgoing connections.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
 
-type Tasks = VecDeque<(IpAddr, AbortOnDropHandle<()>)>;
+/// The tasks that serve accepted connections, oldest first. Dropping it aborts them.
+#[derive(Debug, Default)]
+pub struct ConnectionTasks(VecDeque<(IpAddr, AbortOnDropHandle<()>)>);
 
 /// Runs `serve_socket` as a task for each connection, until the returned future is dropped.
 ///
@@ -29,7 +31,7 @@ pub fn accept_sockets<F: Future<Output = ()> + Send + 'static>(
 ) -> impl Future<Output = ()> {
     let first_reserved = raise_file_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
     async move {
-        let mut tasks = Tasks::new();
+        let mut tasks = ConnectionTasks::default();
         let mut has_warned = false;
         loop {
             let (socket, peer_address) = match listener.accept().await {
@@ -40,7 +42,6 @@ pub fn accept_sockets<F: Future<Output = ()> + Send + 'static>(
                     continue;
                 }
             };
-            tasks.retain(|(_, task)| !task.is_finished());
             // POSIX allocates the lowest free descriptor, so all lower ones are in use.
             if socket.as_raw_fd() as u64 >= first_reserved {
                 if !std::mem::replace(&mut has_warned, true) {
@@ -49,14 +50,13 @@ pub fn accept_sockets<F: Future<Output = ()> + Send + 'static>(
                         "closing connections for lack of file descriptors; raise the hard limit on open files"
                     );
                 }
-                evict_task(&mut tasks).await;
+                tasks.evict_task().await;
                 continue;
             }
-            if tasks.len() >= task_count_max {
-                evict_task(&mut tasks).await;
-            }
-            let task = tokio::spawn(serve_socket(socket, peer_address));
-            tasks.push_back((peer_address.ip(), AbortOnDropHandle::new(task)));
+            let task = serve_socket(socket, peer_address);
+            tasks
+                .spawn_task(task_count_max, peer_address.ip(), task)
+                .await;
         }
     }
 }
@@ -71,18 +71,42 @@ fn raise_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-/// Aborts the oldest task of the host that has the most, and waits until its socket is closed.
-async fn evict_task(tasks: &mut Tasks) {
-    let mut counts = HashMap::<IpAddr, usize>::new();
-    for (host, _) in tasks.iter() {
-        *counts.entry(*host).or_default() += 1;
+impl ConnectionTasks {
+    /// Runs `task` for a connection from `host`. Beyond `task_count_max` tasks, the host with the most
+    /// loses its oldest.
+    pub async fn spawn_task(
+        &mut self,
+        task_count_max: usize,
+        host: IpAddr,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        self.remove_finished_tasks();
+        if self.0.len() >= task_count_max {
+            self.evict_task().await;
+        }
+        self.0
+            .push_back((host, AbortOnDropHandle::new(tokio::spawn(task))));
     }
-    let count_max = counts.values().max();
-    let index = tasks
-        .iter()
-        .position(|(host, _)| counts.get(host) == count_max);
-    if let Some((_, task)) = index.and_then(|index| tasks.remove(index)) {
-        task.abort();
-        task.await.ok();
+
+    fn remove_finished_tasks(&mut self) {
+        self.0.retain(|(_, task)| !task.is_finished());
+    }
+
+    /// Aborts the oldest task of the host that has the most, and waits until its socket is closed.
+    async fn evict_task(&mut self) {
+        self.remove_finished_tasks();
+        let tasks = &mut self.0;
+        let mut counts = HashMap::<IpAddr, usize>::new();
+        for (host, _) in tasks.iter() {
+            *counts.entry(*host).or_default() += 1;
+        }
+        let count_max = counts.values().max();
+        let index = tasks
+            .iter()
+            .position(|(host, _)| counts.get(host) == count_max);
+        if let Some((_, task)) = index.and_then(|index| tasks.remove(index)) {
+            task.abort();
+            task.await.ok();
+        }
     }
 }

@@ -22,13 +22,13 @@ mod progress;
 mod queue;
 mod tls;
 
-pub use accept::accept_sockets;
+pub use accept::{ConnectionTasks, accept_sockets};
 pub use connection::{Connection, Endpoint, Protocol, ServerKey, connect};
 pub use error::{NetError, SendError};
 pub use fan_out::call_all_addresses;
 pub use frame::{BULK_FRAME_SIZE_MIN, FrameReader, FrameWriter};
 pub use link::{Link, LinkConfig, LinkEvent};
 pub use listener::Listener;
-pub use progress::ProgressMonitor;
+pub use progress::{MonitoredReader, ProgressMonitor};
 pub use queue::FrameSender;
 pub use tls::Identity;

@@ -14,7 +14,7 @@ use crate::pacer::read_received_size;
 /// The shortest time between two samples. On a fast link, a frame completes within it.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(50);
 
-/// Observes the current connection of a [`crate::Link`]. Clones share their state.
+/// Observes one connection at a time, such as that of a [`crate::Link`]. Clones share their state.
 #[derive(Clone, Debug, Default)]
 pub struct ProgressMonitor(Arc<Mutex<Option<ProgressState>>>);
 
@@ -28,7 +28,8 @@ struct ProgressState {
 }
 
 /// A reader that reports to a [`ProgressMonitor`] until it is dropped.
-pub(crate) struct MonitoredReader {
+#[derive(Debug)]
+pub struct MonitoredReader {
     reader: FrameReader,
     monitor: ProgressMonitor,
 }
@@ -50,7 +51,8 @@ impl ProgressMonitor {
         state.progress_time
     }
 
-    pub(crate) fn attach_reader(&self, reader: FrameReader) -> MonitoredReader {
+    /// Observes `reader` until the result is dropped.
+    pub fn attach_reader(&self, reader: FrameReader) -> MonitoredReader {
         *self.lock_state() = Some(ProgressState {
             socket: reader.socket,
             sample: None,
@@ -68,7 +70,8 @@ impl ProgressMonitor {
 }
 
 impl MonitoredReader {
-    pub(crate) async fn read_frame(&mut self) -> Result<bytes::Bytes, crate::NetError> {
+    /// Does [`FrameReader::read_frame`].
+    pub async fn read_frame(&mut self) -> Result<bytes::Bytes, crate::NetError> {
         let frame = self.reader.read_frame().await?;
         if let Some(state) = &mut *self.monitor.lock_state() {
             state.sample = None;

@@ -11,13 +11,13 @@ use parking_lot::RwLock;
 use qlease_config::HostAddress;
 use qlease_core::radio::OBJECT_SIZE_MAX;
 use qlease_core::{Epoch, EpochChange, ReplicaId, TrustBundle, codec};
-use qlease_net::{Endpoint, Identity};
+use qlease_net::{Endpoint, Identity, ProgressMonitor};
 use qlease_registry::{Request, Response};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
-use super::replica_connection::{ReplicaConnection, create_client_endpoint};
+use super::replica_connection::{ReplicaConnection, TRANSFER_DURATION_MAX, create_client_endpoint};
 use crate::catalog::Catalog;
 
 /// How often the task looks for a request that the catalog could not answer.
@@ -27,11 +27,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// than the changes that it adds.
 const FETCH_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The delay before one more replica is asked for the first batch.
+/// The delay before one more replica is asked for the first batch, beyond the fastest response's time.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
-/// Allows for seven batches of 250 kB at 2 Mbit/s.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a response counts as advancing after its last progress. It allows for a retransmission.
+const PROGRESS_AGE_MAX: Duration = Duration::from_secs(3);
 
 /// The largest response in bytes: eight changes of the largest cluster.
 const RESPONSE_SIZE_MAX: usize = 1 << 20;
@@ -85,14 +85,20 @@ async fn find_agreeing_sources(
     epoch: Epoch,
 ) -> Vec<Source> {
     let (mut tasks, mut sources) = (JoinSet::new(), Vec::<Source>::new());
-    let mut task_count = fault_count + 1;
+    let (mut task_count, mut monitors) = (fault_count + 1, Vec::new());
     loop {
         while tasks.len() < task_count
             && let Some((replica, endpoint)) = endpoints.pop()
         {
-            tasks.spawn(Source::open(replica, endpoint, epoch));
+            let progress = ProgressMonitor::default();
+            tasks.spawn(Source::open(replica, endpoint, epoch, progress.clone()));
+            monitors.push(progress);
         }
-        match timeout(HEDGE_DELAY, tasks.join_next()).await {
+        let response_times = sources.iter().map(|source| source.response_time);
+        let hedge_delay = HEDGE_DELAY + response_times.min().unwrap_or_default();
+        match timeout(hedge_delay, tasks.join_next()).await {
+            // One of them is correct, so the uplink is slow and a further copy would only share it.
+            Err(_) if count_advancing_responses(&monitors) > fault_count => {}
             Err(_) => task_count += 1,
             Ok(None) => return Vec::new(),
             Ok(Some(Ok(Some(source)))) => {
@@ -108,6 +114,15 @@ async fn find_agreeing_sources(
             Ok(Some(_)) => {}
         }
     }
+}
+
+fn count_advancing_responses(monitors: &[ProgressMonitor]) -> usize {
+    let times = monitors
+        .iter()
+        .filter_map(ProgressMonitor::poll_progress_time);
+    times
+        .filter(|time| time.elapsed() < PROGRESS_AGE_MAX)
+        .count()
 }
 
 /// Publishes the changes that lead from `first_epoch` to `last_epoch`, from the fastest source.
@@ -132,9 +147,9 @@ async fn copy_changes(
         });
         let mut source = sources.pop()?;
         // Another source's last response shows how long a correct replica needs.
-        let batch_timeout = sources
-            .last()
-            .map_or(BATCH_TIMEOUT, |other| HEDGE_DELAY + 2 * other.response_time);
+        let batch_timeout = sources.last().map_or(TRANSFER_DURATION_MAX, |other| {
+            HEDGE_DELAY + 2 * other.response_time
+        });
         if source
             .fetch_batch(bundle.epoch, batch_timeout)
             .await
@@ -168,15 +183,21 @@ fn publish_changes(
 }
 
 impl Source {
-    async fn open(replica: ReplicaId, endpoint: Endpoint, after: Epoch) -> Option<Self> {
-        let connection = ReplicaConnection::open(&endpoint, RESPONSE_SIZE_MAX).await;
+    async fn open(
+        replica: ReplicaId,
+        endpoint: Endpoint,
+        after: Epoch,
+        progress: ProgressMonitor,
+    ) -> Option<Self> {
+        let connection =
+            ReplicaConnection::open_monitored(&endpoint, RESPONSE_SIZE_MAX, progress).await;
         let mut source = Self {
             replica,
             connection: connection.ok()?,
             changes: Vec::new(),
             response_time: Duration::ZERO,
         };
-        source.fetch_batch(after, BATCH_TIMEOUT).await?;
+        source.fetch_batch(after, TRANSFER_DURATION_MAX).await?;
         Some(source)
     }
 

@@ -6,14 +6,23 @@ use qlease_config::HostAddress;
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::directory::SIGNED_DIRECTORY_SIZE_MAX;
 use qlease_core::{Digest, PublicKey, ReplicaId, ReplicaKeys, codec};
-use qlease_net::{Endpoint, FrameReader, FrameWriter, Identity, Protocol, ServerKey, connect};
+use qlease_net::{
+    Endpoint, FrameWriter, Identity, MonitoredReader, ProgressMonitor, Protocol, ServerKey, connect,
+};
 use qlease_registry::limits::OPERATOR_COUNT_MAX;
 use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
 use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
-/// The time for a response on a congested intercontinental link.
+/// The time for a response to begin, or to advance, on a congested intercontinental link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Ends a response that a faulty replica trickles. Seven batches of epoch changes, 250 kB each, take
+/// half of it at 0.5 Mbit/s.
+pub(super) const TRANSFER_DURATION_MAX: Duration = Duration::from_secs(60);
+
+/// How often a waiting request samples the progress of its response.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Fits a signed directory, and the fingerprints of all operators.
 const POOLED_RESPONSE_SIZE_MAX: usize =
@@ -57,21 +66,35 @@ impl ConnectionPool {
 }
 
 pub(super) struct ReplicaConnection {
-    reader: FrameReader,
+    reader: MonitoredReader,
+    progress: ProgressMonitor,
     writer: FrameWriter,
 }
 
 impl ReplicaConnection {
     pub(super) async fn open(endpoint: &Endpoint, response_size_max: usize) -> FetchResult<Self> {
+        Self::open_monitored(endpoint, response_size_max, ProgressMonitor::default()).await
+    }
+
+    /// Like [`Self::open`], and reports partial responses to `progress`.
+    pub(super) async fn open_monitored(
+        endpoint: &Endpoint,
+        response_size_max: usize,
+        progress: ProgressMonitor,
+    ) -> FetchResult<Self> {
         let connection = connect(endpoint).await?;
         connection.delay_keepalive()?;
         let (reader, writer) = connection.split(response_size_max);
-        Ok(Self { reader, writer })
+        Ok(Self {
+            reader: progress.attach_reader(reader),
+            progress,
+            writer,
+        })
     }
 
     /// After an error, the connection must be dropped.
     pub(super) async fn send_request(&mut self, request: Request) -> FetchResult<Response> {
-        self.send_request_with_timeout(request, REQUEST_TIMEOUT)
+        self.send_request_with_timeout(request, TRANSFER_DURATION_MAX)
             .await
     }
 
@@ -85,8 +108,25 @@ impl ReplicaConnection {
             self.writer.write_frame(&frame).await?;
             self.reader.read_frame().await
         };
-        let frame = timeout(response_timeout, exchange).await??;
+        let frame = tokio::select! {
+            biased;
+            result = timeout(response_timeout, exchange) => result??,
+            () = wait_for_stall(&self.progress) => {
+                return Err(format!("response has not advanced for {REQUEST_TIMEOUT:?}").into());
+            }
+        };
         Ok(codec::decode::<ClientResponse>(&frame, frame.len())?.response)
+    }
+}
+
+/// Returns after [`REQUEST_TIMEOUT`] without progress.
+async fn wait_for_stall(progress: &ProgressMonitor) {
+    let mut deadline = Instant::now() + REQUEST_TIMEOUT;
+    while Instant::now() < deadline {
+        sleep(PROGRESS_INTERVAL).await;
+        if let Some(time) = progress.poll_progress_time() {
+            deadline = deadline.max(time + REQUEST_TIMEOUT);
+        }
     }
 }
 
