@@ -21,10 +21,13 @@ use crate::store::generate_integer;
 const ATTEMPT_COUNT: usize = 3;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(300);
 const COOKIE_COUNT_MAX: usize = 256;
+const PARTIAL_DIRECTORY_COUNT_MAX: usize = 16;
 
 pub(crate) struct DiscoveryClient {
     socket: UdpSocket,
     cookies: HashMap<SocketAddr, Cookie>,
+    /// The chunks of unfinished downloads, by gateway and version. Gateways hold different signatures.
+    partial_directories: HashMap<(SocketAddr, u64), Vec<u8>>,
 }
 
 impl DiscoveryClient {
@@ -34,6 +37,7 @@ impl DiscoveryClient {
         Ok(Self {
             socket: open_socket(local_address).await?,
             cookies: HashMap::new(),
+            partial_directories: HashMap::new(),
         })
     }
 
@@ -52,24 +56,34 @@ impl DiscoveryClient {
     }
 
     /// Returns the directory of `gateway` if it arrives and a quorum of `bundle` has signed it.
+    /// A failed or cancelled download resumes in the next call with that `gateway` and claimed `version`.
     pub(crate) async fn download_directory(
         &mut self,
         gateway: SocketAddr,
+        version: u64,
         bundle: &TrustBundle,
     ) -> Option<GatewayDirectory> {
-        let mut bytes = Vec::new();
-        for index in 0..=(SIGNED_DIRECTORY_SIZE_MAX / DIRECTORY_CHUNK_SIZE) as u16 {
-            let query = DiscoveryQuery::GetDirectoryChunk(index);
+        if self.partial_directories.len() > PARTIAL_DIRECTORY_COUNT_MAX {
+            self.partial_directories.clear();
+        }
+        let key = (gateway, version);
+        let received_size = self.partial_directories.get(&key).map_or(0, Vec::len);
+        for offset in (received_size..=SIGNED_DIRECTORY_SIZE_MAX).step_by(DIRECTORY_CHUNK_SIZE) {
+            let query = DiscoveryQuery::GetDirectoryChunk((offset / DIRECTORY_CHUNK_SIZE) as u16);
             let (_, DiscoveryAnswer::DirectoryChunk(chunk)) =
                 self.query_gateways(&[gateway], &query).await.pop()?
             else {
                 return None;
             };
-            bytes.extend(&chunk);
+            self.partial_directories
+                .entry(key)
+                .or_default()
+                .extend(&chunk);
             if chunk.len() < DIRECTORY_CHUNK_SIZE {
                 break;
             }
         }
+        let bytes = self.partial_directories.remove(&key)?;
         let signed: SignedDirectory = codec::decode(&bytes, SIGNED_DIRECTORY_SIZE_MAX).ok()?;
         signed.verify(bundle).ok()
     }
@@ -132,5 +146,71 @@ impl DiscoveryClient {
         self.socket
             .try_send_to(&codec::encode(&request), gateway)
             .ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::directory::DirectoryStatement;
+    use qlease_fixtures::TestCluster;
+
+    use super::*;
+
+    const CHUNKS_PER_ATTEMPT: usize = 5;
+
+    /// Answers requests for [`CHUNKS_PER_ATTEMPT`] different chunks, and returns at the next one.
+    async fn serve_chunks(socket: &UdpSocket, bytes: &[u8]) {
+        let (mut buffer, mut indices) = ([0; DATAGRAM_SIZE_MAX], std::collections::HashSet::new());
+        loop {
+            let (size, source) = socket.recv_from(&mut buffer).await.unwrap();
+            let DiscoveryRequest {
+                query: DiscoveryQuery::GetDirectoryChunk(index),
+                request_id,
+                ..
+            } = codec::decode(&buffer[..size], size).unwrap()
+            else {
+                panic!("expected a request for a chunk");
+            };
+            indices.insert(index);
+            if indices.len() > CHUNKS_PER_ATTEMPT {
+                return;
+            }
+            let chunk = bytes.chunks(DIRECTORY_CHUNK_SIZE).nth(index.into());
+            let answer = DiscoveryAnswer::DirectoryChunk(chunk.unwrap_or_default().to_vec());
+            let reply = codec::encode(&DiscoveryReply { answer, request_id });
+            socket.send_to(&reply, source).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn cancelled_directory_download_resumes() {
+        let cluster = TestCluster::new(1);
+        let directory = GatewayDirectory {
+            version: 1,
+            ..Default::default()
+        };
+        let statement = DirectoryStatement::new(&cluster.bundle, &directory);
+        let signatures = cluster.identity_keys.iter().map(|key| key.sign(&statement));
+        let bytes = codec::encode(&SignedDirectory {
+            directory: directory.clone(),
+            signatures: cluster
+                .bundle
+                .iter_replica_ids()
+                .zip(signatures)
+                .take(5)
+                .collect(),
+        });
+        let local_address = SocketAddr::from(([127, 0, 0, 1], 0));
+        let socket = UdpSocket::bind(local_address).await.unwrap();
+        let gateway = socket.local_addr().unwrap();
+        let mut client = DiscoveryClient::open(local_address).await.unwrap();
+        let mut results = Vec::new();
+        for _ in 0..3 {
+            results.push(tokio::select! {
+                result = client.download_directory(gateway, 1, &cluster.bundle) => result,
+                () = serve_chunks(&socket, &bytes) => None,
+            });
+        }
+        assert_eq!(results, [None, None, Some(directory)]);
     }
 }
