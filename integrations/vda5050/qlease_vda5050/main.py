@@ -62,6 +62,9 @@ def main() -> None:
         arguments.vda_version,
         arguments.topic_prefix.rstrip("/") or TOPIC_PREFIXES[arguments.vda_version[0]],
     )
+    # Paho has no handle of its network thread, which any unexpected exception ends.
+    failures: list[threading.ExceptHookArgs] = []
+    threading.excepthook = failures.append
     client.connect_async(arguments.broker_host, arguments.broker_port, KEEPALIVE_S)
     client.loop_start()
     sources: dict[str, FetchVehicles] = {
@@ -69,17 +72,13 @@ def main() -> None:
         "retired": RetiredRobots(arguments.qlease, arguments.site).fetch_vehicles,
     }
     # A poll can take seconds, which must delay neither the retries nor the other poll.
-    pollers = [
-        threading.Thread(target=poll_registry, args=(bridge, *source), daemon=True)
-        for source in sources.items()
-    ]
-    for poller in pollers:
-        poller.start()
+    for source in sources.items():
+        threading.Thread(target=poll_registry, args=(bridge, *source), daemon=True).start()
     with contextlib.suppress(KeyboardInterrupt):
-        while all(poller.is_alive() for poller in pollers):
+        while not failures:
             bridge.send_pauses()
             time.sleep(PAUSE_POLL_INTERVAL_S)
-        raise SystemExit("error: a registry poller stopped")
+        raise RuntimeError("a thread of the bridge stopped") from failures[0].exc_value
 
 
 def poll_registry(bridge: PauseBridge, status: str, fetch_vehicles: FetchVehicles) -> None:
