@@ -1,6 +1,6 @@
 //! Replicas on real sockets, threads and files, driven by the operator client.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -13,6 +13,7 @@ use qlease_config::keys::{
     ATTESTATION_KEY_FILE_NAME, IDENTITY_KEY_FILE_NAME, generate_replica_keys,
 };
 use qlease_config::{AttestationConfig, ReplicaConfig, write_trust_bundle};
+use qlease_core::feed::datagram::{DatagramBody, FeedDatagram};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{
@@ -476,4 +477,36 @@ async fn viewer_with_many_connections_does_not_queue_ahead_of_another_operator()
         answer_count < CONNECTION_COUNT / 2,
         "answer_count is {answer_count}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_answers_probes_once_its_udp_port_is_free() {
+    let directory = tempfile::tempdir().unwrap();
+    let operator_key = SigningKey::generate(SignatureSuite::default());
+    let config = create_cluster(directory.path(), &operator_key).1.remove(0);
+    let address = config.listen_address;
+    let conflicting_socket = UdpSocket::bind(address).unwrap();
+    let node = Node::start(config);
+    let (mut reader, mut writer) = node.open_connection(Protocol::Client, None).await;
+    let request = ClientRequest {
+        id: 0,
+        request: Request::GetStatus,
+    };
+    writer.write_frame(&codec::encode(&request)).await.unwrap();
+    timeout(TIMEOUT, reader.read_frame())
+        .await
+        .unwrap()
+        .unwrap();
+    drop(conflicting_socket);
+
+    let socket = UdpSocket::bind((address.ip(), 0)).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let probe = codec::encode(&FeedDatagram {
+        body: DatagramBody::Probe([0; _]),
+        token: Default::default(),
+    });
+    wait_until("the replica answers a probe", || {
+        socket.send_to(&probe, address).unwrap();
+        socket.recv(&mut [0]).is_ok()
+    });
 }

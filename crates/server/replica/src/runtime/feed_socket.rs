@@ -5,6 +5,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use nix::sys::socket::{MsgFlags, SockaddrStorage, recvmsg, sendmsg};
 use qlease_clock::read_monotonic_time;
@@ -20,6 +21,8 @@ use crate::{DatagramFeeds, LinkId};
 /// Holds one tick's datagrams for thousands of gateways. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 4 << 20;
 
+const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Debug)]
 pub(super) struct FeedSocket {
     socket: UdpSocket,
@@ -27,7 +30,22 @@ pub(super) struct FeedSocket {
 }
 
 impl FeedSocket {
-    pub(super) async fn bind(address: SocketAddr, seed: [u8; 32]) -> io::Result<Self> {
+    /// Waits until `address` is free. Feeds use TCP meanwhile.
+    pub(super) async fn bind_with_retries(address: SocketAddr, seed: [u8; 32]) -> Self {
+        let mut has_warned = false;
+        loop {
+            match Self::bind(address, seed).await {
+                Ok(socket) => return socket,
+                Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                    tracing::warn!(%error, "cannot bind listen_address for UDP; feeds use only TCP until a retry succeeds");
+                }
+                Err(_) => {}
+            }
+            tokio::time::sleep(BIND_RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn bind(address: SocketAddr, seed: [u8; 32]) -> io::Result<Self> {
         let socket = UdpSocket::bind(address).await?;
         rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
         request_local_ips(&socket, address)?;

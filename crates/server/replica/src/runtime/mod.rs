@@ -26,7 +26,6 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::disk_usage::read_disk_usage;
 pub use self::environment::{Environment, SystemEnvironment};
-use self::feed_socket::FeedSocket;
 use self::network::{Dispatcher, Network};
 pub use self::router::Router;
 use self::startup::load_startup_files;
@@ -91,11 +90,10 @@ pub async fn run_until(
     }
     let identity = Identity::new(&options.identity_key)?;
     let listener = Listener::bind(config.listen_address, &identity).await?;
-    let feed_socket = FeedSocket::bind(listener.get_local_address(), options.seed).await
-.inspect_err(|error| tracing::warn!(%error, "cannot bind listen_address for UDP; feeds use only TCP"));
+    let (local_address, seed) = (listener.get_local_address(), options.seed);
     let context = Context {
         environment,
-        router: Router::new(feed_socket.ok()),
+        router: Router::default(),
         gateway_keys: watch::Sender::default(),
         metrics: Arc::default(),
         stop: CancellationToken::new(),
@@ -107,7 +105,7 @@ pub async fn run_until(
         })
         .await?;
     }
-    tracing::info!(id = %config.id, address = %listener.get_local_address(), "replica is listening");
+    tracing::info!(id = %config.id, address = %local_address, "replica is listening");
     context.environment.attach_router(context.router.clone());
 
     let attester = Attester::new(
@@ -132,7 +130,7 @@ pub async fn run_until(
     tokio::select! {
         () = network.fetch_missed_epochs(bundle.clone()) => {}
         () = network.serve_connections(listener, bundle) => {}
-        () = context.router.answer_probes() => {}
+        () = context.router.answer_probes(local_address, seed) => {}
         () = context.stop.cancelled() => {}
         () = disk_usage::measure_disk_usage(&config.data_directory, &context.metrics) => {}
         () = shutdown => {}

@@ -1,8 +1,8 @@
 //! Delivers frames to the send queues of open connections.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
 use bytes::Bytes;
 use qlease_net::{FrameSender, Link, SendError};
@@ -24,17 +24,10 @@ pub(super) enum Route {
 #[derive(Clone, Debug, Default)]
 pub struct Router {
     routes: Arc<RwLock<HashMap<LinkId, Route>>>,
-    feed_socket: Option<Arc<FeedSocket>>,
+    feed_socket: Arc<OnceLock<FeedSocket>>,
 }
 
 impl Router {
-    pub(super) fn new(feed_socket: Option<FeedSocket>) -> Self {
-        Self {
-            routes: Arc::default(),
-            feed_socket: feed_socket.map(Arc::new),
-        }
-    }
-
     /// Queues `frame` without waiting and without any filter. The frame is dropped if `link` is not
     /// connected. If its queue is full, the connection is closed.
     pub fn send_frame(&self, link: LinkId, frame: Bytes) {
@@ -54,7 +47,7 @@ impl Router {
             Some(Route::Accepted(.., local_ip))
                 if self
                     .feed_socket
-                    .as_ref()
+                    .get()
                     .is_some_and(|socket| socket.try_send_frame(link, *local_ip, &frame)) =>
             {
                 Ok(())
@@ -73,17 +66,18 @@ impl Router {
         }
     }
 
-    /// Never completes.
-    pub(super) async fn answer_probes(&self) {
-        match &self.feed_socket {
-            Some(socket) => socket.answer_probes().await,
-            None => std::future::pending().await,
-        }
+    /// Binds the feeds' UDP socket to `address` and serves it. Never completes.
+    pub(super) async fn answer_probes(&self, address: SocketAddr, seed: [u8; 32]) {
+        let socket = FeedSocket::bind_with_retries(address, seed).await;
+        self.feed_socket
+            .get_or_init(|| socket)
+            .answer_probes()
+            .await
     }
 
     /// Applies a received `frame` if it sets a gateway's datagram route.
     pub(super) fn handle_frame(&self, link: LinkId, frame: &[u8]) {
-        if let Some(socket) = &self.feed_socket {
+        if let Some(socket) = self.feed_socket.get() {
             socket.lock_feeds().handle_frame(link, frame);
         }
     }
@@ -112,7 +106,7 @@ impl Router {
             .write()
             .unwrap_or_else(PoisonError::into_inner)
             .remove(&link);
-        if let Some(socket) = &self.feed_socket {
+        if let Some(socket) = self.feed_socket.get() {
             socket.lock_feeds().remove_link(link);
         }
         if let Some(Route::Accepted(sender, ..)) = route {
