@@ -11,6 +11,7 @@ use qlease_cluster::{ClusterSpec, LocalCluster, Node};
 use qlease_core::status::SlowdownReason;
 use qlease_core::{Digest, RobotId, SignatureSuite, SigningKey, SiteId};
 use qlease_fixtures::{create_enrol_action, create_robot_id, create_zones, wait_for_ok_async};
+use qlease_net::{Endpoint, Protocol, ServerKey};
 use qlease_registry::{
     Command, ConfigurationChange, Operator, RobotAction, RobotChange, Role, SiteDefinition,
 };
@@ -100,6 +101,25 @@ async fn check_report_access(cluster: &LocalCluster, administrator: &Client) -> 
     (client, fingerprint)
 }
 
+/// Checks that clients without a key, which send no request, do not keep an operator waiting.
+async fn check_reports_beside_idle_connections(cluster: &LocalCluster, client: &Client) {
+    let endpoint = Endpoint {
+        address: cluster.get_address(GATEWAY).to_string(),
+        protocol: Protocol::Status,
+        server_key: ServerKey::Unverified,
+        identity: None,
+    };
+    let mut connections = Vec::new();
+    for _ in 0..300 {
+        connections.push(qlease_net::connect(&endpoint).await.unwrap());
+    }
+    let gateways = [cluster.get_address(GATEWAY).into()];
+    let status = client
+        .fetch_site_status(&gateways, None, Duration::from_secs(20))
+        .await;
+    assert_eq!(status.gateways[0].error, None);
+}
+
 /// Checks a gateway whose first status request arrives after it has lost the replicas.
 async fn check_reports_during_outage(
     cluster: &LocalCluster,
@@ -175,6 +195,7 @@ async fn check_status_reports() {
     })
     .await;
     let viewer = check_report_access(&cluster, &client).await;
+    check_reports_beside_idle_connections(&cluster, &client).await;
 
     client
         .change_robots(

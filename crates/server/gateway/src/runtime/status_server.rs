@@ -12,15 +12,18 @@ use qlease_core::status::{
     REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
 };
 use qlease_core::{MonotonicTime, TrustBundle, codec};
-use qlease_net::{Connection, Listener, NetError, Protocol};
-use tokio::sync::Mutex;
+use qlease_net::{Connection, ConnectionTasks, Listener, NetError, Protocol};
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
 
 use super::Shared;
 use super::operator_keys::OperatorKeys;
 
-/// The most connections that are served at once. Each can hold one response in memory.
-const CONNECTION_COUNT_MAX: usize = 32;
+/// The most open connections. Beyond it, the host with the most loses its oldest.
+const CONNECTION_COUNT_MAX: usize = 1024;
+
+/// The most responses in memory for operators, and for gateways. Those for other clients are tiny.
+const RESPONSE_COUNT_MAX: usize = 32;
 
 /// The time that a client has to send its request and read the response.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,6 +44,8 @@ struct StatusServer {
     start_time: MonotonicTime,
     /// Limits exposure queries to one thread.
     exposure_lock: Arc<Mutex<()>>,
+    operator_responses: Semaphore,
+    gateway_responses: Semaphore,
 }
 
 /// Serves connections until the future is dropped.
@@ -54,23 +59,31 @@ pub(super) async fn serve_status(
         operator_keys,
         start_time: read_monotonic_time(),
         exposure_lock: Arc::default(),
+        operator_responses: Semaphore::new(RESPONSE_COUNT_MAX),
+        gateway_responses: Semaphore::new(RESPONSE_COUNT_MAX),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().prefetch_operator_keys());
     tasks.spawn(server.clone().count_cloned_keys());
+    let mut connections = ConnectionTasks::default();
     loop {
-        if tasks.len() == CONNECTION_COUNT_MAX {
-            tasks.join_next().await;
-        }
-        let response = server.clone().answer_request(listener.accept().await);
-        tasks.spawn(async {
+        let connection = tokio::select! {
+            connection = listener.accept() => connection,
+            Some(result) = tasks.join_next() => return Ok(result?),
+        };
+        let host = connection.get_peer_address().ip();
+        let response = server.clone().answer_request(connection);
+        let task = async {
             if let Err(error) = tokio::time::timeout(CONNECTION_TIMEOUT, response)
                 .await
                 .unwrap_or_else(|elapsed| Err(elapsed.into()))
             {
                 tracing::debug!(%error, "status request failed");
             }
-        });
+        };
+        connections
+            .spawn_task(CONNECTION_COUNT_MAX, host, task)
+            .await;
     }
 }
 
@@ -129,6 +142,11 @@ impl StatusServer {
         };
         let (mut reader, mut writer) = connection.split(SITE_STATUS_REQUEST_SIZE_MAX);
         let frame = reader.read_frame().await?;
+        let _permit = match (is_operator, is_gateway) {
+            (true, _) => Some(self.operator_responses.acquire().await?),
+            (false, true) => Some(self.gateway_responses.acquire().await?),
+            (false, false) => None,
+        };
         if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
             let list = codec::encode(&self.list_join_requests(&query, is_operator));
             return Ok(writer.write_frame(&list).await?);
