@@ -22,7 +22,7 @@ mod vote_log;
 mod wire;
 
 use qlease_dst::Node;
-use qlease_replica::message;
+use qlease_replica::{compact_block, message, storage};
 
 /// A property of arbitrary bytes.
 pub struct Target {
