@@ -42,6 +42,10 @@ const FALLBACK_SEGMENT_SIZE: u32 = 1220;
 /// retransmission backoff would keep a link silent long after a partition has healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A feed's frame of this many bytes nearly fills the queue of a site's uplink. An epoch change,
+/// for which all leases wait, is smaller.
+const PACED_FEED_FRAME_SIZE_MIN: usize = 48 << 10;
+
 /// The application protocol of a connection, negotiated through ALPN.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protocol {
@@ -51,6 +55,8 @@ pub enum Protocol {
     ReverseReplica,
     /// Gateway to replica.
     Feed,
+    /// The previous version of [`Self::Feed`], which a client of that protocol also accepts.
+    FeedV1,
     /// Operator client to replica.
     Client,
     /// Operator client to gateway.
@@ -60,10 +66,11 @@ pub enum Protocol {
 }
 
 impl Protocol {
-    pub(crate) const ALL: [Self; 6] = [
+    pub(crate) const ALL: [Self; 7] = [
         Self::ReverseReplica,
         Self::Replica,
         Self::Feed,
+        Self::FeedV1,
         Self::Client,
         Self::Status,
         Self::StatusV3,
@@ -71,8 +78,12 @@ impl Protocol {
 
     /// Returns the ALPN identifiers that a client offers, newest first.
     pub(crate) fn list_offered_alpns(self) -> Vec<Vec<u8>> {
-        let versions = [Some(self), (self == Self::Status).then_some(Self::StatusV3)];
-        versions
+        let previous_version = match self {
+            Self::Feed => Some(Self::FeedV1),
+            Self::Status => Some(Self::StatusV3),
+            _ => None,
+        };
+        [Some(self), previous_version]
             .into_iter()
             .flatten()
             .map(|version| version.as_alpn().to_vec())
@@ -84,7 +95,8 @@ impl Protocol {
         match self {
             Self::Replica => b"qlease-replica/1",
             Self::ReverseReplica => b"qlease-reverse-replica/1",
-            Self::Feed => b"qlease-feed/1",
+            Self::Feed => b"qlease-feed/2",
+            Self::FeedV1 => b"qlease-feed/1",
             Self::Client => b"qlease-client/1",
             Self::Status => b"qlease-status/4",
             Self::StatusV3 => b"qlease-status/3",
@@ -213,7 +225,7 @@ impl Connection {
             peer_key,
             peer_address,
         };
-        if let (Protocol::Feed, _) | (Protocol::Client, TlsStream::Server(_)) =
+        if let (Protocol::Feed | Protocol::FeedV1, _) | (Protocol::Client, TlsStream::Server(_)) =
             (protocol, &connection.stream)
         {
             connection.delay_keepalive()?;
@@ -256,6 +268,7 @@ impl Connection {
             Protocol::Replica => usize::MAX,
             // A burst of small decisions or receipts is bulk data too.
             Protocol::Client => 0,
+            Protocol::Feed | Protocol::FeedV1 => PACED_FEED_FRAME_SIZE_MIN,
             _ => frame::BULK_FRAME_SIZE_MIN,
         };
         if let Err(error) =

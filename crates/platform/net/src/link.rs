@@ -12,7 +12,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Connection, Endpoint, FrameSender, NetError, ProgressMonitor, SendError, connect};
+use crate::{
+    Connection, Endpoint, FrameSender, NetError, ProgressMonitor, Protocol, SendError, connect,
+};
 
 /// Delay before the first reconnection attempt. It doubles after each failure.
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(25);
@@ -40,6 +42,8 @@ pub enum LinkEvent {
         peer_key: PublicKey,
         /// The address that the endpoint resolved to.
         peer_address: SocketAddr,
+        /// The negotiated version of the endpoint's protocol.
+        protocol: Protocol,
         /// The send queue of this connection alone.
         sender: FrameSender,
     },
@@ -135,6 +139,7 @@ impl<T: Clone> LinkTask<T> {
             return NetError::InvalidKey;
         };
         let peer_address = connection.get_peer_address();
+        let protocol = connection.get_protocol();
         let (reader, writer) = connection.split(self.config.max_frame_bytes);
         let mut reader = self.progress.attach_reader(reader);
         let _close_guard = writer.aborted.clone().drop_guard();
@@ -143,6 +148,7 @@ impl<T: Clone> LinkTask<T> {
         let mut event = LinkEvent::Connected {
             peer_key,
             peer_address,
+            protocol,
             sender,
         };
         while self.emit_event(event).await {

@@ -17,7 +17,7 @@ use crate::codec::{create_data_error, read_bounded_vec, read_element_count};
 use crate::merkle::LEAF_COUNT_MAX;
 use crate::{
     Attestation, ChainExtension, Digest, Epoch, EpochChange, Grant, GrantIndex, SignedTime,
-    SiteHeader, SiteId,
+    SiteHeader, SiteId, SiteVersion,
 };
 
 /// The largest encoded [`FeedRequest`] in bytes.
@@ -46,6 +46,9 @@ pub const NO_EPOCH_CHANGES: Epoch = Epoch(u32::MAX);
 /// start. Gateways suspend a replica that does.
 pub const CHAIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 
+/// The longest interval to which a throttled feed reduces its chain values.
+pub const THROTTLED_INTERVAL_MS: u16 = 100;
+
 /// A message from a gateway to a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FeedRequest {
@@ -66,6 +69,17 @@ pub enum FeedRequest {
     },
     /// Requests some messages as datagrams, or none. Only for a replica that has issued a ticket.
     SetDatagramRoute(Option<DatagramRoute>),
+    /// Replaces the connection's filter, and may precede the subscription. Not in `qlease-feed/1`.
+    SetFilter(FeedFilter),
+}
+
+/// The messages that a replica omits from one gateway's feed. The default omits none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedFilter {
+    /// Omits the updates, attestations and chain values of all earlier versions.
+    pub version_min: SiteVersion,
+    /// Omits all but one value of a chain in each [`THROTTLED_INTERVAL_MS`].
+    pub is_throttled: bool,
 }
 
 /// A message from a replica to a gateway.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qlease_core::{Digest, Epoch, Height, MonotonicTime, SigningKey, SiteId, TrustBundle};
+use qlease_core::{
+    Digest, Epoch, Height, MonotonicTime, SigningKey, SiteId, SiteVersion, TrustBundle,
+};
 use qlease_registry::{ClientResponse, DecisionRecord, GatewayKeys, ReplicaStatus, Response};
 
 use crate::link::{ClientId, LinkId, Transmit};
@@ -51,6 +53,7 @@ pub(crate) enum LedgerEvent {
 #[derive(Debug)]
 pub(crate) struct CommittedHeader {
     pub(crate) site: SiteId,
+    pub(crate) version: SiteVersion,
     pub(crate) header_hash: Digest,
     /// The encoded update for gateways, or `None` for a version that was loaded from storage.
     pub(crate) update_frame: Option<Bytes>,

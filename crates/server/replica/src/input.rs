@@ -1,7 +1,7 @@
 //! Decodes frames and assigns them to the ledger or the attester.
 
 use qlease_core::codec::{self, DecodeError};
-use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedRequest};
+use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedFilter, FeedRequest};
 use qlease_core::{Digest, Epoch, Height, MonotonicTime, ReplicaId, SiteId, WallTime};
 use qlease_registry::{ClientRequest, REQUEST_SIZE_MAX, Request, VerifiedSignatures};
 
@@ -66,6 +66,7 @@ pub(crate) enum AttesterInput {
         site: SiteId,
         epoch: Epoch,
     },
+    SetFilter(LinkId, FeedFilter),
     GetTime {
         link: LinkId,
         nonce_root: Digest,
@@ -112,6 +113,7 @@ impl Inputs {
                 FeedRequest::GetTime { nonce_root } => {
                     AttesterInput::GetTime { link, nonce_root }.into()
                 }
+                FeedRequest::SetFilter(filter) => AttesterInput::SetFilter(link, filter).into(),
                 // The transport applies the route.
                 FeedRequest::SetDatagramRoute(_) => Self::default(),
             },

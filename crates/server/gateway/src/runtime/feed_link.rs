@@ -11,7 +11,7 @@ use qlease_core::feed::datagram::FEED_DATAGRAM_SIZE_MAX;
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, PublicKey, ReplicaId};
-use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError};
+use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError, Protocol};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -52,8 +52,8 @@ const REBIND_TIMEOUT: Duration = Duration::from_secs(15);
 const UNLISTED_KEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) enum FeedInput {
-    /// With a socket that is connected to the replica's UDP port, and the server's key.
-    Connected(Option<Arc<UdpSocket>>, PublicKey),
+    /// With a socket that is connected to the replica's UDP port, the server's key and its protocol.
+    Connected(Option<Arc<UdpSocket>>, PublicKey, Protocol),
     /// The socket that replaces a silent one.
     Rebound(Option<Arc<UdpSocket>>),
     /// With the frame's size.
@@ -68,6 +68,8 @@ pub(super) struct FeedLink {
     socket: Option<Arc<UdpSocket>>,
     /// The server's key and the start of the open connection.
     peer: Option<(PublicKey, MonotonicTime)>,
+    /// Whether the open connection accepts [`FeedRequest::SetFilter`].
+    supports_filters: bool,
     unanswered_probe_count: u32,
     last_request_time: MonotonicTime,
     last_event_time: MonotonicTime,
@@ -98,6 +100,7 @@ impl FeedLink {
             link: Link::spawn(config, (), link_sender),
             socket: None,
             peer: None,
+            supports_filters: false,
             unanswered_probe_count: 0,
             last_request_time: MonotonicTime::ZERO,
             last_event_time: MonotonicTime::ZERO,
@@ -107,6 +110,9 @@ impl FeedLink {
     }
 
     pub(super) fn send_request(&mut self, now: MonotonicTime, request: &FeedRequest) {
+        if matches!(request, FeedRequest::SetFilter(_)) && !self.supports_filters {
+            return;
+        }
         self.last_request_time = now;
         // A failure closes the connection, and the next one starts with a subscription.
         let _ = self.link.try_send(codec::encode(request).into());
@@ -132,13 +138,14 @@ impl FeedLink {
     pub(super) fn record_event(&mut self, now: MonotonicTime, event: &FeedInput) {
         self.last_event_time = now;
         match event {
-            FeedInput::Connected(socket, peer_key) => {
+            FeedInput::Connected(socket, peer_key, protocol) => {
+                self.supports_filters = *protocol == Protocol::Feed;
                 self.peer = Some((peer_key.clone(), now));
                 (self.socket, self.unanswered_probe_count) = (socket.clone(), 0)
             }
             FeedInput::Rebound(socket) => self.socket.clone_from(socket),
             FeedInput::Datagram(_) => self.unanswered_probe_count = 0,
-            FeedInput::Disconnected(_) => self.peer = None,
+            FeedInput::Disconnected(_) => (self.peer, self.supports_filters) = (None, false),
             FeedInput::Frame(..) => {}
         }
     }
@@ -190,7 +197,7 @@ async fn forward_events(
             event = link_events.recv() => convert_event(event?.1).await?,
             Some(datagram) = receive_datagram(socket.as_deref()) => FeedInput::Datagram(datagram),
         };
-        if let FeedInput::Connected(connected, _) = &event {
+        if let FeedInput::Connected(connected, ..) = &event {
             socket.clone_from(connected);
         }
         let now = read_monotonic_time();
@@ -217,12 +224,13 @@ async fn convert_event(event: LinkEvent) -> Option<FeedInput> {
         LinkEvent::Connected {
             peer_address,
             peer_key,
+            protocol,
             ..
         } => {
             let socket = connect_socket(peer_address).await.inspect_err(|error| {
 tracing::warn!(%peer_address, %error, "cannot open a UDP socket; the feed uses only TCP");
 });
-            FeedInput::Connected(socket.ok().map(Arc::new), peer_key)
+            FeedInput::Connected(socket.ok().map(Arc::new), peer_key, protocol)
         }
         LinkEvent::Disconnected(error) => FeedInput::Disconnected(error),
         LinkEvent::Frame(frame) => {
@@ -260,7 +268,7 @@ pub(super) async fn receive_datagram(socket: Option<&UdpSocket>) -> Option<Vec<u
 
 #[cfg(test)]
 mod tests {
-    use qlease_net::{Identity, Listener, Protocol, ServerKey};
+    use qlease_net::{Identity, Listener, ServerKey};
 
     use super::*;
 
@@ -278,7 +286,7 @@ mod tests {
         let (sender, mut events) = mpsc::channel(8);
         let _link = FeedLink::spawn(ReplicaId(0), endpoint, sender);
         let (_reader, mut writer) = listener.accept().await.split(16);
-        let Some((_, FeedInput::Connected(Some(first), _))) = events.recv().await else {
+        let Some((_, FeedInput::Connected(Some(first), ..))) = events.recv().await else {
             panic!("expected a connection with a socket");
         };
         tokio::time::sleep(REBIND_TIMEOUT).await;

@@ -125,7 +125,13 @@ impl DatagramPath {
 
     /// Returns whether the last repair has timed out, so that another may start. One that `is_urgent`
     /// ends the gap of an epoch change, in which all leases age, so its timeout stays short.
-    pub(super) fn try_start_repair(&mut self, now: MonotonicTime, is_urgent: bool) -> bool {
+    /// No answer can arrive within `queue_delay`, so no timeout is shorter.
+    pub(super) fn try_start_repair(
+        &mut self,
+        now: MonotonicTime,
+        is_urgent: bool,
+        queue_delay: Duration,
+    ) -> bool {
         let timeout_min = if self.has_short_round_trip {
             SHORT_PATH_REPAIR_TIMEOUT
         } else {
@@ -139,6 +145,12 @@ impl DatagramPath {
         let is_due = self
             .repairs
             .try_start_interval(now, timeout_min, timeout_max);
+        if is_due {
+            self.repairs.next_time = self
+                .repairs
+                .next_time
+                .max(now + queue_delay.min(REPAIR_TIMEOUT_MAX));
+        }
         if is_due
             && !std::mem::take(&mut self.has_fragment)
             && self.repairs.interval > 2 * timeout_min

@@ -7,6 +7,7 @@ mod attestations;
 mod budget;
 mod datagrams;
 mod epochs;
+mod filters;
 mod site_sync;
 mod standby;
 mod state;
@@ -19,7 +20,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest, NO_EPOCH_CHANGES};
+use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal, FeedRequest, NO_EPOCH_CHANGES};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
     Digest, MonotonicTime, ReplicaId, SiteId, SiteVersion, TimeNonce, TrustBundle, VerifyError,
@@ -109,6 +110,8 @@ struct Connection {
     path: DatagramPath,
     epoch: FeedEpoch,
     expected: ExpectedMessages,
+    /// The last filter that was requested.
+    filter: FeedFilter,
     /// When the replica is asked to sign the open time batch, if that still lacks a quorum.
     time_request_at: Option<MonotonicTime>,
     /// The time requests since the replica's last message.
@@ -132,6 +135,8 @@ pub(crate) struct Subscriber {
     tick_credit_time: Option<MonotonicTime>,
     repair_budget: TokenBucket,
     idle_timeout: Duration,
+    /// Until then, the uplink counts as congested.
+    throttle_deadline: Option<MonotonicTime>,
     next_standby_time: MonotonicTime,
     /// Since when the active quorum of a standby lags.
     lag_start_time: Option<MonotonicTime>,
@@ -154,6 +159,7 @@ impl Subscriber {
             credited_version: SiteVersion::default(),
             tick_credit_time: None,
             next_standby_time: MonotonicTime::ZERO,
+            throttle_deadline: None,
             lag_start_time: None,
             token_seed: Digest(seed),
             probes: VecDeque::new(),
@@ -179,6 +185,7 @@ impl Subscriber {
             .time_batcher
             .get_open_root()
             .map(|_| MonotonicTime::ZERO);
+        self.update_filter(replica);
         self.send_subscription(replica);
         self.ensure_epoch_source();
     }
@@ -278,7 +285,10 @@ impl Subscriber {
             FeedMessage::Extension(extension) => {
                 let result = feed.attestations.apply_extension(now, None, extension);
                 match result {
-                    Ok(_) => feed.connection.path.finish_repair(),
+                    Ok(header_hash) => {
+                        feed.connection.path.finish_repair();
+                        feed.delays.record_value(now, feed.get_expiry(header_hash));
+                    }
                     Err(_) => self.repair_feed(now, replica),
                 }
                 match result {

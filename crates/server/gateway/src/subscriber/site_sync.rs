@@ -93,6 +93,16 @@ impl SiteSync {
         }
     }
 
+    pub(super) fn get_version(&self) -> SiteVersion {
+        self.version
+    }
+
+    /// Returns whether the first snapshot arrives so slowly that progress was reported.
+    pub(super) fn is_first_snapshot_slow(&self) -> bool {
+        let has_progress = |source: &Source| source.progress_deadline > MonotonicTime::ZERO;
+        self.version == SiteVersion::default() && self.sources.iter().any(has_progress)
+    }
+
     pub(super) fn get_header_hash(&self) -> Digest {
         self.header_hash
     }

@@ -44,6 +44,8 @@ const STANDBY_TIME_REQUEST_DELAY: Duration = Duration::from_millis(100);
 pub(super) struct FeedDelays {
     /// The recent minimum of monotonic arrival time minus expiry.
     offset_min_us: Option<i128>,
+    /// How much later than the fastest the last chain value arrived.
+    pub(super) queue_delay: Duration,
     queued_until: MonotonicTime,
     /// When the feed last ended a standby by lagging.
     lagged_at: Option<MonotonicTime>,
@@ -58,7 +60,18 @@ impl FeedDelays {
             offset_us.min(minimum + OFFSET_DRIFT_PER_VALUE_US)
         });
         self.offset_min_us = Some(offset_min_us);
-        if offset_us.abs_diff(offset_min_us) >= QUEUE_DELAY_MIN.as_micros() {
+        self.queue_delay = Duration::from_micros(
+            offset_us
+                .abs_diff(offset_min_us)
+                .try_into()
+                .unwrap_or(u64::MAX),
+        );
+    }
+
+    /// Only a datagram shows a thin uplink, because TCP also delays values after a loss.
+    pub(super) fn record_datagram_value(&mut self, now: MonotonicTime, expiry: WallTime) {
+        self.record_value(now, expiry);
+        if self.queue_delay >= QUEUE_DELAY_MIN {
             self.queued_until = now + QUEUED_DURATION;
         }
     }

@@ -132,12 +132,13 @@ impl Subscriber {
 
     /// Asks for the current attestation again, which would otherwise come only with the next chain.
     pub(super) fn repair_feed(&mut self, now: MonotonicTime, replica: ReplicaId) {
+        let queue_delay = self.compute_queue_delay();
         let connection = &mut self.feeds[usize::from(replica.0)].connection;
         let is_urgent = self.publication_deadline.is_some()
             || connection.epoch.announced > Some(self.bundle.epoch);
         let path = &mut connection.path;
         if now >= self.repair_budget.get_ready_time(REPAIR_SPACING)
-            && path.try_start_repair(now, is_urgent)
+            && path.try_start_repair(now, is_urgent, queue_delay)
         {
             self.repair_budget
                 .charge_cost(now, REPAIR_SPACING * u32::from(is_urgent));
@@ -149,6 +150,7 @@ impl Subscriber {
     fn update_routes(&mut self, now: MonotonicTime) {
         self.update_epoch_sources(now);
         self.update_standby(now);
+        self.update_throttling(now);
         // At a low rate of loss, some feeds have not yet seen one.
         let lossy_feeds = self
             .feeds
@@ -156,6 +158,7 @@ impl Subscriber {
             .filter(|feed| feed.connection.path.has_recent_loss(now));
         let is_uplink_lossy = lossy_feeds.count() > self.bundle.get_fault_count_max();
         for replica in self.bundle.iter_replica_ids() {
+            self.update_filter(replica);
             let state = self.get_state(replica);
             let path = &mut self.feeds[usize::from(replica.0)].connection.path;
             if path.update_route(now, state, is_uplink_lossy) {
@@ -200,7 +203,7 @@ impl Subscriber {
             let header_hash = result?;
             feed.connection.path.finish_repair();
             if let Some(candidate) = feed.attestations.find_candidate(header_hash) {
-                feed.delays.record_value(now, candidate.expiry);
+                feed.delays.record_datagram_value(now, candidate.expiry);
             }
             return self.handle_attested_header(header_hash);
         }

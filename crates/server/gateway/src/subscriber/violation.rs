@@ -47,7 +47,7 @@ pub(super) struct ExpectedMessages {
     /// The changes that close this epoch and later ones.
     pub(super) epoch: Epoch,
     /// The updates after this version.
-    version: Option<SiteVersion>,
+    pub(super) version: Option<SiteVersion>,
     /// The last attested header, and the expiries with which it is not signed again.
     excluded_expiries: (Digest, std::ops::Range<WallTime>),
     restart_count: u64,

@@ -123,41 +123,6 @@ fn r11_source_that_withholds_a_change_is_replaced_within_the_renewal_time() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known bug resumed-replica-suspended-after-gateway-restart")]
-fn backlog_from_before_the_start_of_the_gateway_causes_no_suspension() {
-    let (mut harness, mut backlog) = (Harness::with_grants(), Vec::new());
-    // Replica 6 is paused for 25 s, with four versions a second.
-    for _ in 0..100 {
-        let update = harness.commit_version(0..1, [create_grant(0)]);
-        backlog.extend([FeedMessage::Update(update), harness.sign_attestation(6)]);
-        harness.advance_time(250);
-    }
-    let (site, bundle) = (harness.get_header().site, harness.cluster.bundle.clone());
-    harness.gateway = Gateway::new(site, bundle, [2; 32]);
-    ALL.for_each(|replica| harness.gateway.handle_connected(ReplicaId(replica)));
-    harness.send_attestations(0..6);
-    for _ in 0..20 {
-        harness.advance_time(STEP_MS);
-        for (replica, request) in harness.take_feed_requests() {
-            if request == FeedRequest::GetSnapshot {
-                let snapshot = FeedMessage::Snapshot(harness.snapshot.clone());
-                harness.send_feed_message(replica, snapshot).unwrap();
-            }
-        }
-        harness.send_extensions(0..6);
-    }
-    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
-
-    for message in backlog {
-        harness.send_feed_message(6, message).ok();
-    }
-    assert!(
-        !is_suspended(&harness, 6),
-        "known bug resumed-replica-suspended-after-gateway-restart: replica 6 is suspended"
-    );
-}
-
 /// Volume proves no fault, so such a suspension must end 400 ms after the other feeds are no quorum.
 #[test]
 #[should_panic(expected = "known bug fourth-volume-suspension-counts-as-proof")]

@@ -4,6 +4,7 @@ mod admission;
 mod budgets;
 mod datagrams;
 mod epochs_and_time;
+mod filters;
 mod harness;
 mod known_bugs;
 mod mailboxes;

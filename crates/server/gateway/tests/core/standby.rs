@@ -152,3 +152,32 @@ fn unanswered_time_requests_reach_the_standby_feeds_last() {
         );
     }
 }
+
+#[test]
+fn feeds_are_throttled_for_5_s_after_five_have_met_a_queue_of_300_ms() {
+    for (queue_delay_ms, late_replicas, expected) in [
+        (250, 0..7, &[][..]),
+        (350, 0..4, &[]),
+        (350, 0..5, &[(0, true), (5000, false)]),
+    ] {
+        let mut uplink = Uplink::open(0);
+        let values = Vec::from_iter(
+            late_replicas.map(|replica| (replica, uplink.harness.create_extension(replica))),
+        );
+        uplink.harness.advance_time(queue_delay_ms);
+        for (replica, value) in values {
+            uplink.send_message(replica, value);
+        }
+        let mut changes = Vec::new();
+        for step in 0..120 {
+            uplink.harness.send_extensions(ALL);
+            for request in uplink.harness.take_feed_requests() {
+                if let (6, FeedRequest::SetFilter(filter)) = request {
+                    changes.push((step * STEP_MS, filter.is_throttled));
+                }
+            }
+            uplink.harness.advance_time(STEP_MS);
+        }
+        assert_eq!(changes, expected);
+    }
+}

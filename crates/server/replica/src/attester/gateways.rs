@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::feed::{FeedMessage, FeedRefusal};
+use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal};
 use qlease_core::{ClockReading, Digest, Epoch, MonotonicTime, SiteId, TimeStatement};
 use qlease_registry::GatewayKeys;
 
@@ -50,6 +50,16 @@ impl Attester {
         subscription.epochs.set_known_epoch(epoch);
         self.send_epochs(link..=link);
         self.update_feed(now, link);
+    }
+
+    pub(super) fn set_filter(&mut self, link: LinkId, filter: FeedFilter) {
+        self.filters.insert(link, filter);
+        if let Some(subscription) = self.subscriptions.get(&link)
+            && let Some(site) = self.sites.get_mut(&subscription.site)
+            && let Some(active_filter) = site.subscribers.get_mut(&link)
+        {
+            *active_filter = filter;
+        }
     }
 
     pub(super) fn remove_subscription(&mut self, link: LinkId) {
@@ -103,7 +113,8 @@ impl Attester {
             self.outbox.send_message(link, &FeedMessage::UnknownSite);
         }
         site.repeat_attestation(link, &mut self.outbox);
-        site.subscribers.insert(link);
+        let filter = self.filters.get(&link).copied().unwrap_or_default();
+        site.subscribers.insert(link, filter);
         self.attest_sites(now, id..=id);
     }
 

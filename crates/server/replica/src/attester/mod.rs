@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use qlease_core::feed::FeedFilter;
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
     ClockReading, Epoch, Height, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle,
@@ -67,6 +68,8 @@ pub(crate) struct Attester {
     deadlines: Deadlines,
     sites: BTreeMap<SiteId, SiteAttester>,
     subscriptions: BTreeMap<LinkId, Subscription>,
+    /// A filter can precede its subscription.
+    filters: BTreeMap<LinkId, FeedFilter>,
     /// `None` while the replica has no state, and thus serves no feed.
     gateway_keys: Option<Arc<GatewayKeys>>,
     /// Feed frames by the epoch that they close.
@@ -98,6 +101,7 @@ impl Attester {
             deadlines: Deadlines::default(),
             sites: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
+            filters: BTreeMap::new(),
             gateway_keys: None,
             epoch_changes: BTreeMap::new(),
             receipts: ReceiptQueue::default(),
@@ -266,7 +270,11 @@ impl Attester {
             AttesterInput::GetTime { link, nonce_root } => {
                 self.queue_time_request(link, nonce_root)
             }
-            AttesterInput::Unsubscribe(link) => self.remove_subscription(link),
+            AttesterInput::SetFilter(link, filter) => self.set_filter(link, filter),
+            AttesterInput::Unsubscribe(link) => {
+                self.filters.remove(&link);
+                self.remove_subscription(link);
+            }
         }
     }
 
@@ -376,7 +384,11 @@ impl Attester {
             .sites
             .entry(id)
             .or_insert_with(|| SiteAttester::new(id, self.schedule));
-        site.set_header(version.header_hash, self.stored_block.height);
+        site.set_header(
+            version.version,
+            version.header_hash,
+            self.stored_block.height,
+        );
         if let Some(frame) = &version.update_frame {
             site.broadcast_frame(frame, &mut self.outbox);
         }

@@ -1,15 +1,15 @@
 //! The attestations of one site (R1).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
 use qlease_core::chain::CHAIN_LENGTH_MAX;
 use qlease_core::feed::datagram::{ChainTag, OVERLAP_CHAIN_COUNT_MAX};
-use qlease_core::feed::{CHAIN_RESTART_DELAY, FeedMessage};
+use qlease_core::feed::{CHAIN_RESTART_DELAY, FeedFilter, FeedMessage, THROTTLED_INTERVAL_MS};
 use qlease_core::{
-    AttestationStatement, ChainExtension, Digest, HashChain, Height, SiteId, WallTime,
+    AttestationStatement, ChainExtension, Digest, HashChain, Height, SiteId, SiteVersion, WallTime,
 };
 use rand::Rng;
 
@@ -89,6 +89,13 @@ impl AttestationSchedule {
             && (tick - last_tick) * u64::from(self.interval_ms) >= STALL_DURATION_MIN_MS
     }
 
+    /// Returns whether throttled feeds omit the value of `tick`, if the one before was of `last_tick`.
+    /// All replicas omit the same ticks.
+    fn is_value_optional(&self, last_tick: u64, tick: u64) -> bool {
+        let tick_count = u64::from(THROTTLED_INTERVAL_MS / self.interval_ms).max(1);
+        last_tick / tick_count == tick / tick_count
+    }
+
     /// Returns the last tick of `site` that is not after `time`.
     fn compute_tick(&self, site: SiteId, time: WallTime) -> u64 {
         let elapsed = time.saturating_duration_since(self.compute_tick_time(site, 0));
@@ -135,6 +142,7 @@ impl SignedAttestation {
 pub(super) struct SiteAttester {
     site: SiteId,
     schedule: AttestationSchedule,
+    version: SiteVersion,
     /// `None` while gateways wait for the site to be created.
     header_hash: Option<Digest>,
     attestation: Option<SignedAttestation>,
@@ -142,7 +150,7 @@ pub(super) struct SiteAttester {
     replaced: Vec<(Height, SignedAttestation)>,
     /// The header and the tick time of the last signature. It outlasts a discarded chain.
     last_signature: (Digest, WallTime),
-    pub(super) subscribers: BTreeSet<LinkId>,
+    pub(super) subscribers: BTreeMap<LinkId, FeedFilter>,
 }
 
 impl SiteAttester {
@@ -150,11 +158,12 @@ impl SiteAttester {
         Self {
             site,
             schedule,
+            version: SiteVersion::default(),
             header_hash: None,
             attestation: None,
             replaced: Vec::new(),
             last_signature: Default::default(),
-            subscribers: BTreeSet::new(),
+            subscribers: BTreeMap::new(),
         }
     }
 
@@ -162,7 +171,8 @@ impl SiteAttester {
         self.header_hash.is_some()
     }
 
-    pub(super) fn set_header(&mut self, header_hash: Digest, height: Height) {
+    pub(super) fn set_header(&mut self, version: SiteVersion, header_hash: Digest, height: Height) {
+        self.version = version;
         self.header_hash = Some(header_hash);
         self.replaced.extend(
             self.attestation
@@ -258,7 +268,10 @@ impl SiteAttester {
     }
 
     pub(super) fn broadcast_frame(&self, frame: &Bytes, outbox: &mut Outbox) {
-        outbox.send_frame(self.subscribers.iter().copied(), frame);
+        outbox.send_frame(
+            select_receivers(&self.subscribers, self.version, false),
+            frame,
+        );
     }
 
     /// Releases the due values of the chains in an overlap. If there was one, returns the height that
@@ -274,11 +287,13 @@ impl SiteAttester {
             let tick = self.schedule.compute_tick(self.site, now);
             let skipped_tick_count =
                 spacing.as_millis() as u64 / u64::from(self.schedule.interval_ms);
+            let is_optional = self.schedule.is_value_optional(attestation.last_tick, tick);
             if tick > attestation.last_tick + skipped_tick_count
                 && let Some((tag, extension)) = attestation.release_value(tick)
             {
                 let frame = encode_frame(&FeedMessage::OverlapExtension(tag, extension));
-                outbox.send_frame(self.subscribers.iter().copied(), &frame);
+                let receivers = select_receivers(&self.subscribers, self.version, is_optional);
+                outbox.send_frame(receivers, &frame);
                 oldest_height.get_or_insert(*height);
             }
         }
@@ -302,14 +317,30 @@ impl SiteAttester {
         if !is_covered && self.replaced.is_empty() {
             return false;
         }
+        let is_optional = self.schedule.is_value_optional(attestation.last_tick, tick);
         let Some((_, extension)) = attestation.release_value(tick) else {
             return false;
         };
         let frame = encode_frame(&FeedMessage::Extension(extension));
         attestation.extension_frame = Some(frame.clone());
-        self.broadcast_frame(&frame, outbox);
+        let receivers = select_receivers(&self.subscribers, self.version, is_optional);
+        outbox.send_frame(receivers, &frame);
         is_covered
     }
+}
+
+/// Returns the `subscribers` that get a frame of `version`. Throttled ones get none that `is_optional`.
+fn select_receivers(
+    subscribers: &BTreeMap<LinkId, FeedFilter>,
+    version: SiteVersion,
+    is_optional: bool,
+) -> impl Iterator<Item = LinkId> {
+    subscribers
+        .iter()
+        .filter(move |(_, filter)| {
+            version >= filter.version_min && !(is_optional && filter.is_throttled)
+        })
+        .map(|(link, _)| *link)
 }
 
 #[cfg(test)]
@@ -333,8 +364,9 @@ mod tests {
         };
         let schedule = AttestationSchedule::new(25, 2000);
         let mut site = SiteAttester::new(SiteId::from_name("north"), schedule);
-        site.subscribers.insert(LinkId::Replica(ReplicaId(1)));
-        site.set_header(Digest([1; 32]), Height(1));
+        site.subscribers
+            .insert(LinkId::Replica(ReplicaId(1)), FeedFilter::default());
+        site.set_header(SiteVersion(1), Digest([1; 32]), Height(1));
         let (mut rng, mut outbox) = (ChaCha20Rng::from_seed([0; 32]), Outbox::default());
         let signing_times_ms = (1000..1300).step_by(25).filter(|&time_ms| {
             site.discard_chain();

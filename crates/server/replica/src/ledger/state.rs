@@ -241,6 +241,7 @@ impl State {
         sites
             .map(|site| CommittedHeader {
                 site: site.get_id(),
+                version: site.get_header().version,
                 header_hash: site.get_header().compute_hash(),
                 update_frame: None,
             })
@@ -277,6 +278,7 @@ impl State {
         headers.push_back(header.clone());
         CommittedHeader {
             site: header.site,
+            version: header.version,
             header_hash: header.compute_hash(),
             update_frame: Some(encode_frame(&FeedMessage::Update(update))),
         }

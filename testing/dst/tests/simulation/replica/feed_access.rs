@@ -1,7 +1,9 @@
-//! Who can read a site at a replica.
+//! Who can read a site at a replica, and which messages a subscriber gets.
 
-use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest};
-use qlease_core::{Digest, Epoch, SiteId};
+use std::collections::BTreeSet;
+
+use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal, FeedRequest};
+use qlease_core::{Digest, Epoch, SiteId, SiteVersion};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{
     ClientRequest, Command, EntryError, GatewayKey, GatewayKeyChange, Outcome, Query, Request,
@@ -240,4 +242,55 @@ fn change_with_one_invalid_key_changes_no_key() {
     }
     assert_refused(&mut cluster, new_key, "north", FeedRefusal::UnknownKey);
     assert_served(&mut cluster, SECOND_KEY);
+}
+
+#[test]
+fn filter_omits_earlier_versions_and_chain_values_from_one_feed() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.decide_command(create_addition("north", &[FIRST_KEY, SECOND_KEY]));
+    let filter = FeedFilter {
+        version_min: SiteVersion(5),
+        is_throttled: true,
+    };
+    let link = LinkId::Gateway(create_client(FIRST_KEY));
+    cluster.deliver_message(0, link, &FeedRequest::SetFilter(filter));
+    for key_hash in [FIRST_KEY, SECOND_KEY] {
+        request_feed(&mut cluster, key_hash, "north");
+    }
+    // Returns each feed's first update, and how many headers and ticks it has attested.
+    let summarize_feeds = |cluster: &mut ReplicaCluster| {
+        let messages = std::mem::take(&mut cluster.outputs[0].subscriber_messages);
+        [FIRST_KEY, SECOND_KEY].map(|key_hash| {
+            let (mut version, mut headers, mut tick_count) = (None, BTreeSet::new(), 0);
+            for (_, message) in messages
+                .iter()
+                .filter(|(receiver, _)| *receiver == key_hash)
+            {
+                match message {
+                    FeedMessage::Update(update) => {
+                        version = version.or(Some(update.header.version.0))
+                    }
+                    FeedMessage::Attestation { header_hash, .. } => {
+                        headers.insert(header_hash);
+                        tick_count += 1;
+                    }
+                    FeedMessage::Extension(_) => tick_count += 1,
+                    _ => {}
+                }
+            }
+            (version, headers.len(), tick_count)
+        })
+    };
+    take_messages(&mut cluster, FIRST_KEY);
+    for robot_index in 1..=6 {
+        cluster.decide_command(create_enrolment(robot_index));
+    }
+    let [(version, header_count, _), (unfiltered_version, ..)] = summarize_feeds(&mut cluster);
+    assert_eq!((version, header_count), (Some(5), 3));
+    assert_eq!(unfiltered_version, Some(2));
+    cluster.run_millis(1000);
+    assert_eq!(
+        summarize_feeds(&mut cluster).map(|(.., count)| count),
+        [10, 20]
+    );
 }
