@@ -34,6 +34,8 @@ const FRESH_LAG_MAX: Duration = Duration::from_millis(400);
 pub(super) struct SuspensionBackoff {
     duration: Duration,
     reset_time: MonotonicTime,
+    /// One of the suspensions since the last reset was for a proven fault.
+    is_proven: bool,
     /// The last suspension ended for lack of a quorum.
     was_needed: bool,
 }
@@ -42,7 +44,7 @@ impl Subscriber {
     /// Returns when the suspended feeds are needed, if there are any.
     pub(super) fn poll_quorum_timeout(&self) -> Option<MonotonicTime> {
         let suspended = self.feeds.iter().filter(|feed| feed.state.is_suspended());
-        let is_proven = suspended.map(|feed| feed.suspensions.duration).min()? >= SUSPENSION_MIN;
+        let is_proven = suspended.map(|feed| feed.suspensions.is_proven).min()?;
         if self.count_connected_feeds() < self.bundle.get_quorum_size() {
             return Some(MonotonicTime::ZERO);
         }
@@ -72,19 +74,21 @@ impl Subscriber {
         let quorum_time = select_largest(fresh_times, self.bundle.get_quorum_size());
         let backoff = &mut self.feeds[usize::from(replica.0)].suspensions;
         if now >= std::mem::replace(&mut backoff.reset_time, now + SUSPENSION_RESET_DELAY) {
-            backoff.duration = Duration::ZERO;
+            (backoff.duration, backoff.is_proven) = (Duration::ZERO, false);
         }
-        let duration_min = match violation {
-            Violation::ExcessVolume => VOLUME_SUSPENSION_MIN,
-            _ => SUSPENSION_MIN,
+        let is_proven = backoff.is_proven || violation != Violation::ExcessVolume;
+        let duration_min = if is_proven {
+            SUSPENSION_MIN
+        } else {
+            VOLUME_SUSPENSION_MIN
         };
         let duration = (SUSPENSION_FACTOR * backoff.duration).clamp(duration_min, SUSPENSION_MAX);
         self.last_quorum_time = match quorum_time {
-            _ if duration >= SUSPENSION_MIN && !backoff.was_needed => now,
+            _ if is_proven && !backoff.was_needed => now,
             Some(time) if now < time + UNPROVEN_QUORUM_TIMEOUT => time,
             _ => return Ok(()),
         };
-        (backoff.duration, backoff.was_needed) = (duration, false);
+        (backoff.duration, backoff.is_proven, backoff.was_needed) = (duration, is_proven, false);
         self.replace_connection(replica, FeedEvent::RuleViolated(now + duration));
         Err(FeedError::Suspended(violation, duration))
     }

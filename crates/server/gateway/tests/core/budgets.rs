@@ -392,3 +392,27 @@ fn credit_for_large_updates_lasts_while_chain_values_precede_them() {
     harness.revoke_grants(0..1);
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }
+
+/// Volume proves no fault, so such a suspension must end 400 ms after the other feeds are no quorum.
+#[test]
+fn each_suspension_for_volume_ends_when_the_feed_is_needed() {
+    let mut harness = Harness::with_grants();
+    harness.chain_length = 2000;
+    harness.revoke_grants(0..1);
+    for _ in 0..4 {
+        while list_suspended(&harness) == [0] {
+            harness.advance_time(STEP_MS);
+            harness.send_extensions(1..7);
+        }
+        harness.gateway.handle_connected(ReplicaId(0));
+        for _ in 0..10_000 {
+            harness.send_feed_message(0, FeedMessage::UnknownSite).ok();
+        }
+        assert_eq!(list_suspended(&harness), [0]);
+    }
+    for _ in 0..400 / STEP_MS {
+        harness.advance_time(STEP_MS);
+        harness.send_extensions(1..5);
+    }
+    assert_eq!(list_suspended(&harness), [0_u8; 0]);
+}

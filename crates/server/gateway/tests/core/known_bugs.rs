@@ -122,31 +122,3 @@ fn r11_source_that_withholds_a_change_is_replaced_within_the_renewal_time() {
         "known bug withheld-epoch-change-delays-leases: another replica was asked after {delay_ms} ms"
     );
 }
-
-/// Volume proves no fault, so such a suspension must end 400 ms after the other feeds are no quorum.
-#[test]
-#[should_panic(expected = "known bug fourth-volume-suspension-counts-as-proof")]
-fn each_suspension_for_volume_ends_when_the_feed_is_needed() {
-    let mut harness = Harness::with_grants();
-    harness.chain_length = 2000;
-    harness.revoke_grants(0..1);
-    for _ in 0..4 {
-        while is_suspended(&harness, 0) {
-            harness.advance_time(STEP_MS);
-            harness.send_extensions(1..7);
-        }
-        harness.gateway.handle_connected(ReplicaId(0));
-        for _ in 0..10_000 {
-            harness.send_feed_message(0, FeedMessage::UnknownSite).ok();
-        }
-        assert!(is_suspended(&harness, 0));
-    }
-    for _ in 0..400 / STEP_MS {
-        harness.advance_time(STEP_MS);
-        harness.send_extensions(1..5);
-    }
-    assert!(
-        !is_suspended(&harness, 0),
-        "known bug fourth-volume-suspension-counts-as-proof: replica 0 is still suspended"
-    );
-}
