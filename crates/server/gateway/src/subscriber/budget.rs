@@ -37,11 +37,23 @@ pub(super) enum Charge {
     Exempt,
     Update(SiteVersion),
     Normal,
+    /// Any host on the path can have sent it.
+    Datagram,
+}
+
+/// A debt above [`DEBT_BYTES_MAX`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Overdraft {
+    /// Only frames of the connection have caused it.
+    Authenticated,
+    Unauthenticated,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Budget {
     balance_bytes: i64,
+    /// Whether a datagram was charged since the last overdraft.
+    has_datagram_charge: bool,
     /// Only updates spend this, because datagrams can precede them by any time.
     update_credit_bytes: usize,
     /// The sizes of the updates that have preceded their credit.
@@ -55,13 +67,14 @@ pub(super) const MERGED_COUNT_MAX: usize = 4;
 const DEFERRED_COUNT_MAX: usize = 2;
 
 impl Budget {
-    /// Charges a message of `size` bytes, and returns whether the feed is within its budget.
-    pub(super) fn try_charge_message(
+    /// Charges a message of `size` bytes, and forgives half of the debt after an overdraft.
+    pub(super) fn charge_message(
         &mut self,
         size: usize,
         charge: Charge,
         credited_version: SiteVersion,
-    ) -> bool {
+    ) -> Option<Overdraft> {
+        self.has_datagram_charge |= charge == Charge::Datagram;
         match charge {
             Charge::Exempt => {}
             Charge::Update(version)
@@ -71,13 +84,18 @@ impl Budget {
                 self.deferred_updates.push((version, size))
             }
             Charge::Update(_) => self.charge_update(size),
-            Charge::Normal => self.balance_bytes -= (size + MESSAGE_OVERHEAD_BYTES) as i64,
+            Charge::Normal | Charge::Datagram => {
+                self.balance_bytes -= (size + MESSAGE_OVERHEAD_BYTES) as i64
+            }
         }
-        let is_overdrawn = self.balance_bytes < -DEBT_BYTES_MAX;
-        if is_overdrawn {
-            self.balance_bytes = -DEBT_BYTES_MAX / 2;
+        if self.balance_bytes >= -DEBT_BYTES_MAX {
+            return None;
         }
-        !is_overdrawn
+        self.balance_bytes = -DEBT_BYTES_MAX / 2;
+        Some(match std::mem::take(&mut self.has_datagram_charge) {
+            true => Overdraft::Unauthenticated,
+            false => Overdraft::Authenticated,
+        })
     }
 
     fn charge_update(&mut self, size: usize) {

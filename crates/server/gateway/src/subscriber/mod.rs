@@ -102,6 +102,8 @@ struct Feed {
     delays: FeedDelays,
     suspensions: SuspensionBackoff,
     budget: Budget,
+    /// Until then the feed stays on TCP, and its datagrams are ignored.
+    datagram_resume_time: MonotonicTime,
 }
 
 /// What ends with a feed's connection.

@@ -32,6 +32,8 @@ pub(super) enum FeedEvent {
     ProbeAnswered(MonotonicTime, AddressTicket),
     /// A chain value or a fragment has arrived.
     ValueReceived(MonotonicTime),
+    /// Datagrams have exceeded the budget.
+    DatagramsOverdrawn,
     StandbyStarted,
     StandbyEnded(MonotonicTime),
     TimePassed(MonotonicTime),
@@ -47,7 +49,8 @@ impl FeedState {
             }
             (Self::Suspended { .. }, Event::QuorumLost) => Self::Disconnected,
             (Self::Suspended { .. }, _) => return,
-            (_, Event::Connected) => Self::Tcp,
+            (_, Event::Connected)
+            | (Self::Udp { .. } | Self::Standby { .. }, Event::DatagramsOverdrawn) => Self::Tcp,
             (_, Event::Disconnected) => Self::Disconnected,
             (_, Event::RuleViolated(deadline)) => Self::Suspended { deadline },
             (Self::Tcp, Event::ProbeAnswered(deadline, ticket))

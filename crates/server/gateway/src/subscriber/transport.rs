@@ -7,13 +7,17 @@ use qlease_core::feed::datagram::{ChainTag, DatagramBody, FeedDatagram};
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{ChainExtension, MonotonicTime, ReplicaId, VerifyError};
 
-use super::budget::Charge;
+use super::budget::{Charge, Overdraft};
 use super::state::FeedEvent;
 use super::{FeedError, Subscriber, Violation};
 
 /// The time between the repairs of different feeds, after the first two. An epoch change drops most
 /// attestations at once, and a short queue would drop simultaneous answers too.
 const REPAIR_SPACING: Duration = Duration::from_millis(70);
+
+/// How long a feed stays on TCP after an overdraft that forged datagrams can have caused. A replica
+/// that continues its flood there is suspended.
+const DATAGRAM_PAUSE_DURATION: Duration = Duration::from_secs(10);
 
 impl Subscriber {
     /// Handles the result of decoding a frame of `size` bytes.
@@ -60,7 +64,10 @@ impl Subscriber {
         let feed = &mut self.feeds[usize::from(replica.0)];
         let path = &mut feed.connection.path;
         // Anybody can send a datagram without the token, so the replica is not charged for it.
-        if !feed.state.is_connected() || !bytes.ends_with(&path.token) {
+        if !feed.state.is_connected()
+            || !bytes.ends_with(&path.token)
+            || now < feed.datagram_resume_time
+        {
             return Ok(());
         }
         let result = match FeedDatagram::decode(bytes).map(|datagram| datagram.body) {
@@ -108,7 +115,7 @@ impl Subscriber {
             Ok(_) => Ok(()),
             Err(error) => Err(error.into()),
         };
-        self.finish_input(now, replica, bytes.len(), Charge::Normal)
+        self.finish_input(now, replica, bytes.len(), Charge::Datagram)
             .and(result)
     }
 
@@ -173,10 +180,11 @@ impl Subscriber {
     }
 
     fn send_due_probe(&mut self, now: MonotonicTime, replica: ReplicaId) {
-        let probe = self.feeds[usize::from(replica.0)]
-            .connection
-            .path
-            .poll_probe(now);
+        let feed = &mut self.feeds[usize::from(replica.0)];
+        if now < feed.datagram_resume_time {
+            return;
+        }
+        let probe = feed.connection.path.poll_probe(now);
         self.probes
             .extend(probe.map(|probe| (replica, codec::encode(&probe))));
     }
@@ -228,10 +236,17 @@ impl Subscriber {
         let feed = &mut self.feeds[usize::from(replica.0)];
         let violation = feed.connection.expected.violation.take();
         // Without chains, no attestation states the interval, so the rate of a correct replica is unknown.
-        let is_overdrawn = !feed
+        let overdraft = feed
             .budget
-            .try_charge_message(size, charge, self.credited_version)
-            && self.has_long_chains();
+            .charge_message(size, charge, self.credited_version)
+            .filter(|_| self.has_long_chains());
+        if overdraft == Some(Overdraft::Unauthenticated) {
+            tracing::warn!(%replica, "datagrams exceed the feed's budget; using TCP for {DATAGRAM_PAUSE_DURATION:?}");
+            let feed = &mut self.feeds[usize::from(replica.0)];
+            feed.datagram_resume_time = now + DATAGRAM_PAUSE_DURATION;
+            feed.state.apply_event(FeedEvent::DatagramsOverdrawn);
+        }
+        let is_overdrawn = overdraft == Some(Overdraft::Authenticated);
         let result = match violation.or(is_overdrawn.then_some(Violation::ExcessVolume)) {
             Some(violation) => self.suspend_feed(now, replica, violation),
             None => Ok(()),

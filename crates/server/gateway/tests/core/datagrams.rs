@@ -394,3 +394,63 @@ fn repairs_that_lose_only_some_fragments_keep_attestations_on_udp() {
         feed.apply_requests();
     }
 }
+
+#[test]
+fn datagrams_that_a_replica_did_not_send_do_not_suspend_it() {
+    let Harness {
+        mut gateway, now, ..
+    } = Harness::with_grants();
+    // The gateway's own probe has the token, and is visible to every host on the path.
+    let (replica, probe) = gateway.poll_feed_datagram().unwrap();
+    for _ in 0..1000 {
+        gateway.handle_feed_datagram(now, replica, &probe).ok();
+    }
+    assert!(!gateway.is_feed_suspended(replica));
+}
+
+#[test]
+fn forged_datagrams_do_not_make_a_later_frame_suspend_the_replica() {
+    for forged_count in (200..300).step_by(10) {
+        let mut harness = Harness::with_grants();
+        let (replica, probe) = harness.gateway.poll_feed_datagram().unwrap();
+        for _ in 0..forged_count {
+            harness
+                .gateway
+                .handle_feed_datagram(harness.now, replica, &probe)
+                .unwrap();
+        }
+        // The first attestation of a version precedes its credit.
+        harness.revoke_grants(0..1);
+        assert!(!harness.gateway.is_feed_suspended(replica));
+    }
+}
+
+#[test]
+fn flood_of_datagrams_moves_to_tcp_for_10_s_and_is_suspended_if_it_continues() {
+    for should_continue in [false, true] {
+        let mut feed = Feed::open(100);
+        feed.harness.chain_length = 2000;
+        feed.harness.revoke_grants(0..1);
+        let attestation = feed.harness.sign_attestation(0);
+        let tcp_index = (0..15).find(|_| {
+            feed.apply_requests();
+            feed.send_message(attestation.clone(), &[]) == 0
+        });
+        assert!(tcp_index.is_some());
+        if should_continue {
+            for _ in 0..5 {
+                feed.harness.send_feed_message(0, attestation.clone()).ok();
+            }
+        } else {
+            let udp_step = (1..300).find(|_| {
+                feed.apply_requests();
+                feed.run_step(&[]) == 1
+            });
+            assert_eq!(udp_step, Some(10_000 / STEP_MS + 1));
+        }
+        assert_eq!(
+            feed.harness.gateway.is_feed_suspended(REPLICA),
+            should_continue
+        );
+    }
+}

@@ -5,9 +5,8 @@ use qlease_core::radio::GatewayMessage;
 use qlease_core::session::{ProofKind, SessionHeader, SessionRequest};
 use qlease_core::{ReplicaId, codec};
 use qlease_fixtures::create_grant;
-use qlease_gateway::Gateway;
 
-use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
+use crate::harness::{ALL, Harness, STEP_MS};
 use crate::scripted_fleet::ScriptedFleet;
 
 /// The renewal time of P5.
@@ -18,24 +17,6 @@ const BURST_SIZE_MAX: usize = 250 * RENEWAL_MS_MAX as usize;
 
 fn is_suspended(harness: &Harness, replica: u8) -> bool {
     harness.gateway.is_feed_suspended(ReplicaId(replica))
-}
-
-#[test]
-#[should_panic(expected = "known bug forged-datagrams-suspend-feeds")]
-fn datagrams_that_a_replica_did_not_send_do_not_suspend_it() {
-    let mut harness = Harness::with_grants();
-    // The gateway's own probe has the token, and is visible to every host on the path.
-    let (replica, probe) = harness.gateway.poll_feed_datagram().unwrap();
-    for _ in 0..1000 {
-        harness
-            .gateway
-            .handle_feed_datagram(harness.now, replica, &probe)
-            .ok();
-    }
-    assert!(
-        !is_suspended(&harness, replica.0),
-        "known bug forged-datagrams-suspend-feeds: replica {replica} is suspended"
-    );
 }
 
 /// Returns the ports that get a proof for robot 0, after a faulty gateway has forwarded one of its
