@@ -290,3 +290,13 @@ fn overload_ends_within_three_seconds() {
     let reports = map_seeds(|seed| run_overload(demand_percent, seed));
     assert_limit(&reports, "recovered", DEGRADED, 0.1);
 }
+
+/// On these seeds, simultaneous requests for signed time overflowed the queue.
+#[test]
+fn signed_time_fits_an_uplink_queue_of_50_ms() {
+    let overrides = format!("{NO_NEIGHBOURS}\nnetwork.uplink.queue_ms = 50");
+    for seed in [5, 6] {
+        let report = run_seed("thin-uplink", THIN_UPLINK, &overrides, seed);
+        report.assert_at_most("windows/steady/worst_site_renewal_p99_ms", 300.0);
+    }
+}

@@ -126,7 +126,7 @@ fn dense_access_point_keeps_the_renewal_budget_during_a_failover() {
 
 fn check_short_queue(queue_ms: u32) {
     let overrides = format!("{NO_NEIGHBOURS}\nnetwork.uplink.queue_ms = {queue_ms}");
-    for seed in 1..=30 {
+    for seed in [28].into_iter().chain(1..=200) {
         let report = run_seed("thin-uplink", THIN_UPLINK, &overrides, seed);
         let bug_name = "short-uplink-queue-delays-renewals";
         assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);

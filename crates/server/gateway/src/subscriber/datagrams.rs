@@ -22,7 +22,7 @@ const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(8);
 const PROBE_JITTER_STEP: Duration = Duration::from_millis(16);
 
 /// How long after a lost datagram attestations come with parity. At 0.1%, a loss occurs every 25 s.
-const PARITY_DURATION: Duration = Duration::from_secs(300);
+pub(super) const PARITY_DURATION: Duration = Duration::from_secs(300);
 
 /// From this round trip on, one retransmission exceeds the renewal budget, so parity does not wait
 /// for a first loss.
@@ -54,7 +54,7 @@ pub(super) struct DatagramPath {
     /// Whether some probe was answered within [`PARITY_ROUND_TRIP_MIN`].
     has_short_round_trip: bool,
     last_sequence: u16,
-    parity_end_time: MonotonicTime,
+    last_loss_time: Option<MonotonicTime>,
     repairs: Backoff,
     fragment_retries: Backoff,
 }
@@ -110,7 +110,7 @@ impl DatagramPath {
 
     pub(super) fn record_sequence(&mut self, now: MonotonicTime, sequence: u16) {
         if sequence != std::mem::replace(&mut self.last_sequence, sequence).wrapping_add(1) {
-            self.parity_end_time = now + PARITY_DURATION;
+            self.last_loss_time = Some(now);
         }
     }
 
@@ -119,8 +119,9 @@ impl DatagramPath {
         self.fragment_retries.interval = Duration::ZERO;
     }
 
-    pub(super) fn has_recent_loss(&self, now: MonotonicTime) -> bool {
-        now < self.parity_end_time
+    pub(super) fn has_recent_loss(&self, now: MonotonicTime, duration: Duration) -> bool {
+        self.last_loss_time
+            .is_some_and(|time| now < time + duration)
     }
 
     /// Returns whether the last repair has timed out, so that another may start. One that `is_urgent`
@@ -176,8 +177,9 @@ impl DatagramPath {
         state: FeedState,
         is_uplink_lossy: bool,
     ) -> bool {
-        let needs_parity =
-            !self.has_short_round_trip || is_uplink_lossy || self.has_recent_loss(now);
+        let needs_parity = !self.has_short_round_trip
+            || is_uplink_lossy
+            || self.has_recent_loss(now, PARITY_DURATION);
         let route = state.get_ticket().map(|ticket| DatagramRoute {
             token: self.token,
             ticket,

@@ -16,6 +16,11 @@ use super::{Feed, Subscriber, select_largest};
 /// on an uplink below about 5 Mbit/s.
 const QUEUE_DELAY_MIN: Duration = Duration::from_millis(60);
 
+/// A short queue drops datagrams before it delays any that long. So this delay suffices while f + 1 feeds
+/// have had a loss within [`OVERFLOW_DURATION`], which random loss rarely causes.
+const OVERFLOW_QUEUE_DELAY_MIN: Duration = Duration::from_millis(15);
+const OVERFLOW_DURATION: Duration = Duration::from_millis(200);
+
 /// How long a feed counts as queued after such a value.
 const QUEUED_DURATION: Duration = Duration::from_secs(60);
 
@@ -69,9 +74,14 @@ impl FeedDelays {
     }
 
     /// Only a datagram shows a thin uplink, because TCP also delays values after a loss.
-    pub(super) fn record_datagram_value(&mut self, now: MonotonicTime, expiry: WallTime) {
+    pub(super) fn record_datagram_value(
+        &mut self,
+        now: MonotonicTime,
+        expiry: WallTime,
+        delay_min: Duration,
+    ) {
         self.record_value(now, expiry);
-        if self.queue_delay >= QUEUE_DELAY_MIN {
+        if self.queue_delay >= delay_min {
             self.queued_until = now + QUEUED_DURATION;
         }
     }
@@ -145,6 +155,15 @@ impl Subscriber {
                 now + spacing * index
                     + STANDBY_TIME_REQUEST_DELAY * u32::from(feed.state.is_standby()),
             );
+        }
+    }
+
+    /// Returns the delay from which a chain value shows a thin uplink.
+    pub(super) fn select_queue_delay_min(&self, now: MonotonicTime) -> Duration {
+        if self.is_uplink_lossy(now, OVERFLOW_DURATION) {
+            OVERFLOW_QUEUE_DELAY_MIN
+        } else {
+            QUEUE_DELAY_MIN
         }
     }
 

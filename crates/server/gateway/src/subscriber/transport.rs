@@ -8,6 +8,7 @@ use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{ChainExtension, MonotonicTime, ReplicaId, VerifyError};
 
 use super::budget::{Charge, Overdraft};
+use super::datagrams::PARITY_DURATION;
 use super::state::FeedEvent;
 use super::{FeedError, Subscriber, Violation};
 
@@ -154,16 +155,21 @@ impl Subscriber {
         }
     }
 
+    /// Returns whether f + 1 feeds have lost a datagram in the last `duration`.
+    pub(super) fn is_uplink_lossy(&self, now: MonotonicTime, duration: Duration) -> bool {
+        let lossy_feeds = self
+            .feeds
+            .iter()
+            .filter(|feed| feed.connection.path.has_recent_loss(now, duration));
+        lossy_feeds.count() > self.bundle.get_fault_count_max()
+    }
+
     fn update_routes(&mut self, now: MonotonicTime) {
         self.update_epoch_sources(now);
         self.update_standby(now);
         self.update_throttling(now);
         // At a low rate of loss, some feeds have not yet seen one.
-        let lossy_feeds = self
-            .feeds
-            .iter()
-            .filter(|feed| feed.connection.path.has_recent_loss(now));
-        let is_uplink_lossy = lossy_feeds.count() > self.bundle.get_fault_count_max();
+        let is_uplink_lossy = self.is_uplink_lossy(now, PARITY_DURATION);
         for replica in self.bundle.iter_replica_ids() {
             self.update_filter(replica);
             let state = self.get_state(replica);
@@ -196,6 +202,7 @@ impl Subscriber {
         chain: ChainTag,
         extension: ChainExtension,
     ) -> Result<(), FeedError> {
+        let delay_min = self.select_queue_delay_min(now);
         let feed = &mut self.feeds[usize::from(replica.0)];
         let was_unknown = feed
             .connection
@@ -211,7 +218,8 @@ impl Subscriber {
             let header_hash = result?;
             feed.connection.path.finish_repair();
             if let Some(candidate) = feed.attestations.find_candidate(header_hash) {
-                feed.delays.record_datagram_value(now, candidate.expiry);
+                feed.delays
+                    .record_datagram_value(now, candidate.expiry, delay_min);
             }
             return self.handle_attested_header(header_hash);
         }
