@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restarts one of two gateways that share an uplink of 0.5 Mbit/s. The control only stops it."""
 
 from gateway_harness import limit_uplink, measure_limits, run_reproduction, wait_for_full_speed

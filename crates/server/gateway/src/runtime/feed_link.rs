@@ -51,6 +51,9 @@ const REBIND_TIMEOUT: Duration = Duration::from_secs(15);
 /// server is either a replaced replica, or a successor that needs this time to send the epoch changes.
 const UNLISTED_KEY_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a new link's handshake can delay those of other links.
+const HANDSHAKE_DELAY_MAX: Duration = Duration::from_secs(1);
+
 pub(super) enum FeedInput {
     /// With a socket that is connected to the replica's UDP port, the server's key and its protocol.
     Connected(Option<Arc<UdpSocket>>, PublicKey, Protocol),
@@ -71,6 +74,8 @@ pub(super) struct FeedLink {
     /// Whether the open connection accepts [`FeedRequest::SetFilter`].
     supports_filters: bool,
     unanswered_probe_count: u32,
+    /// Until then the first handshake counts as running, unless an event ends it.
+    handshake_deadline: Option<MonotonicTime>,
     last_request_time: MonotonicTime,
     last_event_time: MonotonicTime,
     processing_budget: watch::Sender<TokenBucket>,
@@ -102,6 +107,7 @@ impl FeedLink {
             peer: None,
             supports_filters: false,
             unanswered_probe_count: 0,
+            handshake_deadline: Some(read_monotonic_time() + HANDSHAKE_DELAY_MAX),
             last_request_time: MonotonicTime::ZERO,
             last_event_time: MonotonicTime::ZERO,
             processing_budget,
@@ -136,7 +142,7 @@ impl FeedLink {
     }
 
     pub(super) fn record_event(&mut self, now: MonotonicTime, event: &FeedInput) {
-        self.last_event_time = now;
+        (self.last_event_time, self.handshake_deadline) = (now, None);
         match event {
             FeedInput::Connected(socket, peer_key, protocol) => {
                 self.supports_filters = *protocol == Protocol::Feed;
@@ -155,6 +161,11 @@ impl FeedLink {
         self.peer.as_ref().is_some_and(|(peer_key, start_time)| {
             now >= *start_time + UNLISTED_KEY_TIMEOUT && peer_key != identity_key
         })
+    }
+
+    /// Returns when the first handshake stops delaying other links, if it does so at `now`.
+    pub(super) fn get_handshake_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        self.handshake_deadline.filter(|deadline| now < *deadline)
     }
 
     pub(super) fn get_keepalive_time(&self, state: FeedState) -> MonotonicTime {

@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::Shared;
 use super::feed_link::{FeedInput, FeedLink};
+use super::replica_connection::HANDSHAKE_COUNT_MAX;
 use super::worker::WorkerHandle;
 use crate::FeedError;
 use crate::catalog::Publication;
@@ -69,13 +70,13 @@ pub(super) async fn run_feeds(
         driver.subscriber.handle_timeout(now);
         driver.flush_outputs(now);
         let timeout = driver
-            .poll_timeout()
+            .poll_timeout(now)
             .map(|deadline| deadline.saturating_duration_since(now));
         tokio::select! {
             Some((replica, event)) = events.recv() => {
                 driver.handle_event(read_monotonic_time(), replica, event);
                 // `handle_timeout` can end a new suspension at once, and its link must still close.
-                driver.update_links();
+                driver.update_links(read_monotonic_time());
             }
             Some(nonce) = nonces.recv() => driver.subscriber.queue_nonce(nonce),
             () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {}
@@ -148,13 +149,15 @@ impl FeedDriver {
         }
     }
 
-    /// Closes the link of each suspended feed, and opens the others.
-    fn update_links(&mut self) {
+    /// Closes the link of each suspended feed, and opens the others in turn.
+    fn update_links(&mut self, now: MonotonicTime) {
+        let mut handshake_count = self.iter_handshake_deadlines(now).count();
         for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let state = self.subscriber.get_state(replica);
             if state.is_suspended() {
                 feed.link = None;
-            } else if feed.link.is_none() {
+            } else if feed.link.is_none() && handshake_count < HANDSHAKE_COUNT_MAX {
+                handshake_count += 1;
                 feed.link = Some(FeedLink::spawn(
                     replica,
                     feed.endpoint.clone(),
@@ -172,7 +175,12 @@ impl FeedDriver {
         }
     }
 
-    fn poll_timeout(&self) -> Option<MonotonicTime> {
+    fn iter_handshake_deadlines(&self, now: MonotonicTime) -> impl Iterator<Item = MonotonicTime> {
+        let links = self.replicas.iter().filter_map(|feed| feed.link.as_ref());
+        links.filter_map(move |link| link.get_handshake_deadline(now))
+    }
+
+    fn poll_timeout(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         let keepalive_times =
             (0..)
                 .map(ReplicaId)
@@ -184,11 +192,14 @@ impl FeedDriver {
                             .get_keepalive_time(self.subscriber.get_state(replica)),
                     )
                 });
-        keepalive_times.chain(self.subscriber.poll_timeout()).min()
+        keepalive_times
+            .chain(self.iter_handshake_deadlines(now))
+            .chain(self.subscriber.poll_timeout())
+            .min()
     }
 
     fn flush_outputs(&mut self, now: MonotonicTime) {
-        self.update_links();
+        self.update_links(now);
         while let Some((replica, probe)) = self.subscriber.poll_datagram() {
             if let Some(link) = &mut self.replicas[usize::from(replica.0)].link {
                 link.send_probe(replica, &probe);

@@ -11,7 +11,7 @@ use qlease_net::{
 };
 use qlease_registry::limits::OPERATOR_COUNT_MAX;
 use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 /// The time for a response to begin, or to advance, on a congested intercontinental link.
@@ -28,14 +28,27 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 const POOLED_RESPONSE_SIZE_MAX: usize =
     SIGNED_DIRECTORY_SIZE_MAX + OPERATOR_COUNT_MAX * size_of::<Digest>();
 
+/// The most simultaneous handshakes of one protocol. Seven take 0.6 s of a 0.5 Mbit/s uplink, and two
+/// faulty replicas can stall two.
+pub(super) const HANDSHAKE_COUNT_MAX: usize = 3;
+
 pub(super) type FetchResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 /// One lasting connection to each replica for small requests. The handshakes of new connections would
 /// fill a thin uplink's queue, which drops the feeds' datagrams.
-#[derive(Default)]
-pub(super) struct ConnectionPool(
-    [Mutex<Option<(PublicKey, ReplicaConnection)>>; REPLICA_COUNT_MAX],
-);
+pub(super) struct ConnectionPool {
+    slots: [Mutex<Option<(PublicKey, ReplicaConnection)>>; REPLICA_COUNT_MAX],
+    handshakes: Semaphore,
+}
+
+impl Default for ConnectionPool {
+    fn default() -> Self {
+        Self {
+            slots: Default::default(),
+            handshakes: Semaphore::new(HANDSHAKE_COUNT_MAX),
+        }
+    }
+}
 
 impl ConnectionPool {
     /// Sends `request` to `replica` at `endpoint`, on a new connection if the last one has ended.
@@ -48,14 +61,17 @@ impl ConnectionPool {
         let ServerKey::Pinned(key) = &endpoint.server_key else {
             return Err("endpoint has no pinned key".into());
         };
-        let mut slot = self.0[usize::from(replica.0)].lock().await;
+        let mut slot = self.slots[usize::from(replica.0)].lock().await;
         // The slot is empty during an exchange, so a cancelled one leaves no response behind.
         let mut previous = slot.take().filter(|(previous_key, _)| previous_key == key);
         loop {
             let is_new = previous.is_none();
             let mut connection = match previous.take() {
                 Some((_, connection)) => connection,
-                None => ReplicaConnection::open(endpoint, POOLED_RESPONSE_SIZE_MAX).await?,
+                None => {
+                    let _permit = self.handshakes.acquire().await?;
+                    ReplicaConnection::open(endpoint, POOLED_RESPONSE_SIZE_MAX).await?
+                }
             };
             match connection.send_request(request.clone()).await {
                 Err(_) if !is_new => {}

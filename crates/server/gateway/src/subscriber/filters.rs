@@ -31,7 +31,10 @@ impl Subscriber {
 
     pub(super) fn update_throttling(&mut self, now: MonotonicTime) {
         self.throttle_deadline.take_if(|deadline| *deadline <= now);
-        if self.compute_queue_delay() >= CONGESTION_DELAY_MIN {
+        // A starting gateway underestimates a queue, because it has not seen the idle uplink.
+        if self.compute_queue_delay() >= CONGESTION_DELAY_MIN
+            || self.site_sync.is_first_snapshot_slow()
+        {
             self.throttle_deadline = Some(now + THROTTLE_DURATION);
         }
     }
@@ -39,9 +42,7 @@ impl Subscriber {
     pub(super) fn update_filter(&mut self, replica: ReplicaId) {
         let filter = FeedFilter {
             version_min: self.site_sync.get_version(),
-            // A starting gateway cannot measure a queue, because it has not seen the idle uplink.
-            is_throttled: self.throttle_deadline.is_some()
-                || self.site_sync.is_first_snapshot_slow(),
+            is_throttled: self.throttle_deadline.is_some(),
         };
         let feed = &mut self.feeds[usize::from(replica.0)];
         let connection = &mut feed.connection;
