@@ -50,8 +50,7 @@ With 30 robots and one run each, the ratio was 1.38 for `flood_messages`, 0.86 f
 
 ## Versions from before the gateway's start
 
-This case still suspends a correct replica, with real processes at `566c93d`. With 1,200 decisions a minute, replica 6 is paused from second 2 to 30,
+This case suspended a correct replica, with real processes at `566c93d`. With 1,200 decisions a minute, replica 6 is paused from second 2 to 30,
 and a gateway restarts at second 25. That gateway suspended the resumed replica once, for 500 ms. Killing the replica instead caused no suspension.
 
-Crediting such versions would let a Byzantine replica fill the uplink after each gateway start. The untried fix is a subscription that names the
-gateway's version, so that a replica sends nothing until it has reached that version. It changes the wire format.
+Crediting such versions would let a Byzantine replica fill the uplink after each gateway start. [Filters](feed-filters.md) later removed that backlog.

@@ -6,7 +6,12 @@
   with 25 ms (up to 1,761 ms).
 - **Cause:** Replicas send attestations and signed time at the same moment. The queue drops consecutive fragments, which parity cannot
   restore.
-- **Fix:** Faster repairs and pacing were tried, and were not enough ([feed repair](../feed-repair.md), [fragment
-  retry](../fragment-retry.md)).
-- **Test:** `uplink_queue_of_50_ms_keeps_the_renewal_budget` and `uplink_queue_of_25_ms_keeps_the_renewal_budget` in
-  `testing/chaos/tests/scenarios/field_misses.rs`, expected to fail.
+- **Partial fix:** Such a queue drops datagrams before it delays any by 60 ms, so the gateway never saw a thin uplink, and did not space its
+  time requests. A delay of 15 ms now counts while three feeds have just lost a datagram. With 50 ms, 39 of seeds 1 to 40 now stay under 280 ms.
+  Seed 28 has 434 ms in its burst.
+- **Cost:** On such an uplink, signed time takes 100 ms longer and two feeds are on standby.
+- **Failed attempts for 25 ms:** On seeds 1 to 8, the steady p99 was 614 to 1,638 ms before. Spaced time requests gave 243 to 1,245 ms, and
+  also spacing all repairs by 25 ms gave 340 to 1,974 ms. That queue holds under two of a version's ten attestations, so the replicas would have
+  to take turns. See also [feed repair](../feed-repair.md) and [fragment retry](../fragment-retry.md).
+- **Test:** `signed_time_fits_an_uplink_queue_of_50_ms` in `testing/chaos/tests/scenarios/field.rs`.
+  `uplink_queue_of_50_ms_keeps_the_renewal_budget` and `uplink_queue_of_25_ms_keeps_the_renewal_budget` in `field_misses.rs` are expected to fail.
