@@ -8,6 +8,7 @@ import time
 from collections import deque
 from itertools import count
 from queue import PriorityQueue
+from typing import Any
 
 from qlease_vda5050.registry import (
     MANUFACTURER_LABEL,
@@ -35,6 +36,13 @@ BACKLOG_SITE_LIST_INTERVAL_S = 3
 Retirement = tuple[str, int]
 
 logger = logging.getLogger(__name__)
+
+
+def is_only_blocked(history: list[dict[str, Any]]) -> bool:
+    """Return whether `history` is complete, and its ID has never been enrolled or retired."""
+    return any(event["version"] == 1 for event in history) and all(
+        event["action"] in ("block", "revoke", "release") for event in history
+    )
 
 
 class RetiredRobots:
@@ -166,9 +174,7 @@ class RetiredRobots:
                 run_robot_command(self._program, "explain", "--", retirement[0])
             )
             site, labels = explanation.get("former_site"), explanation.get("former_labels")
-            # An ID whose whole history has no site was blocked without ever being enrolled.
-            has_whole_history = any(event["version"] == 1 for event in explanation["history"])
-            if site != self._site and (site is not None or has_whole_history):
+            if site not in (None, self._site) or is_only_blocked(explanation["history"]):
                 return False
             if site is None or labels is None:
                 self._log_state(retirement, "is not paused: its site and labels are unavailable")

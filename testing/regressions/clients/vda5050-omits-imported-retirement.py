@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Imports the exported row of a retired robot under a new ID, as a move to a new cluster does.
 
 The control enrols and retires that ID instead.
