@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """A token for two enrols one robot, which is retired and released, and then one more waits.
 
 --control omits the release.

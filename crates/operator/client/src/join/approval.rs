@@ -114,10 +114,17 @@ impl Client {
             let enrolment = robot.record.enrolment.as_ref();
             enrolment.is_none_or(|enrolment| enrolment.key_hash != robot.key_hash)
         });
-        let (mut claim_count, now) = (robots.len(), qlease_clock::read_wall_time());
-        if token.record.check_approval(now, claim_count).is_err() {
-            claim_count -= self.count_former_enrolments(&robots).await?;
-        }
+        let now = qlease_clock::read_wall_time();
+        let is_covered = token.record.check_approval(now, robots.len()).is_ok();
+        let candidates = robots
+            .iter_mut()
+            .filter(|robot| !is_covered || robot.is_approvable);
+        let claim_count = match self.mark_former_enrolments(candidates.collect()).await {
+            Ok(former_count) => robots.len() - former_count,
+            // The token covers every request, and the replicas reject a retired key.
+            Err(ClientError::LogUnavailable(_)) if is_covered => robots.len(),
+            Err(error) => return Err(error.into()),
+        };
         Ok(WaitingList {
             token,
             robots,
@@ -126,9 +133,13 @@ impl Client {
         })
     }
 
-    /// Counts the `robots` that were enrolled with their requested key. A gateway keeps a request
-    /// after its approval, so it is listed again after a retirement or a key rotation.
-    async fn count_former_enrolments(&self, robots: &[WaitingRobot]) -> Result<usize, ClientError> {
+    /// Counts the `robots` that were enrolled with their requested key, and gives each a problem. A
+    /// gateway keeps a request after its approval, so it is listed again after a retirement, a release
+    /// or a key rotation.
+    async fn mark_former_enrolments(
+        &self,
+        mut robots: Vec<&mut WaitingRobot>,
+    ) -> Result<usize, ClientError> {
         let cursors = (robots.iter())
             .map(|robot| (&robot.id, robot.record.last_sequence))
             .collect();
@@ -140,9 +151,13 @@ impl Client {
             ControlFlow::Continue(true)
         })
         .await?;
-        Ok((robots.iter())
-            .filter(|robot| enrolments.contains(&(robot.id.clone(), robot.key_hash)))
-            .count())
+        robots.retain(|robot| enrolments.contains(&(robot.id.clone(), robot.key_hash)));
+        for robot in &mut robots {
+            robot.problem.get_or_insert_with(|| {
+                "ID was enrolled with this key before its release; join with a new key".into()
+            });
+        }
+        Ok(robots.len())
     }
 }
 
