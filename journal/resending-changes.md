@@ -19,6 +19,9 @@ Three wrong results followed from treating that attempt like the first:
 | Let files expire | An outage longer than the limit loses a revocation. |
 | Compare the creation times in the robots' histories (chosen) | It needs no new format, so files of earlier releases work. A slow clock of the other author hides a reinstatement, and the removal then applies, which is the safe side. |
 
+Creation times alone [hid later trust](bugs/fast-clock-hides-later-trust.md). They now decide only if the change has neither previewed
+versions nor a recent log position, and never in favour of a retirement.
+
 A history ends at the first older entry that adds trust: it names a version, so its author had seen all before it. The
 robots of a change share their reads of the log.
 

@@ -14,6 +14,8 @@
   revocation holds nothing back, as in 0.3.0, with one exception: the change only repeats revocations that were being lifted. Each of
   its robots then has an unseen reinstatement that directly follows the previewed version. Without a preview, it must directly follow
   a revocation by the same key, and be signed at most 5 minutes earlier. Each newer log head is now written to the `.sequence` file.
+- **Revised:** this rule [let a fast clock hide later trust](fast-clock-hides-later-trust.md). It now applies only to a revocation or zone
+  removal without previewed versions or a recent log position.
 - **Not changed:** in that exception, the log cannot tell a reinstatement that was applied just before the signature from one that was
   applied after it, so both need a confirmation.
 - **Cost:** any other reinstatement that was signed before a revocation and applied after it loses to the revocation, as R5 orders.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Resends a retirement that was signed on a clock 2 minutes fast, after the ID got a new robot.
 
 --control signs it on a correct clock.

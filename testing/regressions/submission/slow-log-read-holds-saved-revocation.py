@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Resends a revocation of one of 4,000 imported robots, with 1 Mbit/s from each replica.
 
 No decision follows the import. --control does not limit the rate.

@@ -12,13 +12,16 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use qlease_core::Digest;
-use qlease_registry::{Decision, EntryError, Outcome, RobotAction, RobotChange, SignedDecision};
+use qlease_registry::{
+    Decision, EntryError, Outcome, Query, RobotAction, RobotChange, SignedDecision,
+};
 
 pub(crate) use self::identity::get_change_identity;
+use self::later_changes::AddedTrust;
 pub(crate) use self::later_changes::{AppliedEntry, Baseline};
 pub use self::state::SignedChange;
 use self::state::{AttemptResult, DecisionAttempts, is_unknown_id};
-use crate::pending::PendingStore;
+use crate::pending::{LogPosition, PendingStore};
 use crate::plan::REVOCATION_READ_TIMEOUT;
 use crate::{
     ChangePlan, ChangeReport, ChangeState, Client, ClientError, DecisionFailure, EntryResult,
@@ -90,7 +93,11 @@ impl Client {
             .filter_map(AppliedEntry::get_baseline_sequence)
             .max()
         {
-            store.observe_sequence(self.get_trust_bundle().cluster, sequence);
+            let position = LogPosition {
+                sequence,
+                observed_at: change.decisions[0].decision.created_at,
+            };
+            store.observe_position(self.get_trust_bundle().cluster, position);
         }
         if report.state == ChangeState::Acknowledged
             || report.state.is_final() && !change.keeps_failure
@@ -166,8 +173,13 @@ impl Client {
         if !change.is_repeated || change.is_confirmed || !change.has_pending_decision() {
             return Ok(());
         }
-        let client = self.with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT));
-        match client.compare_with_log(change).await {
+        // Only the probe has the short timeout: a log entry can be a whole import.
+        let probe_client = self.with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT));
+        let result = match probe_client.run_query(Query::LogHead).await {
+            Err(error @ ClientError::NoQuorum(_)) => Err(AttemptError::NoQuorum(error)),
+            _ => self.compare_with_log(change).await,
+        };
+        match result {
             Err(AttemptError::NoQuorum(_)) => {
                 self.with_stale_reads().compare_with_log(change).await
             }
@@ -178,7 +190,7 @@ impl Client {
     async fn compare_with_log(&self, change: &mut SignedChange) -> Result<(), AttemptError> {
         let created_at = change.decisions[0].decision.created_at;
         let result = match &change.added_trust {
-            Some(added_trust) => Ok(Some(added_trust.clone())),
+            Some(added_trust) => Ok(AddedTrust::Blocking(added_trust.clone())),
             None => {
                 let entries = change.list_entries().map(|(entry, _)| entry);
                 let removals = entries
@@ -190,10 +202,14 @@ impl Client {
             }
         };
         let cause = match result {
+            Ok(AddedTrust::Unordered(entries)) => {
+                change.reversed_entries = entries;
+                return Ok(());
+            }
             // Replicas that refuse the key for a read apply no new decision of it either.
-            Ok(None) | Err(ClientError::Rejected(_)) => return Ok(()),
+            Err(ClientError::Rejected(_)) => return Ok(()),
             Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
-            Ok(Some(added_trust)) => change.added_trust.insert(added_trust).clone(),
+            Ok(AddedTrust::Blocking(added_trust)) => change.added_trust.insert(added_trust).clone(),
             Err(error) => format!("the changes since then are unknown: {error}"),
         };
         for (signed, state) in change.decisions.iter().zip(&change.states) {

@@ -3,19 +3,19 @@
 //! `DIGEST.decision` holds a signed decision that only removes trust, from before its first send until
 //! its change is final. `DIGEST.failure` holds the cause for which a decision was refused or not sent.
 //! `HASH.context` holds the [`ChangeContext`] that the saved decisions of one change share, and
-//! `CLUSTER_ID.sequence` an audit log sequence that the operator has seen.
+//! `CLUSTER_ID.sequence` the newest [`LogPosition`] that the operator has seen.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::{ConfigError, FileAccess, read_file, write_file};
-use qlease_core::{ClusterId, Digest, codec};
+use qlease_core::{ClusterId, Digest, WallTime, codec};
 use qlease_registry::{Decision, DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ const CONTEXT_EXTENSION: &str = "context";
 const SEQUENCE_EXTENSION: &str = "sequence";
 /// Most failure records. The oldest ones are deleted.
 const FAILURE_COUNT_MAX: usize = 1000;
+/// Shortest interval between two writes of an unchanged log sequence.
+const POSITION_WRITE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Why no replica can commit a decision. Each variant holds the error message.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,6 +72,14 @@ pub(crate) struct ChangeContext {
     pub(crate) baseline: Baseline,
 }
 
+/// A sequence that the audit log has certainly reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LogPosition {
+    pub(crate) sequence: u64,
+    /// When the log had no later entry, by this host's clock.
+    pub(crate) observed_at: WallTime,
+}
+
 #[derive(Debug)]
 pub(crate) struct PendingStore {
     directory: PathBuf,
@@ -77,8 +87,8 @@ pub(crate) struct PendingStore {
     legacy_directory: Option<PathBuf>,
     /// The files that this process wrote and deletes by itself.
     own_files: Mutex<BTreeSet<PathBuf>>,
-    /// The highest audit log sequence that this process has seen.
-    known_sequence: AtomicU64,
+    /// The newest log position that this process has seen.
+    known_position: Mutex<Option<LogPosition>>,
 }
 
 impl PendingStore {
@@ -87,7 +97,7 @@ impl PendingStore {
             legacy_directory: legacy_directory.filter(|legacy| *legacy != directory),
             directory,
             own_files: Mutex::default(),
-            known_sequence: AtomicU64::new(0),
+            known_position: Mutex::default(),
         }
     }
 
@@ -174,28 +184,29 @@ impl PendingStore {
         remove_record(&self.get_context_path(decision));
     }
 
-    /// Notes that the audit log has reached `sequence`, for later processes too if the directory exists.
+    /// Records `position`, for later processes too if the directory exists.
     ///
-    /// A console calls this for each new log head, so the write is not durable. A lost or truncated
-    /// record only makes a resend ask more often.
-    pub(crate) fn observe_sequence(&self, cluster_id: ClusterId, sequence: u64) {
-        if self.known_sequence.fetch_max(sequence, Ordering::Relaxed) >= sequence {
-            return;
-        }
+    /// A console calls this for each log head that it reads, so the write is not durable. After a
+    /// lost or truncated record, the position is unknown.
+    pub(crate) fn observe_position(&self, cluster_id: ClusterId, position: LogPosition) {
+        let mut known_position = self.lock_known_position();
+        *known_position = known_position.max(Some(position));
         let path = self.get_path(cluster_id, SEQUENCE_EXTENSION);
-        if read_record::<u64>(&path) >= Some(sequence) {
+        if read_record(&path).is_some_and(|saved: LogPosition| {
+            (saved.sequence, saved.observed_at + POSITION_WRITE_INTERVAL)
+                > (position.sequence, position.observed_at)
+        }) {
             return;
         }
-        if let Err(error) = fs::write(path, codec::encode(&sequence)) {
+        if let Err(error) = fs::write(path, codec::encode(&position)) {
             tracing::debug!(%error, "cannot record the audit log sequence");
         }
     }
 
-    /// Returns a sequence that the audit log of `cluster_id` has certainly reached.
-    pub(crate) fn read_known_sequence(&self, cluster_id: ClusterId) -> u64 {
-        let saved_sequence = read_record(&self.get_path(cluster_id, SEQUENCE_EXTENSION));
-        let own_sequence = self.known_sequence.load(Ordering::Relaxed);
-        own_sequence.max(saved_sequence.unwrap_or(0))
+    /// Returns the newest position that this key has seen in the audit log of `cluster_id`.
+    pub(crate) fn read_known_position(&self, cluster_id: ClusterId) -> Option<LogPosition> {
+        let known_position = self.lock_known_position();
+        known_position.max(read_record(&self.get_path(cluster_id, SEQUENCE_EXTENSION)))
     }
 
     /// Replaces or deletes the failure record of `digest`. It is informational, so errors are logged.
@@ -235,6 +246,12 @@ impl PendingStore {
 
     fn get_path(&self, name: impl Display, extension: &str) -> PathBuf {
         self.directory.join(format!("{name}.{extension}"))
+    }
+
+    fn lock_known_position(&self) -> MutexGuard<'_, Option<LogPosition>> {
+        self.known_position
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_own_files(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {

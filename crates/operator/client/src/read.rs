@@ -12,6 +12,7 @@ use qlease_registry::{
     Response, RobotEvent, RobotFilter, RobotPage, RobotRecord, Role, SiteSummary,
 };
 
+use crate::pending::LogPosition;
 use crate::read_quorum::{AnswerCollector, RejectionCollector};
 use crate::transport::CallEvent;
 use crate::{Client, ClientError};
@@ -156,7 +157,11 @@ impl Client {
     pub async fn get_log_head(&self) -> Result<LogHead, ClientError> {
         let head = read_result!(self, Query::LogHead, QueryResult::LogHead(head) => head)?;
         if let Some(store) = &self.pending_store {
-            store.observe_sequence(self.get_trust_bundle().cluster, head.sequence);
+            let position = LogPosition {
+                sequence: head.sequence,
+                observed_at: qlease_clock::read_wall_time(),
+            };
+            store.observe_position(self.get_trust_bundle().cluster, position);
         }
         Ok(head)
     }

@@ -37,6 +37,9 @@ pub struct ChangeReport {
     pub corrected_ids: Vec<CorrectedId>,
     /// The IDs of `not_applied` with which no robot is enrolled.
     pub unknown_ids: Vec<RobotId>,
+    /// Describes the entries whose trust a resent removal reversed, and which may be newer than it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub reversed_entries: Vec<String>,
     /// The decisions that held the entries.
     pub decisions: Vec<DecisionReport>,
     /// The entries in order.

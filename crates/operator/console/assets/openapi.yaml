@@ -622,6 +622,7 @@ components:
         corrected_ids: { $ref: "#/components/schemas/CorrectedIds" }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
         still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }
+        reversed_entries: { $ref: "#/components/schemas/Names", description: The entries that a resent removal reversed and that may be newer than it. Absent if there are none }
         reinstated_count: { type: integer }
         not_sent_count: { type: integer }
         applied_count: { type: integer }

@@ -67,6 +67,7 @@ export function createProgress(operation, isInForce) {
         ? createNote("No robot trusts the revoked robots any more. Revocation does not stop them.")
         : "",
       corrections,
+      describeReversals(report.reversed_entries),
       createPagedTable([...report.not_applied, ...rejections], UNAPPLIED_COLUMNS),
       ...describeLift(report),
     ];
@@ -81,8 +82,15 @@ export function createProgress(operation, isInForce) {
     state === "sending" ? createNote("Sending. The replicas have not confirmed the change yet.") : "",
     isRevoked ? createNote("No robot trusts these robots any more. Revocation does not stop them.") : "",
     corrections,
+    describeReversals(report?.reversed_entries),
     ...(report ? describeLift(report) : []),
   ];
+}
+
+/** @param {string[]} [entries] */
+function describeReversals(entries) {
+  if (!entries) return "";
+  return createAlert("warning", `The change reverses entries that may be newer: ${entries.join("; ")}.`);
 }
 
 /** @param {Schemas["Report"]} report */

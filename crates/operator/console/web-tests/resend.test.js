@@ -40,7 +40,6 @@ test(
     const config = cluster.addOperator("cy", "site-operator", "north");
     const callApi = await createApiClient(await cluster.startConsole(config));
     const request = { selector: { ids: ["north-0003"] }, change: { action: "revoke" } };
-    cluster.runCommand("robot", "revoke", "north-0003", "--reason=inspection", "--timeout=60", "--yes");
     let preview;
     do preview = (await callApi("/operations", request)).result;
     while (!preview.is_verified);
@@ -49,7 +48,7 @@ test(
       while ((await callApi(`/operations/${preview.id}`)).result.state !== state)
         await page.waitForTimeout(100);
     };
-    cluster.runCommand("robot", "reinstate", "north-0003", "--reason=inspected", "--timeout=60", "--yes");
+    cluster.runCommand("robot", "admit", "north-0003", "--to-zone=zone-0", "--timeout=60", "--yes");
     cluster.signalNodes(cluster.replicas, "SIGKILL");
     assert.ok([503, 504].includes((await submitPreview()).status));
     cluster.startNodes(cluster.replicas);

@@ -11,11 +11,16 @@ use qlease_registry::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::pending::LogPosition;
 use crate::{Client, ClientError, RobotView, UnappliedCause, UnappliedId, format_time};
 
 /// How long before a revocation a reinstatement can be signed and still count as concurrent with it,
 /// if no version tells their order. It covers a submission and the error of an operator's clock.
 const UNKNOWN_ORDER_DURATION: Duration = Duration::from_secs(300);
+
+/// How long an observed log sequence counts as the client's position in the log, by its own clock.
+/// An older one would hold a revocation back for entries that long precede its signature.
+const POSITION_AGE_MAX: Duration = Duration::from_secs(300);
 
 /// The part of the log that certainly precedes the signature of a change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,7 +28,18 @@ pub(crate) struct Baseline {
     /// The robots' versions in the preview. A preview without a quorum has none.
     versions: BTreeMap<RobotId, u64>,
     /// The highest audit log sequence that the operator's client had seen.
-    pub(super) known_sequence: u64,
+    known_sequence: u64,
+    /// Whether `known_sequence` was observed within [`POSITION_AGE_MAX`] before the signature.
+    #[serde(default)]
+    is_sequence_recent: bool,
+}
+
+/// The trust that a change would reverse and that its [`Baseline`] does not include.
+pub(super) enum AddedTrust {
+    /// Describes an entry that needs the operator's confirmation.
+    Blocking(String),
+    /// Describes the entries of unknown order, if any. They do not hold the change back.
+    Unordered(Vec<String>),
 }
 
 /// An entry that the decision with `digest` applied at the audit log `sequence`.
@@ -42,8 +58,14 @@ impl Baseline {
                 .into_iter()
                 .map(|robot| (robot.id, robot.version))
                 .collect(),
-            known_sequence: 0,
+            ..Self::default()
         }
+    }
+
+    /// Records the `position` that the client knew when it signed the change at `created_at`.
+    pub(super) fn set_position(&mut self, position: LogPosition, created_at: WallTime) {
+        self.known_sequence = position.sequence;
+        self.is_sequence_recent = created_at <= position.observed_at + POSITION_AGE_MAX;
     }
 
     /// Returns whether `version` directly follows the one that the preview showed for `robot_id`.
@@ -84,7 +106,8 @@ impl<'a> AppliedEntry<'a> {
 
     /// Returns the sequence, if a later removal would ask about this entry unless its baseline has it.
     pub(super) fn get_baseline_sequence(&self) -> Option<u64> {
-        matches!(self.change.action, RobotAction::Reinstate { .. }).then_some(self.sequence)
+        (is_reversed_by(&self.change.action, &RobotAction::Revoke) && self.version > 1)
+            .then_some(self.sequence)
     }
 }
 
@@ -237,18 +260,18 @@ impl Client {
         Ok(missed)
     }
 
-    /// Describes an entry that one of `removals` would reverse, that `baseline` does not include, and
-    /// that was signed after `created_at`.
+    /// Finds the entries that `removals` would reverse and that `baseline` does not include.
     ///
-    /// The log holds no time of application, so the order of an entry that was signed earlier is
-    /// unknown. It counts only if each of `removals` repeats a revocation that was being lifted: the
-    /// previewed one or, without a preview, this key's own.
+    /// An entry blocks if it follows a previewed version or a recent log position, whatever its
+    /// author's clock says. Otherwise its order is unknown. It then blocks a retirement, and another
+    /// removal only if it was signed after `created_at`, or if each of `removals` repeats a revocation
+    /// of this key that was being lifted.
     pub(super) async fn find_added_trust(
         &self,
         removals: BTreeMap<&RobotId, &RobotAction>,
         created_at: WallTime,
         baseline: &Baseline,
-    ) -> Result<Option<String>, ClientError> {
+    ) -> Result<AddedTrust, ClientError> {
         let robots = self
             .get_robots_with_ids(removals.keys().copied().cloned().collect())
             .await?;
@@ -263,7 +286,8 @@ impl Client {
         let author = self.compute_key_fingerprint();
         // The reinstatements whose previous entry is still to be read, and those that count.
         let (mut candidates, mut reinstatements) = (BTreeMap::new(), BTreeMap::new());
-        let later_entry = self.walk_histories(cursors, usize::MAX, |entry, change, _| {
+        let mut unordered_entries = Vec::new();
+        let later_entry = self.walk_histories(cursors, usize::MAX, |entry, change, is_first| {
             let (robot_id, decision) = (&change.robot_id, &entry.signed.decision);
             if let Some((robot_id, description)) = candidates.remove_entry(robot_id) {
                 if change.action == RobotAction::Revoke && decision.author == author {
@@ -278,13 +302,19 @@ impl Client {
             // The entry names a version (R5), so if it is older, all before it are older too.
             let is_older = match previewed_version {
                 Some(&version) => expected_version < version,
-                None => {
-                    entry.record.sequence <= baseline.known_sequence
-                        || decision.created_at + UNKNOWN_ORDER_DURATION <= created_at
-                }
+                None => entry.record.sequence <= baseline.known_sequence,
             };
-            if is_older || !is_reversed_by(&change.action, removals[robot_id]) {
-                return ControlFlow::Continue(!is_older);
+            // An import can add trust and then remove it in one change.
+            if is_older || decision.author == author && decision.created_at == created_at {
+                return ControlFlow::Continue(false);
+            }
+            let removal = removals[robot_id];
+            let ignores_clocks = previewed_version.is_some()
+                || baseline.is_sequence_recent
+                || *removal == RobotAction::Retire;
+            let is_concurrent = decision.created_at + UNKNOWN_ORDER_DURATION > created_at;
+            if !is_reversed_by(&change.action, removal) {
+                return ControlFlow::Continue(ignores_clocks || is_concurrent);
             }
             let description = format!(
                 "{} applied `{}` to {robot_id} (signed at {}, log sequence {})",
@@ -293,29 +323,35 @@ impl Client {
                 format_time(decision.created_at),
                 entry.record.sequence
             );
-            if decision.created_at > created_at {
+            if previewed_version.is_some() || decision.created_at > created_at {
                 return ControlFlow::Break(format!("since then {description}"));
             }
-            match (&change.action, removals[robot_id], previewed_version) {
-                (RobotAction::Reinstate { .. }, RobotAction::Revoke, Some(&version))
-                    if expected_version == version =>
-                {
-                    reinstatements.insert(robot_id.clone(), description);
-                }
-                (RobotAction::Reinstate { .. }, RobotAction::Revoke, None) => {
-                    candidates.insert(robot_id.clone(), description);
-                    return ControlFlow::Continue(true);
-                }
-                _ => {}
+            // The operator named the ID, so the removal is meant for its first enrolment.
+            if is_first {
+                return ControlFlow::Continue(false);
             }
-            ControlFlow::Continue(false)
+            if ignores_clocks {
+                return ControlFlow::Break(format!("possibly after that {description}"));
+            }
+            let is_candidate = is_concurrent
+                && matches!(change.action, RobotAction::Reinstate { .. })
+                && *removal == RobotAction::Revoke;
+            if is_candidate {
+                candidates.insert(robot_id.clone(), description.clone());
+            }
+            unordered_entries.push(description);
+            ControlFlow::Continue(is_candidate)
         });
         let later_entry = later_entry.await?;
         let is_repetition = reinstatements.len() == removals.len();
-        Ok(later_entry.or_else(|| {
+        let blocking_entry = later_entry.or_else(|| {
             let (_, description) = reinstatements.pop_first().filter(|_| is_repetition)?;
             Some(format!("possibly after that {description}"))
-        }))
+        });
+        Ok(blocking_entry.map_or(
+            AddedTrust::Unordered(unordered_entries),
+            AddedTrust::Blocking,
+        ))
     }
 }
 

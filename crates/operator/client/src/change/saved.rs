@@ -120,7 +120,6 @@ impl Client {
         let Some(store) = &self.pending_store else {
             return;
         };
-        change.baseline.known_sequence = store.read_known_sequence(self.get_trust_bundle().cluster);
         let Some(first) = change
             .decisions
             .iter()
@@ -128,6 +127,11 @@ impl Client {
         else {
             return;
         };
+        if let Some(position) = store.read_known_position(self.get_trust_bundle().cluster) {
+            change
+                .baseline
+                .set_position(position, first.decision.created_at);
+        }
         // Another process may load a decision as soon as it exists, so its context is written first.
         let context_result = store.save_context(&first.decision, &change.create_context());
         for (signed, state) in change.decisions.iter().zip(&mut change.states) {

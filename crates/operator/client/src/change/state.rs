@@ -31,6 +31,8 @@ pub struct SignedChange {
     pub(super) is_confirmed: bool,
     /// The trust that an attempt has found to be added. A later, stale read must not overrule it.
     pub(super) added_trust: Option<String>,
+    /// See [`ChangeReport::reversed_entries`].
+    pub(super) reversed_entries: Vec<String>,
     /// Whether the files stay after a final result other than success.
     pub(super) keeps_failure: bool,
     /// The applied entries that are no longer in force.
@@ -269,6 +271,9 @@ impl SignedChange {
         // The preview describes a robot only if no other entry was applied to it in between.
         plan.unchanged_ids.retain(|id| undisturbed_ids.contains(id));
         report.unchanged_ids = plan.unchanged_ids;
+        if report.applied_count > 0 {
+            report.reversed_entries.clone_from(&self.reversed_entries);
+        }
         report.set_still_revoked(plan.still_revoked);
         report.update_state(
             self.states

@@ -33,7 +33,10 @@ struct Revocation {
     robot_id: &'static str,
     has_unknown_id: bool,
     created_at: WallTime,
-    has_versions: bool,
+    /// Whether its client knew the robot's version or the log head.
+    has_position: bool,
+    /// Whether a reinstatement was applied after the signature or the last confirmation.
+    is_followed_by_reinstatement: bool,
     /// Whether a reinstatement has lifted it, or makes it need a confirmation.
     is_outdated: bool,
     /// Whether it was applied in full, discarded, or an operator saw its final result.
@@ -51,6 +54,8 @@ struct Console {
 struct Model {
     cluster: MockCluster,
     recovery_count: u64,
+    /// Whether each client reads the log head before it signs, so that every order is known.
+    reads_log_head: bool,
     directory: TempDir,
     random: ChaCha8Rng,
     consoles: Vec<Console>,
@@ -63,11 +68,12 @@ struct Model {
 #[tokio::test]
 async fn no_sequence_of_processes_reports_a_false_success_or_loses_a_saved_revocation() {
     let mut covered_cases = BTreeSet::new();
-    for seed in 0..SEED_COUNT {
+    for seed in 0..2 * SEED_COUNT {
         println!("seed {seed}");
         let mut model = Model {
             cluster: start_cluster(0).await,
             recovery_count: 0,
+            reads_log_head: seed >= SEED_COUNT,
             directory: tempfile::tempdir().unwrap(),
             random: ChaCha8Rng::seed_from_u64(seed),
             consoles: Vec::new(),
@@ -98,7 +104,7 @@ async fn no_sequence_of_processes_reports_a_false_success_or_loses_a_saved_revoc
         "OtherCluster",
         "Rejected",
     ];
-    let mut expected = BTreeSet::from(["console: Discarded".to_owned()]);
+    let mut expected = BTreeSet::from(["console: Discarded", "reversal"].map(String::from));
     for process in ["command", "console"] {
         expected.extend(states.map(|state| format!("{process}: {state}")));
     }
@@ -123,7 +129,10 @@ impl Model {
             // A preview without a quorum has no versions.
             (plan.is_verified, plan.robots) = (false, Vec::new());
         }
-        let has_versions = plan.is_verified;
+        if self.reads_log_head {
+            client.get_log_head().await.unwrap();
+        }
+        let has_position = plan.is_verified || self.reads_log_head;
         // `resend.rs` covers repetitions with one reason, which replace each other.
         let mut change = client.sign_change(plan, &self.revocations.len().to_string());
         self.revocations.push(Revocation {
@@ -133,7 +142,8 @@ impl Model {
             robot_id,
             has_unknown_id,
             created_at: change.decisions[0].decision.created_at,
-            has_versions,
+            has_position,
+            is_followed_by_reinstatement: false,
             is_outdated: false,
             is_settled: false,
             is_withdrawn: false,
@@ -205,9 +215,11 @@ impl Model {
             let is_outdated = revocation.robot_id == robot_id
                 && (self.is_committed(revocation.digest)
                     || signed.decision.created_at > revocation.created_at
-                    || revocation.has_versions
+                    || revocation.has_position
                     || key.get_public_key().compute_fingerprint() == lifted_author);
-            self.revocations[index].is_outdated |= is_outdated;
+            let revocation = &mut self.revocations[index];
+            revocation.is_outdated |= is_outdated;
+            revocation.is_followed_by_reinstatement |= revocation.robot_id == robot_id;
         }
     }
 
@@ -219,6 +231,7 @@ impl Model {
         if self.random.random_ratio(1, 4) {
             change.confirm_resend();
             let index = self.find_revocation_index(&change);
+            self.revocations[index].is_followed_by_reinstatement = false;
             self.revocations[index].is_outdated &=
                 self.is_committed(self.revocations[index].digest);
         }
@@ -279,6 +292,14 @@ impl Model {
             was_committed || !is_committed || !revocation.is_outdated,
             "{revocation:?}"
         );
+        if is_committed && !was_committed && revocation.is_followed_by_reinstatement {
+            assert_eq!(
+                report.reversed_entries.len(),
+                1,
+                "{revocation:?} {report:?}"
+            );
+            self.covered_cases.insert("reversal".into());
+        }
         assert!(!is_in_force || self.get_status(revocation.robot_id) == RobotStatus::Revoked);
         assert_eq!(
             report.effective_at.is_some(),

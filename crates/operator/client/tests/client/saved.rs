@@ -121,16 +121,34 @@ async fn a_resend_names_the_ids_that_the_preview_left_out() {
 }
 
 #[tokio::test]
-async fn an_earlier_reinstatement_holds_only_an_unaware_repetition_of_the_lifted_revocation() {
+async fn an_unseen_reinstatement_holds_a_revocation_or_is_named_in_its_report() {
     for (ids, observer, expected) in [
         ("twin", "none", ChangeState::NeedsConfirmation),
         ("twin", "reinstatement", ChangeState::Acknowledged),
         ("twin", "log read", ChangeState::Acknowledged),
         ("twin, north-01", "none", ChangeState::Acknowledged),
+        (
+            "twin, north-01",
+            "earlier log read",
+            ChangeState::NeedsConfirmation,
+        ),
+        (
+            "twin, north-01",
+            "expired log read",
+            ChangeState::Acknowledged,
+        ),
     ] {
         let cluster = start_fleet(RulesVersion::LATEST).await;
         let directory = tempfile::tempdir().unwrap();
         let connect = || connect_with_pending_directory(&cluster, directory.path());
+        if matches!(observer, "earlier log read" | "expired log read") {
+            let sequence = connect().get_log_head().await.unwrap().sequence;
+            if observer == "expired log read" {
+                let name = format!("{}.sequence", cluster.client.get_trust_bundle().cluster);
+                let position = qlease_core::codec::encode(&(sequence, 0_u64));
+                fs::write(directory.path().join(name), position).unwrap();
+            }
+        }
         let client = if observer == "reinstatement" {
             connect()
         } else {
@@ -148,18 +166,34 @@ async fn an_earlier_reinstatement_holds_only_an_unaware_repetition_of_the_lifted
         connect().sign_change(plan, "stolen");
         let report = resend_change(&cluster, directory.path()).await;
         assert_eq!(report.state, expected, "{ids}, observer: {observer}");
+        let is_reversed = ids != "twin" && expected == ChangeState::Acknowledged;
+        assert_eq!(report.reversed_entries.len(), usize::from(is_reversed));
+        assert_eq!(
+            report
+                .reversed_entries
+                .concat()
+                .contains("`reinstate` to twin"),
+            is_reversed
+        );
     }
 }
 
 #[tokio::test]
-async fn an_admission_that_was_signed_earlier_does_not_hold_a_revocation() {
-    for has_quorum in [false, true] {
+async fn an_admission_with_an_earlier_timestamp_holds_a_previewed_removal_and_any_retirement() {
+    for (operation, has_versions, expected) in [
+        (RobotOperation::Revoke, false, ChangeState::Acknowledged),
+        (RobotOperation::Revoke, true, ChangeState::NeedsConfirmation),
+        (
+            RobotOperation::Retire,
+            false,
+            ChangeState::NeedsConfirmation,
+        ),
+        (RobotOperation::Retire, true, ChangeState::NeedsConfirmation),
+    ] {
         let cluster = start_fleet(RulesVersion::LATEST).await;
         let directory = tempfile::tempdir().unwrap();
-        let plan = match has_quorum {
-            true => plan_with_quorum(&cluster.client, "twin", RobotOperation::Revoke).await,
-            false => plan_without_quorum(&cluster, "twin", PlanOptions::default()).await,
-        };
+        let mut plan = plan_with_quorum(&cluster.client, "twin", operation).await;
+        plan.robots.retain(|_| has_versions);
         let zones = vec!["lift".to_owned()];
         apply_operation(
             &cluster.client,
@@ -170,7 +204,8 @@ async fn an_admission_that_was_signed_earlier_does_not_hold_a_revocation() {
         .unwrap();
         connect_with_pending_directory(&cluster, directory.path()).sign_change(plan, "stolen");
         let report = resend_change(&cluster, directory.path()).await;
-        assert_eq!(report.state, ChangeState::Acknowledged);
+        assert_eq!(report.state, expected);
+        assert_eq!(report.reversed_entries.len(), report.applied_count);
     }
 }
 

@@ -73,6 +73,11 @@ pub fn print_still_revoked(robots: &[StillRevokedRobot]) {
 pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
     print_selection_notes(&report.corrected_ids, &report.not_applied);
     print_still_revoked(&report.still_revoked);
+    for entry in &report.reversed_entries {
+        print_note(escape_text(&format!(
+            "note: the change reverses an entry that may be newer: {entry}"
+        )));
+    }
     let errors: Vec<_> = report
         .decisions
         .iter()
