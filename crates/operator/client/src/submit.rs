@@ -4,6 +4,7 @@ use std::mem;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use qlease_core::signing_key::generate_random_bytes;
@@ -20,6 +21,11 @@ use crate::{
     Client, ClientError, DecisionFailure, Progress, Submission, SubmissionEvent, SubmissionResult,
 };
 
+/// How often a waiting submission checks whether responses are arriving over a slow link.
+const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
+/// For how many timeouts a slow link can restart that of a submission. Replicas without a quorum
+/// repeat their responses, so the progress need not end.
+const SLOW_LINK_TIMEOUT_COUNT_MAX: u32 = 6;
 /// Most bytes of entries in one batch. The rest of a decision holds the reason and one approval.
 const BATCH_SIZE_MAX: usize = DECISION_SIZE_MAX - 8192;
 /// Most batches of one bulk operation in flight. Each waits out the receipt delay, so this allows
@@ -191,6 +197,11 @@ impl Client {
             SubmissionHooks::default(),
         )
         .await
+        // This call submits nothing, so its timeout is that of a read.
+        .map_err(|error| match error {
+            ClientError::OutcomeUnknown { details, .. } => ClientError::NoQuorum(details),
+            error => error,
+        })
     }
 
     async fn submit_with_hooks(
@@ -274,6 +285,7 @@ impl Client {
                 .open_channel(lane, self.get_trust_bundle().iter_replica_ids(), false);
         let mut now = self.transport.read_time();
         let mut submission = create_submission(Arc::clone(&channel.trust_bundle));
+        let mut sample_time = now + LINK_SAMPLE_INTERVAL;
         let result = 'submission: loop {
             while let Some(event) = submission.poll_event() {
                 match event {
@@ -303,8 +315,21 @@ impl Client {
                 let is_sent = channel.send_request(replica_id, &request);
                 submission.handle_send_result(now, replica_id, is_sent);
             }
-            let event = channel.receive_event(submission.poll_timeout()).await;
+            let event = channel
+                .receive_event(submission.poll_timeout().min(sample_time))
+                .await;
             now = self.transport.read_time();
+            if now >= sample_time {
+                sample_time = now + LINK_SAMPLE_INTERVAL;
+                if self.extends_read_deadlines
+                    && let Some(time) = self
+                        .transport
+                        .poll_slow_link_time(lane, &channel.trust_bundle)
+                {
+                    let time_max = start_time + self.timeout * SLOW_LINK_TIMEOUT_COUNT_MAX;
+                    submission.restart_timeout(time.min(time_max));
+                }
+            }
             match event {
                 ChannelEvent::Timeout => {
                     submission

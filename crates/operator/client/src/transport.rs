@@ -22,6 +22,7 @@ pub(crate) use self::call::CallEvent;
 pub(crate) use self::channel::{ChannelEvent, sanitize_text};
 use self::connection::ReplicaConnection;
 pub(crate) use self::epoch::fetch_epoch_changes;
+use self::progress::CallProgress;
 use self::window::SendWindow;
 use crate::ClientOptions;
 
@@ -114,8 +115,26 @@ impl Transport {
 
     /// Returns when a partial frame from `replica_id` last advanced on [`Lane::General`].
     pub(crate) fn poll_progress_time(&self, replica_id: ReplicaId) -> Option<MonotonicTime> {
-        let connection = self.get_connection(replica_id, Lane::General);
-        let time = connection.poll_progress_time()?;
+        self.poll_lane_progress_time(replica_id, Lane::General)
+    }
+
+    /// Returns the last time since which partial frames from more than f replicas advanced on `lane`.
+    pub(crate) fn poll_slow_link_time(
+        &self,
+        lane: Lane,
+        bundle: &TrustBundle,
+    ) -> Option<MonotonicTime> {
+        let mut progress = CallProgress::default();
+        for replica_id in bundle.iter_replica_ids() {
+            if let Some(time) = self.poll_lane_progress_time(replica_id, lane) {
+                progress.record_progress(replica_id, time);
+            }
+        }
+        progress.find_slow_link_time(bundle)
+    }
+
+    fn poll_lane_progress_time(&self, replica_id: ReplicaId, lane: Lane) -> Option<MonotonicTime> {
+        let time = self.get_connection(replica_id, lane).poll_progress_time()?;
         Some(MonotonicTime::ZERO + time.duration_since(self.start_time))
     }
 

@@ -184,8 +184,19 @@ impl Call<'_> {
             let stall_timeout = self.timeout.max(STALL_TIMEOUT_MIN);
             self.deadline = self.deadline.max(time + stall_timeout);
         }
+        let is_connected = |&replica_id: &ReplicaId| {
+            let connection = self.transport.get_connection(replica_id, Lane::General);
+            connection.get_peer_key().is_ok()
+        };
+        self.progress.connected_ids = self
+            .replica_ids
+            .iter()
+            .copied()
+            .filter(is_connected)
+            .collect();
+        let progress_time = self.progress.find_progress_time(&self.replica_ids, bundle);
         if self.extends_deadline
-            && let Some(time) = self.progress.find_progress_time(&self.replica_ids, bundle)
+            && let Some(time) = progress_time.max(self.progress.find_congestion_time(bundle))
         {
             self.deadline = self.deadline.max(time + self.timeout);
         }

@@ -14,6 +14,8 @@ pub(super) struct CallProgress {
     /// When each connection last advanced a partial frame, during the call and before its answer.
     progress_times: BTreeMap<ReplicaId, MonotonicTime>,
     answered_ids: BTreeSet<ReplicaId>,
+    /// The addressed replicas that have a connection.
+    pub(super) connected_ids: BTreeSet<ReplicaId>,
 }
 
 impl CallProgress {
@@ -45,7 +47,26 @@ impl CallProgress {
         is_advancing(&replica_id)
             || (was_answer_slow
                 && self.answered_ids.len() < bundle.get_quorum_size()
-                && self.progress_times.keys().any(is_advancing))
+                && (self.progress_times.keys().any(is_advancing)
+                    || self.find_congestion_time(bundle).is_some()))
+    }
+
+    /// Returns until when this call's own answers filled the link, if it still lacks a quorum that the
+    /// connected replicas can give. TCP can starve one connection for that long.
+    pub(super) fn find_congestion_time(&self, bundle: &TrustBundle) -> Option<MonotonicTime> {
+        let quorum_size = bundle.get_quorum_size();
+        if self.answered_ids.len() >= quorum_size || self.connected_ids.len() < quorum_size {
+            return None;
+        }
+        let answer_times = self
+            .answered_ids
+            .iter()
+            .filter_map(|id| self.progress_times.get(id));
+        Some(
+            answer_times
+                .copied()
+                .fold(self.find_slow_link_time(bundle)?, MonotonicTime::max),
+        )
     }
 
     /// Returns the last time since which more than f replicas have advanced.
@@ -137,6 +158,27 @@ mod tests {
             progress.find_progress_time(&addressed_ids, &bundle),
             Some(TIME)
         );
+    }
+
+    #[test]
+    fn a_starved_connection_gets_an_idle_link_and_a_whole_timeout() {
+        let bundle = TestCluster::new(1).bundle;
+        let answer_time = TIME + RESEND_INTERVAL;
+        for (connected_count, expected) in [(5, Some(answer_time)), (4, None)] {
+            let mut progress = create_progress(0..4, 0..3);
+            progress.connected_ids = (0..connected_count).map(ReplicaId).collect();
+            progress.record_progress(ReplicaId(3), answer_time);
+            assert_eq!(
+                progress.find_congestion_time(&bundle),
+                expected.and(Some(TIME))
+            );
+            progress.record_answer(ReplicaId(3));
+            assert_eq!(progress.find_congestion_time(&bundle), expected);
+            assert_eq!(
+                progress.should_defer_request(answer_time + RESEND_INTERVAL, ReplicaId(0), &bundle),
+                expected.is_some()
+            );
+        }
     }
 
     #[test]

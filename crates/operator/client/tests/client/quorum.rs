@@ -238,3 +238,17 @@ async fn r3_a_decision_of_an_unknown_key_reaches_no_replica() {
     ));
     assert_eq!(cluster.lock_state().submission_count, 0);
 }
+
+#[tokio::test]
+async fn a_timeout_of_a_read_of_receipts_is_no_unknown_outcome() {
+    let cluster = MockCluster::start().await;
+    cluster.enrol_robot("a").await;
+    let digest = cluster.client.get_log_head().await.unwrap().decision_digest;
+    cluster.lock_state().behaviours[4..].fill(Silent);
+    let client = cluster.client.with_timeout(SHORT_TIMEOUT);
+    let result = client.get_acknowledgement(digest).await;
+    assert!(
+        matches!(result, Err(ClientError::NoQuorum(_))),
+        "{result:?}"
+    );
+}
