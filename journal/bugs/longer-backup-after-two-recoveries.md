@@ -1,0 +1,13 @@
+# After two recoveries, a longer backup of the first cluster undoes the second one's decisions
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** a restore applies only the removals that no earlier restore has applied (`docs/backups.md`), and a delayed enrolment
+  cannot undo an acknowledged removal (R5).
+- **Symptom:** a recovered cluster reinstated `amr-1`, and retired and released the stolen `amr-2`. It was recovered into a third cluster.
+  A longer backup of the first cluster, with a newer key for `amr-2`, was then restored with `--assume-no-later-revocations`.
+  That revoked `amr-1` again, enrolled `amr-2` as active without naming it, and exited with 0.
+- **Cause:** `RestoreHistory` in `crates/operator/client/src/inventory/restore/history.rs` reads only the current cluster's log. The second
+  restore writes other request IDs and another cluster ID, and copies no release.
+- **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (one recovery).
+- **Test:** `testing/regressions/recovery/longer-backup-after-two-recoveries.py`, expected to fail.
