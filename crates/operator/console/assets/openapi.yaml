@@ -278,7 +278,7 @@ components:
     Reason: { name: reason, in: query, description: Part of the reason in any letter case, schema: { type: string } }
     Since: { name: since, in: query, description: "An RFC 3339 time, a UTC date, or an age such as 8h", schema: { type: string } }
     Until: { name: until, in: query, description: Inclusive and in the forms of since, schema: { type: string } }
-    After: { name: after, in: query, description: Only higher sequences, schema: { type: integer, minimum: 0 } }
+    After: { name: after, in: query, description: "Only higher sequences of this cluster's log. To follow the log across a recovery, use /events", schema: { type: integer, minimum: 0 } }
     Before: { name: before, in: query, description: Only lower sequences, schema: { type: integer, minimum: 0 } }
     Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 50 } }
   responses:

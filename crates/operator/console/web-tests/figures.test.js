@@ -31,6 +31,33 @@ async function waitForStaleData() {
   assert.ok(await page.locator("main .alert time").first().isVisible());
 }
 
+test("an open page shows the new log after a recovery", async () => {
+  changeRobots("label", "north-0001", "--set", "log=new");
+  await page.goto(cluster.url);
+  await waitForText("Recent changes");
+  const routeResponse = (pattern, changeBody) =>
+    page.route(pattern, async (route) => {
+      const response = await route.fetch();
+      const json = await response.json();
+      if (response.ok()) changeBody(json);
+      await route.fulfill({ status: response.status(), json });
+    });
+  for (const route of ["decisions", "fleet"]) {
+    await page.goto("about:blank");
+    // These responses are those of a lost cluster with a longer log.
+    await routeResponse("**/overview", (overview) => (overview.health.cluster_id = "0".repeat(32)));
+    await routeResponse("**/v1/decisions?*", (decisions) => {
+      for (const decision of decisions)
+        Object.assign(decision, { sequence: decision.sequence + 1000, reason: "old log" });
+    });
+    await openRoute(route);
+    await waitForText("old log");
+    await page.unrouteAll({ behavior: "wait" });
+    await page.getByRole("cell", { name: "test", exact: true }).first().waitFor();
+    assert.equal(await page.getByText("old log").count(), 0);
+  }
+});
+
 test("a filter by mode combines with the other filters", async () => {
   await page.goto(cluster.url);
   await waitForStatistic("Normal", 180);

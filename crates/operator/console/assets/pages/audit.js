@@ -65,8 +65,12 @@ function createDecisionLoader(filter, limit) {
   /** @type {Schemas["Decision"][]} */
   let matches = [];
   let decisionCount = 0;
+  let clusterId = "";
   return async () => {
     const overview = await getOverview();
+    // A recovery changes the cluster ID and starts a new log.
+    if (overview.health.cluster_id !== clusterId)
+      [clusterId, matches, decisionCount] = [overview.health.cluster_id, [], 0];
     /** @type {Schemas["Decision"][]} */
     const newMatches = await callApi(
       `/decisions?${formatQuery({ ...filter, after: String(decisionCount), limit: String(limit) })}`,
