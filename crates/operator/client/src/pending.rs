@@ -31,13 +31,15 @@ const FAILURE_COUNT_MAX: usize = 1000;
 /// Shortest interval between two writes of an unchanged log sequence.
 const POSITION_WRITE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Why no replica can commit a decision. Each variant holds the error message.
+/// Why no replica can commit a decision as it was signed. Each variant holds the error message.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DecisionFailure {
     /// A quorum refused the decision.
     Refused(String),
     /// The decision was written to no connection, and is not kept.
     NotSent(String),
+    /// A quorum refused the decision, but the same digest can commit with a further approval.
+    MissingApproval(String),
 }
 
 /// Reads a proposal file or a pending decision.

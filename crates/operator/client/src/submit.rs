@@ -11,7 +11,7 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{MonotonicTime, TrustBundle, WallTime};
 use qlease_registry::{
     Acknowledgement, Command, DECISION_ENTRY_COUNT_MAX, DECISION_SIZE_MAX, Decision,
-    DecisionDigest, JoinTokenKey, RobotChange, RulesVersion, SignedDecision,
+    DecisionDigest, JoinTokenKey, Rejection, RobotChange, RulesVersion, SignedDecision,
 };
 use tokio::sync::SemaphorePermit;
 
@@ -265,8 +265,13 @@ impl Client {
                 hooks,
             )
             .await;
-        if let Err(error @ ClientError::Rejected(_)) = &result {
-            set_failure(Some(DecisionFailure::Refused(error.to_string())));
+        if let Err(error @ ClientError::Rejected(rejection)) = &result {
+            set_failure(Some(match rejection {
+                Rejection::TooFewApprovals { .. } | Rejection::MissingAuthorApproval(_) => {
+                    DecisionFailure::MissingApproval(error.to_string())
+                }
+                _ => DecisionFailure::Refused(error.to_string()),
+            }));
         }
         result
     }

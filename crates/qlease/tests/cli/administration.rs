@@ -29,9 +29,15 @@ fn operator_changes_need_the_threshold_but_one_operator_can_revoke() {
             .run_command("decision submit proposal")
             .assert_failure(3, "expected at least 2");
         let status_command = format!("decision status {}", proposal["digest"].as_str().unwrap());
-        cluster
-            .run_command(&status_command)
-            .assert_failure(3, "was refused");
+        let status = cluster.run_command(&status_command);
+        status.assert_failure(3, "was refused");
+        assert!(
+            status
+                .stdout
+                .contains("can still commit if it is submitted with further approvals"),
+            "{}",
+            status.stdout
+        );
         cluster.run_for_json("decision approve proposal --yes --config ben.toml");
         cluster.run_for_json("decision submit proposal");
         cluster.run_for_json(&status_command);

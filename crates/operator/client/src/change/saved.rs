@@ -78,7 +78,7 @@ impl Client {
         Ok(())
     }
 
-    /// Returns this operator's record of why the decision with `digest` can never commit.
+    /// Returns this operator's record of why the decision with `digest` was refused or not sent.
     pub fn find_decision_failure(&self, digest: DecisionDigest) -> Option<DecisionFailure> {
         self.pending_store.as_ref()?.find_failure(digest)
     }
@@ -91,12 +91,17 @@ impl Client {
                 "The decision is not in the log. It is kept in {}; send it with `qlease decision resend`.",
                 path.display()
             )
-        } else if let Some(DecisionFailure::Refused(failure) | DecisionFailure::NotSent(failure)) =
-            self.find_decision_failure(digest)
-        {
-            format!("The decision is not in the log, and no replica can commit it: {failure}")
+        } else if let Some(failure) = self.find_decision_failure(digest) {
+            match failure {
+                DecisionFailure::Refused(error) | DecisionFailure::NotSent(error) => {
+                    format!("The decision is not in the log, and no replica can commit it: {error}")
+                }
+                DecisionFailure::MissingApproval(error) => format!(
+                    "The decision is not in the log. It can still commit if it is submitted with further approvals: {error}"
+                ),
+            }
         } else {
-            "The decision is not in the log. It can still commit only if a replica has accepted it and has not restarted.".into()
+            "The decision is not in the log. It can still commit only if a replica has accepted it and has not restarted, or if someone submits it from a file.".into()
         }
     }
 

@@ -80,9 +80,10 @@ pub async fn run_command(
                 .print_outcome(&status, || format_status(&status, session));
             match (status.state, session.client.find_decision_failure(digest)) {
                 (DecisionState::Acknowledged, _) => Ok(check_acknowledged_status(&status)?),
-                (DecisionState::NotCommitted, Some(DecisionFailure::Refused(_))) => {
-                    Err(CommandError::Rejected("decision was refused".into()).into())
-                }
+                (
+                    DecisionState::NotCommitted,
+                    Some(DecisionFailure::Refused(_) | DecisionFailure::MissingApproval(_)),
+                ) => Err(CommandError::Rejected("decision was refused".into()).into()),
                 (DecisionState::NotCommitted, Some(DecisionFailure::NotSent(_))) => {
                     Err(CommandError::NoQuorum("decision was not sent".into()).into())
                 }
