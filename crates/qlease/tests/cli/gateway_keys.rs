@@ -1,5 +1,8 @@
 //! The life of a gateway key, with real replicas and gateways.
 
+use std::time::{Duration, Instant};
+
+use qlease_client::{Client, ClientOptions};
 use qlease_cluster::{ClusterSpec, Node};
 use qlease_config::{ConfigFile, GatewayConfig};
 use qlease_core::ReplicaId;
@@ -98,6 +101,60 @@ fn feed_needs_a_key_that_administrators_issue_rotate_and_withdraw() {
         output.stderr
     );
     assert_warning(&cluster, "no gateway key is registered for north", true);
+}
+
+/// Waits until the gateway gives its reports to the key in `key_directory`, or withholds them.
+#[tokio::main(flavor = "current_thread")]
+async fn wait_for_reports(cluster: &TestCluster, key_directory: &str, is_expected: bool) {
+    let mut config = cluster.nodes.get_operator_config();
+    config.key_file = cluster
+        .directory
+        .path()
+        .join(key_directory)
+        .join("gateway.key");
+    let client = Client::connect(ClientOptions::from_config(&config).unwrap()).unwrap();
+    let gateways = [cluster.nodes.get_address(GATEWAY).into()];
+    wait_for_ok_async(async || {
+        let status = client
+            .fetch_site_status(&gateways, None, Duration::from_secs(5))
+            .await;
+        match &status.gateways[0].error {
+            None if is_expected => Ok(()),
+            Some(error) if !is_expected && error.contains("withheld") => Ok(()),
+            error => Err(format!("error is {error:?}")),
+        }
+    })
+    .await;
+}
+
+#[test]
+fn withdrawn_key_loses_the_reports_before_the_next_periodic_poll() {
+    let cluster = TestCluster::start();
+    cluster.import_robots();
+    let names = ["first", "second"];
+    for name in names {
+        cluster
+            .run_command(&format!(
+                "keygen gateway --site north --name {name} --out-dir {name}"
+            ))
+            .assert_success();
+    }
+    cluster.run_for_json("gateway-key add first/gateway.pub second/gateway.pub --yes");
+    let address = cluster.nodes.get_address(GATEWAY);
+    cluster.wait_until_success(&format!("site set-gateways north {address} --yes"));
+    let access = cluster.run_for_json("gateway-key list");
+    // If only the poll withdrew keys, the second would need its whole interval of 20 s.
+    for name in names {
+        wait_for_reports(&cluster, name, true);
+        let mut keys = access["keys"].as_array().unwrap().iter();
+        let key = keys.find(|key| key["name"] == name).unwrap();
+        let fingerprint = key["fingerprint"].as_str().unwrap();
+        cluster.run_for_json(&format!("gateway-key withdraw {fingerprint} --yes"));
+        let start_time = Instant::now();
+        wait_for_reports(&cluster, name, false);
+        let duration = start_time.elapsed();
+        assert!(duration.as_secs() < 15, "{name} read for {duration:?}");
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Collects a quorum of replicas' signatures of the newest gateway directory, and the keys of the
 //! site's gateways.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use qlease_config::HostAddress;
 use qlease_core::directory::{DirectoryStatement, GatewayDirectory, SignedDirectory};
-use qlease_core::{Digest, ReplicaId, Signature, TrustBundle, codec};
+use qlease_core::{ReplicaId, Signature, TrustBundle, codec};
 use qlease_net::Identity;
 use qlease_registry::{Request, Response};
 use tokio::sync::watch;
@@ -23,8 +23,7 @@ use super::replica_connection::{ConnectionPool, create_client_endpoint};
 const POLL_SPACING: Duration = Duration::from_secs(1);
 /// The interval between requests to a replica while another has answered with a newer directory.
 const POLL_INTERVAL_MIN: Duration = Duration::from_secs(2);
-/// The interval between requests for the site's gateway keys, and so how long a withdrawn one can
-/// read robots' reports.
+/// The interval between requests for the site's gateway keys. A status request by a gateway causes more.
 const KEY_POLL_INTERVAL: Duration = Duration::from_secs(20);
 /// The interval between connection attempts.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(15);
@@ -39,7 +38,6 @@ struct DirectoryCollector {
     connections: Arc<ConnectionPool>,
     /// The latest answer of each replica. It is verified at each use, because replicas are replaced.
     answers: Mutex<BTreeMap<ReplicaId, (GatewayDirectory, Signature)>>,
-    key_answers: Mutex<BTreeMap<ReplicaId, BTreeSet<Digest>>>,
     /// The highest directory version in any answer, verified or not.
     newest_version: watch::Sender<u64>,
     start_time: Instant,
@@ -60,7 +58,6 @@ pub(super) async fn follow_directory(
         identity,
         connections,
         answers: Mutex::default(),
-        key_answers: Mutex::default(),
         newest_version: watch::Sender::default(),
         start_time: Instant::now(),
     });
@@ -122,7 +119,11 @@ impl DirectoryCollector {
                     next_key_poll_time.get_or_insert_with(Instant::now);
                 }
                 Response::SiteGatewayKeys(keys) => {
-                    self.add_key_answer(&get_bundle(), replica, keys)
+                    let bundle = get_bundle();
+                    self.shared
+                        .site_gateway_keys
+                        .lock()
+                        .record_answer(&bundle, replica, keys);
                 }
                 _ => {}
             }
@@ -135,16 +136,6 @@ impl DirectoryCollector {
             }
         }
         Some(())
-    }
-
-    /// Accepts the keys that the latest answers of a quorum list.
-    fn add_key_answer(&self, bundle: &TrustBundle, replica: ReplicaId, keys: BTreeSet<Digest>) {
-        let mut answers = self.key_answers.lock();
-        answers.insert(replica, keys);
-        let confirmed_keys = answers.values().flatten().filter(|key| {
-            answers.values().filter(|keys| keys.contains(key)).count() >= bundle.get_quorum_size()
-        });
-        *self.shared.site_gateway_keys.lock() = confirmed_keys.copied().collect();
     }
 
     /// Publishes the newest directory that a quorum of the current bundle has signed.

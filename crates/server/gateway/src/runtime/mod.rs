@@ -11,12 +11,12 @@ mod probe;
 mod readiness;
 mod replica_connection;
 mod robot_metrics;
+mod site_gateway_keys;
 mod socket;
 mod status_server;
 mod worker;
 mod zone_names;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ use qlease_clock::read_monotonic_time;
 use qlease_config::{ConfigError, GatewayConfig, read_signing_key};
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{Digest, Epoch, SignatureSuite, SigningKey, SiteId, TrustBundle};
+use qlease_core::{Epoch, SignatureSuite, SigningKey, SiteId, TrustBundle};
 use qlease_monitoring::prometheus_client::registry::Registry;
 use qlease_monitoring::{listen_for_shutdown, spawn_monitoring_server};
 use qlease_net::{Identity, Listener, NetError};
@@ -140,7 +140,7 @@ struct Shared {
     status_table: Arc<Mutex<StatusTable>>,
     zone_names: ZoneNames,
     /// The fingerprints of the keys of this site's gateways, which may read each other's reports.
-    site_gateway_keys: Mutex<BTreeSet<Digest>>,
+    site_gateway_keys: Mutex<site_gateway_keys::SiteGatewayKeys>,
     metrics: Metrics,
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use qlease_config::HostAddress;
 use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::{Digest, MonotonicTime, TrustBundle};
+use qlease_core::{Digest, MonotonicTime, ReplicaId, TrustBundle};
 use qlease_net::Identity;
 use qlease_registry::{Request, Response};
 use tokio::sync::Mutex;
@@ -22,7 +22,7 @@ use super::replica_connection::{ConnectionPool, create_client_endpoint};
 
 /// How long after the start of a fetch a listed key is accepted without another, and so how long a
 /// removed one can read.
-const CACHE_LIFETIME: Duration = Duration::from_millis(2500);
+pub(super) const CACHE_LIFETIME: Duration = Duration::from_millis(2500);
 
 /// The shortest interval between two fetches, which any client with an unlisted key can cause.
 const FETCH_INTERVAL_MIN: Duration = Duration::from_secs(1);
@@ -75,14 +75,19 @@ impl OperatorKeys {
 
     async fn update_cache(&self, cache: &mut KeyCache, bundle: &TrustBundle) {
         let start_time = qlease_clock::read_monotonic_time();
-        let answers = self.fetch_answers(bundle).await;
+        let answers = self.fetch_answers(bundle, Request::GetOperatorKeys).await;
+        let answers = Vec::from_iter(answers.into_values());
         let now = qlease_clock::read_monotonic_time();
         cache.fetch_duration = now.saturating_duration_since(start_time);
         cache.record_answers(now, bundle, &answers);
     }
 
-    /// Returns the first quorum of answers, or those that arrive within [`FETCH_TIMEOUT`].
-    async fn fetch_answers(&self, bundle: &TrustBundle) -> Vec<BTreeSet<Digest>> {
+    /// Returns the first quorum of answers to the key list `request`, or those that arrive within [`FETCH_TIMEOUT`].
+    pub(super) async fn fetch_answers(
+        &self,
+        bundle: &TrustBundle,
+        request: Request,
+    ) -> BTreeMap<ReplicaId, BTreeSet<Digest>> {
         let (mut tasks, deadline) = (JoinSet::new(), Instant::now() + FETCH_TIMEOUT);
         for ((address, keys), replica) in self
             .replica_addresses
@@ -93,19 +98,25 @@ impl OperatorKeys {
             let endpoint = create_client_endpoint(address, keys, &self.identity);
             let connections = self.connections.clone();
             let lock = self.request_locks[usize::from(replica.0)].clone();
+            let request = request.clone();
             tasks.spawn(async move {
                 let _guard = timeout_at(deadline, lock.lock()).await?;
                 connections
-                    .send_request(replica, &endpoint, Request::GetOperatorKeys)
+                    .send_request(replica, &endpoint, request)
                     .await
+                    .map(|response| (replica, response))
             });
         }
-        let mut answers = Vec::new();
+        let mut answers = BTreeMap::new();
         while answers.len() < bundle.get_quorum_size()
             && let Ok(Some(result)) = timeout_at(deadline, tasks.join_next()).await
         {
-            if let Ok(Ok(Response::OperatorKeys(keys))) = result {
-                answers.push(keys);
+            if let Ok(Ok((replica, response))) = result
+                && let (Request::GetOperatorKeys, Response::OperatorKeys(keys))
+                | (Request::GetSiteGatewayKeys, Response::SiteGatewayKeys(keys)) =
+                    (&request, response)
+            {
+                answers.insert(replica, keys);
             }
         }
         // Cancelling the other requests would close their connections, and load the uplink with handshakes.
@@ -222,6 +233,19 @@ mod tests {
         assert_eq!(cache.keys, [OPERATOR, OTHER].into());
         cache.record_answers(MonotonicTime::ZERO, &bundle, &vec![[OTHER].into(); 3]);
         assert_eq!(cache.keys, [OTHER].into());
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug isolated-gateway-keeps-removed-operator")]
+    fn removed_key_is_not_accepted_after_an_hour_with_two_replicas() {
+        let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
+        cache.keys = [OPERATOR, OTHER].into();
+        let now = MonotonicTime::from_millis(3_600_000);
+        cache.record_answers(now, &bundle, &vec![[OTHER].into(); 2]);
+        assert!(
+            !cache.keys.contains(&OPERATOR),
+            "known bug isolated-gateway-keeps-removed-operator: the removed key is still accepted"
+        );
     }
 
     #[test]

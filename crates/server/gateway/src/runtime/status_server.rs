@@ -11,13 +11,14 @@ use qlease_core::join::{JoinQuery, JoinRequestList};
 use qlease_core::status::{
     REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
 };
-use qlease_core::{MonotonicTime, TrustBundle, codec};
+use qlease_core::{Digest, MonotonicTime, TrustBundle, codec};
 use qlease_net::{Connection, ConnectionTasks, Listener, NetError, Protocol};
+use qlease_registry::Request;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
 
 use super::Shared;
-use super::operator_keys::OperatorKeys;
+use super::operator_keys::{CACHE_LIFETIME, OperatorKeys};
 
 /// The most open connections. Beyond it, the host with the most loses its oldest.
 const CONNECTION_COUNT_MAX: usize = 1024;
@@ -41,6 +42,9 @@ const CLONE_COUNT_INTERVAL: Duration = Duration::from_secs(2);
 struct StatusServer {
     shared: Arc<Shared>,
     operator_keys: OperatorKeys,
+    /// When the last fetch of the site's gateway keys expires. Locked during a fetch, so that
+    /// concurrent requests share its result.
+    gateway_key_expiry: Mutex<MonotonicTime>,
     start_time: MonotonicTime,
     /// Limits exposure queries to one thread.
     exposure_lock: Arc<Mutex<()>>,
@@ -57,6 +61,7 @@ pub(super) async fn serve_status(
     let server = Arc::new(StatusServer {
         shared,
         operator_keys,
+        gateway_key_expiry: Mutex::new(MonotonicTime::ZERO),
         start_time: read_monotonic_time(),
         exposure_lock: Arc::default(),
         operator_responses: Semaphore::new(RESPONSE_COUNT_MAX),
@@ -131,8 +136,10 @@ impl StatusServer {
         let fingerprint = connection
             .get_peer_key()
             .map(|key| key.compute_fingerprint());
-        let is_gateway =
-            fingerprint.is_some_and(|key| self.shared.site_gateway_keys.lock().contains(&key));
+        let is_gateway = match fingerprint {
+            Some(key) => self.is_gateway_key(&key).await,
+            None => false,
+        };
         let is_operator = match fingerprint {
             Some(key) if !is_gateway => {
                 let bundle = self.get_newest_bundle();
@@ -164,6 +171,25 @@ impl StatusServer {
             response.remove_surroundings_reasons();
         }
         Ok(writer.write_frame(&codec::encode(&response)).await?)
+    }
+
+    /// Returns whether `fingerprint` is of one of the site's gateways. A known key is confirmed first
+    /// if the last fetch is older than [`CACHE_LIFETIME`].
+    async fn is_gateway_key(&self, fingerprint: &Digest) -> bool {
+        let site_keys = &self.shared.site_gateway_keys;
+        if !site_keys.lock().contains(fingerprint) {
+            return false;
+        }
+        let mut expiry = self.gateway_key_expiry.lock().await;
+        let now = read_monotonic_time();
+        if *expiry <= now {
+            let (bundle, request) = (self.get_newest_bundle(), Request::GetSiteGatewayKeys);
+            for (replica, keys) in self.operator_keys.fetch_answers(&bundle, request).await {
+                site_keys.lock().record_answer(&bundle, replica, keys);
+            }
+            *expiry = now + CACHE_LIFETIME;
+        }
+        site_keys.lock().contains(fingerprint)
     }
 
     fn create_response(
