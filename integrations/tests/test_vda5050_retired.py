@@ -69,6 +69,20 @@ def test_own_robot_is_checked_before_a_later_bulk_retirement(fake_registry: Fake
     assert fake_registry.explained_ids[WORKER_COUNT] == "north-1"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="known bug vda5050-start-delays-pause"
+)
+def test_own_robot_is_checked_first_after_a_start(fake_registry: FakeRegistry) -> None:
+    fake_registry.retired_ids = [*(f"east-{index}" for index in range(1000)), "north-1"]
+    robots = RetiredRobots("qlease", "north")
+    robots.fetch_vehicles()
+    # A real registry needs 5 s for this many commands.
+    fake_registry.permits.release(250)
+    wait_until(lambda: robots.fetch_vehicles() or len(fake_registry.explained_ids) > 250)
+    if "north-1" not in robots.fetch_vehicles():
+        pytest.fail("north-1 is not found after 250 commands")
+
+
 def test_released_robot_is_found_until_its_vehicle_is_enrolled_again(
     workspace: Workspace, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -3,7 +3,7 @@
 - **Status:** fixed for a gateway that reaches three replicas
 - **Found by:** a model that wrote none of the code, by reading.
 - **Symptom:** A gateway accepts a removed key for up to 30 s, and for as long as it then reaches no quorum. The same holds for a disabled
-  account of a shared console until its token expires, which depends on the identity provider and has no test.
+  account of a shared console until its token expires, which is [still open](disabled-account-keeps-console.md).
 - **Cause:** Gateways cache the operators' keys, and keep them without a quorum so that operators can see the fleet in an outage.
 - **Fix:** The cache lasts 2.5 s. It is also refreshed every 20 s, because a key that was removed days before an outage worked in it if
   nobody had asked for reports since. Three replicas that omit a key remove it. A request that exceeds the timeout keeps its connection, so frequent fetches cause no handshakes on a congested uplink.

@@ -52,6 +52,11 @@ def read_endpoint(port, path):
         return None
 
 
+def read_metric(name: str) -> int | None:
+    match = re.search(rf"(?m)^qlease_gateway_{name} (\d+)", read_endpoint(7510, "metrics") or "")
+    return int(match[1]) if match else None
+
+
 def wait_for_readiness(port):
     wait_until(
         lambda: read_endpoint(port, "readyz") is not None,

@@ -5,7 +5,6 @@ In the control the directories have space.
 """
 
 import contextlib
-import re
 import shutil
 from pathlib import Path
 
@@ -13,15 +12,11 @@ from gateway_harness import (
     Cluster,
     poll_until,
     read_endpoint,
+    read_metric,
     run_reproduction,
     run_shell,
     wait_until,
 )
-
-
-def read_metric(name: str) -> int | None:
-    match = re.search(rf"(?m)^qlease_gateway_{name} (\d+)", read_endpoint(7510, "metrics") or "")
-    return int(match[1]) if match else None
 
 
 def mount_small_file_system(directory: Path) -> None:

@@ -5,28 +5,13 @@ Disk replacements under release 0.3.0 can leave such a cluster. This script need
 it damages the same entry on all replicas. The control leaves one copy intact.
 """
 
-from pathlib import Path
-
-from storage_harness import REPLICA_IDS, get_last_line, poll_until, run_reproduction, wait_until
+from audit_damage import damage_audit_entry
+from storage_harness import get_last_line, poll_until, run_reproduction
 
 
 def reproduce_bug(cluster, is_control):
     cluster.start_cluster()
-    paths = [max(Path(f"replica-{index}/data").glob("audit-*.log")) for index in REPLICA_IDS]
-    offset = max(path.stat().st_size for path in paths) - 100
-    cluster.revoke_robot("robot-1", "--timeout", 60)
-    wait_until(
-        lambda: len({path.stat().st_size for path in paths}) == 1, "all replicas have the entry"
-    )
-    cluster.stop_replicas(REPLICA_IDS)
-    for path in paths[1:] if is_control else paths:
-        with path.open("r+b") as file:
-            file.seek(offset)
-            value = file.read(1)[0]
-            file.seek(offset)
-            file.write(bytes([value ^ 1]))
-    cluster.start_replicas(REPLICA_IDS)
-    wait_until(lambda: cluster.get_status().get("has_quorum"), "the cluster has a quorum")
+    damage_audit_entry(cluster, keeps_one_copy=is_control)
     cluster.revoke_robot("robot-2", "--timeout", 60)
     poll_until(lambda: cluster.get_ready_count() == 7, 30)
     ready_count = cluster.get_ready_count()

@@ -45,7 +45,7 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
       email: account.email,
       email_verified: true,
       groups: ["shift-leads"],
-      exp: payload.iat + TOKEN_LIFETIME_S,
+      exp: payload.iat + (account.tokenLifetimeS ?? TOKEN_LIFETIME_S),
     }),
   );
   let isRefreshAllowed = false;

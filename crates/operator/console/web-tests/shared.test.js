@@ -197,4 +197,17 @@ test("an open page says that its session has ended", async () => {
   await waitForText("Your session has ended");
 });
 
+test("expected failure: a disabled account cannot read before its identity token expires", async () => {
+  account.tokenLifetimeS = 3600;
+  await page.goto(`${publicUrl}/oauth2/start`);
+  await waitForText("Recent changes");
+  account.isDisabled = true;
+  await setTimeout(2500);
+  const status = (await callProxy("/decisions")).status();
+  assert.throws(
+    () => assert.notEqual(status, 200, "known bug disabled-account-keeps-console"),
+    /known bug disabled-account-keeps-console/,
+  );
+});
+
 test("no page raised an exception", () => assert.deepEqual(pageErrors, []));

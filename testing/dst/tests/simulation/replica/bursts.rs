@@ -455,3 +455,29 @@ fn burst_on_slow_links_delays_no_other_operator_beyond_three_seconds() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug revocation-deadline-excludes-backlog")]
+fn r8_revocation_behind_a_committing_backlog_commits_or_stops_its_site_in_time() {
+    let mut cluster = ReplicaCluster::start();
+    let mut upload = Upload::new(&mut cluster, 3000);
+    cluster.decide_command(create_site_enrolment("south", [8000]));
+    upload
+        .decisions
+        .push(cluster.sign_command(create_revocation(8000)));
+    for index in ALL {
+        cluster.limit_link(index, 100, 300);
+    }
+    let height = cluster.get_status(0).height;
+    for _ in 0..3000 / STEP_MS + 2 {
+        upload.run_step(&mut cluster, [usize::MAX; 7]);
+    }
+    let status = cluster.get_status(0);
+    assert!(status.height > height, "the backlog does not commit");
+    let unread_count = upload.decisions.len() - upload.read_counts[0];
+    assert!(
+        status.overdue_sites.contains(&SiteId::from_name("south"))
+            || (unread_count == 0 && status.pending_decision_count == 0),
+        "known bug revocation-deadline-excludes-backlog: south is still attested after 3 s"
+    );
+}

@@ -1,13 +1,13 @@
 //! R6: damage to a replica's logs, or their rollback, is never taken for an absence of votes or blocks.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use qlease_consensus::Message;
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::ReplicaStatus;
-use qlease_replica::message::PeerMessage;
+use qlease_replica::message::{PeerMessage, Progress};
 use qlease_replica::storage::{MemoryStorage, Storage, StorageError};
 
 use super::{create_enrolment, create_revocation};
@@ -77,13 +77,8 @@ fn list_damages(bytes: &[u8]) -> impl Iterator<Item = (usize, Option<Vec<u8>>)> 
     damages.chain([(0, None)])
 }
 
-#[test]
-fn r6_damage_at_any_position_of_the_logs_is_harmless_or_detected() {
-    let mut cluster = ReplicaCluster::start();
-    commit_to_log_end(&mut cluster, &ALL);
-    let decided_files = read_files(&cluster, 6);
-    vote_without_deciding(&mut cluster);
-    let (undecided_files, height) = (read_files(&cluster, 6), cluster.get_status(6).height);
+/// Restarts replica 6 from `files`, and returns the progress with which it attests, if it does.
+fn restart_from_files(cluster: &mut ReplicaCluster, files: &Files) -> Option<Progress> {
     // The peers echo no mark, send no block and decide nothing, so only the disk can show the damage.
     let last_heartbeat = Rc::new(RefCell::new(None));
     let observed = last_heartbeat.clone();
@@ -104,23 +99,30 @@ fn r6_damage_at_any_position_of_the_logs_is_harmless_or_detected() {
             PeerMessage::ClockProbe { .. } | PeerMessage::ClockReply { .. }
         ),
     });
-    // Returns the progress with which the replica attests, if it does.
-    let mut restart_replica = |files: &Files| {
-        install_files(&mut cluster, 6, files);
-        if let Err(error) = cluster.replicas[6].disk.contents.open_view() {
-            assert!(matches!(error, StorageError::Corrupt(_)), "{error}");
-            return None;
-        }
-        cluster.start_nodes(&[6]);
-        cluster.run_millis(1);
-        let progress = last_heartbeat.take().unwrap().progress.progress;
-        cluster.run_millis(60);
-        cluster
-            .get_status(6)
-            .attestation_stop_reason
-            .is_none()
-            .then_some(progress)
-    };
+    install_files(cluster, 6, files);
+    if let Err(error) = cluster.replicas[6].disk.contents.open_view() {
+        assert!(matches!(error, StorageError::Corrupt(_)), "{error}");
+        return None;
+    }
+    cluster.start_nodes(&[6]);
+    cluster.run_millis(1);
+    let progress = last_heartbeat.take().unwrap().progress.progress;
+    cluster.run_millis(60);
+    cluster
+        .get_status(6)
+        .attestation_stop_reason
+        .is_none()
+        .then_some(progress)
+}
+
+#[test]
+fn r6_damage_at_any_position_of_the_logs_is_harmless_or_detected() {
+    let mut cluster = ReplicaCluster::start();
+    commit_to_log_end(&mut cluster, &ALL);
+    let decided_files = read_files(&cluster, 6);
+    vote_without_deciding(&mut cluster);
+    let (undecided_files, height) = (read_files(&cluster, 6), cluster.get_status(6).height);
+    let mut restart_replica = |files: &Files| restart_from_files(&mut cluster, files);
     for (files, has_votes) in [(decided_files, false), (undecided_files, true)] {
         let expected = restart_replica(&files).unwrap();
         assert_eq!(
@@ -255,4 +257,36 @@ fn r6_start_without_the_data_directory_does_not_make_it_count_as_rolled_back() {
     ] = disks;
     cluster.start_nodes(&[5, 6]);
     cluster.wait_until_attesting(&[5, 6]);
+}
+
+#[test]
+#[should_panic(expected = "known bug damage-before-power-loss-is-undetected")]
+fn r6_damaged_vote_is_detected_without_the_unsynced_progress_record() {
+    let mut cluster = ReplicaCluster::start();
+    commit_to_log_end(&mut cluster, &ALL);
+    cluster.run_millis(500);
+    let synced_files = read_files(&cluster, 6);
+    let vote_count = Rc::new(Cell::new(0));
+    let counter = vote_count.clone();
+    cluster.filter = Box::new(move |sender, _, message| {
+        let is_vote = matches!(message, PeerMessage::Consensus(Message::Vote(_)));
+        counter.update(|count| count + u32::from(is_vote && sender == 6));
+        !is_vote
+    });
+    cluster.submit_command(&ALL, create_revocation(0));
+    assert!(cluster.wait_until(|_| vote_count.get() > 0).as_millis() < 250);
+    // A power loss precedes the background sync of the progress record.
+    let mut files = read_files(&cluster, 6);
+    files.insert(PROGRESS_FILE.into(), synced_files[PROGRESS_FILE].clone());
+    let expected = restart_from_files(&mut cluster, &files).unwrap();
+    assert!(expected.vote_record_count > 0);
+    let vote_log = files[VOTE_LOG].clone();
+    for (_, damaged) in list_damages(&vote_log) {
+        files.extend(damaged.map(|bytes| (VOTE_LOG.into(), bytes)));
+        let actual = restart_from_files(&mut cluster, &files);
+        assert!(
+            actual.is_none_or(|actual| actual == expected),
+            "known bug damage-before-power-loss-is-undetected: progress is {actual:?}, expected {expected:?}"
+        );
+    }
 }
