@@ -131,7 +131,7 @@ async fn wait_for_reports(cluster: &TestCluster, key_directory: &str, is_expecte
 fn withdrawn_key_loses_the_reports_before_the_next_periodic_poll() {
     let cluster = TestCluster::start();
     cluster.import_robots();
-    let names = ["first", "second"];
+    let names = ["first", "second", "third"];
     for name in names {
         cluster
             .run_command(&format!(
@@ -139,11 +139,14 @@ fn withdrawn_key_loses_the_reports_before_the_next_periodic_poll() {
             ))
             .assert_success();
     }
-    cluster.run_for_json("gateway-key add first/gateway.pub second/gateway.pub --yes");
+    cluster.run_for_json(
+        "gateway-key add first/gateway.pub second/gateway.pub third/gateway.pub --yes",
+    );
     let address = cluster.nodes.get_address(GATEWAY);
     cluster.wait_until_success(&format!("site set-gateways north {address} --yes"));
     let access = cluster.run_for_json("gateway-key list");
-    // If only the poll withdrew keys, the second would need its whole interval of 20 s.
+    // The periodic poll gets seven answers within 7 of each 20 s, and a withdrawal needs three.
+    // With only that poll, one of three withdrawals would take about 13 s or more.
     for name in names {
         wait_for_reports(&cluster, name, true);
         let mut keys = access["keys"].as_array().unwrap().iter();
@@ -153,7 +156,7 @@ fn withdrawn_key_loses_the_reports_before_the_next_periodic_poll() {
         let start_time = Instant::now();
         wait_for_reports(&cluster, name, false);
         let duration = start_time.elapsed();
-        assert!(duration.as_secs() < 15, "{name} read for {duration:?}");
+        assert!(duration.as_secs() < 10, "{name} read for {duration:?}");
     }
 }
 
