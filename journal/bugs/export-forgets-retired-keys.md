@@ -9,5 +9,11 @@
   has none. Only a restore submits `RetireRobotKeys`.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (a restore).
 - **Test:** `testing/regressions/recovery/export-forgets-retired-keys.py`.
-- **Status:** open, and no fix was tried. No query returns the retired keys, and the audit log is incomplete in this procedure.
-  A fix needs a paged query, a form for those keys in the CSV file, and an import that submits `RetireRobotKeys`.
+- **Status:** fixed from rules version 4
+- **Fix:** the new query `UsedRobotKeys` reads the keys from the state, so it needs no audit log. A full export adds a row without an ID for
+  each key that no robot holds. An import retires them before it enrols a robot, and refuses a key that a robot of the cluster holds.
+  `--ids-from` skips these rows.
+- **Left:** replicas of 0.3.0 cannot answer the query, so their export only warns. An export with a selection has no retired keys, because the
+  state does not record whose they were.
+- **Cost:** a full export reads 32 more bytes for each key, and a replica scans all keys for each page of 32,768. Other programs that read an
+  export see rows without an ID, and 0.3.0 refuses to import them.

@@ -4,7 +4,9 @@ mod csv_reader;
 mod csv_writer;
 mod import;
 mod restore;
+mod retired_keys;
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use qlease_core::{Digest, RobotId};
@@ -29,6 +31,8 @@ use crate::{InputError, SiteDirectory};
 pub struct Inventory {
     /// The valid rows.
     pub rows: Vec<InventoryRow>,
+    /// The line of each row that has only a retired key.
+    pub retired_keys: BTreeMap<Digest, u64>,
     /// The invalid rows.
     pub errors: Vec<RowError>,
     /// The header names that are not known columns.

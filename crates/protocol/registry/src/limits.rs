@@ -48,6 +48,8 @@ pub const RESPONSE_SIZE_MAX: usize = 4 << 20;
 pub const PAGE_SIZE_BYTES: usize = 1 << 20;
 /// Most robots in one page or look-up. The largest record takes about 530 bytes.
 pub const PAGE_ROBOT_COUNT_MAX: usize = 5000;
+/// Most key hashes in one page.
+pub const PAGE_KEY_COUNT_MAX: usize = PAGE_SIZE_BYTES / size_of::<qlease_core::Digest>();
 /// Most robots that one listing examines. It bounds a query at a few milliseconds.
 pub const SCANNED_ROBOT_COUNT_MAX: usize = 50_000;
 /// A history query stops after reading this many bytes of log entries.

@@ -69,6 +69,9 @@ pub enum Query {
     LogMatches(LogSearch),
     /// Does `Sites` for the retired sites. Needs rules version 3.
     RetiredSites(Option<SiteId>),
+    /// A page of the current and retired robot keys above this hash, in order. Only the last page has
+    /// fewer than [`PAGE_KEY_COUNT_MAX`](crate::limits::PAGE_KEY_COUNT_MAX). Needs rules version 4.
+    UsedRobotKeys(Option<Digest>),
 }
 
 /// A result with the state at which a replica computed it.
@@ -115,6 +118,7 @@ pub enum QueryResult {
     JoinTokens(Vec<JoinTokenRecord>),
     GatewayDirectory(GatewayDirectory),
     LogMatches(LogMatches),
+    UsedRobotKeys(Vec<Digest>),
 }
 
 /// The end of the audit log.

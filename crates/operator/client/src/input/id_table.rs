@@ -175,6 +175,8 @@ impl Header {
                     words.push(format_ambiguous_row(row));
                 }
                 self.ignore_cells(row, enrolled, list);
+            } else if self.is_retired_key_row(row) {
+                self.ignore_cells(row, enrolled, list);
             } else if id.is_empty() || !self.has_expected_width(row, id_index) {
                 words.push(format_ambiguous_row(row));
             } else {
@@ -214,6 +216,14 @@ impl Header {
                     is_id(word) && (word.contains('-') || *has_ids || has_same_stem(word, first_id))
                 })
         })
+    }
+
+    /// Returns whether `row` is a retired key of `robot export`, which names no robot.
+    fn is_retired_key_row(&self, row: &StringRecord) -> bool {
+        let cells = self.names.iter().zip(row);
+        let cells = Vec::from_iter(cells.filter(|(_, cell)| !cell.is_empty()));
+        row.len() == self.names.len()
+            && matches!(cells[..], [("key_hash", key), ("status", "retired")] if key.parse::<Digest>().is_ok())
     }
 
     fn has_expected_width(&self, row: &StringRecord, id_index: usize) -> bool {

@@ -62,6 +62,13 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
             inventory.errors.push(RowError { line, message });
             continue;
         }
+        if let Some(key_hash) = header.parse_retired_key(&record) {
+            match duplicates.check_key(key_hash, line) {
+                Ok(()) => _ = inventory.retired_keys.insert(key_hash, line),
+                Err(message) => inventory.errors.push(RowError { line, message }),
+            }
+            continue;
+        }
         match header
             .parse_row(line, &record)
             .and_then(|row| duplicates.check_row(row))
@@ -231,6 +238,13 @@ impl Header {
         Ok(())
     }
 
+    /// Returns the key of a row whose only other content is the status `retired`.
+    fn parse_retired_key(&self, record: &StringRecord) -> Option<Digest> {
+        let is_key_row = record.iter().filter(|cell| !cell.is_empty()).count() == 2
+            && self.parse_cell(record, Column::Status) == Ok(RobotStatus::Retired);
+        is_key_row.then(|| self.get_cell(record, Column::KeyHash).parse().ok())?
+    }
+
     fn parse_row(&self, line: u64, record: &StringRecord) -> Result<InventoryRow, String> {
         self.check_quoting(record)?;
         let id = self.parse_cell(record, Column::Id)?;
@@ -330,13 +344,18 @@ impl DuplicateDetector {
             return Err(format!("robot {} is already on line {first_line}", row.id));
         }
         if let Some(enrolment) = &row.enrolment {
-            let first_line = *self.key_lines.entry(enrolment.key_hash).or_insert(row.line);
-            if first_line != row.line {
-                return Err(format!(
-                    "key_hash is already on line {first_line}; a key belongs to one robot"
-                ));
-            }
+            self.check_key(enrolment.key_hash, row.line)?;
         }
         Ok(row)
+    }
+
+    fn check_key(&mut self, key_hash: Digest, line: u64) -> Result<(), String> {
+        let first_line = *self.key_lines.entry(key_hash).or_insert(line);
+        if first_line != line {
+            return Err(format!(
+                "key_hash is already on line {first_line}; a key belongs to one robot"
+            ));
+        }
+        Ok(())
     }
 }

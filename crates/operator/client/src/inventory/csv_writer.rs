@@ -2,11 +2,18 @@
 
 use std::io::{self, Write};
 
+use qlease_core::Digest;
+use qlease_registry::RobotStatus;
+
 use crate::input::format_labels;
 use crate::{DecisionSummary, RobotView};
 
-/// Writes `robots` in the form that [`parse_inventory`](super::parse_inventory) reads.
-pub fn write_inventory_csv(output: impl Write, robots: &[RobotView]) -> io::Result<()> {
+/// Writes `robots` and `retired_keys` in the form that [`parse_inventory`](super::parse_inventory) reads.
+pub fn write_inventory_csv(
+    output: impl Write,
+    robots: &[RobotView],
+    retired_keys: &[Digest],
+) -> io::Result<()> {
     let header = ["id", "site", "zones", "key_hash", "labels", "status"];
     let rows = robots.iter().map(|robot| {
         [
@@ -21,7 +28,11 @@ pub fn write_inventory_csv(output: impl Write, robots: &[RobotView]) -> io::Resu
             robot.status.to_string(),
         ]
     });
-    write_rows(output, header, rows)
+    let status = RobotStatus::Retired.to_string();
+    let key_rows = retired_keys
+        .iter()
+        .map(|key_hash| ["", "", "", &key_hash.to_string(), "", &status].map(String::from));
+    write_rows(output, header, rows.chain(key_rows))
 }
 
 /// Writes one row for each entry of `decisions`.

@@ -3,6 +3,9 @@
 //! A file can be older than the state. An import therefore never reinstates a robot or replaces a
 //! key, and changes an enrolled robot only on request, because that can undo a zone removal (R5).
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use qlease_core::Digest;
 use qlease_registry::{Enrolment, RobotAction, RobotChange, RobotRecord, RobotStatus};
 use serde::Serialize;
 
@@ -10,7 +13,7 @@ use super::{
     Inventory, InventoryRow, NamedEnrolment, RowError, create_changes, get_removal_action,
     plan_creation,
 };
-use crate::{InputError, SiteDirectory};
+use crate::{InputError, RobotView, SiteDirectory};
 
 /// What to do with an enrolled robot whose row differs from its state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +42,9 @@ pub struct ImportPlan {
     /// The changes for all other rows, in ID order.
     #[serde(skip)]
     pub changes: Vec<RobotChange>,
+    /// The keys to retire, with their lines.
+    #[serde(skip)]
+    pub retired_keys: BTreeMap<Digest, u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -68,10 +74,12 @@ pub fn plan_import(
         rows,
         errors,
         ignored_columns,
+        retired_keys,
     } = inventory;
     let mut plan = ImportPlan {
         errors,
         ignored_columns,
+        retired_keys,
         ..ImportPlan::default()
     };
     for (row, record) in rows.iter().zip(records) {
@@ -93,6 +101,26 @@ pub fn plan_import(
 }
 
 impl ImportPlan {
+    /// Leaves out the keys that are among the cluster's `retired_keys`, and reports those that one
+    /// of its `robots` holds.
+    pub fn compare_retired_keys(&mut self, robots: &[RobotView], retired_keys: &BTreeSet<Digest>) {
+        self.retired_keys
+            .retain(|key, _| !retired_keys.contains(key));
+        for robot in robots {
+            if let Some(line) = robot
+                .key_hash
+                .and_then(|key| self.retired_keys.remove(&key))
+            {
+                let message = format!(
+                    "key_hash is retired, but robot {} has it; use `qlease robot rotate-key` or `retire`",
+                    robot.id
+                );
+                self.errors.push(RowError { line, message });
+            }
+        }
+        self.errors.sort();
+    }
+
     fn add_row(
         &mut self,
         row: &InventoryRow,

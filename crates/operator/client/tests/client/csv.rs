@@ -101,9 +101,17 @@ fn an_exported_id_that_resembles_a_formula_is_escaped_and_imports_unchanged() {
         key_hash: Some(hash_key("a")),
     };
     let mut bytes = Vec::new();
-    write_inventory_csv(&mut bytes, std::slice::from_ref(&robot)).unwrap();
+    write_inventory_csv(
+        &mut bytes,
+        std::slice::from_ref(&robot),
+        &[hash_key("a"), hash_key("b")],
+    )
+    .unwrap();
     assert!(!str::from_utf8(&bytes).unwrap().contains("\"-"));
-    let row = parse_inventory(&bytes).unwrap().rows.remove(0);
+    let mut inventory = parse_inventory(&bytes).unwrap();
+    assert_eq!(inventory.retired_keys, [(hash_key("b"), 4)].into());
+    assert!(inventory.errors[0].message.contains("already on line 2"));
+    let row = inventory.rows.remove(0);
     assert_eq!((row.id, row.status), (robot.id, robot.status));
     assert_eq!(row.enrolment.unwrap().labels, Some(robot.labels));
 }

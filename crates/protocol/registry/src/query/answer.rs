@@ -1,12 +1,13 @@
 //! Computes the result of a query on a replica.
 
+use std::collections::BinaryHeap;
 use std::ops::Bound;
 
 use qlease_core::{Digest, RobotId, SiteId};
 
 use crate::limits::{
-    HISTORY_EVENT_COUNT_MAX, HISTORY_READ_SIZE_MAX, PAGE_ROBOT_COUNT_MAX, PAGE_SIZE_BYTES,
-    SCANNED_ROBOT_COUNT_MAX,
+    HISTORY_EVENT_COUNT_MAX, HISTORY_READ_SIZE_MAX, PAGE_KEY_COUNT_MAX, PAGE_ROBOT_COUNT_MAX,
+    PAGE_SIZE_BYTES, SCANNED_ROBOT_COUNT_MAX,
 };
 use crate::records::compute_encoded_size;
 use crate::{
@@ -76,6 +77,9 @@ impl Registry {
             Query::GatewayDirectory => Some(QueryResult::GatewayDirectory(
                 self.gateway_directory.clone(),
             )),
+            Query::UsedRobotKeys(after) => Some(QueryResult::UsedRobotKeys(
+                self.list_used_robot_keys(*after),
+            )),
             Query::LimitUsage => Some(QueryResult::LimitUsage(self.list_limit_usage())),
             Query::Decision(_)
                 if self.rules_version > RulesVersion::V1
@@ -109,6 +113,24 @@ impl Registry {
             }),
             None => Response::Unavailable("replica lacks this part of the audit log".into()),
         })
+    }
+
+    /// The set has no order, so each page scans all of it.
+    fn list_used_robot_keys(&self, after: Option<Digest>) -> Vec<Digest> {
+        let mut keys = self
+            .used_robot_keys
+            .iter()
+            .copied()
+            .filter(|key| Some(*key) > after);
+        let mut page = BinaryHeap::from_iter(keys.by_ref().take(PAGE_KEY_COUNT_MAX));
+        for key in keys {
+            if let Some(mut largest) = page.peek_mut()
+                && key < *largest
+            {
+                *largest = key;
+            }
+        }
+        page.into_sorted_vec()
     }
 
     fn list_sites(&self, after: Option<SiteId>, is_retired: bool) -> QueryResult {

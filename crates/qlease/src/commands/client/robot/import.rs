@@ -8,11 +8,13 @@ use qlease_client::inventory::{
     CSV_SIZE_MAX, ExistingRobots, ImportPlan, parse_inventory, plan_import,
 };
 use qlease_config::read_file;
+use qlease_core::Digest;
+use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX};
 use serde::Serialize;
 
 use crate::commands::client::report::{check_report, format_report};
 use crate::commands::client::session::{DecisionArguments, OperatorSession};
-use crate::terminal::{format_count, print_notes};
+use crate::terminal::{format_count, print_note, print_notes};
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -32,7 +34,8 @@ pub struct ImportArguments {
 struct ImportResult {
     #[serde(flatten)]
     plan: ImportPlan,
-    /// Absent if nothing was submitted.
+    retired_key_count: usize,
+    /// Absent if no change of a robot was submitted.
     report: Option<ChangeReport>,
 }
 
@@ -44,7 +47,7 @@ pub async fn import_robots(
     print_notes("warning: ignored column", &plan.ignored_columns);
     print_notes("warning", &plan.skipped);
     print_notes("invalid row", &plan.errors);
-    let summary = format!(
+    let mut summary = format!(
         "Rows: {} new, {} to update, {} unchanged, {} skipped, {} invalid.",
         plan.new_count,
         plan.updated_count,
@@ -52,12 +55,22 @@ pub async fn import_robots(
         plan.skipped.len(),
         plan.errors.len()
     );
+    let retired_keys = Vec::from_iter(plan.retired_keys.keys().copied());
+    if !retired_keys.is_empty() {
+        summary += &format!(" Keys to retire: {}.", retired_keys.len());
+    }
     let mut report = None;
-    if plan.errors.is_empty() && !plan.changes.is_empty() && !arguments.dry_run {
+    let is_submitted = plan.errors.is_empty()
+        && !(plan.changes.is_empty() && retired_keys.is_empty())
+        && !arguments.dry_run;
+    if is_submitted {
         arguments
             .decision
             .confirmation
             .require_confirmation(|| format!("{summary}\nImport them?"))?;
+        retire_keys(&retired_keys, arguments.decision.get_reason(), session).await?;
+    }
+    if is_submitted && !plan.changes.is_empty() {
         report = Some(
             session
                 .apply_changes(
@@ -67,12 +80,17 @@ pub async fn import_robots(
                 .await,
         );
     }
-    let result = ImportResult { plan, report };
+    let result = ImportResult {
+        plan,
+        retired_key_count: retired_keys.len(),
+        report,
+    };
     let format_text = || {
-        let outcome = result
-            .report
-            .as_ref()
-            .map_or_else(|| "Nothing was submitted.".into(), format_report);
+        let outcome = match &result.report {
+            Some(report) => format_report(report),
+            None if is_submitted => "The keys are retired.".into(),
+            None => "Nothing was submitted.".into(),
+        };
         format!("{summary}\n{outcome}")
     };
     if arguments.dry_run {
@@ -90,6 +108,22 @@ pub async fn import_robots(
     Ok(result.report.as_ref().map_or(Ok(()), check_report)?)
 }
 
+async fn retire_keys(
+    keys: &[Digest],
+    reason: &str,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
+    for chunk in keys.chunks(DECISION_ENTRY_COUNT_MAX) {
+        let signed = session
+            .client
+            .sign_decision(Command::RetireRobotKeys(chunk.into()), reason);
+        print_note(format_args!("Sending decision {}", signed.compute_digest()));
+        let result = session.client.submit_decision(&signed).await;
+        result.inspect_err(|_| print_note("No robot was imported. The rows without an ID retire keys, which needs an administrator."))?;
+    }
+    Ok(())
+}
+
 async fn create_plan(
     arguments: &ImportArguments,
     session: &OperatorSession,
@@ -104,10 +138,15 @@ async fn create_plan(
     } else {
         ExistingRobots::Reject
     };
-    Ok(plan_import(
+    let mut plan = plan_import(
         inventory,
         records,
         &session.client.get_site_directory().await?,
         existing_robots,
-    ))
+    );
+    if !plan.retired_keys.is_empty() {
+        let (robots, retired_keys) = session.client.read_full_inventory().await?;
+        plan.compare_retired_keys(&robots, &retired_keys.unwrap_or_default());
+    }
+    Ok(plan)
 }

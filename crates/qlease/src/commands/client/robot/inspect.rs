@@ -9,7 +9,9 @@ use qlease_core::RobotId;
 use serde_json::json;
 
 use crate::commands::client::session::OperatorSession;
-use crate::terminal::{escape_text, format_count, format_optional, format_table, write_output};
+use crate::terminal::{
+    escape_text, format_count, format_optional, format_table, print_note, write_output,
+};
 
 pub const ROBOT_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
 /// Most zone names in one table cell.
@@ -54,16 +56,23 @@ pub async fn export_robots(
     output_file: Option<&Path>,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    let robots = session
-        .client
-        .select_robots(selector)
-        .await?
-        .describe_robots();
+    let (robots, retired_keys) = if *selector == Selector::default() {
+        let (robots, retired_keys) = session.client.read_full_inventory().await?;
+        if retired_keys.is_none() {
+            print_note(
+                "warning: the export lacks the retired keys, which need rules version 4; upgrade all replicas",
+            );
+        }
+        (robots, Vec::from_iter(retired_keys.unwrap_or_default()))
+    } else {
+        let selection = session.client.select_robots(selector).await?;
+        (selection.describe_robots(), Vec::new())
+    };
     let Some(path) = output_file else {
-        return write_output(|output| write_inventory_csv(output, &robots));
+        return write_output(|output| write_inventory_csv(output, &robots, &retired_keys));
     };
     let mut bytes = Vec::new();
-    write_inventory_csv(&mut bytes, &robots)?;
+    write_inventory_csv(&mut bytes, &robots, &retired_keys)?;
     write_output_file(path, &bytes, OutputKind::Text)?;
     session
         .output
