@@ -1,6 +1,6 @@
 # After a gateway's restart, a robot that missed a key rotation can wait 10 s for its lease
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** An agent starts from a trust bundle of any epoch (RA22), and restarting a gateway is safe (LG7). `testing/links/check.py`
   allows such an agent 5 s.
@@ -8,4 +8,6 @@
   In 0.3.0 both needed 0.1 s.
 - **Cause:** Since b45a1f49 a gateway starts from its stored bundle, so every restart discards the earlier epoch changes.
   `fetch_requested_changes` in `crates/server/gateway/src/runtime/epoch_history.rs` sleeps for 10 s after each fetch, even a successful one.
-- **Test:** `testing/regressions/gateway/second-returning-robot-waits.py`, expected to fail.
+- **Fix:** A fetch that adds an earlier epoch is followed by a pause of three times its duration, up to 10 s.
+- **Cost:** Requests for ever earlier epochs can use a quarter of a fast uplink, until the history is complete.
+- **Test:** `testing/regressions/gateway/second-returning-robot-waits.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Restarts a moved robot without its sites.toml, while its former site is unreachable.
 
 The control leaves the file intact.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Restarts a gateway in epoch 2, and starts a robot of epoch 1 and then one of epoch 0.
 
 The control does not restart the gateway.

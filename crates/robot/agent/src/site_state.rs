@@ -42,15 +42,11 @@ struct SiteMove {
 }
 
 impl SiteState {
-    /// Reads the state of `cluster`. It starts empty if it is missing, or if both copies are damaged.
+    /// Reads the state of `cluster`. It starts empty if both copies are missing or damaged.
     pub(crate) fn load(state_directory: &Path, cluster: ClusterId) -> Self {
-        let stored = match read_toml(&state_directory.join(FILE_NAME)) {
-            Err(error) if error.cause.kind() != ErrorKind::NotFound => {
-                tracing::warn!(%error, "cannot read the stored site and gateways; reading their copy");
-                read_toml(&state_directory.join(COPY_FILE_NAME))
-            }
-            result => result,
-        };
+        let stored = read_toml(&state_directory.join(FILE_NAME)).or_else(|error| {
+if error.cause.kind() != ErrorKind::NotFound { tracing::warn!(%error, "cannot read the stored site and gateways; reading their copy"); }
+read_toml(&state_directory.join(COPY_FILE_NAME)) });
         let mut state = stored.unwrap_or_else(|_| Self {
             format_version: FormatVersion,
             cluster,

@@ -27,6 +27,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// than the changes that it adds.
 const FETCH_INTERVAL: Duration = Duration::from_secs(10);
 
+/// After a fetch that adds an earlier epoch, the pause is at most this multiple of its duration.
+const PAUSE_FACTOR: u32 = 3;
+
 /// The delay before one more replica is asked for the first batch, beyond the fastest response's time.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
@@ -53,6 +56,7 @@ pub(super) async fn fetch_requested_changes(
 ) -> io::Result<()> {
     // The catalog has verified changes from here on.
     let mut verified_epoch = configured_epoch;
+    let mut earliest_epoch = configured_epoch;
     loop {
         sleep(POLL_INTERVAL).await;
         let Some(first_epoch) = shared.catalog.read().epochs.take_missing_epoch() else {
@@ -64,6 +68,7 @@ pub(super) async fn fetch_requested_changes(
             .zip(&bundle.replicas)
             .map(|(address, keys)| create_client_endpoint(address, keys, &identity));
         let endpoints = Vec::from_iter(bundle.iter_replica_ids().zip(endpoints));
+        let (start_time, mut pause) = (Instant::now(), FETCH_INTERVAL);
         let sources =
             find_agreeing_sources(endpoints, bundle.get_fault_count_max(), first_epoch).await;
         if copy_changes(&shared.catalog, sources, first_epoch, verified_epoch)
@@ -71,10 +76,14 @@ pub(super) async fn fetch_requested_changes(
             .is_some()
         {
             verified_epoch = verified_epoch.min(first_epoch.next());
+            if first_epoch < earliest_epoch {
+                earliest_epoch = first_epoch;
+                pause = pause.min(PAUSE_FACTOR * start_time.elapsed());
+            }
         } else {
             tracing::warn!(%first_epoch, "cannot fetch the epoch changes that a robot requested");
         }
-        sleep(FETCH_INTERVAL).await;
+        sleep(pause).await;
     }
 }
 
