@@ -13,7 +13,8 @@
 - **Fix:** the new query `UsedRobotKeys` reads the keys from the state, so it needs no audit log. A full export adds a row without an ID for
   each key that no robot holds. An import retires them before it enrols a robot, and refuses a key that a robot of the cluster holds.
   `--ids-from` skips these rows.
-- **Left:** replicas of 0.3.0 cannot answer the query, so their export only warns. An export with a selection has no retired keys, because the
+- **Left:** replicas of 0.3.0 cannot answer the query, so their export only warns
+  (`export_knows_the_retired_keys_before_rules_version_4`, expected to fail). An export with a selection has no retired keys, because the
   state does not record whose they were.
 - **Cost:** a full export reads 32 more bytes for each key, and a replica scans all keys for each page of 32,768. Other programs that read an
   export see rows without an ID, and 0.3.0 refuses to import them.

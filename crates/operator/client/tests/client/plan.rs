@@ -306,3 +306,17 @@ async fn a_revoked_robot_can_be_retired_under_earlier_rules() {
     .await;
     assert_eq!(report.unwrap().state, ChangeState::Acknowledged);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug export-forgets-retired-keys")]
+async fn export_knows_the_retired_keys_before_rules_version_4() {
+    let cluster = start_fleet(RulesVersion::V3).await;
+    let directory = tempfile::tempdir().unwrap();
+    let client = connect_with_pending_directory(&cluster, directory.path());
+    let (robots, retired_keys) = client.read_full_inventory().await.unwrap();
+    assert!(!robots.is_empty());
+    assert!(
+        retired_keys.is_some(),
+        "known bug export-forgets-retired-keys: the keys are unknown"
+    );
+}
