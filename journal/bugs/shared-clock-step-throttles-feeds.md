@@ -9,4 +9,4 @@
 - **Cause:** `FeedDelays::record_value` takes the arrival time minus the expiry, less its minimum, for a queueing delay. A backward step adds
   to that, and the minimum follows by only 100 µs for each value. At ten values a second, a step of 1 s would need about 12 minutes to fall below 300 ms.
   The same delay also raises the timeout of repairs to up to 1 s.
-- **Test:** None in the repository yet.
+- **Test:** `testing/regressions/gateway/shared-clock-step-throttles-feeds.py`, expected to fail.
