@@ -8,6 +8,7 @@ from harness import QLEASE, SITE, Workspace, wait_until
 from qlease_vda5050 import registry, retired
 from qlease_vda5050.registry import RegistryError, Vehicle
 from qlease_vda5050.retired import WORKER_COUNT, RetiredRobots
+from qlease_vda5050.watch import Changes
 
 
 class FakeRegistry:
@@ -94,4 +95,19 @@ def test_released_robot_is_found_until_its_vehicle_is_enrolled_again(
     robots = RetiredRobots(str(QLEASE), SITE)
     wait_until(lambda: robots.fetch_vehicles().get(robot_id) == Vehicle("acme", "released"))
     workspace.enrol_robot(*labels)
+    assert robots.apply_changes(Changes(has_gap=True))
     wait_until(lambda: robot_id not in robots.fetch_vehicles())
+
+
+def create_enrolment(serial_number: str) -> Changes:
+    labels = {"vda5050.manufacturer": "acme", "vda5050.serial_number": serial_number}
+    return Changes({"new": {"site": "north", "status": "active", "labels": labels}})
+
+
+def test_only_a_change_of_its_vehicle_rechecks_a_retirement(fake_registry: FakeRegistry) -> None:
+    fake_registry.retired_ids = ["north-1"]
+    fake_registry.permits.release()
+    robots = RetiredRobots("qlease", "north")
+    wait_until(lambda: robots.fetch_vehicles() and not robots.apply_changes(Changes()))
+    assert not robots.apply_changes(create_enrolment("other"))
+    assert robots.apply_changes(create_enrolment("north-1"))

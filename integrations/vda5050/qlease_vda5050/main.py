@@ -14,20 +14,22 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Callable
 
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
 from qlease_vda5050.bridge import PauseBridge
 from qlease_vda5050.logs import configure_logging
-from qlease_vda5050.registry import RegistryError, Vehicle, fetch_revoked_robots
+from qlease_vda5050.registry import RegistryError, Vehicle
 from qlease_vda5050.retired import RetiredRobots
+from qlease_vda5050.revoked import RevokedRobots
+from qlease_vda5050.watch import RegistryWatcher
 
 logger = logging.getLogger(__name__)
 
 TOPIC_PREFIXES = {"2": "uagv/v2", "3": "vda5050/v3"}
 REGISTRY_POLL_INTERVAL_S = 1
+CHANGE_POLL_INTERVAL_S = 0.05
 
 PAUSE_POLL_INTERVAL_S = 0.1
 RECONNECT_DELAY_MAX_S = 2
@@ -38,7 +40,7 @@ MQTT_PORT = 1883
 MQTT_TLS_PORT = 8883
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
-FetchVehicles = Callable[[], dict[str, Vehicle | None]]
+VehicleSource = RevokedRobots | RetiredRobots
 
 
 def main() -> None:
@@ -67,13 +69,15 @@ def main() -> None:
     threading.excepthook = failures.append
     client.connect_async(arguments.broker_host, arguments.broker_port, KEEPALIVE_S)
     client.loop_start()
-    sources: dict[str, FetchVehicles] = {
-        "revoked": lambda: fetch_revoked_robots(arguments.qlease, arguments.site),
-        "retired": RetiredRobots(arguments.qlease, arguments.site).fetch_vehicles,
+    sources: dict[str, VehicleSource] = {
+        "revoked": RevokedRobots(arguments.qlease, arguments.site),
+        "retired": RetiredRobots(arguments.qlease, arguments.site),
     }
+    watcher = RegistryWatcher(arguments.qlease, list(sources))
+    threading.Thread(target=watcher.run_forever, daemon=True).start()
     # A poll can take seconds, which must delay neither the retries nor the other poll.
     for source in sources.items():
-        threading.Thread(target=poll_registry, args=(bridge, *source), daemon=True).start()
+        threading.Thread(target=poll_registry, args=(bridge, watcher, *source), daemon=True).start()
     with contextlib.suppress(KeyboardInterrupt):
         while not failures:
             bridge.send_pauses()
@@ -81,13 +85,20 @@ def main() -> None:
         raise RuntimeError("a thread of the bridge stopped") from failures[0].exc_value
 
 
-def poll_registry(bridge: PauseBridge, status: str, fetch_vehicles: FetchVehicles) -> None:
+def poll_registry(
+    bridge: PauseBridge, watcher: RegistryWatcher, status: str, source: VehicleSource
+) -> None:
     """Pass vehicles to `bridge`. A failed read changes nothing, so an outage pauses no robot."""
     previous: dict[str, Vehicle | None] = {}
+    has_failed = False
     while True:
+        if not (source.apply_changes(watcher.take_changes(status)) or has_failed):
+            time.sleep(CHANGE_POLL_INTERVAL_S)
+            continue
         try:
-            robots = fetch_vehicles()
+            robots = source.fetch_vehicles()
         except RegistryError as error:
+            has_failed = True
             logger.warning("cannot read revocations: %s", error)
         else:
             for robot_id, vehicle in robots.items() - previous.items():
@@ -95,7 +106,7 @@ def poll_registry(bridge: PauseBridge, status: str, fetch_vehicles: FetchVehicle
                     "robot %s is %s: %s", robot_id, status, vehicle or "no valid vda5050 labels"
                 )
             bridge.set_vehicles(status, {vehicle for vehicle in robots.values() if vehicle})
-            previous = robots
+            previous, has_failed = robots, False
         time.sleep(REGISTRY_POLL_INTERVAL_S)
 
 

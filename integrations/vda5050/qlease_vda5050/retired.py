@@ -19,6 +19,7 @@ from qlease_vda5050.registry import (
     parse_vehicle,
     run_robot_command,
 )
+from qlease_vda5050.watch import Changes
 
 # Bounds the simultaneous commands, and the rechecks that one poll starts.
 WORKER_COUNT = 4
@@ -26,22 +27,30 @@ WORKER_COUNT = 4
 # How long a poll waits for pending checks before it returns the finished ones.
 RESULT_TIMEOUT_S = 0.5
 
-# The list of the site's robots only orders the checks, and can be large.
-SITE_LIST_INTERVAL_S = 60
+# The least interval of the list of the site's robots, which only orders the checks after a gap.
+SITE_LIST_INTERVAL_S = 3
 
-# The interval of that list while one poll cannot recheck all retirements.
-BACKLOG_SITE_LIST_INTERVAL_S = 3
+# The interval of the list of blocked IDs while no change of one is reported.
+BLOCKED_LIST_INTERVAL_S = 60
 
 # A robot's ID and version. A released ID can be retired again, with a higher version.
 Retirement = tuple[str, int]
+
+# The robot IDs and vehicles whose change invalidates the result of a check.
+Dependencies = set[str | Vehicle]
 
 logger = logging.getLogger(__name__)
 
 
 def is_only_blocked(history: list[dict[str, Any]]) -> bool:
     """Return whether `history` is complete, and its ID has never been enrolled or retired."""
+    return has_only_actions(history, "block", "revoke", "release")
+
+
+def has_only_actions(history: list[dict[str, Any]], *actions: str) -> bool:
+    """Return whether `history` is complete, and consists of `actions`."""
     return any(event["version"] == 1 for event in history) and all(
-        event["action"] in ("block", "revoke", "release") for event in history
+        event["action"] in actions for event in history
     )
 
 
@@ -57,6 +66,8 @@ class RetiredRobots:
         self._site_robot_ids: set[str] = set()
         self._active_vehicles: set[Vehicle | None] = set()
         self._site_listed_at = -math.inf
+        self._is_site_list_stale = True
+        self._is_result_complete = True
         self._unblocked: set[Retirement] = set()
         self._blocked: set[Retirement] = set()
         self._blocked_list_deadline = -math.inf
@@ -67,6 +78,9 @@ class RetiredRobots:
         self._condition = threading.Condition()
         self._pending_count = 0
         self._recheck_queue: deque[Retirement] = deque()
+        self._dependencies: dict[Retirement, Dependencies] = {}
+        self._changes_during_check: dict[Retirement, Dependencies] = {}
+        self._gap_count = 0
         self._vehicles: dict[Retirement, Vehicle | None] = {}
         self._enrolled_again: set[Vehicle] = set()
         self._logged_messages: dict[Retirement, str | None] = {}
@@ -75,6 +89,43 @@ class RetiredRobots:
         ]
         for worker in self._workers:
             worker.start()
+
+    def apply_changes(self, changes: Changes) -> bool:
+        """Start rechecks, and return whether the last result of `fetch_vehicles` can be stale."""
+        is_stale = changes.has_gap or changes.is_overdue or not self._is_result_complete
+        if changes.robots:
+            is_stale |= self._apply_robots(changes.robots)
+        with self._condition:
+            if changes.has_gap:
+                self._gap_count += 1
+                self._is_site_list_stale = True
+                self._blocked_list_deadline = -math.inf
+                self._recheck_queue.extend(self._dependencies)
+                self._dependencies.clear()
+        return is_stale
+
+    def _apply_robots(self, robots: dict[str, dict[str, Any]]) -> bool:
+        """Return whether the changed `robots` affect a check or the list of retirements."""
+        changed: Dependencies = set(robots)
+        for robot_id, robot in robots.items():
+            if vehicle := parse_vehicle(robot["labels"]):
+                changed.add(vehicle)
+            if robot["site"] == self._site:
+                self._site_robot_ids.add(robot_id)
+        statuses = {robot["status"] for robot in robots.values() if robot["site"] is None}
+        if "revoked" in statuses or any(robot_id in robots for robot_id, _ in self._blocked):
+            self._blocked_list_deadline = -math.inf
+        with self._condition:
+            for concurrent_changes in self._changes_during_check.values():
+                concurrent_changes.update(changed)
+            affected = [item for item, keys in self._dependencies.items() if keys & changed]
+            for item in affected:
+                del self._dependencies[item]
+                self._start_recheck(item)
+            self._recheck_vehicles({key for key in changed if isinstance(key, Vehicle)})
+        return bool(affected or statuses) or any(
+            robot_id in robots for robot_id, _ in self._unblocked | self._blocked
+        )
 
     def fetch_vehicles(self) -> dict[str, Vehicle | None]:
         """Return each checked robot's vehicle by robot ID, unless it was enrolled again."""
@@ -85,6 +136,9 @@ class RetiredRobots:
         self._refresh_site_robot_ids()
         with self._condition:
             self._condition.wait_for(lambda: self._pending_count == 0, RESULT_TIMEOUT_S)
+            self._is_result_complete = not (
+                self._pending_count or self._recheck_queue or self._is_site_list_stale
+            )
             return {
                 robot_id: vehicle
                 for (robot_id, version), vehicle in self._vehicles.items()
@@ -107,12 +161,15 @@ class RetiredRobots:
                 if robot["site"] is None
             }
             self._unblocked = unblocked
-            self._blocked_list_deadline = time.monotonic() + SITE_LIST_INTERVAL_S
+            self._blocked_list_deadline = time.monotonic() + BLOCKED_LIST_INTERVAL_S
         return unblocked | self._blocked
 
     def _schedule_checks(self, retirements: set[Retirement]) -> None:
         poll_number = next(self._poll_numbers)
         with self._condition:
+            for retirement in self._dependencies.keys() - retirements:
+                del self._dependencies[retirement]
+                self._listed.discard(retirement)
             due = list(retirements - self._listed)
             while self._recheck_queue and self._pending_count + len(due) < WORKER_COUNT:
                 if (retirement := self._recheck_queue.popleft()) in retirements:
@@ -127,9 +184,8 @@ class RetiredRobots:
                 self._queue.put(entry)
 
     def _refresh_site_robot_ids(self) -> None:
-        has_backlog = len(self._recheck_queue) > WORKER_COUNT
-        interval_s = BACKLOG_SITE_LIST_INTERVAL_S if has_backlog else SITE_LIST_INTERVAL_S
-        if time.monotonic() >= self._site_listed_at + interval_s:
+        is_required = self._is_site_list_stale or len(self._recheck_queue) > WORKER_COUNT
+        if is_required and time.monotonic() >= self._site_listed_at + SITE_LIST_INTERVAL_S:
             self._site_listed_at = time.monotonic()
             robots = list_robots(self._program, f"--site={self._site}")
             self._site_robot_ids.update(robot["id"] for robot in robots)
@@ -140,6 +196,7 @@ class RetiredRobots:
             removed = self._active_vehicles - active_vehicles
             self._recheck_vehicles((added | removed) - {None})
             self._active_vehicles = active_vehicles
+            self._is_site_list_stale = False
 
     def _recheck_vehicles(self, vehicles: set[Vehicle | None]) -> None:
         """Check the retirements of `vehicles` out of turn, but after the site's new ones."""
@@ -148,25 +205,36 @@ class RetiredRobots:
                 item for item in self._recheck_queue if self._vehicles.get(item) in vehicles
             ]:
                 self._recheck_queue.remove(item)
-                self._pending_count += 1
-                self._queue.put((False, 1, item))
+                self._start_recheck(item)
+
+    def _start_recheck(self, retirement: Retirement) -> None:
+        self._pending_count += 1
+        self._queue.put((False, 1, retirement))
 
     def _run_checks(self) -> None:
         while True:
             *_, retirement = self._queue.get()
+            with self._condition:
+                self._changes_during_check[retirement] = set()
+                gap_count = self._gap_count
             try:
-                needs_recheck = self._check_retirement(retirement)
+                dependencies = self._check_retirement(retirement)
             except RegistryError as error:
-                needs_recheck = True
+                dependencies = None
                 self._log_state(retirement, f"cannot be checked: {error}")
             with self._condition:
-                if needs_recheck:
+                concurrent_changes = self._changes_during_check.pop(retirement)
+                if dependencies is None or (dependencies and gap_count != self._gap_count):
                     self._recheck_queue.append(retirement)
+                elif dependencies & concurrent_changes:
+                    self._start_recheck(retirement)
+                elif dependencies:
+                    self._dependencies[retirement] = dependencies
                 self._pending_count -= 1
                 self._condition.notify()
 
-    def _check_retirement(self, retirement: Retirement) -> bool:
-        """Read the state of one retired robot, and return whether that state can change."""
+    def _check_retirement(self, retirement: Retirement) -> Dependencies | None:
+        """Read the state of one retired robot. Return None if the check must be repeated."""
         if retirement in self._vehicles:
             vehicle = self._vehicles[retirement]
         else:
@@ -175,10 +243,11 @@ class RetiredRobots:
             )
             site, labels = explanation.get("former_site"), explanation.get("former_labels")
             if site not in (None, self._site) or is_only_blocked(explanation["history"]):
-                return False
+                return set()
             if site is None or labels is None:
                 self._log_state(retirement, "is not paused: its site and labels are unavailable")
-                return True
+                actions = ("block", "revoke", "release", "retire")
+                return set() if has_only_actions(explanation["history"], *actions) else None
             vehicle = parse_vehicle(labels)
         successor_ids = self._list_active_robot_ids(vehicle) if vehicle else []
         message = f"is not paused: the active robot {', '.join(successor_ids)} has its labels"
@@ -189,7 +258,7 @@ class RetiredRobots:
                 self._enrolled_again.add(vehicle)
             elif vehicle:
                 self._enrolled_again.discard(vehicle)
-        return vehicle is not None
+        return {vehicle, *successor_ids} if vehicle else set()
 
     def _list_active_robot_ids(self, vehicle: Vehicle) -> list[str]:
         robots = list_robots(

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Runs the VDA 5050 bridge behind a site's uplink of 2 Mbit/s, with six retired vehicles.
 
 The control runs no bridge. The result depends on bytes only, because slowdowns vary with the load.

@@ -58,6 +58,10 @@ impl FromIterator<SiteSummary> for SiteDirectory {
 }
 
 impl SiteDirectory {
+    pub(crate) fn contains_site(&self, site_id: SiteId) -> bool {
+        self.0.contains_key(&site_id)
+    }
+
     /// Finds the site called `name`.
     pub fn find_site(&self, name: &str) -> Result<&SiteSummary, InputError> {
         let site = self

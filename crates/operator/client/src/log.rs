@@ -4,6 +4,7 @@
 //! chain. So the log crosses the network once, or f + 1 times on a slow link, and one replica that
 //! has it is enough.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -15,7 +16,9 @@ use tokio::time::{Instant, sleep_until};
 use crate::change::AppliedEntry;
 use crate::retry::{HEDGE_DELAY, RESEND_INTERVAL};
 use crate::transport::CallEvent;
-use crate::{Client, ClientError, DecisionSummary, EntryResult, SiteDirectory, UnappliedId};
+use crate::{
+    Client, ClientError, DecisionSummary, EntryResult, RobotView, SiteDirectory, UnappliedId,
+};
 
 /// What the cluster knows about a decision digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -117,6 +120,35 @@ impl Client {
         let sites = self.get_full_site_directory().await?;
         self.describe_decisions(&sites, first_sequence..=last_sequence)
             .await
+    }
+
+    /// Returns the current state of each robot that the decisions from `first_sequence` to
+    /// `last_sequence` name. Reads `sites` again only if it lacks the site of one of them.
+    pub async fn list_changed_robots(
+        &self,
+        sites: &mut SiteDirectory,
+        first_sequence: u64,
+        last_sequence: u64,
+    ) -> Result<Vec<RobotView>, ClientError> {
+        let mut reader = LogReader::new(self, first_sequence, last_sequence);
+        let mut robot_ids = BTreeSet::new();
+        while let Some(entries) = reader.read_page().await? {
+            let changes = entries
+                .iter()
+                .flat_map(|entry| entry.signed.decision.command.get_robot_changes());
+            robot_ids.extend(changes.map(|change| change.robot_id.clone()));
+        }
+        let robots = self.get_robots_with_ids(Vec::from_iter(robot_ids)).await?;
+        let mut enrolments = robots
+            .iter()
+            .filter_map(|(_, record)| record.enrolment.as_ref());
+        if !enrolments.all(|enrolment| sites.contains_site(enrolment.site_id)) {
+            *sites = self.get_site_directory().await?;
+        }
+        Ok(robots
+            .iter()
+            .map(|(id, record)| sites.describe_robot(id, record))
+            .collect())
     }
 
     pub(crate) async fn describe_decisions(

@@ -78,9 +78,7 @@ async fn dispatch_command(command: ClientCommand) -> anyhow::Result<()> {
         ClientCommand::Zone(group) => {
             site::run_zone_command(group.command, &group.session.connect()?).await
         }
-        ClientCommand::Robot(group) => {
-            robot::run_command(group.command, &group.session.connect()?).await
-        }
+        ClientCommand::Robot(group) => robot::run_command(group.command, &group.session).await,
         ClientCommand::Decision(group) => {
             decision::run_command(group.command, &group.session.connect()?).await
         }

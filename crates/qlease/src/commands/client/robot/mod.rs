@@ -6,11 +6,12 @@ mod import;
 mod inspect;
 mod join;
 mod selector;
+mod watch;
 
 use std::path::PathBuf;
 
 use self::selector::SelectorArguments;
-use super::session::OperatorSession;
+use super::session::SessionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum RobotCommand {
@@ -36,10 +37,18 @@ pub enum RobotCommand {
         #[command(flatten)]
         selector: SelectorArguments,
     },
+    /// Print the robots that new decisions name, for the VDA 5050 bridge
+    #[command(hide = true)]
+    Watch,
 }
 
-pub async fn run_command(command: RobotCommand, session: &OperatorSession) -> anyhow::Result<()> {
+pub async fn run_command(
+    command: RobotCommand,
+    session_arguments: &SessionArguments,
+) -> anyhow::Result<()> {
+    let session = &session_arguments.connect()?;
     match command {
+        RobotCommand::Watch => watch::watch_robots(&session.client, session_arguments).await,
         RobotCommand::List(selector) => {
             inspect::list_robots(&selector.into_selector()?, session).await
         }

@@ -1,0 +1,64 @@
+"""The bridge's `qlease robot watch` child, and the changes that make the bridge read again."""
+
+import json
+import os
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+from harness import QLEASE, SITE, Workspace, run_cluster, wait_until
+from test_vda5050 import Warehouse
+
+
+def is_watch_process(process_id: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{process_id}/cmdline").read_bytes().endswith(b"robot\0watch\0")
+    return False
+
+
+def find_watch_process(parent_id: int) -> int | None:
+    for path in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            process_id = int(path.name)
+            if (
+                is_watch_process(process_id)
+                and f"PPid:\t{parent_id}\n" in (path / "status").read_text()
+            ):
+                return process_id
+    return None
+
+
+def test_child_restarts_and_ends_with_the_bridge(workspace: Workspace) -> None:
+    warehouse = Warehouse(workspace, "3.0.0", "vda5050/v3")
+    robot_id = workspace.enrol_robot("vda5050.manufacturer=acme", "vda5050.serial_number=gap")
+    child_id = wait_until(lambda: find_watch_process(warehouse.bridge.process.pid))
+    os.kill(child_id, signal.SIGSTOP)
+    try:
+        workspace.revoke_robot(robot_id)
+        wait_until(lambda: ("gap", "startPause") in warehouse.actions)
+    finally:
+        os.kill(child_id, signal.SIGKILL)
+    workspace.run_qlease("robot", "reinstate", robot_id, "--reason=test", "--yes")
+    wait_until(lambda: not is_watch_process(child_id))
+    child_id = wait_until(lambda: find_watch_process(warehouse.bridge.process.pid))
+    warehouse.bridge.process.kill()
+    wait_until(lambda: not is_watch_process(child_id))
+
+
+def test_watch_reports_a_change_and_exits_for_another_cluster(
+    workspace: Workspace, tmp_path: Path
+) -> None:
+    link = tmp_path / "current"
+    link.symlink_to(Path(workspace.environment["QLEASE_CONFIG"]).parent)
+    watch = workspace.start_program(QLEASE, "robot", "watch", "--config", link / "operator.toml")
+    wait_until(lambda: watch.read_last_line() == "[]")
+    robot_id = workspace.enrol_robot()
+    lines = wait_until(
+        lambda: [line for line in watch.log_path.read_text().split("\n")[:-1] if robot_id in line]
+    )
+    assert [(robot["id"], robot["site"]) for robot in json.loads(lines[0])] == [(robot_id, SITE)]
+    with run_cluster(tmp_path) as other_config:
+        (tmp_path / "next").symlink_to(other_config.parent)
+        (tmp_path / "next").replace(link)
+        assert watch.process.wait(60) != 0
+    assert "another cluster ID" in watch.log_path.read_text()
