@@ -1,6 +1,6 @@
 # The VDA 5050 bridge fills a site's uplink of 2 Mbit/s
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** An uplink needs 0.5 Mbit/s, and 2 Mbit/s in an incident (DP17), for 99% of renewals within 300 ms (P5). The bridge runs
   beside the site's broker, and no document gives it any bandwidth.
@@ -19,4 +19,19 @@
   commands, and up to four more that recheck retirements at once. With over four retirements, the bridge also lists the whole site every 3 s. The bursts
   overflow the router's queue, which drops the feeds' packets.
 - **Related:** The start of a console delayed renewals by up to 1.1 s, without a slowdown.
-- **Test:** `testing/regressions/gateway/vda5050-polls-fill-uplink.py`, expected to fail. It counts the bridge's bytes.
+- **Fix:** One child, the hidden `qlease robot watch`, reads the log's head every 0.5 s on the same connections, and prints the robots of new
+  decisions. The bridge lists or rechecks only what these affect. It polls its lists every second while the child is silent for 3 s, or
+  needs over 0.5 s for new decisions. The child exits at any error, at another cluster ID and with the bridge. The bridge then restarts it
+  and rechecks every retirement. One run each, on the test's uplink and a loaded machine:
+
+  | | Before | After |
+  |---|---|---|
+  | Received while idle, kbit/s | 1,148 | 22 |
+  | Received at 20 unrelated label changes a minute, kbit/s | 1,454 | 39 |
+  | Delay of a revocation, s | 1.8 to 2.7 | 0.1 to 0.3 |
+  | Delay of a retirement, s | 5.6 to 8.4 | 3.9 to 4.3 |
+
+- **Cost:** The bridge reads every new log entry. Its first read waits for the child, and a silent child delays a pause, each by up to 3 s.
+  A revocation in its site, a retirement in any site and a restart of the child still start commands, whose handshakes come in a burst.
+- **Test:** `testing/regressions/gateway/vda5050-polls-fill-uplink.py` counts the bridge's bytes. `integrations/tests/test_vda5050_watch.py`
+  stops and kills the child, and changes the cluster.
