@@ -30,20 +30,52 @@ its predecessor. These became weaker and stayed so:
 - Two waits in `cli/join/changes.rs` have twice the timeout, because agents keep replaced gateways for 65 s.
 - The black-box recorder revokes a robot before it retires it, and so never retires an active one.
 
+## Commit 1185f61
+
+| Part | Runs without a find |
+|---|---|
+| Core and client | Eight recorded histories with 6,410 decisions and 2 million verdicts, under kills, partitions, slow links, damaged disks, replacements and two Byzantine replicas. They checked P1 to P4, R3, R5, R8, R9, resends, tokens and restores. The machine was too loaded for P5. |
+| Operator tools | Eight upgrades from 0.3.0 under load with real agents, seven of them with faults, lost none of 2,620 decisions. Its backups, saved revocations, tokens and keys worked, and the playbook's upgrade passed. |
+| Robots and connectors | 1,009 random steps with five agents, and no trust beyond 2.5 s in 296,000 verdicts |
+
+These three testers found 21 bugs. Seven were in repeated or longer restores.
+
+## The fixes after it
+
+| Part | Runs without a find |
+|---|---|
+| Replicas | Two runs with mixed versions kept all 704 acknowledged revocations. Four fault runs had no violation. |
+| Gateways | Eight kills after key rotations, and one sequence of faults for each mix of versions |
+| Radio | 91 runs in virtual time on unused seeds. No field scenario newly missed a target of degraded time or renewals. |
+| Restores | Nine kills of a restore of 20,000 robots, and 1,571 random operations between repeated restores |
+
+Each tester found bugs again. These tests became weaker and stayed so:
+
+- `testing/links/check.py` accepts a sixth feed on standby, whose transport it cannot see. Any pause of 60 ms starts a standby.
+- The scripted replica in `backlog_from_before_the_start_of_the_gateway_causes_no_suspension` obeys the new filter. One of 0.3.0 is still suspended.
+- The two expected failures `*_on_many_seeds` begin with a harder workload, and so do not reach their original one.
+
+No tester has tried to break the later fixes of saved removals (12535d1, d105db3), of exported keys (f08cc0e), of the bridge's traffic (87988e6), or any
+fix of these testers' own finds.
+
 ## Leads that nobody has run
 
 - The zone table needs four signers with a connected feed. Two lying replicas and two suspended feeds might withhold it.
 - When one IP version of a site's only dual-stack gateway fails, agents slowed for up to 1.1 s in 3 of 6 rounds; 0.3.0 did not.
 - The library misses clock slew that occurs while an update waits unread in its socket.
-- About 50 silent neighbours might starve the key exchanges of approaching ones.
 - A replaced replica's key might store a huge progress mark that hides its successor's rollbacks.
 - An offline backup counts a directory whose `progress.marks` is lost.
 - A gateway name with one unreachable address of several keeps silent robots unknown.
 - An operator's read of a gateway's status has a fixed timeout on a slow link.
-- The time that `backup verify` prints is the last author's clock, so a fast clock could hide revocations from the runbook's step 3.
 - Neighbours beyond the agent's 256 contacts are dropped without marking the report as truncated.
-- `gateway-key withdraw --superseded` cannot order two keys that one decision added.
 - A firewall that admits only the agent's `listen_address` port would block joins and moves.
-- The VDA 5050 bridge could miss a broker's silent reboot for about 60 s.
 - The disk forecast may be wrong for a week after a move to another file system.
 - The web test of the audit page's scroll position failed once under load (870 against 747), for an unknown cause.
+- The console's fixed 2 s for all reports may leave modes unknown above 1,000 robots on 0.5 Mbit/s.
+- A peer's response budget has no floor, so a replica that crashes repeatedly may catch up slowly.
+- With two hung replicas a gateway has one handshake permit left, which may delay its fetch of removed keys.
+- A replica that floods only by UDP is no longer suspended. With `flood_messages`, `testing/links/run flood` gave 1.52 to 1.58 times the traffic on loaded cores, against a limit of 1.5 and 1.36 for 0.3.0.
+- Two retransmissions of a compromised neighbour can return a robot to a withholding gateway.
+- After a pause of 5 s, the ROS 2 adapter once forwarded the old command at 0.3 m/s. A repeated `neighbours` key hides the first list.
+- A retired key's join request stays listed for 10 minutes, so its successor must be approved by key hash.
+- Moving a revoked robot ends its vehicle's pause at the former site.

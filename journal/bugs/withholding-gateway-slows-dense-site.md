@@ -30,7 +30,8 @@
   | Refreshing more proofs in each batch, a lower limit on the spacing, a faster estimator, a later second download, repeating a request at once for a missing grant | No gain beyond the noise in 330 runs with random settings |
 
 - **Cost:** In a burst of revocations, an uncongested access point needs up to a fifth more airtime: 27% of the channel instead of 25% in
-  `early-contacts`. On a congested one, leases have less margin for roaming gaps. The format is unchanged.
+  `early-contacts`. One seed of `thin-uplink` needed 25% instead of 19%. On a congested one, leases have less margin for roaming gaps: in
+  `jitter`, time without a lease rose from 0.017 to 0.026% over ten seeds. The format is unchanged.
 - **Test:** `margin_renewal_keeps_the_phase_and_congestion_cancels_it`, `request_timeout_shrinks_when_the_queue_has_drained` and
   `two_peer_retransmissions_reverse_a_failover`. `withholding_gateway_slows_no_robot_on_many_seeds` in
   `testing/chaos/tests/scenarios/field_misses.rs` is expected to fail, and now starts with runs whose fault begins during the incident.
