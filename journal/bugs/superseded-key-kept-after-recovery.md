@@ -11,5 +11,5 @@
 - **Status:** fixed
 - **Fix:** the genesis state lists the keys oldest first, and that order decides between keys of the sequence 0.
 - **Limit:** 0.3.0 listed them by fingerprint, so a cluster that it recovered needs `gateway-key withdraw FINGERPRINT`. Keys whose
-  order the backup lacks get that of their fingerprints.
+  order the backup lacks stay unordered.
 - **Cost:** one read of the genesis state while a gateway has two such keys.

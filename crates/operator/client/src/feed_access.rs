@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::{Digest, ReplicaId, SiteId};
 use qlease_registry::{
-    GatewayKeyRecord, Genesis, Query, QueryResult, Request, Response, RulesVersion, SiteSummary,
+    GatewayKey, GatewayKeyRecord, Genesis, Query, QueryResult, Registry, Request, Response,
+    RulesVersion, SiteSummary,
 };
 use serde::Serialize;
 
@@ -219,11 +220,33 @@ impl FeedAccess {
     }
 }
 
-/// From rules version 4, the genesis state of a recovery lists the gateway keys oldest first. No other
-/// genesis state has sites.
-pub(crate) fn find_genesis_index(genesis: &Genesis, fingerprint: Digest) -> Option<usize> {
-    let index = (genesis.gateway_keys.iter()).position(|key| key.fingerprint == fingerprint);
-    index.filter(|_| genesis.rules_version >= RulesVersion::V4 && !genesis.sites.is_empty())
+/// Lists the gateway keys of `backup` for the genesis state of its recovery, oldest first. Keys of one
+/// gateway whose order is unknown are repeated in reverse, so [`find_genesis_index`] is equal for them.
+pub(crate) fn list_genesis_keys(backup: &Registry) -> Vec<GatewayKey> {
+    let mut groups: BTreeMap<_, Vec<GatewayKey>> = BTreeMap::new();
+    for GatewayKeyRecord { key, sequence } in backup.gateway_keys().iter_records() {
+        let index = find_genesis_index(backup.get_genesis(), key.fingerprint);
+        let group = groups.entry((sequence, index, key.site_id, &key.name));
+        group.or_default().push(key.clone());
+    }
+    let mut keys = Vec::new();
+    for group in groups.into_values() {
+        keys.extend_from_slice(&group);
+        if group.len() > 1 {
+            keys.extend(group.into_iter().rev());
+        }
+    }
+    keys
+}
+
+/// Returns the midpoint of the key's first and last index in the result of [`list_genesis_keys`]. The
+/// genesis state of a recovery has that list from rules version 4. No other genesis state has sites.
+fn find_genesis_index(genesis: &Genesis, fingerprint: Digest) -> Option<usize> {
+    let is_match = |key: &GatewayKey| key.fingerprint == fingerprint;
+    let first_index = genesis.gateway_keys.iter().position(is_match)?;
+    let last_index = genesis.gateway_keys.iter().rposition(is_match)?;
+    (genesis.rules_version >= RulesVersion::V4 && !genesis.sites.is_empty())
+        .then_some(first_index.midpoint(last_index))
 }
 
 fn format_sites(names: &[String]) -> String {
@@ -237,8 +260,6 @@ fn format_sites(names: &[String]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use qlease_registry::GatewayKey;
-
     use super::*;
 
     #[test]

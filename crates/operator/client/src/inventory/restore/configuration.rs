@@ -9,7 +9,7 @@ use qlease_registry::{
 
 use super::{Omission, RestoreError, RestoreHistory};
 use crate::archive::VerifiedArchive;
-use crate::feed_access::find_genesis_index;
+use crate::feed_access::list_genesis_keys;
 use crate::{Client, ClientError, SiteDirectory};
 
 /// Gives `genesis` the timing, operators, approval threshold, gateway keys and sites of `backup`.
@@ -19,14 +19,7 @@ pub fn copy_configuration(backup: &Registry, genesis: &mut Genesis) {
     genesis.trust_bundle.timing = configuration.trust_bundle.timing;
     genesis.operators = configuration.operators.values().cloned().collect();
     genesis.approval_threshold = configuration.approval_threshold;
-    let mut records = Vec::from_iter(backup.gateway_keys().iter_records());
-    records.sort_by_cached_key(|record| {
-        (
-            record.sequence,
-            find_genesis_index(backup.get_genesis(), record.key.fingerprint),
-        )
-    });
-    genesis.gateway_keys = records.iter().map(|record| record.key.clone()).collect();
+    genesis.gateway_keys = list_genesis_keys(backup);
     genesis.sites = backup
         .iter_sites()
         .map(|site| site.get_definition().clone())
