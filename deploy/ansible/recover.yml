@@ -128,3 +128,11 @@
           {{ qlease_recovery_directory }}/unconfirmed-robots.txt, and pass it to `qlease robot reinstate --ids-from`.{% endif %}
           {% if not groups.robots | default([]) %}The inventory has no group `robots`, so copy the new trust-bundle.toml to each robot.{% endif %}
       run_once: true
+
+    - name: Require a review of the skipped removals
+      ansible.builtin.fail:
+        msg: >-
+          The cluster is recovered, but the restore skipped removals of the backup. Decide about each robot in
+          {{ qlease_recovery_directory }}/skipped-removals.txt, and then delete that file.
+      when: (qlease_recovery_directory + '/skipped-removals.txt') is exists
+      run_once: true

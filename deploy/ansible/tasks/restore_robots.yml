@@ -36,6 +36,15 @@
               + qlease_selection.files + qlease_operator_options) | map('quote') | join(' ') }}
       register: qlease_restore
       changed_when: true
+      # Exit code 3 with a summary means that only removals were skipped. A repetition would skip them again.
+      failed_when: qlease_restore.rc not in [0, 3] or 'unconfirmed_count' not in qlease_restore.stdout
+
+    - name: Record the skipped removals
+      ansible.builtin.copy:
+        content: "{{ qlease_restore.stderr }}\n"
+        dest: "{{ qlease_recovery_directory }}/skipped-removals.txt"
+        mode: "644"
+      when: qlease_restore.rc == 3
 
     - name: Record the result
       ansible.builtin.copy:
