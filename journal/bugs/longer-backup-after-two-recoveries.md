@@ -1,6 +1,6 @@
 # After two recoveries, a longer backup of the first cluster undoes the second one's decisions
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore applies only the removals that no earlier restore has applied (`docs/backups.md`), and a delayed enrolment
   cannot undo an acknowledged removal (R5).
@@ -10,4 +10,7 @@
 - **Cause:** `RestoreHistory` in `crates/operator/client/src/inventory/restore/history.rs` reads only the current cluster's log. The second
   restore writes other request IDs and another cluster ID, and copies no release.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (one recovery).
-- **Test:** `testing/regressions/recovery/longer-backup-after-two-recoveries.py`, expected to fail.
+- **Fix:** a restore refuses a backup that shares a robot ID or key with the cluster, if the cluster was restored from another source.
+  It accepts the backup if its own log restores that source, which makes it the newer one.
+- **Cost:** after a second recovery, an operator repeats the removals of such a backup by hand.
+- **Test:** `testing/regressions/recovery/longer-backup-after-two-recoveries.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: longer-backup-after-two-recoveries.py PATH_TO_QLEASE [--control].
 
 A recovered cluster lifts a restored revocation, and retires and releases a robot. It is recovered too,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: longer-backup-loses-revocation-of-successor.py PATH_TO_QLEASE [--control].
 
 After the first backup, a retired ID is given to a successor, which is revoked. The new cluster applies the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: longer-backup-revokes-robot-after-repeated-move.py PATH_TO_QLEASE [--control].
 
 After the first backup, `robot move` adds a zone to a robot. The new cluster repeats that, and admits the

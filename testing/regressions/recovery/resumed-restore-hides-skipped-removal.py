@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Usage: resumed-restore-hides-skipped-removal.py PATH_TO_QLEASE [--control].
 
 A longer backup revokes an ID that the new cluster has released and enrolled again. Its restore fails

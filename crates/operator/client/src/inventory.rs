@@ -20,6 +20,7 @@ pub(crate) use self::csv_reader::{
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
 pub(crate) use self::restore::UNCONFIRMED_REASON_SUFFIX;
+pub(crate) use self::restore::parse_source_cluster;
 pub use self::restore::{
     ActiveRobots, Conflict, Omission, RemovalPlan, RestoreDetector, RestoreError, RestoreHistory,
     RestorePlan, copy_configuration, format_restore_reason, is_restore_reason,

@@ -5,10 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use qlease_core::{Digest, RobotId, SiteId, WallTime, ZoneId};
+use qlease_core::{Digest, RobotId, SiteId, WallTime, ZoneId, ZoneSet};
 use qlease_registry::{
     Command, ConfigurationChange, DecisionDigest, Genesis, Labels, LogEntry, RobotAction,
 };
+
+use crate::inventory::parse_source_cluster;
 
 /// A decision that revoked, blocked or retired robots.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,12 +39,23 @@ pub struct LastEnrolment {
     pub key_hash: Digest,
     pub site_id: SiteId,
     pub labels: Labels,
-    /// The log sequence of the robot's last move, or 0.
-    pub move_sequence: u64,
-    /// The log sequence of the last removal from each zone since that move.
-    pub zone_removal_sequences: BTreeMap<ZoneId, u64>,
+    pub zones: ZoneSet,
+    /// The log sequence of the last move out of each site.
+    pub site_removal_sequences: BTreeMap<SiteId, u64>,
+    /// The log sequence of the last removal or move out of each zone.
+    pub zone_removal_sequences: BTreeMap<(SiteId, ZoneId), u64>,
     /// The log sequence of the ID's last retirement that a release has followed, or 0.
     pub released_retirement_sequence: u64,
+}
+
+impl LastEnrolment {
+    fn remove_zones(&mut self, zone_ids: impl Iterator<Item = ZoneId>, sequence: u64) {
+        for zone_id in zone_ids {
+            self.zones.remove(zone_id);
+            self.zone_removal_sequences
+                .insert((self.site_id, zone_id), sequence);
+        }
+    }
 }
 
 /// The removals that are in force after the entries added so far.
@@ -53,6 +66,8 @@ pub struct RemovalHistory {
     /// The fingerprints of the current identity keys, by replica ID.
     replica_keys: Vec<Digest>,
     replaced_replica_keys: BTreeSet<Digest>,
+    /// The IDs of the clusters whose backups the log restores.
+    pub(crate) source_cluster_ids: BTreeSet<String>,
 }
 
 impl RemovalHistory {
@@ -66,6 +81,7 @@ impl RemovalHistory {
                 .map(|keys| keys.identity_key.compute_fingerprint())
                 .collect(),
             replaced_replica_keys: BTreeSet::new(),
+            source_cluster_ids: BTreeSet::new(),
         }
     }
 
@@ -82,6 +98,8 @@ impl RemovalHistory {
             self.replaced_replica_keys.insert(*current);
             *current = keys.identity_key.compute_fingerprint();
         }
+        self.source_cluster_ids
+            .extend(parse_source_cluster(&entry.signed.decision.reason));
         let [revocation, retirement] = [false, true].map(|is_retirement| {
             Arc::new(Removal {
                 sequence: entry.record.sequence,
@@ -125,12 +143,14 @@ impl RemovalHistory {
                 RobotAction::Enrol {
                     key_hash,
                     site_id,
+                    zones,
                     labels,
                     ..
                 }
                 | RobotAction::EnrolRevoked {
                     key_hash,
                     site_id,
+                    zones,
                     labels,
                     ..
                 },
@@ -140,7 +160,8 @@ impl RemovalHistory {
                     key_hash: *key_hash,
                     site_id: *site_id,
                     labels: labels.clone(),
-                    move_sequence: 0,
+                    zones: zones.clone(),
+                    site_removal_sequences: BTreeMap::new(),
                     zone_removal_sequences: BTreeMap::new(),
                     released_retirement_sequence: previous
                         .map_or(0, |last| last.released_retirement_sequence),
@@ -148,15 +169,25 @@ impl RemovalHistory {
                 self.enrolments.insert(robot_id.clone(), enrolment);
             }
             (RobotAction::RotateKey { key_hash, .. }, Some(last)) => last.key_hash = *key_hash,
-            (RobotAction::Move { site_id, .. }, Some(last)) => {
-                (last.site_id, last.move_sequence) = (*site_id, sequence);
-                last.zone_removal_sequences.clear();
+            (RobotAction::Move { site_id, zones, .. }, Some(last)) => {
+                let is_other_site = last.site_id != *site_id;
+                if is_other_site {
+                    last.site_removal_sequences.insert(last.site_id, sequence);
+                }
+                let previous_zones = last.zones.clone();
+                let removed_ids = previous_zones
+                    .iter()
+                    .filter(|&zone_id| is_other_site || !zones.contains(zone_id));
+                last.remove_zones(removed_ids, sequence);
+                (last.site_id, last.zones) = (*site_id, zones.clone());
+            }
+            (RobotAction::Admit { zones, .. }, Some(last)) => {
+                zones.iter().for_each(|zone_id| last.zones.insert(zone_id));
             }
             (RobotAction::RemoveZones { site_id, zones }, Some(last))
                 if last.site_id == *site_id =>
             {
-                let removals = zones.iter().map(|zone_id| (zone_id, sequence));
-                last.zone_removal_sequences.extend(removals);
+                last.remove_zones(zones.iter(), sequence);
             }
             (RobotAction::Release { .. }, Some(last)) => {
                 let mut removals = self.robots.get(robot_id).into_iter().flatten();

@@ -27,6 +27,7 @@ use qlease_registry::{
 };
 
 pub use self::configuration::copy_configuration;
+pub(crate) use self::detection::parse_source_cluster;
 pub use self::detection::{RestoreDetector, format_restore_reason, is_restore_reason};
 pub use self::history::RestoreHistory;
 pub use self::plan::{Omission, RestorePlan};
@@ -72,6 +73,11 @@ pub enum RestoreError {
     )]
     ShorterBackup { expected_min: u64, actual: u64 },
     #[error(
+        "this cluster was restored from cluster {0}, and a backup of another cluster with the same robots could undo that one's decisions; \
+         restore it into an empty cluster, list its removals there with `qlease audit list`, and repeat the missing ones here"
+    )]
+    OtherSourceCluster(String),
+    #[error(
         "the backup removed the keys of these operators, or gives them another role; remove each, and add it with a new key if needed:{}",
         .0.iter().map(|name| format!("\n  qlease operator remove {name}")).collect::<String>()
     )]
@@ -110,6 +116,9 @@ impl Client {
     ) -> Result<RemovalPlan<'a>, RestoreError> {
         self.check_restore(archive).await?;
         let robots = self.read_robots_and_history(archive, history).await?;
+        if let Some(cluster_id) = history.find_conflicting_source(archive) {
+            return Err(RestoreError::OtherSourceCluster(cluster_id.clone()));
+        }
         let (expected_min, actual) = (
             history.started_sequence,
             archive.registry.log_head().sequence,

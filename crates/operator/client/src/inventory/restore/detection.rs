@@ -31,6 +31,14 @@ pub(super) fn format_reason_prefix(archive: &VerifiedArchive) -> String {
     format!("{REASON_PREFIX} {cluster_id} {REASON_INFIX} ")
 }
 
+/// Returns the backup's cluster ID if `reason` starts with a result of [`format_restore_reason`].
+pub(crate) fn parse_source_cluster(reason: &str) -> Option<String> {
+    let (cluster_id, _) = reason
+        .strip_prefix(REASON_PREFIX)?
+        .split_once(REASON_INFIX)?;
+    Some(cluster_id.trim().into())
+}
+
 /// Returns whether `reason` contains a result of [`format_restore_reason`].
 pub fn is_restore_reason(reason: &str) -> bool {
     reason

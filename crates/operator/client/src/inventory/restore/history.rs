@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qlease_core::{Digest, RobotId, SiteId};
 use qlease_registry::{Command, ConfigurationChange, LogEntry, Operator, RobotAction, Role};
 
-use super::detection::format_reason_prefix;
+use super::detection::{format_reason_prefix, parse_source_cluster};
 use super::{COMPLETION_REASON_SUFFIX, REMOVAL_REASON_MARKER, RequestId};
 use crate::archive::VerifiedArchive;
 use crate::log::LogReader;
@@ -22,9 +22,11 @@ pub struct RestoreHistory {
     /// The fingerprints of the current and former administrators.
     administrator_keys: BTreeSet<Digest>,
     has_restore: bool,
+    /// The IDs of the clusters whose backups were restored, except the archive's cluster.
+    source_cluster_ids: BTreeSet<String>,
     /// The last log sequence of the longest backup whose restore has started.
     pub(super) started_sequence: u64,
-    /// That of the longest backup whose removals are all restored. A restore's enrolment implies that.
+    /// That of the longest backup whose removals are all restored or skipped. A restore's enrolment implies that.
     pub(super) restored_sequence: u64,
     pub(super) robots: BTreeMap<RobotId, RobotHistory>,
     /// The keys that no robot can be given.
@@ -38,7 +40,11 @@ pub struct RestoreHistory {
 #[derive(Debug, Default)]
 pub(super) struct RobotHistory {
     pub(super) is_changed_by_operator: bool,
+    pub(super) is_last_changed_by_restore: bool,
     pub(super) is_released: bool,
+    /// The restored log sequence at the ID's first retirement or release. A restore can have skipped
+    /// the removals after it.
+    pub(super) unskipped_sequence_max: Option<u64>,
     site_id: Option<SiteId>,
     /// The ID's keys since its last release.
     pub(super) key_hashes: Vec<Digest>,
@@ -72,6 +78,24 @@ impl Client {
 }
 
 impl RestoreHistory {
+    /// Finds a restored cluster that can be a successor of the one that wrote `archive`. A restore copies
+    /// no release or reinstatement, so `archive` could undo those of that cluster.
+    pub(super) fn find_conflicting_source(&self, archive: &VerifiedArchive) -> Option<&String> {
+        let predecessor_ids = &archive.removals.source_cluster_ids;
+        let cluster_id =
+            (self.source_cluster_ids.iter()).find(|id| !predecessor_ids.contains(*id))?;
+        let backup = &archive.registry;
+        let has_common_robot = !self
+            .used_robot_keys
+            .is_disjoint(&backup.list_retired_robot_keys())
+            || backup.iter_robots().any(|(robot_id, record)| {
+                self.robots.contains_key(robot_id)
+                    || (record.enrolment.as_ref())
+                        .is_some_and(|enrolment| self.used_robot_keys.contains(&enrolment.key_hash))
+            });
+        has_common_robot.then_some(cluster_id)
+    }
+
     fn add_operator(&mut self, operator: &Operator) {
         if operator.role == Role::Administrator {
             self.administrator_keys
@@ -95,6 +119,10 @@ impl RestoreHistory {
             || is_by_administrator && decision.reason.contains(REMOVAL_REASON_MARKER);
         self.has_restore |= is_restore;
         self.started_sequence = self.started_sequence.max(backup_sequence);
+        if is_by_administrator && backup_sequence == 0 {
+            self.source_cluster_ids
+                .extend(parse_source_cluster(&decision.reason));
+        }
         if decision.reason.ends_with(COMPLETION_REASON_SUFFIX) {
             self.restored_sequence = self.restored_sequence.max(backup_sequence);
         }
@@ -104,6 +132,14 @@ impl RestoreHistory {
             let robot = self.robots.entry(change.robot_id.clone()).or_default();
             robot.is_changed_by_operator |= !is_restore;
             robot.restored_sequence = robot.restored_sequence.max(backup_sequence);
+            robot.is_last_changed_by_restore = is_restore;
+            if let RobotAction::Retire
+            | RobotAction::RetireInactive { .. }
+            | RobotAction::Release { .. } = change.action
+            {
+                let sequence = self.restored_sequence.max(backup_sequence);
+                robot.unskipped_sequence_max.get_or_insert(sequence);
+            }
             let site_id = match change.action {
                 RobotAction::Enrol { site_id, .. }
                 | RobotAction::EnrolRevoked { site_id, .. }

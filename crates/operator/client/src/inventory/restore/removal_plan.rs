@@ -1,6 +1,7 @@
 //! Decides how a restore removes trust from robots. No other step changes an enrolled robot.
 //!
 //! - Each removal of the backup applies at most once, so a later decision of the new cluster stands.
+//! - A skipped removal never counts as applied, so each repetition reports it.
 //! - A removal applies to a robot, and not to the successor to which the new cluster gave its ID.
 //! - A robot loses its key if and only if the backup has retired that key. Any other removal from an
 //!   enrolled robot is a revocation, which an operator can lift.
@@ -29,12 +30,17 @@ pub enum Conflict {
     RetirementSkipped,
     /// Leaves the ID unchanged, because the new cluster has released it.
     RemovalSkipped,
+    /// Leaves the retired ID unchanged, so the key that the backup revoked can still be enrolled.
+    KeyRevocationSkipped,
 }
 
 impl Conflict {
     /// Returns whether an operator must decide whether to apply the backup's removal.
     pub fn is_unresolved(self) -> bool {
-        matches!(self, Self::RetirementSkipped | Self::RemovalSkipped)
+        matches!(
+            self,
+            Self::RetirementSkipped | Self::RemovalSkipped | Self::KeyRevocationSkipped
+        )
     }
 }
 
@@ -46,6 +52,7 @@ impl fmt::Display for Conflict {
             Self::Retired => "the restore retires it, because the backup retired its key",
             Self::RetirementSkipped => "the backup retired it with another key, so the restore only revokes it; retire or reinstate it",
             Self::RemovalSkipped => "the restore skips the backup's removal, because this cluster has released the ID; revoke it if it is the same robot",
+            Self::KeyRevocationSkipped => "the restore skips the backup's revocation, because this cluster retired the ID and never had the revoked key; do not enrol that key, or restore again afterwards",
         })
     }
 }
@@ -109,15 +116,23 @@ impl RemovalPlanner<'_, '_> {
     /// `current` and `robot` describe `robot_id` in the new cluster.
     fn add_robot(&mut self, robot_id: &RobotId, current: &RobotRecord, robot: &RobotHistory) {
         let (mut conflict, mut version) = (None, current.version);
+        let restored_sequence =
+            (robot.unskipped_sequence_max).unwrap_or(self.history.restored_sequence);
         for removal in self.archive.removals.get_removals(robot_id) {
-            let is_restored = current.version > 0
-                && removal.sequence <= self.history.restored_sequence
+            let is_restored = current.version > 0 && removal.sequence <= restored_sequence
                 || (robot.block_request_ids).contains(&compute_request_id(removal));
             if is_restored {
                 continue;
             }
             if self.is_successor(robot_id, robot) {
                 conflict = Some(Conflict::RemovalSkipped);
+                continue;
+            }
+            if current.status == RobotStatus::Retired
+                && let Some(revoked) = self.get_backup_enrolment(robot_id)
+                && !self.history.used_robot_keys.contains(&revoked.key_hash)
+            {
+                conflict = Some(Conflict::KeyRevocationSkipped);
                 continue;
             }
             // No removal but `Block` applies to an ID that was never enrolled.
@@ -154,7 +169,32 @@ impl RemovalPlanner<'_, '_> {
             }
             (self.plan.enrolment_changes).extend(create_changes(robot_id, actions));
         }
+        // An earlier restore only revoked the robot, and no operator has decided since.
+        if conflict.is_none()
+            && robot.is_last_changed_by_restore
+            && current.status == RobotStatus::Revoked
+            && current.enrolment.is_some()
+            && (self.has_released_retirement(robot_id, robot, 0)
+                || (self.archive.removals.get_removals(robot_id).iter())
+                    .any(|removal| removal.is_retirement))
+        {
+            conflict = Some(Conflict::RetirementSkipped);
+        }
         (self.plan.conflicts).extend(conflict.map(|conflict| (robot_id.clone(), conflict)));
+    }
+
+    /// Returns whether the backup retired `robot` after `start_sequence`, and then released its ID.
+    fn has_released_retirement(
+        &self,
+        robot_id: &RobotId,
+        robot: &RobotHistory,
+        start_sequence: u64,
+    ) -> bool {
+        (self.archive.removals.get_last_enrolment(robot_id))
+            .is_some_and(|last| last.released_retirement_sequence > start_sequence)
+            && (robot.key_hashes.iter()).any(|key_hash| self.retired_keys.contains(key_hash))
+            && (self.get_backup_enrolment(robot_id))
+                .is_none_or(|granted| !robot.key_hashes.contains(&granted.key_hash))
     }
 
     /// Returns whether the new cluster has released `robot_id`, and given it no key of the backup since.
@@ -225,24 +265,21 @@ impl RemovalPlanner<'_, '_> {
         }
         let last = self.archive.removals.get_last_enrolment(robot_id)?;
         let restored_sequence = self.history.restored_sequence.max(robot.restored_sequence);
-        if last.released_retirement_sequence > restored_sequence
-            && (robot.key_hashes.iter()).any(|key_hash| self.retired_keys.contains(key_hash))
-            && (self.get_backup_enrolment(robot_id))
-                .is_none_or(|granted| !robot.key_hashes.contains(&granted.key_hash))
-        {
+        if self.has_released_retirement(robot_id, robot, restored_sequence) {
             return Some(Conflict::RetirementSkipped);
         }
         let granted = self.get_backup_enrolment(robot_id)?;
         // An enrolment before the first restore can come from an outdated inventory.
-        let is_whole_grant_new = restored_sequence == 0 || last.move_sequence > restored_sequence;
+        let is_whole_grant_new = restored_sequence == 0;
         let exceeds_grant = if current.site_id == granted.site_id {
             current.zones.iter().any(|zone_id| {
-                let removal_sequence = last.zone_removal_sequences.get(&zone_id);
+                let removal_sequence = last.zone_removal_sequences.get(&(current.site_id, zone_id));
                 !granted.zones.contains(zone_id)
                     && (is_whole_grant_new || removal_sequence > Some(&restored_sequence))
             })
         } else {
             is_whole_grant_new
+                || last.site_removal_sequences.get(&current.site_id) > Some(&restored_sequence)
         };
         exceeds_grant.then_some(Conflict::Revoked)
     }

@@ -290,6 +290,12 @@ async fn check_longer_restore(
         {
             if is_released {
                 assert_eq!(conflict, Some(&Conflict::RemovalSkipped), "{context}");
+            } else if previous.status == RobotStatus::Retired
+                && get_key(&backup)
+                    .is_some_and(|key| !before.list_retired_robot_keys().contains(&key))
+            {
+                assert_eq!(conflict, Some(&Conflict::KeyRevocationSkipped), "{context}");
+                assert_eq!(actual, previous, "{context}");
             } else {
                 assert!(
                     actual.version > previous.version && actual.status != Active,
@@ -321,6 +327,15 @@ async fn check_longer_restore(
         is_south_retired(&after) != is_south_retired(&longer.registry),
         "seed {seed}"
     );
+    let history = &mut RestoreHistory::default();
+    let repetition = client.plan_removal_restore(&longer, history).await.unwrap();
+    for (robot_id, conflict) in conflicts.iter().filter(|(_, value)| value.is_unresolved()) {
+        assert_eq!(
+            repetition.conflicts.get(robot_id),
+            Some(conflict),
+            "seed {seed}, {robot_id}"
+        );
+    }
     conflicts.into_values().collect()
 }
 
@@ -362,12 +377,41 @@ async fn a_later_restore_applies_only_new_removals_and_keeps_all_other_decisions
         Vec::from_iter(conflict_names),
         [
             "KeyReplaced",
+            "KeyRevocationSkipped",
             "RemovalSkipped",
             "Retired",
             "RetirementSkipped",
             "Revoked"
         ]
     );
+}
+
+#[tokio::test]
+async fn a_backup_of_a_second_cluster_is_refused_only_if_it_can_be_a_predecessor() {
+    let (first, second) = (MockCluster::start().await, start_target(2).await);
+    first.enrol_robot("a").await;
+    let first_backup = create_backup(&first).await;
+    restore_backup(&first_backup, &second, ActiveRobots::Active).await;
+    second.revoke_robot("a").await;
+    let unrelated = start_target(3).await;
+    unrelated.enrol_robot("b").await;
+
+    let target = start_target(4).await;
+    for source in [&first, &second] {
+        restore_backup(&create_backup(source).await, &target, ActiveRobots::Active).await;
+    }
+    let history = &mut RestoreHistory::default();
+    let result = target.client.restore_removals(&first_backup, history).await;
+    assert!(matches!(result, Err(RestoreError::OtherSourceCluster(_))));
+    restore_backup(
+        &create_backup(&unrelated).await,
+        &target,
+        ActiveRobots::Active,
+    )
+    .await;
+    let statuses =
+        ["a", "b"].map(|id| get_record(&target.lock_state().registry, &id.parse().unwrap()).status);
+    assert_eq!(statuses, [Revoked, Active]);
 }
 
 #[tokio::test]
