@@ -1,0 +1,11 @@
+# `decision resend` does not name a reinstatement that a label change follows
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** if the order is unknown, a saved revocation "is sent, and names what it reverses" (`docs/cli.md`).
+- **Symptom:** a client whose clock was 10 minutes fast saved a revocation during an outage. Another operator then revoked, reinstated and
+  labelled the robot. `decision resend` revoked it again and exited with 0, without a question or a note.
+- **Cause:** without a preview or a recent log position, `find_added_trust` in `crates/operator/client/src/change/later_changes.rs` stops at
+  the first entry that adds no trust and whose timestamp is over 5 minutes before the change's.
+- **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no label change).
+- **Test:** `testing/regressions/submission/label-hides-reversed-reinstatement.py`, expected to fail.
