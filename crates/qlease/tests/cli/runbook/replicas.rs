@@ -103,9 +103,11 @@ fn failed_replica_rejoins_after_each_remedy() {
     incident
         .section
         .cover_passage("| No replica has a complete audit log |", 4);
-    move_robots_after_audit_gap(&incident.section.take_command("qlease robot export"));
-
+    let export_command = incident.section.take_command("qlease robot export");
     incident.assert_covered();
+    // A host with few cores permits one cluster at a time.
+    drop(incident);
+    move_robots_after_audit_gap(&export_command);
 }
 
 #[test]
