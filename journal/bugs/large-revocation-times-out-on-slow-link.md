@@ -8,6 +8,6 @@
 - **Fix:** while partial frames from more than f replicas advance, a submission restarts its timeout and defers its inquiries.
 - **Cost:** on a slow link, an unknown outcome can be reported after up to seven timeouts instead of one.
 - **Runs:** before the fix, 2 of 2 at 600 kbit/s and 2 of 2 at 1 Mbit/s. After it, 0 of 3 (45 to 53 s) and 0 of 8 (24 to 28 s).
-- **Still open:** 1 of 1 at 400 kbit/s exits with 4. Six of the submission's seven connections delivered nothing for 10 s, probably
+- **Still open:** 1 of 2 runs at 400 kbit/s exited with 4. Six of the submission's seven connections delivered nothing for 10 s, probably
   because the preview's answers starved them. Counting the progress of those answers too was not tried. The revocation stays saved.
 - **Test:** `testing/regressions/transport/large-revocation-times-out-on-slow-link.py`

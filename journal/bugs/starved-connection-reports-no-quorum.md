@@ -1,6 +1,6 @@
 # A read over a slow link reports no quorum while five replicas run
 
-- **Status:** open; one of its causes is fixed
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** with two replicas down, 500 kbit/s and concurrent decisions, `robot list` of 4,000 robots exited with 5. Four replicas had
   answered, and the fifth had "no response".
@@ -9,8 +9,11 @@
 - **Fix:** if a quorum is connected and the link is slow, the timeout counts from the last slow answer, and no replica that gave one is
   asked again before a quorum has answered.
 - **Cost:** with connected but unresponsive replicas on a slow link, "no quorum" comes later by the others' transfer time.
-- **Still open:** `robot list` failed in 1 of 1 runs before the fix and in 3 of 3 after it. In both runs at 500 kbit/s, all five replicas
-  now answered, but at heights up to 19 apart, while labels changed every 0.4 s. The read needs three equal answers at the highest of
-  those heights, and repeated answers do not restart the timeout. At 400 kbit/s, a connection was reset before any answer arrived.
-- **Test of the fixed cause:** `a_starved_connection_gets_an_idle_link_and_a_whole_timeout` in `crates/operator/client/src/transport/progress.rs`. Which
-  connection starves is up to TCP, so there is no script.
+- **Second cause:** the five answers came from heights up to 19 apart, while labels changed every 0.4 s. The read needs three equal
+  answers at the highest of those heights, and repeated answers did not restart the timeout.
+- **Second fix:** on a slow link, repeating the request after a quorum of different answers starts another round, whose transfer
+  restarts the timeout. After four rounds the read times out, so a failure can be reported that much later.
+- **Runs:** at 400 to 500 kbit/s, 3 of 3 failed before the second fix, and 0 of 3 after it (42 to 66 s). An earlier run at 400 kbit/s failed
+  because a connection was reset before any answer; that did not recur.
+- **Tests:** `a_starved_connection_gets_an_idle_link_and_a_whole_timeout` and `repeated_answers_restart_the_timeout_for_a_bounded_number_of_rounds`
+  in `crates/operator/client/src/transport/progress.rs`. Which connection starves is up to TCP, so there is no script.

@@ -2,19 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{maybe_done, pending};
 use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{ClusterId, Epoch, Height, ReplicaId, SiteId, TrustBundle};
 use qlease_net::{Endpoint, NetError, Protocol, ServerKey, connect};
-use qlease_registry::{ReplicaStatus, Request, Response};
+use qlease_registry::{ReplicaStatus, Request, Response, RulesVersion};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
 use crate::connectivity::{compute_fault_margin, has_connected_quorum};
+use crate::rules::ReplicaRules;
 use crate::transport::{CallEvent, Lane, sanitize_text};
 
 /// The least time for which a server is awaited, unless the client's timeout is shorter.
@@ -55,7 +58,7 @@ pub enum ReplicaState {
     Recovering,
     /// It attests, but reaches too few peers to commit a block.
     Disconnected,
-    /// It has stopped attesting (R7, R11).
+    /// It has stopped attesting (R7, R11), or does not support the active rules version.
     Stopped,
     /// It answers, but refuses the client's key, so its state is unknown.
     Unknown,
@@ -115,10 +118,10 @@ impl Client {
             .collect();
         let (mut replicas, mut ready_count) = (Vec::new(), 0);
         while ready_count < sufficient_ready_count
-            && let Some(report) = probes.next().await
+            && let Some((report, rules)) = probes.next().await
         {
             ready_count += usize::from(report.state == ReplicaState::Ready);
-            replicas.push(report);
+            replicas.push((report, rules));
         }
         let mut remaining = probes.collect::<Vec<_>>();
         let grace_period = start_time.elapsed().max(STATUS_TIMEOUT);
@@ -129,15 +132,27 @@ impl Client {
                 remaining.await
             }
         });
-        replicas.sort_by_key(|report| report.id);
-        ClusterHealth::new(&self.get_trust_bundle(), replicas)
+        replicas.sort_by_key(|(report, _)| report.id);
+        let bundle = self.get_trust_bundle();
+        let mut versions = Vec::from_iter(
+            replicas
+                .iter()
+                .filter_map(|(_, rules)| Some(rules.as_ref()?.active)),
+        );
+        versions.sort_unstable();
+        // Among f + 1 replicas, a correct one has applied the activation.
+        let active = versions.into_iter().nth_back(bundle.get_fault_count_max());
+        let replicas = replicas
+            .into_iter()
+            .map(|(report, rules)| report.with_rules(rules, active));
+        ClusterHealth::new(&bundle, replicas.collect())
     }
 
     async fn probe_replica(
         &self,
         id: ReplicaId,
         mut cancellation: watch::Receiver<()>,
-    ) -> ReplicaReport {
+    ) -> (ReplicaReport, Option<ReplicaRules>) {
         let address = &self.transport.get_connection(id, Lane::General).address;
         let mut report = ReplicaReport {
             id,
@@ -156,8 +171,16 @@ impl Client {
                 }
             }
         };
+        // The requests leave together, so that the versions add no round trip.
+        let mut rules = pin!(maybe_done(self.probe_replica_rules(id)));
+        let poll_rules = async {
+            rules.as_mut().await;
+            pending().await
+        };
         let reply = tokio::select! {
+            biased;
             reply = receive_reply => reply,
+            reply = poll_rules => reply,
             () = wait_for_refusal(address) => None,
             _ = cancellation.changed() => None,
         };
@@ -165,12 +188,20 @@ impl Client {
             report.round_trip_ms = Some(reply.round_trip.as_micros() as f64 / 1000.0);
             if let Response::Status(status) = reply.response {
                 let fault_count_max = self.get_trust_bundle().get_fault_count_max();
-                return report.with_status(status, reply.round_trip, fault_count_max);
+                let report = report.with_status(status, reply.round_trip, fault_count_max);
+                if report.is_attesting() {
+                    tokio::select! {
+                        () = rules.as_mut() => {}
+                        () = wait_for_refusal(address) => {}
+                        _ = cancellation.changed() => {}
+                    }
+                }
+                return (report, rules.take_output().flatten());
             }
             report.state = ReplicaState::Unknown;
         }
         report.problem = Some(call.describe_replica(id));
-        report
+        (report, None)
     }
 }
 
@@ -232,11 +263,30 @@ impl ReplicaReport {
         }
     }
 
-    /// Returns whether the replica signs attestations, as it also may while it is not ready.
+    /// Corrects the state of a replica that lacks the `active` rules, which its status does not say.
+    fn with_rules(mut self, rules: Option<ReplicaRules>, active: Option<RulesVersion>) -> Self {
+        if let (Some(ReplicaRules { supported, .. }), Some(active)) = (rules, active)
+            && supported < active
+            && self.is_attesting()
+        {
+            self.state = ReplicaState::Stopped;
+            self.problem = Some(format!(
+                "the replica supports rules version {supported}, but version {active} is active, so it cannot follow the log; upgrade it"
+            ));
+        } else if rules.is_none() && self.state == ReplicaState::Ready {
+            self.state = ReplicaState::Recovering;
+            self.problem = Some("the replica attests, but did not report its rules version".into());
+        }
+        self
+    }
+
+    /// Returns whether the replica attests the current log, as it also may while it is not ready.
     pub fn is_attesting(&self) -> bool {
-        self.status
-            .as_ref()
-            .is_some_and(|status| status.attestation_stop_reason.is_none())
+        self.state != ReplicaState::Stopped
+            && self
+                .status
+                .as_ref()
+                .is_some_and(|status| status.attestation_stop_reason.is_none())
     }
 
     /// Returns whether the replica reports that it has no connection to `peer_id`.

@@ -13,6 +13,13 @@ use crate::{Client, ClientError};
 /// The time after which a replica's supported version counts as unknown.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// One replica's unverified claims.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicaRules {
+    pub(crate) supported: RulesVersion,
+    pub(crate) active: RulesVersion,
+}
+
 impl Client {
     /// Returns the active rules version, which never decreases. Check it before sending a command or
     /// query of a later version: a replica of an earlier release closes the connection on one.
@@ -31,10 +38,32 @@ impl Client {
         &self,
         replica_id: ReplicaId,
     ) -> Option<RulesVersion> {
-        let request = Request::Query(Query::create_supported_rules_query());
-        let mut call =
-            self.transport
-                .call_replicas([replica_id], request, self.timeout.min(PROBE_TIMEOUT));
+        let query = Query::create_supported_rules_query();
+        self.probe_rules_version(replica_id, query, self.timeout.min(PROBE_TIMEOUT))
+            .await
+    }
+
+    /// Returns the versions that `replica_id` claims, if it answers within the client's timeout.
+    pub(crate) async fn probe_replica_rules(&self, replica_id: ReplicaId) -> Option<ReplicaRules> {
+        let probe_version = |query| self.probe_rules_version(replica_id, query, self.timeout);
+        let (supported, active) = tokio::join!(
+            probe_version(Query::create_supported_rules_query()),
+            probe_version(Query::create_rules_version_query())
+        );
+        Some(ReplicaRules {
+            supported: supported?,
+            active: active?,
+        })
+    }
+
+    async fn probe_rules_version(
+        &self,
+        replica_id: ReplicaId,
+        query: Query,
+        timeout: Duration,
+    ) -> Option<RulesVersion> {
+        let request = Request::Query(query);
+        let mut call = self.transport.call_replicas([replica_id], request, timeout);
         loop {
             if let CallEvent::Reply(reply) = call.receive_event().await.ok()?
                 && let Response::Answer(answer) = reply.response

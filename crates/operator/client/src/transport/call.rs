@@ -59,8 +59,8 @@ impl Transport {
     }
 
     /// Starts sending `request`, whose response proves itself, to f + 1 replicas. One more is asked
-    /// after each [`HEDGE_DELAY`]. While more than f responses advance, no replica is asked and
-    /// `timeout` restarts.
+    /// after each [`HEDGE_DELAY`]. While more than f connections advance, `timeout` restarts, and
+    /// if each owes this call a response, no replica is asked.
     pub(crate) fn call_any(&self, request: Request, timeout: Duration) -> Call<'_> {
         Call {
             is_hedged: true,
@@ -120,7 +120,10 @@ impl Call<'_> {
                         .defer_send(replica_id, now + PROGRESS_INTERVAL);
                     continue;
                 }
-                self.channel.send_request(replica_id, &self.request);
+                if self.channel.send_request(replica_id, &self.request) {
+                    self.progress
+                        .record_request(replica_id, &self.channel.trust_bundle);
+                }
                 self.schedule
                     .complete_send(now, replica_id, RESEND_INTERVAL);
             }
@@ -136,9 +139,13 @@ impl Call<'_> {
                     (self.progress, self.start_time) = (CallProgress::default(), now);
                     return Ok(CallEvent::EpochChanged);
                 }
-                ChannelEvent::Connected(replica_id) => self.schedule.set_send_time(replica_id, now),
+                ChannelEvent::Connected(replica_id) => {
+                    self.progress.complete_request(replica_id);
+                    self.schedule.set_send_time(replica_id, now);
+                }
                 ChannelEvent::Response(replica_id, response) => {
                     self.schedule.handle_response(now, replica_id, &response);
+                    self.progress.complete_request(replica_id);
                     if matches!(*response, Response::Answer(_)) {
                         self.progress.record_answer(replica_id);
                     }
@@ -159,9 +166,9 @@ impl Call<'_> {
         if self.is_hedged {
             let preferred_ids = self.replica_ids.iter().take_while(|&&id| id != replica_id);
             let delay_count = preferred_ids.skip(bundle.get_fault_count_max()).count();
-            let slow_link_time = self.progress.find_slow_link_time(bundle);
+            let transfer_time = self.progress.find_transfer_time(bundle);
             if now < self.start_time + HEDGE_DELAY * delay_count as u32
-                || slow_link_time.is_some_and(|time| now < time + RESEND_INTERVAL)
+                || transfer_time.is_some_and(|time| now < time + RESEND_INTERVAL)
             {
                 return true;
             }

@@ -9,16 +9,42 @@ use qlease_core::{MonotonicTime, ReplicaId, TrustBundle};
 
 use crate::retry::RESEND_INTERVAL;
 
+/// The number of quorums of answers whose transfer restarts the timeout. It bounds a read whose
+/// result changes faster than the replicas can give equal answers.
+const ROUND_COUNT_MAX: usize = 4;
+
 #[derive(Debug, Default)]
 pub(super) struct CallProgress {
     /// When each connection last advanced a partial frame, during the call and before its answer.
     progress_times: BTreeMap<ReplicaId, MonotonicTime>,
+    /// The replicas that have answered in the current round.
     answered_ids: BTreeSet<ReplicaId>,
+    round_index: usize,
+    /// The replicas that owe this call a response. The progress of any other belongs to another call.
+    pending_ids: BTreeSet<ReplicaId>,
     /// The addressed replicas that have a connection.
     pub(super) connected_ids: BTreeSet<ReplicaId>,
 }
 
 impl CallProgress {
+    /// On a slow link, repeating a request after a quorum of different answers starts the next round.
+    pub(super) fn record_request(&mut self, replica_id: ReplicaId, bundle: &TrustBundle) {
+        self.pending_ids.insert(replica_id);
+        if self.answered_ids.contains(&replica_id)
+            && self.answered_ids.len() >= bundle.get_quorum_size()
+            && self.round_index + 1 < ROUND_COUNT_MAX
+            && self.find_slow_link_time(bundle).is_some()
+        {
+            self.round_index += 1;
+            self.answered_ids.clear();
+        }
+    }
+
+    /// Records that `replica_id` has responded, or that the connection with the request was replaced.
+    pub(super) fn complete_request(&mut self, replica_id: ReplicaId) {
+        self.pending_ids.remove(&replica_id);
+    }
+
     pub(super) fn record_progress(&mut self, replica_id: ReplicaId, time: MonotonicTime) {
         if !self.answered_ids.contains(&replica_id) {
             self.progress_times.insert(replica_id, time);
@@ -39,7 +65,8 @@ impl CallProgress {
     ) -> bool {
         let is_advancing = |id: &ReplicaId| {
             let time = self.progress_times.get(id);
-            !self.answered_ids.contains(id)
+            self.pending_ids.contains(id)
+                && !self.answered_ids.contains(id)
                 && time.is_some_and(|&time| now < time + RESEND_INTERVAL)
         };
         let was_answer_slow = self.answered_ids.contains(&replica_id)
@@ -75,6 +102,12 @@ impl CallProgress {
             self.progress_times.values(),
             bundle.get_fault_count_max() + 1,
         )
+    }
+
+    /// Like [`Self::find_slow_link_time`], but counts only replicas that owe this call a response.
+    pub(super) fn find_transfer_time(&self, bundle: &TrustBundle) -> Option<MonotonicTime> {
+        let times = (self.pending_ids.iter()).filter_map(|id| self.progress_times.get(id));
+        select_latest(times, bundle.get_fault_count_max() + 1)
     }
 
     /// Returns the last time at which the link was slow, and a quorum of `addressed_ids`, or all of
@@ -119,6 +152,7 @@ mod tests {
 
     fn create_progress(advancing_ids: Range<u8>, answered_ids: Range<u8>) -> CallProgress {
         let mut progress = CallProgress::default();
+        progress.pending_ids.extend((0..7).map(ReplicaId));
         advancing_ids.for_each(|id| progress.record_progress(ReplicaId(id), TIME));
         answered_ids.for_each(|id| progress.record_answer(ReplicaId(id)));
         progress
@@ -145,6 +179,45 @@ mod tests {
                 is_restarted.then_some(TIME),
                 "{addressed_ids:?} {progress:?}"
             );
+        }
+    }
+
+    #[test]
+    fn responses_to_other_calls_defer_no_request() {
+        let bundle = TestCluster::new(1).bundle;
+        let mut progress = create_progress(0..7, 0..0);
+        for id in bundle.iter_replica_ids() {
+            assert!(progress.should_defer_request(TIME, id, &bundle));
+            progress.complete_request(id);
+            assert!(!progress.should_defer_request(TIME, id, &bundle));
+            assert_eq!(
+                progress.find_transfer_time(&bundle),
+                (id.0 < 4).then_some(TIME)
+            );
+        }
+    }
+
+    #[test]
+    fn repeated_answers_restart_the_timeout_for_a_bounded_number_of_rounds() {
+        let bundle = TestCluster::new(1).bundle;
+        let addressed_ids = Vec::from_iter(bundle.iter_replica_ids());
+        let mut progress = create_progress(0..5, 0..5);
+        for round_index in 1..=ROUND_COUNT_MAX {
+            let now = TIME + RESEND_INTERVAL * round_index as u32;
+            for id in (0..5).map(ReplicaId) {
+                progress.record_request(id, &bundle);
+                progress.record_progress(id, now);
+            }
+            let expected = (round_index < ROUND_COUNT_MAX).then_some(now);
+            assert_eq!(
+                progress.find_progress_time(&addressed_ids, &bundle),
+                expected
+            );
+            assert_eq!(
+                progress.should_defer_request(now, ReplicaId(0), &bundle),
+                expected.is_some()
+            );
+            (0..5).for_each(|id| progress.record_answer(ReplicaId(id)));
         }
     }
 

@@ -29,6 +29,8 @@ pub(crate) enum Behaviour {
     Rejecting,
     /// Answers everything but requests for a receipt.
     WithoutReceipts,
+    /// Supports only rules version 3, and stays at the genesis state.
+    EarlierRelease,
 }
 
 pub(crate) struct MockCluster {
@@ -277,6 +279,11 @@ impl ClusterState {
             initial.answer_query(caller, query, &MemoryRecords::default())
         };
         let mut response = response.unwrap();
+        if let (Behaviour::EarlierRelease, Response::Answer(answer)) = (behaviour, &mut response)
+            && *query == Query::create_supported_rules_query()
+        {
+            answer.result = QueryResult::RulesVersion(RulesVersion::V3);
+        }
         if let (Behaviour::Byzantine, Response::Answer(answer)) = (behaviour, &mut response) {
             answer.height = Height(u64::MAX);
             // Hides the oldest match, or invents one.

@@ -1,13 +1,13 @@
-//! Reads that span the activation of rules version 2.
+//! Reads that span the activation of a rules version.
 
-use qlease_client::ClientError;
+use qlease_client::{ClientError, ReplicaState};
 use qlease_core::RobotId;
 use qlease_fixtures::create_robot_command;
 use qlease_registry::{
     Command, ConfigurationChange, RobotAction, RobotFilter, RobotRecord, RulesVersion,
 };
 
-use crate::mock_cluster::MockCluster;
+use crate::mock_cluster::{Behaviour, MockCluster};
 
 /// Returns the sequences of each robot's revocations, and whether some cannot be lifted alone.
 async fn list_revocations(
@@ -61,4 +61,26 @@ async fn revocations_of_both_rules_versions_are_those_of_the_record_that_was_rea
     assert_eq!(list_revocations(&cluster, &robots).await, expected);
     cluster.revoke_robot("b").await;
     assert_eq!(list_revocations(&cluster, &robots).await, expected);
+}
+
+#[tokio::test]
+async fn replica_of_an_earlier_release_is_ready_only_until_the_activation() {
+    let cluster = MockCluster::with_rules_version(RulesVersion::V3).await;
+    let client = &cluster.client;
+    cluster.enrol_robot("a").await;
+    cluster.lock_state().behaviours[4] = Behaviour::Lagging;
+    cluster.lock_state().behaviours[5..].fill(Behaviour::EarlierRelease);
+    assert_eq!(client.probe_all_replicas().await.ready_count, 7);
+
+    let activation = Command::Configure {
+        expected_version: 0,
+        change: ConfigurationChange::ActivateRules(RulesVersion::V4),
+    };
+    client.submit_command(activation, "").await.unwrap();
+    let health = client.probe_all_replicas().await;
+    assert_eq!((health.ready_count, health.tolerable_failure_count), (5, 0));
+    assert_eq!(health.replicas[6].state, ReplicaState::Stopped);
+    assert!(health.has_quorum && !health.replicas[6].is_attesting());
+    assert!(!health.can_replace_replica(health.replicas[0].id));
+    assert!(health.can_replace_replica(health.replicas[6].id));
 }
