@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Adds a column to a full export, and passes the file to `--ids-from` and `robot import`.
 
 --control omits the key rotation, so the export has no row for a retired key.

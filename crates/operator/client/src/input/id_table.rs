@@ -175,7 +175,8 @@ impl Header {
                     words.push(format_ambiguous_row(row));
                 }
                 self.ignore_cells(row, enrolled, list);
-            } else if self.is_retired_key_row(row) {
+            } else if id.is_empty() && self.has_retired_status(row) {
+                // `robot export` writes such a row for each retired key.
                 self.ignore_cells(row, enrolled, list);
             } else if id.is_empty() || !self.has_expected_width(row, id_index) {
                 words.push(format_ambiguous_row(row));
@@ -218,12 +219,11 @@ impl Header {
         })
     }
 
-    /// Returns whether `row` is a retired key of `robot export`, which names no robot.
-    fn is_retired_key_row(&self, row: &StringRecord) -> bool {
-        let cells = self.names.iter().zip(row);
-        let cells = Vec::from_iter(cells.filter(|(_, cell)| !cell.is_empty()));
+    fn has_retired_status(&self, row: &StringRecord) -> bool {
         row.len() == self.names.len()
-            && matches!(cells[..], [("key_hash", key), ("status", "retired")] if key.parse::<Digest>().is_ok())
+            && self.names.iter().zip(row).any(|(name, cell)| {
+                name.eq_ignore_ascii_case("status") && cell.eq_ignore_ascii_case("retired")
+            })
     }
 
     fn has_expected_width(&self, row: &StringRecord, id_index: usize) -> bool {

@@ -238,9 +238,12 @@ impl Header {
         Ok(())
     }
 
-    /// Returns the key of a row whose only other content is the status `retired`.
+    /// Returns the key of a row that has the status `retired`, and no ID or site.
     fn parse_retired_key(&self, record: &StringRecord) -> Option<Digest> {
-        let is_key_row = record.iter().filter(|cell| !cell.is_empty()).count() == 2
+        let is_key_row = [Column::Id, Column::Site]
+            .into_iter()
+            .all(|column| self.get_cell(record, column).is_empty())
+            && self.check_quoting(record).is_ok()
             && self.parse_cell(record, Column::Status) == Ok(RobotStatus::Retired);
         is_key_row.then(|| self.get_cell(record, Column::KeyHash).parse().ok())?
     }
