@@ -59,24 +59,16 @@ Each tester found bugs again. These tests became weaker and stayed so:
 The fixes for slow links (d105db3) and withdrawn gateway keys (d104a1a) were only read. Of the fixes of these testers' own finds, only that of the
 bridge's traffic had a further tester.
 
+A slowdown of 1.1 s after IPv4 fails at a site's only dual-stack gateway did not repeat: 1 of 13 rounds had 0.2 s, and 0 of 10 with 0.3.0.
+
 ## Leads that nobody has run
 
 - The zone table needs four signers with a connected feed. Two lying replicas and two suspended feeds might withhold it.
-- When one IP version of a site's only dual-stack gateway fails, agents slowed for up to 1.1 s in 3 of 6 rounds; 0.3.0 did not.
-- The library misses clock slew that occurs while an update waits unread in its socket.
 - A replaced replica's key might store a huge progress mark that hides its successor's rollbacks.
 - An offline backup counts a directory whose `progress.marks` is lost.
-- A gateway name with one unreachable address of several keeps silent robots unknown.
-- An operator's read of a gateway's status has a fixed timeout on a slow link.
-- Neighbours beyond the agent's 256 contacts are dropped without marking the report as truncated.
-- A firewall that admits only the agent's `listen_address` port would block joins and moves.
 - The disk forecast may be wrong for a week after a move to another file system.
 - The web test of the audit page's scroll position failed once under load (870 against 747), for an unknown cause.
-- The console's fixed 2 s for all reports may leave modes unknown above 1,000 robots on 0.5 Mbit/s.
 - A peer's response budget has no floor, so a replica that crashes repeatedly may catch up slowly.
 - With two hung replicas a gateway has one handshake permit left, which may delay its fetch of removed keys.
 - A replica that floods only by UDP is no longer suspended. With `flood_messages`, `testing/links/run flood` gave 1.52 to 1.58 times the traffic on loaded cores, against a limit of 1.5 and 1.36 for 0.3.0.
 - Two retransmissions of a compromised neighbour can return a robot to a withholding gateway.
-- After a pause of 5 s, the ROS 2 adapter once forwarded the old command at 0.3 m/s. A repeated `neighbours` key hides the first list.
-- A retired key's join request stays listed for 10 minutes, so its successor must be approved by key hash.
-- Moving a revoked robot ends its vehicle's pause at the former site.

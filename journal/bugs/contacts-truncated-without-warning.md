@@ -1,0 +1,12 @@
+# Neighbours beyond 256 are missing from a report that counts as complete
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** `robot explain --contacts` lists each robot that named the suspect or that it named, trusted or not, and says whose
+  reports have gaps (OP31). A check accepts 1,024 robots.
+- **Symptom:** a suspect named 257 neighbours in each check. The list had 256, and the suspect's reports counted as covering the
+  period.
+- **Cause:** `open_contact` in `crates/robot/agent/src/daemon/contacts.rs` refuses the 257th before the core sees it, so `ContactLog`
+  never sets `is_truncated`. The agent does not call `record_unlocated_contact`.
+- **Runs:** 2 of 2, and 0 of 1 with `--control`.
+- **Test:** `testing/regressions/clients/contacts-truncated-without-warning.py`, expected to fail.

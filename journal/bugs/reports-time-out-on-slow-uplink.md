@@ -1,0 +1,13 @@
+# Fixed timeouts hide a large site's reports on a slow uplink
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** the console shows robots' modes (CO1), and `robot explain --contacts` lists their contacts (OP31). The only stated need
+  of an uplink is inbound, from 0.5 Mbit/s, whatever the number of robots (DP17).
+- **Symptom:** with 0.5 Mbit/s from two gateways to the console, the modes of all 1,400 robots were unknown in 4 of 5 samples, and those
+  of 1,000 in 1 of 5. At 1 Mbit/s, half or all of 2,667 were unknown in 3 of 5. With 10,000 robots and 0.5 Mbit/s,
+  `robot explain --contacts --timeout 60` warned after 6 s that both gateways had closed the connection, in 2 of 2 calls.
+- **Cause:** the console fetches every report every 2 s, and `POLL_INTERVAL` in `crates/operator/console/src/monitor.rs` is also the
+  timeout. `CONNECTION_TIMEOUT` in `crates/server/gateway/src/runtime/status_server.rs` ends a response after 5 s, even if it advances.
+- **Controls:** no mode was unknown at 10 Mbit/s, and the contacts arrived at 4 Mbit/s.
+- **Test:** none in CI, because the results depend on timing. Limit the TCP traffic from the gateways' ports with `tc` to see them.

@@ -1,0 +1,11 @@
+# The ROS 2 adapter starts a standing robot with a command that is 5 s old
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** after 0.5 s without a command the adapter sends zero (CL21).
+- **Symptom:** a planner published one command of 1.5 m/s while the adapter was paused. When it resumed 5 s later, the drive got 1.5
+  m/s. By reading, zero follows only 0.5 s later.
+- **Cause:** `forward_commands` in `integrations/ros2/qlease_ros2/velocity.py` starts a command's timeout when it takes the command.
+  `NeighbourInput` instead dates a message from the previous poll.
+- **Runs:** 2 of 2, and 0 of 1 with `--control`.
+- **Test:** `testing/regressions/clients/ros2-forwards-expired-command.py`, expected to fail.

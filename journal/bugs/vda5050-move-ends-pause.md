@@ -1,0 +1,11 @@
+# Moving a revoked robot ends its vehicle's pause
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** the bridge pauses revoked robots, and sends a new action if the vehicle resumes (CL24, CL25).
+- **Symptom:** after `robot move` of a revoked robot to south, its vehicle, still on north's broker, resumed and got no `startPause`.
+  The robot was still revoked.
+- **Cause:** `RevokedRobots` in `integrations/vda5050/qlease_vda5050/revoked.py` lists only the revoked robots that are now registered
+  in its site. South's bridge reaches the vehicle only if both sites share a broker.
+- **Runs:** 2 of 2, and 0 of 1 with `--control`.
+- **Test:** `testing/regressions/clients/vda5050-move-ends-pause.py`, expected to fail.
