@@ -80,6 +80,8 @@ pub struct FeedFilter {
     pub version_min: SiteVersion,
     /// Omits all but one value of a chain in each [`THROTTLED_INTERVAL_MS`].
     pub is_throttled: bool,
+    /// Defers the attestations of a datagram route for this long after [`FeedMessage::CurrentEpoch`].
+    pub epoch_delay_ms: u16,
 }
 
 /// A message from a replica to a gateway.

@@ -139,7 +139,10 @@ pub(crate) struct Subscriber {
     idle_timeout: Duration,
     /// Until then, the uplink counts as congested.
     throttle_deadline: Option<MonotonicTime>,
+    /// Whether the filters defer the first attestations of an epoch.
+    has_epoch_delays: bool,
     next_standby_time: MonotonicTime,
+
     /// Since when the active quorum of a standby lags.
     lag_start_time: Option<MonotonicTime>,
     /// Secret. It advances with each token.
@@ -162,6 +165,8 @@ impl Subscriber {
             tick_credit_time: None,
             next_standby_time: MonotonicTime::ZERO,
             throttle_deadline: None,
+            has_epoch_delays: false,
+
             lag_start_time: None,
             token_seed: Digest(seed),
             probes: VecDeque::new(),
@@ -338,6 +343,11 @@ impl Subscriber {
             }
             FeedMessage::CurrentEpoch(epoch) => {
                 feed.connection.epoch.announced = Some(epoch);
+                // The feed is silent for the requested delay, which must not end its route.
+                let delay = Duration::from_millis(feed.connection.filter.epoch_delay_ms.into());
+                feed.state
+                    .apply_event(FeedEvent::ValueReceived(now + delay + self.idle_timeout));
+
                 return Ok(());
             }
             FeedMessage::UnknownSite => return Err(FeedError::UnknownSite),

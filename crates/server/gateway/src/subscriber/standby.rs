@@ -167,7 +167,7 @@ impl Subscriber {
         }
     }
 
-    fn is_uplink_thin(&self, now: MonotonicTime) -> bool {
+    pub(super) fn is_uplink_thin(&self, now: MonotonicTime) -> bool {
         let queued_feeds = self
             .feeds
             .iter()

@@ -251,6 +251,7 @@ fn filter_omits_earlier_versions_and_chain_values_from_one_feed() {
     let filter = FeedFilter {
         version_min: SiteVersion(5),
         is_throttled: true,
+        ..FeedFilter::default()
     };
     let link = LinkId::Gateway(create_client(FIRST_KEY));
     cluster.deliver_message(0, link, &FeedRequest::SetFilter(filter));
