@@ -1,16 +1,18 @@
-# The stall test fails on shared cores
+# Timed fault tests fail on shared cores
 
-- **Status:** avoided in CI; the mechanism is inferred
+- **Status:** fixed
 - **Found by:** CI, also before 0.3.0.
-- **Symptom:** Recovery took 5,820 ms against a limit of 4,000, beside two other scenarios and several builds. The load generator was 246 ms late at p99.
-- **Cause:** Lack of processor time. Six runs beside the regression scripts gave these figures, and four on idle cores 920 to 950 ms at an earlier commit.
+- **Symptom:** The stall test's recovery took 5,820 ms against a limit of 4,000. In another run, two other tests of `known_failures::` failed while
+  the load generator was 3.5 and 7.3 s late at p99. Each time, three scenarios shared eight cores with compilers of idle priority.
+- **Cause:** The generator's one thread lacked processor time, so its robots requested no leases. On the virtual machine of these runs, the host
+  withheld a quarter of the processor time, and the first use of memory stalled a core for up to 1 s, whatever the priority of the process.
 
-  | Generator lag p99, ms | 35 | 51 | 57 | 70 | 90 | 111 |
-  |---|--:|--:|--:|--:|--:|--:|
-  | Recovery, ms | 1,130 | 1,220 | 1,190 | 1,450 | 3,690 | 7,520 |
+  | Stall tests on four cores of a busy machine | Generator's longest lag, ms | Recovery, ms |
+  |---|--:|--:|
+  | One | 91 | 1,030 |
+  | Three at once | 2,844 to 4,905 | 5,340 to 7,200 |
 
-  At a tenth of the fleet, one robot is over 1% of a small site, and each brief relapse within 3 s extends the recovery. No failing run was traced, so a
-  [late recovery of the product](late-recovery-after-stall.md) is not ruled out.
-- **Fix:** CI runs the test alone on its cores, after the other scenarios. Its limit, workload and seed are unchanged.
-- **Cost:** About a minute of CI.
-- **Test:** `fleet_recovers_from_a_3_s_and_a_60_s_stall_with_bounded_memory`.
+- **Fix:** CI finishes its builds and writes them back before it starts a cluster, and runs these tests one at a time on their own cores. Their limits,
+  workloads and seeds are unchanged. Running only the stall test alone was not enough.
+- **Cost:** About three minutes in one of CI's concurrent groups.
+- **Test:** `.ci/steps/30-fault-injection`.
