@@ -429,6 +429,35 @@ and its limit are unchanged.
 entry, and `lift_is_complete` requires that a lifted revocation covers only robots that the command named as failed. Neither finds a violation
 in the history of seed 9501, which has 49 such lifts. Each of the 52 checks has a test that makes it fail.
 
+## Recorded histories of ea722223
+
+A model that wrote none of the code ran an earlier model's recorder and checker, which are independent of `audit/`, on unchanged release programs.
+Each of six runs had seven replicas, three gateways and eight agents in separate network namespaces, on four shared cores, for 170 or 200 s.
+Two replicas were Byzantine, or had their disks emptied, damaged or rolled back. Any process could be killed, paused or disconnected.
+
+The histories have 349 faults, 2,046 acknowledged decisions, 3,647 reads, 395 verified leases and 424,549 trusting verdicts. None shows a lost
+decision or wrong trust. Trust ended at most 2,035 ms after the command's exit.
+
+| Promises of `shared/PROMISES.md` | Check |
+|---|---|
+| P1, B6, B13, R3, R5, AG6, AG8 to AG10, OP1, OP5, OP8, OP21, OP22, EK18, SE2, SE10 to SE12 | Each response agrees with a replay of the final log, read after a restart of all replicas. |
+| P2 (expiry), P3, P4 (served leases), B4, B5, B15, R9, AG1, AG11, RA3, RA13, EK15 | Each verdict, lease and message agrees with the replayed states and the faults' intervals. |
+| B10, AG23, LG9, EK9 | At the end all servers are ready, and each agent trusts exactly its admitted peers. |
+| R8 | Trust ends although the replicas cannot reach each other to commit a revocation. |
+| OP9, OP11, EK2 (count) | Resent removals are in force, unsent and discarded ones are not in the log, and no token exceeds its count. |
+| B20, OP34 | 179 backups cover all earlier acknowledgements. A restore keeps each removal, and the exported log verifies. |
+| R11, AG22, AG26, AG27, OP13, EK23 to EK25 | 47 separate rounds had one or two faulty replicas and 71 epoch changes, many with crashes. Revocations and leases worked with as many more replicas stopped as `status` allowed. |
+| SE17 (gateway keys) | A withdrawn key lost the reports within one 5 s poll, with seven, five and three replicas reachable. |
+
+Four results of the checker are not violations. Three are documented exits with code 3, of `backup restore` and `decision resend`. The fourth called
+a revocation's correction forged, because the command prints its digest only after the submission.
+
+Slow links showed two bugs: [a false quorum alert](bugs/console-read-causes-false-quorum-alert.md) and
+[leases that end in a large import](bugs/large-import-ends-site-leases.md).
+
+Not checked: latency and scale (P5, B1 to B3, B8, B9), clock faults (R7), power loss and full disks, leases that no gateway served, lying gateways,
+the rules of feeds and sessions, client libraries, connectors, the console's other promises, upgrades, deployment, alerts and limits on input.
+
 ## Not done
 
 - No run on separate machines had an old disk, a replacement or a clock fault.
