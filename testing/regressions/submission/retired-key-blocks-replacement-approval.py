@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """A joined robot is retired and released, and its replacement joins with the same ID and token.
 
 --control gives the replacement another ID.

@@ -41,6 +41,9 @@ pub struct WaitingRobot {
     pub is_approvable: bool,
     #[serde(skip)]
     record: RobotRecord,
+    /// Whether the ID once had this key, which the replicas therefore reject.
+    #[serde(skip)]
+    is_former_enrolment: bool,
 }
 
 /// One robot to approve. Its text form is `ID` or `ID=KEY_HASH`.
@@ -105,11 +108,16 @@ impl Client {
                 key_hash,
                 age_s,
                 problem: None,
-                is_approvable: false,
+                is_approvable: (record.as_ref())
+                    .is_none_or(|record| record.status == RobotStatus::Unenrolled),
+                is_former_enrolment: false,
                 record: record.unwrap_or_default(),
             })
             .collect();
-        set_problems(&mut robots);
+        let mut id_counts = HashMap::<Digest, usize>::new();
+        for robot in &robots {
+            *id_counts.entry(robot.key_hash).or_default() += 1;
+        }
         robots.retain(|robot| {
             let enrolment = robot.record.enrolment.as_ref();
             enrolment.is_none_or(|enrolment| enrolment.key_hash != robot.key_hash)
@@ -125,6 +133,7 @@ impl Client {
             Err(ClientError::LogUnavailable(_)) if is_covered => robots.len(),
             Err(error) => return Err(error.into()),
         };
+        set_problems(&mut robots, &id_counts);
         Ok(WaitingList {
             token,
             robots,
@@ -133,7 +142,7 @@ impl Client {
         })
     }
 
-    /// Counts the `robots` that were enrolled with their requested key, and gives each a problem. A
+    /// Marks and counts the `robots` that were enrolled with their requested key. A
     /// gateway keeps a request after its approval, so it is listed again after a retirement, a release
     /// or a key rotation.
     async fn mark_former_enrolments(
@@ -145,7 +154,10 @@ impl Client {
             .collect();
         let mut enrolments = HashSet::new();
         self.walk_histories::<()>(cursors, usize::MAX, |_, change, _| {
-            if let RobotAction::Enrol { key_hash, .. } = change.action {
+            if let RobotAction::Enrol { key_hash, .. }
+            | RobotAction::EnrolRevoked { key_hash, .. }
+            | RobotAction::RotateKey { key_hash, .. } = change.action
+            {
                 enrolments.insert((change.robot_id.clone(), key_hash));
             }
             ControlFlow::Continue(true)
@@ -153,9 +165,7 @@ impl Client {
         .await?;
         robots.retain(|robot| enrolments.contains(&(robot.id.clone(), robot.key_hash)));
         for robot in &mut robots {
-            robot.problem.get_or_insert_with(|| {
-                "ID was enrolled with this key before its release; join with a new key".into()
-            });
+            robot.is_former_enrolment = true;
         }
         Ok(robots.len())
     }
@@ -211,7 +221,8 @@ impl WaitingList {
         let robot = self.robots[self.robots.partition_point(|robot| robot.id < *id)..]
             .iter()
             .take_while(|robot| robot.id == *id)
-            .find(|robot| key_hash.is_none_or(|key_hash| key_hash == robot.key_hash))
+            .filter(|robot| key_hash.is_none_or(|key_hash| key_hash == robot.key_hash))
+            .min_by_key(|robot| robot.is_former_enrolment)
             .ok_or("no such robot waits with this join token")?;
         match &robot.problem {
             Some(problem) if key_hash.is_none() || !robot.is_approvable => Err(problem),
@@ -220,23 +231,24 @@ impl WaitingList {
     }
 }
 
-/// `robots` must be in ID order.
-fn set_problems(robots: &mut [WaitingRobot]) {
-    let mut id_counts = HashMap::<Digest, usize>::new();
-    for robot in robots.iter() {
-        *id_counts.entry(robot.key_hash).or_default() += 1;
-    }
+/// `robots` must be in ID order. `id_counts` has the number of requested IDs for each key hash.
+fn set_problems(robots: &mut [WaitingRobot], id_counts: &HashMap<Digest, usize>) {
     for claimants in robots.chunk_by_mut(|left, right| left.id == right.id) {
-        let key_count = claimants.len();
+        let key_count = claimants
+            .iter()
+            .filter(|robot| !robot.is_former_enrolment)
+            .count();
         for robot in claimants {
             let remedy =
                 "read the hash with `qlease-agent enrolment` on the robot, and approve ID=KEY_HASH";
-            robot.is_approvable = robot.record.status == RobotStatus::Unenrolled;
             robot.problem = match (robot.record.status, id_counts[&robot.key_hash]) {
                 (RobotStatus::Active, _) => Some("ID is already enrolled with another key".into()),
                 (status @ (RobotStatus::Revoked | RobotStatus::Retired), _) => {
                     Some(format!("ID is {status}"))
                 }
+                _ if robot.is_former_enrolment => Some(
+                    "ID was enrolled with this key before its release; join with a new key".into(),
+                ),
                 _ if key_count > 1 => Some(format!("{key_count} keys claim this ID; {remedy}")),
                 (_, id_count @ 2..) => Some(format!("{id_count} IDs claim this key; {remedy}")),
                 _ => None,
