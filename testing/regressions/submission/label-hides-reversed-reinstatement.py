@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Resends a revocation from a clock 10 minutes fast, after a reinstatement and a label change.
 
 --control omits the label change.

@@ -17,7 +17,6 @@ use qlease_registry::{
 };
 
 pub(crate) use self::identity::get_change_identity;
-use self::later_changes::AddedTrust;
 pub(crate) use self::later_changes::{AppliedEntry, Baseline};
 pub use self::state::SignedChange;
 use self::state::{AttemptResult, DecisionAttempts, is_unknown_id};
@@ -150,6 +149,25 @@ impl Client {
             Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
             Err(error) => return Err(AttemptError::Unverifiable(error)),
         };
+        self.update_reversed_entries(change).await
+    }
+
+    /// Finds the trust that the removals of a repeated `change` reversed, if they are still in force.
+    async fn update_reversed_entries(&self, change: &mut SignedChange) -> Result<(), AttemptError> {
+        let Some(first) = change.decisions.first().filter(|_| change.is_repeated) else {
+            return Ok(());
+        };
+        let undone_ids =
+            BTreeSet::from_iter(change.undone_ids.iter().map(|undone| undone.id.as_str()));
+        let mut entries = change.list_applied_entries();
+        entries.retain(|entry| !undone_ids.contains(entry.get_robot_id().as_str()));
+        let result =
+            self.list_reversed_entries(&entries, first.decision.created_at, &change.baseline);
+        change.reversed_entries = match result.await {
+            Ok(descriptions) => descriptions,
+            Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
+            Err(error) => vec![format!("possibly one that cannot be read ({error})")],
+        };
         Ok(())
     }
 
@@ -190,7 +208,7 @@ impl Client {
     async fn compare_with_log(&self, change: &mut SignedChange) -> Result<(), AttemptError> {
         let created_at = change.decisions[0].decision.created_at;
         let result = match &change.added_trust {
-            Some(added_trust) => Ok(AddedTrust::Blocking(added_trust.clone())),
+            Some(added_trust) => Ok(Some(added_trust.clone())),
             None => {
                 let entries = change.list_entries().map(|(entry, _)| entry);
                 let removals = entries
@@ -202,14 +220,11 @@ impl Client {
             }
         };
         let cause = match result {
-            Ok(AddedTrust::Unordered(entries)) => {
-                change.reversed_entries = entries;
-                return Ok(());
-            }
+            Ok(None) => return Ok(()),
             // Replicas that refuse the key for a read apply no new decision of it either.
             Err(ClientError::Rejected(_)) => return Ok(()),
             Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
-            Ok(AddedTrust::Blocking(added_trust)) => change.added_trust.insert(added_trust).clone(),
+            Ok(Some(added_trust)) => change.added_trust.insert(added_trust).clone(),
             Err(error) => format!("the changes since then are unknown: {error}"),
         };
         for (signed, state) in change.decisions.iter().zip(&change.states) {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use qlease_core::{RobotId, WallTime};
 use qlease_registry::{
-    DecisionDigest, Outcome, Revocations, RobotAction, RobotChange, RobotRecord, RobotStatus,
-    SignedDecision,
+    DecisionDigest, LogEntry, Outcome, Revocations, RobotAction, RobotChange, RobotRecord,
+    RobotStatus, SignedDecision,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,14 +34,6 @@ pub(crate) struct Baseline {
     is_sequence_recent: bool,
 }
 
-/// The trust that a change would reverse and that its [`Baseline`] does not include.
-pub(super) enum AddedTrust {
-    /// Describes an entry that needs the operator's confirmation.
-    Blocking(String),
-    /// Describes the entries of unknown order, if any. They do not hold the change back.
-    Unordered(Vec<String>),
-}
-
 /// An entry that the decision with `digest` applied at the audit log `sequence`.
 pub(crate) struct AppliedEntry<'a> {
     change: &'a RobotChange,
@@ -49,6 +41,8 @@ pub(crate) struct AppliedEntry<'a> {
     sequence: u64,
     /// The robot's version after the entry.
     version: u64,
+    /// The audit log sequence of the robot's previous entry.
+    previous_sequence: u64,
 }
 
 impl Baseline {
@@ -66,6 +60,14 @@ impl Baseline {
     pub(super) fn set_position(&mut self, position: LogPosition, created_at: WallTime) {
         self.known_sequence = position.sequence;
         self.is_sequence_recent = created_at <= position.observed_at + POSITION_AGE_MAX;
+    }
+
+    /// Returns whether the baseline includes the entry at `sequence` that gave `robot_id` its `version`.
+    fn includes_entry(&self, robot_id: &RobotId, version: u64, sequence: u64) -> bool {
+        match self.versions.get(robot_id) {
+            Some(&previewed) => version <= previewed,
+            None => sequence <= self.known_sequence,
+        }
     }
 
     /// Returns whether `version` directly follows the one that the preview showed for `robot_id`.
@@ -87,15 +89,24 @@ impl<'a> AppliedEntry<'a> {
         changes
             .zip(outcomes)
             .filter_map(|(change, outcome)| match *outcome {
-                Outcome::Applied { version, .. } => Some(Self {
+                Outcome::Applied {
+                    version,
+                    previous_sequence,
+                    ..
+                } => Some(Self {
                     change,
                     digest,
                     sequence,
                     version,
+                    previous_sequence,
                 }),
                 Outcome::Rejected(_) => None,
             })
             .collect()
+    }
+
+    pub(super) fn get_robot_id(&self) -> &RobotId {
+        &self.change.robot_id
     }
 
     /// Returns whether this zone removal followed an unseen entry. After a move it removes nothing.
@@ -260,7 +271,7 @@ impl Client {
         Ok(missed)
     }
 
-    /// Finds the entries that `removals` would reverse and that `baseline` does not include.
+    /// Describes an entry that `removals` would reverse and that needs the operator's confirmation.
     ///
     /// An entry blocks if it follows a previewed version or a recent log position, whatever its
     /// author's clock says. Otherwise its order is unknown. It then blocks a retirement, and another
@@ -271,22 +282,20 @@ impl Client {
         removals: BTreeMap<&RobotId, &RobotAction>,
         created_at: WallTime,
         baseline: &Baseline,
-    ) -> Result<AddedTrust, ClientError> {
+    ) -> Result<Option<String>, ClientError> {
         let robots = self
             .get_robots_with_ids(removals.keys().copied().cloned().collect())
             .await?;
         let cursors = robots
             .iter()
-            .filter(|(id, record)| match baseline.versions.get(id) {
-                Some(&version) => record.version > version,
-                None => record.last_sequence > baseline.known_sequence,
+            .filter(|(id, record)| {
+                !baseline.includes_entry(id, record.version, record.last_sequence)
             })
             .map(|(id, record)| (id, record.last_sequence))
             .collect();
         let author = self.compute_key_fingerprint();
         // The reinstatements whose previous entry is still to be read, and those that count.
         let (mut candidates, mut reinstatements) = (BTreeMap::new(), BTreeMap::new());
-        let mut unordered_entries = Vec::new();
         let later_entry = self.walk_histories(cursors, usize::MAX, |entry, change, is_first| {
             let (robot_id, decision) = (&change.robot_id, &entry.signed.decision);
             if let Some((robot_id, description)) = candidates.remove_entry(robot_id) {
@@ -300,10 +309,8 @@ impl Client {
             };
             let previewed_version = baseline.versions.get(robot_id);
             // The entry names a version (R5), so if it is older, all before it are older too.
-            let is_older = match previewed_version {
-                Some(&version) => expected_version < version,
-                None => entry.record.sequence <= baseline.known_sequence,
-            };
+            let is_older =
+                baseline.includes_entry(robot_id, expected_version + 1, entry.record.sequence);
             // An import can add trust and then remove it in one change.
             if is_older || decision.author == author && decision.created_at == created_at {
                 return ControlFlow::Continue(false);
@@ -316,13 +323,7 @@ impl Client {
             if !is_reversed_by(&change.action, removal) {
                 return ControlFlow::Continue(ignores_clocks || is_concurrent);
             }
-            let description = format!(
-                "{} applied `{}` to {robot_id} (signed at {}, log sequence {})",
-                entry.get_author_name(),
-                change.action.get_name(),
-                format_time(decision.created_at),
-                entry.record.sequence
-            );
+            let description = describe_entry(entry, change);
             if previewed_version.is_some() || decision.created_at > created_at {
                 return ControlFlow::Break(format!("since then {description}"));
             }
@@ -337,22 +338,76 @@ impl Client {
                 && matches!(change.action, RobotAction::Reinstate { .. })
                 && *removal == RobotAction::Revoke;
             if is_candidate {
-                candidates.insert(robot_id.clone(), description.clone());
+                candidates.insert(robot_id.clone(), description);
             }
-            unordered_entries.push(description);
             ControlFlow::Continue(is_candidate)
         });
         let later_entry = later_entry.await?;
         let is_repetition = reinstatements.len() == removals.len();
-        let blocking_entry = later_entry.or_else(|| {
+        Ok(later_entry.or_else(|| {
             let (_, description) = reinstatements.pop_first().filter(|_| is_repetition)?;
             Some(format!("possibly after that {description}"))
-        });
-        Ok(blocking_entry.map_or(
-            AddedTrust::Unordered(unordered_entries),
-            AddedTrust::Blocking,
-        ))
+        }))
     }
+
+    /// Describes, for each applied removal in `entries`, the last entry that it reversed, unless
+    /// `baseline` includes that entry or it is the robot's first.
+    ///
+    /// A removal names no version (R5), so an entry can commit between [`Self::find_added_trust`] and
+    /// the removal. The history before an applied entry is final, and reading it delays no removal.
+    pub(super) async fn list_reversed_entries(
+        &self,
+        entries: &[AppliedEntry<'_>],
+        created_at: WallTime,
+        baseline: &Baseline,
+    ) -> Result<Vec<String>, ClientError> {
+        let removals: BTreeMap<_, _> = (entries.iter())
+            .filter(|entry| entry.change.action.only_removes_trust())
+            .map(|entry| (&entry.change.robot_id, entry))
+            .collect();
+        let cursors = (removals.iter())
+            // Version 1 is the first entry, whose decision can be a whole import.
+            .filter(|(robot_id, removal)| {
+                removal.version > 2
+                    && !baseline.includes_entry(
+                        robot_id,
+                        removal.version - 1,
+                        removal.previous_sequence,
+                    )
+            })
+            .map(|(&robot_id, removal)| (robot_id, removal.previous_sequence))
+            .collect();
+        let author = self.compute_key_fingerprint();
+        let mut descriptions = Vec::new();
+        self.walk_histories::<()>(cursors, usize::MAX, |entry, change, is_first| {
+            let (robot_id, decision) = (&change.robot_id, &entry.signed.decision);
+            let Some(expected_version) = change.action.get_expected_version() else {
+                return ControlFlow::Continue(true);
+            };
+            if is_first
+                || baseline.includes_entry(robot_id, expected_version + 1, entry.record.sequence)
+                || decision.author == author && decision.created_at == created_at
+            {
+                return ControlFlow::Continue(false);
+            }
+            let is_reversed = is_reversed_by(&change.action, &removals[robot_id].change.action);
+            descriptions.extend(is_reversed.then(|| describe_entry(entry, change)));
+            ControlFlow::Continue(!is_reversed && expected_version > 1)
+        })
+        .await?;
+        Ok(descriptions)
+    }
+}
+
+fn describe_entry(entry: &LogEntry, change: &RobotChange) -> String {
+    format!(
+        "{} applied `{}` to {} (signed at {}, log sequence {})",
+        entry.get_author_name(),
+        change.action.get_name(),
+        change.robot_id,
+        format_time(entry.signed.decision.created_at),
+        entry.record.sequence
+    )
 }
 
 fn create_undone_id(robot_id: &RobotId, message: String) -> UnappliedId {

@@ -47,6 +47,8 @@ pub(crate) struct ClusterState {
     pub(crate) request_counts: [usize; 7],
     /// The number of requests for audit log entries to each replica.
     pub(crate) log_request_counts: [usize; 7],
+    /// A decision that commits directly before the next submitted one.
+    pub(crate) concurrent_decision: Option<SignedDecision>,
     keys: TestCluster,
     pub(crate) records: MemoryRecords,
     epoch_changes: Vec<EpochChange>,
@@ -75,6 +77,7 @@ impl MockCluster {
             submission_count: 0,
             request_counts: [0; 7],
             log_request_counts: [0; 7],
+            concurrent_decision: None,
             keys: keys.clone(),
             records: MemoryRecords::default(),
             epoch_changes: Vec::new(),
@@ -188,6 +191,9 @@ impl ClusterState {
             (Behaviour::Unavailable, _) => Response::Unavailable("recovering".into()),
             (Behaviour::Rejecting, _) => Response::Rejected(Rejection::RemovedOperator(*caller)),
             (_, Request::Submit(signed)) => {
+                if let Some(concurrent) = self.concurrent_decision.take() {
+                    self.apply_decision(&concurrent);
+                }
                 self.apply_decision(&signed);
                 self.create_receipt(index, signed.compute_digest())
             }

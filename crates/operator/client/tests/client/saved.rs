@@ -209,6 +209,40 @@ async fn an_admission_with_an_earlier_timestamp_holds_a_previewed_removal_and_an
     }
 }
 
+/// Resends a revocation of `twin`, which is reinstated between the resend's check and its commit.
+async fn resend_during_reinstatement(has_versions: bool) -> ChangeReport {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut plan = plan_with_quorum(&cluster.client, "twin", RobotOperation::Revoke).await;
+    plan.robots.retain(|_| has_versions);
+    connect_with_pending_directory(&cluster, directory.path()).sign_change(plan, "stolen");
+    cluster.revoke_robot("twin").await;
+    let plan = plan_with_quorum(&cluster.client, "twin", RobotOperation::Reinstate).await;
+    let reinstatement = cluster.client.sign_change(plan, "").decisions.remove(0);
+    cluster.lock_state().concurrent_decision = Some(reinstatement);
+    resend_change(&cluster, directory.path()).await
+}
+
+#[tokio::test]
+async fn a_resend_names_a_concurrent_reinstatement_that_it_reverses() {
+    for has_versions in [false, true] {
+        let report = resend_during_reinstatement(has_versions).await;
+        assert_eq!(report.state, ChangeState::Acknowledged);
+        let [entry] = report.reversed_entries.try_into().unwrap();
+        assert!(entry.contains("`reinstate` to twin"), "{entry}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug resend-reverses-concurrent-reinstatement")]
+async fn a_resend_asks_before_it_reverses_a_concurrent_reinstatement() {
+    assert_eq!(
+        resend_during_reinstatement(true).await.state,
+        ChangeState::NeedsConfirmation,
+        "known bug resend-reverses-concurrent-reinstatement"
+    );
+}
+
 #[tokio::test]
 async fn another_action_on_an_unknown_id_keeps_its_saved_revocation() {
     for ids in ["new", "new, twin"] {
