@@ -327,9 +327,7 @@ impl Client {
             if now >= sample_time {
                 sample_time = now + LINK_SAMPLE_INTERVAL;
                 if self.extends_read_deadlines
-                    && let Some(time) = self
-                        .transport
-                        .poll_slow_link_time(lane, &channel.trust_bundle)
+                    && let Some(time) = self.transport.poll_slow_link_time(&channel.trust_bundle)
                 {
                     let time_max = start_time + self.timeout * SLOW_LINK_TIMEOUT_COUNT_MAX;
                     submission.restart_timeout(time.min(time_max));

@@ -113,33 +113,33 @@ impl Transport {
         replica_ids
     }
 
-    /// Returns when a partial frame from `replica_id` last advanced on [`Lane::General`].
+    /// Returns when a partial frame to or from `replica_id` last advanced on [`Lane::General`].
     pub(crate) fn poll_progress_time(&self, replica_id: ReplicaId) -> Option<MonotonicTime> {
-        self.poll_lane_progress_time(replica_id, Lane::General)
+        let connection = self.get_connection(replica_id, Lane::General);
+        Some(self.to_monotonic_time(connection.poll_progress_time()?))
     }
 
-    /// Returns the last time since which partial frames from more than f replicas advanced on `lane`.
-    pub(crate) fn poll_slow_link_time(
-        &self,
-        lane: Lane,
-        bundle: &TrustBundle,
-    ) -> Option<MonotonicTime> {
+    /// Returns the last time since which partial frames to or from more than f replicas advanced. Both
+    /// lanes count, because they share the link and TCP can starve either.
+    pub(crate) fn poll_slow_link_time(&self, bundle: &TrustBundle) -> Option<MonotonicTime> {
         let mut progress = CallProgress::default();
-        for replica_id in bundle.iter_replica_ids() {
-            if let Some(time) = self.poll_lane_progress_time(replica_id, lane) {
-                progress.record_progress(replica_id, time);
+        for (replica_id, lanes) in bundle.iter_replica_ids().zip(&self.connections) {
+            let times = lanes
+                .iter()
+                .filter_map(|connection| connection.poll_progress_time());
+            if let Some(time) = times.max() {
+                progress.record_progress(replica_id, self.to_monotonic_time(time));
             }
         }
         progress.find_slow_link_time(bundle)
     }
 
-    fn poll_lane_progress_time(&self, replica_id: ReplicaId, lane: Lane) -> Option<MonotonicTime> {
-        let time = self.get_connection(replica_id, lane).poll_progress_time()?;
-        Some(MonotonicTime::ZERO + time.duration_since(self.start_time))
-    }
-
     pub(crate) fn set_log_source(&self, replica_id: ReplicaId) {
         self.log_source.store(replica_id.0, Ordering::Relaxed);
+    }
+
+    fn to_monotonic_time(&self, instant: Instant) -> MonotonicTime {
+        MonotonicTime::ZERO + instant.duration_since(self.start_time)
     }
 
     fn to_instant(&self, time: MonotonicTime) -> Instant {

@@ -4,6 +4,7 @@
 //! attestations of every other connection on it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
@@ -119,6 +120,11 @@ fn read_socket_state(socket: RawFd) -> Option<SocketState> {
         outstanding_size: unacknowledged_size
             .saturating_sub(info.tcpi_sacked as usize * segment_size),
     })
+}
+
+/// Returns the stream offsets of the bytes that were written to `socket` and are not acknowledged.
+pub(crate) fn read_unacknowledged_range(socket: RawFd) -> Option<Range<u64>> {
+    read_socket_state(socket).map(|state| state.acknowledged_size..state.written_size)
 }
 
 /// Returns the bytes that `socket` has received in order, or `None` if the kernel does not report them.

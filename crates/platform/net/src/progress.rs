@@ -1,7 +1,8 @@
-//! Detects that a frame is arriving over a slow link.
+//! Detects that a frame is arriving or leaving over a slow link.
 //!
 //! It reads the kernel's byte counter, because TLS yields nothing until a record of 16 KiB is complete.
 
+use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -9,10 +10,12 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::FrameReader;
-use crate::pacer::read_received_size;
+use crate::pacer::{read_received_size, read_unacknowledged_range};
 
 /// The shortest time between two samples. On a fast link, a frame completes within it.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(50);
+/// The same for the send queue. It exceeds the round trip of an uncongested link.
+const SEND_SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(700);
 
 /// Observes one connection at a time, such as that of a [`crate::Link`]. Clones share their state.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +28,9 @@ struct ProgressState {
     /// The time and the received size of the last sample, unless a frame has completed since.
     sample: Option<(Instant, u64)>,
     progress_time: Option<Instant>,
+    /// The time and the unacknowledged stream offsets of the last sample of the send queue.
+    send_sample: Option<(Instant, Range<u64>)>,
+    send_progress_time: Option<Instant>,
 }
 
 /// A reader that reports to a [`ProgressMonitor`] until it is dropped.
@@ -51,12 +57,33 @@ impl ProgressMonitor {
         state.progress_time
     }
 
+    /// Like [`Self::poll_progress_time`], but for the last time at which the peer had acknowledged
+    /// some, and not all, of the bytes that were queued at the previous sample.
+    pub fn poll_send_progress_time(&self) -> Option<Instant> {
+        let mut state = self.lock_state();
+        let (state, now) = (state.as_mut()?, Instant::now());
+        if (state.send_sample.as_ref())
+            .is_none_or(|(time, _)| now >= *time + SEND_SAMPLE_INTERVAL_MIN)
+        {
+            let range = read_unacknowledged_range(state.socket)?;
+            let acknowledged_size = range.start;
+            if let Some((_, previous)) = state.send_sample.replace((now, range))
+                && (previous.start + 1..previous.end).contains(&acknowledged_size)
+            {
+                state.send_progress_time = Some(now);
+            }
+        }
+        state.send_progress_time
+    }
+
     /// Observes `reader` until the result is dropped.
     pub fn attach_reader(&self, reader: FrameReader) -> MonitoredReader {
         *self.lock_state() = Some(ProgressState {
             socket: reader.socket,
             sample: None,
             progress_time: None,
+            send_sample: None,
+            send_progress_time: None,
         });
         MonitoredReader {
             reader,

@@ -94,8 +94,12 @@ impl ReplicaConnection {
         self.lock_state().peer.clone().map(|(key, _)| key)
     }
 
+    /// Returns when a partial frame last advanced in either direction.
     pub(super) fn poll_progress_time(&self) -> Option<Instant> {
-        self.lock_state().progress.poll_progress_time()
+        let progress = &self.lock_state().progress;
+        progress
+            .poll_progress_time()
+            .max(progress.poll_send_progress_time())
     }
 
     pub(super) fn register_request(
