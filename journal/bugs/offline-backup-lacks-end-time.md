@@ -4,5 +4,13 @@
 - **Found by:** a model, by reading during a related fix.
 - **Symptom:** Its restore cannot say from which time on revocations are missing. The same holds for a backup of 0.3.0.
 - **Cause:** No block records a time, and [an author's clock can be wrong](backup-time-hides-later-revocation.md).
-- **Fix:** Not attempted. The restore says that the time is unknown.
+- **Requirement:** The backup must hold every decision that was acknowledged before the printed time. A later time makes the runbook
+  reinstate a revoked robot, whereas an unknown one only costs a longer review. So the restore says that the time is unknown.
+- **Tried:** The modification time of `progress.marks`, and the time of the command. Three directories were copied 10 s after their replicas
+  stopped. With `cp -a` the files' time was right, but with `cp -r` it was that of the copy. Both backups counted as complete, and
+  neither can show whether the replicas ran again meanwhile. So both times can be too late.
+- **No fix is possible** for a file of 0.3.0, which has no such time. Nor do the commit times of one or two directories give one: the
+  other five replicas can acknowledge a revocation before those two commit an earlier block.
+- **Not attempted:** Replicas could store their clock in each progress record. The earliest of three directories would be a valid time,
+  but only for a backup that already reports itself complete.
 - **Test:** `testing/regressions/recovery/offline-backup-lacks-end-time.py`, expected to fail.
