@@ -24,43 +24,14 @@ from submission_harness import (
 )
 
 OFFSET_S = 0 if IS_CONTROL else 120
-# The programs call the vDSO directly, so the library redirects the process's private copy of it.
-# It needs x86-64.
-CLOCK_LIBRARY_SOURCE = r"""
-#include <dlfcn.h>
-#include <stdio.h>
-#include <string.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-static int read_clock(clockid_t clock, struct timespec *time) {
-  int result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME) time->tv_sec += OFFSET_S;
-  return result;
-}
-__attribute__((constructor)) static void redirect_clock(void) {
-  unsigned long start = 0, end = 0;
-  char line[512];
-  FILE *maps = fopen("/proc/self/maps", "r");
-  while (fgets(line, sizeof line, maps))
-    if (strstr(line, "[vdso]")) sscanf(line, "%lx-%lx", &start, &end);
-  fclose(maps);
-  if (mprotect((void *)start, end - start, PROT_READ | PROT_WRITE | PROT_EXEC)) _exit(2);
-  unsigned char jump[12] = {0x48, 0xb8, [10] = 0xff, 0xe0};
-  void *target = read_clock;
-  memcpy(jump + 2, &target, sizeof target);
-  void *vdso = dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD);
-  memcpy(dlsym(vdso, "__vdso_clock_gettime"), jump, sizeof jump);
-}
-"""
+CLOCK_SOURCE_FILE = Path(__file__).resolve().parents[1] / "clock_offset.c"
 
 
 def save_retirement() -> None:
     """Makes eva's console sign a retirement of amr-1 while it reaches no replica."""
-    Path("clock.c").write_text(CLOCK_LIBRARY_SOURCE)
-    compiler_options = ["-shared", "-fPIC", f"-DOFFSET_S={OFFSET_S}"]
-    subprocess.run(["cc", *compiler_options, "-o", "clock.so", "clock.c"], check=True)
+    Path("offset").write_bytes(OFFSET_S.to_bytes(8, "little"))
+    os.environ["CLOCK_OFFSET_FILE"] = str(Path("offset").resolve())
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "clock.so", CLOCK_SOURCE_FILE], check=True)
     proxy = Proxy()
     os.environ["LD_PRELOAD"] = str(Path("clock.so").resolve())
     start_console("eva/proxy.toml")
