@@ -1,6 +1,6 @@
 # A move discards the robot's unreported contacts
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot that named the suspect or that it named, trusted or not, and says whose
   reports have gaps (OP31). Reports have a gap only if the agent was not running or had no gateway for four minutes.
@@ -9,4 +9,6 @@
   with its current interval and its queue. By reading, the reload of a newer trust bundle does the same, and the robot counts as
   uncovered for that interval.
 - **Runs:** 2 of 2, and 0 of 1 with `--control`.
-- **Test:** `testing/regressions/clients/contacts-lost-at-move.py`, expected to fail.
+- **Fix:** `replace_robot`, which both cases use, passes the log to the new core. That sends it to the new site's gateways.
+- **Cost:** none.
+- **Test:** `testing/regressions/clients/contacts-lost-at-move.py`.

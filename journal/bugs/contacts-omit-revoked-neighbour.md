@@ -1,6 +1,6 @@
 # A suspect's contact leaves the list once it is revoked or moved
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot that named the suspect or that it named, trusted or not, and says whose
   reports have gaps (OP31).
@@ -10,4 +10,8 @@
   robots that have a grant in the site or have reported to that gateway, and drops the others. Each robot reports to only one gateway,
   which need not be the suspect's.
 - **Runs:** 2 of 2, and 0 of 1 with `--control`.
-- **Test:** `testing/regressions/clients/contacts-omit-revoked-neighbour.py`, expected to fail.
+- **Fix:** a second query, `ListContactHashes`, returns the suspect's hashes. The client matches them against the robots of all sites'
+  gateways, and the rest against the registry. It warns of hashes that match no robot, and of a gateway that does not answer the query.
+- **Cost:** one more connection to each gateway, and 16 bytes or more for each sensed robot. If the suspect named a retired or unknown ID,
+  the command reads the whole registry.
+- **Test:** `testing/regressions/clients/contacts-omit-revoked-neighbour.py`.

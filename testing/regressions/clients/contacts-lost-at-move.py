@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """A robot passes a suspect, and is then moved to south. The control omits the move."""
 
 import json

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """A suspect names three robots without agents. Then one of them is revoked and one is moved.
 
 The control changes neither.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """A suspect names 257 neighbours in each check. The control names 256."""
 
 import json

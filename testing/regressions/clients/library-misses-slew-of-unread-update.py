@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Freezes an agent after a renewal that its paused application has not read, while clocks lose 10%.
 
 The control does not pause the application.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Makes one check for each of two sensors in every cycle. Only the second sees a robot, without ID.
 
 The control omits the first check.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Explains a slowed robot while one of the two addresses of its gateways' name has no gateway.
 
 The control configures the same two addresses without the name.

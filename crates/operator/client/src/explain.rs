@@ -210,18 +210,18 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
     if robot.status != RobotStatus::Active {
         return None;
     }
-    if site_status
-        .gateways
-        .iter()
-        .all(|gateway| gateway.error.is_some())
-    {
-        return Some(Finding::new(
-            "no_gateway",
-            "No gateway of the site gives this client reports, so the robot's motion mode is unknown.",
-            "Run `qlease doctor`, and check the [gateways] table of the operator configuration.",
-        ));
-    }
     let Some(report) = site_status.get_current_report(&robot.id) else {
+        if site_status
+            .gateways
+            .iter()
+            .all(|gateway| gateway.error.is_some())
+        {
+            return Some(Finding::new(
+                "no_gateway",
+                "No gateway of the site gives this client reports, so the robot's motion mode is unknown.",
+                "Run `qlease doctor`, and check the [gateways] table of the operator configuration.",
+            ));
+        }
         return Some(
             match site_status
                 .gateways

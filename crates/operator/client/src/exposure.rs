@@ -2,24 +2,29 @@
 //!
 //! The result is advisory: a Byzantine gateway can omit or invent contacts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
 use std::time::Duration;
 
 use jiff::Timestamp;
 use qlease_clock::read_wall_time;
 use qlease_core::exposure::{
-    AgeRange, CONTACT_REPORT_INTERVAL, ExposureQuery, ExposureResponse, WitnessRecord, merge_ranges,
+    AgeRange, CONTACT_REPORT_INTERVAL, ContactHashResponse, ExposureQuery, ExposureResponse,
+    RobotIdHash, WitnessRecord, merge_ranges,
 };
 use qlease_core::{RobotId, WallTime};
+use qlease_registry::{RobotFilter, RobotStatus};
 use serde::Serialize;
 
 use crate::site_status::UNCONFIRMED_KEY_MESSAGE;
-use crate::{AuditFilter, Client, Explanation, HistoryEvent, InputError, format_time};
+use crate::{AuditFilter, Client, ClientError, Explanation, HistoryEvent, InputError, format_time};
 
 const DEFAULT_PERIOD: Duration = Duration::from_hours(1);
 /// A contact that is more recent may not have been reported yet. It allows for two retransmissions.
 const REPORT_DELAY_MAX_S: u32 = CONTACT_REPORT_INTERVAL.as_secs() as u32 + 10;
+
+/// The intervals in which the subject reported each hash.
+type ContactRanges = BTreeMap<RobotIdHash, Vec<AgeRange>>;
 
 /// The robots that had a contact with one robot, the subject. Times are in RFC 3339 form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -102,11 +107,37 @@ impl Client {
             .keys()
             .flat_map(|site| repeat(site).zip(self.list_site_gateways(site, &directory)))
             .unzip();
-        let query = ExposureQuery::ListWitnesses(subject.robot.id.clone(), period.to_ages(now));
-        let (results, mut warnings) = tokio::join!(
+        let (id, ages) = (&subject.robot.id, period.to_ages(now));
+        let query = ExposureQuery::ListWitnesses(id.clone(), ages);
+        let hash_query = ExposureQuery::ListContactHashes(id.clone(), ages);
+        let (results, hash_results, mut warnings) = tokio::join!(
             self.call_gateways::<ExposureResponse>(&gateways, &query, self.timeout),
+            self.call_gateways::<ContactHashResponse>(&gateways, &hash_query, self.timeout),
             self.describe_unconfigured_sites()
         );
+        let mut unmatched = ContactRanges::new();
+        for ((address, results), hash_results) in gateways.iter().zip(&results).zip(hash_results) {
+            let lists = Vec::from_iter(hash_results.into_iter().flatten().flatten());
+            if lists.len() < results.iter().flatten().flatten().count() {
+                warnings.push(format!(
+                    "The list may lack revoked or moved robots that only {id} sensed: gateway {address} did not answer that query."
+                ));
+            }
+            for (hash, ranges) in lists.into_iter().flatten() {
+                unmatched.entry(hash).or_default().extend(ranges);
+            }
+        }
+        let witness_lists = results.iter().flatten().flatten().flatten();
+        // A gateway's own match takes precedence over a robot of another site with the same hash.
+        let matched_ids = witness_lists
+            .clone()
+            .flatten()
+            .filter(|(_, record)| !record.subject_reports.is_empty())
+            .map(|(id, _)| id);
+        let mut sensed_robots = match_contacts(&mut unmatched, matched_ids);
+        let witness_ids = witness_lists.flatten().map(|(id, _)| id);
+        sensed_robots.extend(match_contacts(&mut unmatched, witness_ids));
+        let sensed_ids = BTreeSet::from_iter(sensed_robots.iter().map(|(id, _)| id.clone()));
         let mut records = Vec::new();
         let results = sites.into_iter().zip(&gateways).zip(results);
         for ((site, address), result) in
@@ -115,8 +146,9 @@ impl Client {
             match result.and_then(|response| response.ok_or(UNCONFIRMED_KEY_MESSAGE.into())) {
                 Ok(mut witnesses) => {
                     if sole_site.is_some_and(|sole_site| sole_site != site) {
-                        witnesses
-                            .retain(|(id, record)| describe_contact(now, id, record).is_some());
+                        witnesses.retain(|(id, record)| {
+                            sensed_ids.contains(id) || describe_contact(now, id, record).is_some()
+                        });
                     }
                     records.extend(witnesses);
                 }
@@ -125,7 +157,41 @@ impl Client {
                 )),
             }
         }
-        create_exposure(now, period, &subject.robot.id, records, warnings)
+        let lookup = self
+            .look_up_contacts(&mut unmatched, &mut sensed_robots)
+            .await;
+        if !unmatched.is_empty() {
+            let cause = lookup.map_or_else(
+                |error| error.to_string(),
+                |()| "no enrolled robot has their IDs".into(),
+            );
+            warnings.push(format!(
+                "The list lacks {} of the robots that {id} sensed: {cause}.",
+                unmatched.len()
+            ));
+        }
+        records.extend(sensed_robots);
+        create_exposure(now, period, id, records, warnings)
+    }
+
+    /// Moves each hash in `unmatched` that is of a robot in the registry to `records`.
+    async fn look_up_contacts(
+        &self,
+        unmatched: &mut ContactRanges,
+        records: &mut Vec<(RobotId, WitnessRecord)>,
+    ) -> Result<(), ClientError> {
+        // The revoked robots are few and the most likely, so they often save a read of all.
+        for status in [Some(RobotStatus::Revoked), None] {
+            if !unmatched.is_empty() {
+                let filter = RobotFilter {
+                    status,
+                    ..RobotFilter::default()
+                };
+                let robots = self.list_robots(&filter).await?;
+                records.extend(match_contacts(unmatched, robots.iter().map(|(id, _)| id)));
+            }
+        }
+        Ok(())
     }
 
     async fn describe_unconfigured_sites(&self) -> Vec<String> {
@@ -145,6 +211,24 @@ impl Client {
             )],
         }
     }
+}
+
+/// Returns a record for each of `robot_ids` whose hash is in `unmatched`, and removes those hashes.
+fn match_contacts<'a>(
+    unmatched: &mut ContactRanges,
+    robot_ids: impl Iterator<Item = &'a RobotId>,
+) -> Vec<(RobotId, WitnessRecord)> {
+    let records = Vec::from_iter(BTreeSet::from_iter(robot_ids).into_iter().filter_map(|id| {
+        let record = WitnessRecord {
+            subject_reports: unmatched.get(&RobotIdHash::new(id))?.clone(),
+            ..WitnessRecord::default()
+        };
+        Some((id.clone(), record))
+    }));
+    for (id, _) in &records {
+        unmatched.remove(&RobotIdHash::new(id));
+    }
+    records
 }
 
 fn create_exposure(

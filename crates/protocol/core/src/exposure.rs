@@ -81,7 +81,14 @@ pub fn merge_ranges(ranges: &mut Vec<AgeRange>) {
 pub enum ExposureQuery {
     /// Asks for an [`ExposureResponse`] about this robot, the subject, in this period.
     ListWitnesses(RobotId, AgeRange) = 0x1c,
+    /// Asks for a [`ContactHashResponse`] about this robot in this period. A gateway of 0.3.0 closes
+    /// the connection.
+    ListContactHashes(RobotId, AgeRange) = 0x2c,
 }
+
+/// Each hash that the subject reported, with its intervals, or `None` as in [`ExposureResponse`]. It
+/// includes the robots whose IDs the gateway does not know.
+pub type ContactHashResponse = Option<Vec<(RobotIdHash, Vec<AgeRange>)>>;
 
 /// Each robot that has a grant or has reported, the subject included, or `None` unless the replicas
 /// have confirmed that the client's key is an operator's.

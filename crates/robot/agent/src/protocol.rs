@@ -218,6 +218,10 @@ pub struct Update {
     pub zones: Option<ZoneState>,
     /// Replaces the value in [`Greeting`]. Older agents omit it.
     pub conservative_speed_m_s: Option<f64>,
+    /// `CLOCK_MONOTONIC` minus `CLOCK_MONOTONIC_RAW` when the agent computed the deadlines. A later
+    /// decrease makes each of them that much earlier (R4). Older agents omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slew_offset_us: Option<i64>,
 }
 
 /// The verdicts of one contact for all zones.

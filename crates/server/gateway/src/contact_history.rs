@@ -102,7 +102,7 @@ impl ContactHistory {
     }
 
     /// Returns the intervals in which `robot` reported each of its contacts.
-    fn index_reports(
+    pub(crate) fn index_reports(
         &self,
         now: MonotonicTime,
         robot: &RobotId,
@@ -118,6 +118,7 @@ impl ContactHistory {
                     .push(report.range);
             }
         }
+        ranges.values_mut().for_each(merge_ranges);
         ranges
     }
 }

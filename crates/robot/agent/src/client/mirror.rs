@@ -108,7 +108,7 @@ impl Mirror {
     }
 
     pub(super) fn apply_update(&mut self, update: Update) {
-        self.slew_offset_us = read_slew_offset_us();
+        self.slew_offset_us = update.slew_offset_us.unwrap_or_else(read_slew_offset_us);
         self.motion = update.motion;
         if let Some(speed_m_s) = update.conservative_speed_m_s {
             self.greeting.conservative_speed_m_s = speed_m_s;
@@ -152,6 +152,7 @@ mod tests {
                 observe_only: false,
             }),
             conservative_speed_m_s: None,
+            slew_offset_us: None,
         };
         let mut mirror = Mirror::new(from_value(greeting).unwrap(), update);
         let robots = SensedRobots {

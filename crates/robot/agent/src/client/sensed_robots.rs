@@ -60,9 +60,9 @@ impl SensedRobots<'_> {
 
     /// Computes a hash that ignores the order of the robots, which often follows their distance.
     fn compute_fingerprint(&self, hasher: &DefaultHashBuilder) -> u64 {
-        let neighbours = self.neighbours.iter().flatten().map(|id| (id, false));
+        let neighbours = self.neighbours.iter().map(|&id| (id, false));
         neighbours
-            .chain(self.approaching.iter().map(|id| (id, true)))
+            .chain(self.approaching.iter().map(|&id| (Some(id), true)))
             .map(|entry| hasher.hash_one(entry))
             .fold(hasher.hash_one(self.zone), u64::wrapping_add)
     }

@@ -42,6 +42,7 @@ impl SharedAgent {
             peers: BTreeMap::new(),
             zones: None,
             conservative_speed_m_s: None,
+            slew_offset_us: None,
         }));
         Self {
             greeting: Greeting {
@@ -62,6 +63,7 @@ impl SharedAgent {
                 tracker: ContactTracker::default(),
                 zone_names: ZoneNames::new(generate_seed()),
                 reporter,
+                slew_offset_us: qlease_clock::read_slew_offset_us(),
             }),
         }
     }
@@ -79,8 +81,8 @@ impl SharedAgent {
         request: Request,
     ) -> Result<Response, RequestError> {
         let agent = &mut *self.lock();
+        agent.update_slew_offset();
         let (robot, contacts) = (&mut agent.robot, &mut agent.tracker);
-        robot.handle_clock_slew(qlease_clock::read_slew_offset_us());
         let is_response = matches!(request, Request::VerifyResponse { .. });
         match request {
             Request::GetMotion {} => Ok(Response::Motion(agent.get_motion(now))),
@@ -198,6 +200,8 @@ pub(super) struct Agent {
     pub(super) tracker: ContactTracker,
     zone_names: ZoneNames,
     reporter: MotionReporter,
+    /// The last offset that the robot core was given.
+    slew_offset_us: i64,
 }
 
 /// The I/O that one call of [`Agent::advance_time`] asks for.
@@ -208,7 +212,7 @@ pub(super) struct Outputs {
 }
 
 impl Agent {
-    /// Continues the pair keys and the clients' contacts with `robot`, which has the same key.
+    /// Continues the pair keys, the contacts and their reports with `robot`, which has the same key.
     pub(super) fn replace_robot(&mut self, mut robot: Robot) {
         robot.enable_challenges();
         for record in self.robot.export_pair_keys() {
@@ -216,7 +220,14 @@ impl Agent {
         }
         self.tracker
             .restart_contacts(&mut robot, qlease_clock::read_monotonic_time());
-        self.robot = robot;
+        let previous = std::mem::replace(&mut self.robot, robot);
+        self.robot.inherit_contact_log(previous);
+    }
+
+    /// Reports the clock's slew to the robot core, which shortens its deadlines by any loss.
+    pub(super) fn update_slew_offset(&mut self) {
+        self.slew_offset_us = qlease_clock::read_slew_offset_us();
+        self.robot.handle_clock_slew(self.slew_offset_us);
     }
 
     /// Applies the settings that need no new robot core.
@@ -262,7 +273,7 @@ impl Agent {
         });
         self.reporter
             .record_mode(now, self.robot.get_motion_mode(now));
-        let state = self.build_state(now);
+        let mut state = self.build_state(now);
         // An expiry is a change too, and has a more precise reason than a client can infer.
         let deadlines = state
             .peers
@@ -272,7 +283,10 @@ impl Agent {
         let timeout = deadlines
             .filter(|&deadline| deadline > now)
             .fold(self.robot.poll_timeout(), Ord::min);
+        // The offset differs in most readings, which alone is no reason for an update.
+        state.slew_offset_us = self.state.borrow().slew_offset_us;
         if **self.state.borrow() != state {
+            state.slew_offset_us = Some(self.slew_offset_us);
             self.state.send_replace(Arc::new(state));
         }
         Outputs {
@@ -347,6 +361,7 @@ impl Agent {
             peers: self.tracker.build_states(&self.robot, now),
             zones: Some(self.build_zone_state()),
             conservative_speed_m_s: Some(self.conservative_speed_m_s),
+            slew_offset_us: Some(self.slew_offset_us),
         }
     }
 

@@ -71,7 +71,9 @@ impl ContactTracker {
             self.end_expired_contacts(robot, omitted_expiry);
         }
         for robot_id in refused_ids {
-            self.try_sense_robot(robot, now, robot_id, Proximity::Near);
+            if !self.try_sense_robot(robot, now, robot_id, Proximity::Near) {
+                robot.record_unlocated_contact(robot_id);
+            }
         }
         for robot_id in approaching.take(APPROACHING_COUNT_MAX) {
             self.try_sense_robot(robot, now, robot_id, Proximity::Approaching);
@@ -121,7 +123,9 @@ impl ContactTracker {
         owner: ConnectionId,
         robot_id: &RobotId,
     ) -> Result<(), ContactError> {
-        let contact = self.open_contact(robot, now, robot_id, Proximity::Near)?;
+        let contact = self
+            .open_contact(robot, now, robot_id, Proximity::Near)
+            .inspect_err(|_| robot.record_unlocated_contact(robot_id))?;
         if !contact.owners.contains(&owner) {
             contact.owners.push(owner);
         }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_clock::{read_clocks, read_monotonic_time, read_slew_offset_us};
+use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_config::ConfigFile;
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 use qlease_robot::{Robot, RobotConfig};
@@ -160,7 +160,7 @@ async fn drive_robot(
         }
         let resolver_timeout =
             resolver.update_robot(&mut agent.lock().robot, read_monotonic_time());
-        agent.lock().robot.handle_clock_slew(read_slew_offset_us());
+        agent.lock().update_slew_offset();
         let outputs = agent.lock().advance_time(read_clocks());
         if outputs.has_new_epoch {
             agent.epoch_changed.notify_one();
@@ -182,7 +182,7 @@ async fn drive_robot(
             Some(update) = resolver_updates.recv() => resolver = update,
             Ok((size, source)) = socket.recv_from(&mut buffer) => {
                 let (mut agent, now) = (agent.lock(), read_clocks());
-                agent.robot.handle_clock_slew(read_slew_offset_us());
+                agent.update_slew_offset();
                 if let Err(error) = agent.handle_datagram(now, source, &buffer[..size]) {
                     tracing::debug!(%source, %error, "dropped a datagram");
                 }

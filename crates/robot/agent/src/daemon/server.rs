@@ -206,6 +206,7 @@ fn compute_changes(previous: &Update, current: &Update) -> Update {
     Update {
         motion: current.motion,
         conservative_speed_m_s: current.conservative_speed_m_s,
+        slew_offset_us: current.slew_offset_us,
         peers: ended.chain(changed).collect(),
         zones: current
             .zones

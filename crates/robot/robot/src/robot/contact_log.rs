@@ -10,11 +10,11 @@ use qlease_core::exposure::{CONTACT_REPORT_INTERVAL, ContactReport, RobotIdHash}
 use qlease_core::session::SessionRequest;
 use qlease_core::{MonotonicTime, RobotId};
 
-use crate::TrafficClass;
 use crate::event::Outbox;
 use crate::traffic::compute_backoff;
 use crate::traffic::policy::CONTACT_REPORT_TIMEOUT;
 use crate::transfer::Channel;
+use crate::{Robot, TrafficClass};
 
 /// The most contacts in a report, with which it fits a datagram.
 const REPORT_CONTACT_COUNT_MAX: usize = 256;
@@ -41,6 +41,21 @@ pub(crate) struct ContactLog {
     unacknowledged_send_count: u32,
     /// Selects the gateway. Robots start at different ones, which divides the memory between them.
     gateway_offset: u8,
+}
+
+impl Robot {
+    /// Continues the contact reports of `previous`, which this robot replaces, with those that no
+    /// gateway has acknowledged.
+    pub fn inherit_contact_log(&mut self, previous: Self) {
+        self.contact_log = ContactLog {
+            next_send_time: MonotonicTime::ZERO,
+            unacknowledged_send_count: 0,
+            ..previous.contact_log
+        };
+        for robot_id in previous.peers.iter_near_robots() {
+            self.contact_log.record_contact(robot_id);
+        }
+    }
 }
 
 impl ContactLog {

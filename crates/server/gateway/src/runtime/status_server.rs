@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
-use qlease_core::exposure::{ExposureQuery, ExposureResponse};
+use qlease_core::exposure::{ContactHashResponse, ExposureQuery, ExposureResponse};
 use qlease_core::join::{JoinQuery, JoinRequestList};
 use qlease_core::status::{
     REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
@@ -159,7 +159,7 @@ impl StatusServer {
             return Ok(writer.write_frame(&list).await?);
         }
         if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
-            let list = codec::encode(&self.list_witnesses(query, is_operator).await?);
+            let list = self.answer_exposure_query(query, is_operator).await?;
             return Ok(writer.write_frame(&list).await?);
         }
         let request: SiteStatusRequest = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)?;
@@ -230,22 +230,33 @@ impl StatusServer {
         JoinRequestList::Requests(table.list_requests(read_monotonic_time(), token_id))
     }
 
-    async fn list_witnesses(
+    /// Returns the encoded response to `query`.
+    async fn answer_exposure_query(
         &self,
         query: ExposureQuery,
         is_operator: bool,
-    ) -> Result<ExposureResponse, JoinError> {
+    ) -> Result<Vec<u8>, JoinError> {
         if !is_operator {
-            return Ok(None);
+            // `None` has the same encoding in both responses.
+            return Ok(codec::encode(&ExposureResponse::None));
         }
-        let ExposureQuery::ListWitnesses(subject, period) = query;
         let now = read_monotonic_time();
         let guard = self.exposure_lock.clone().lock_owned().await;
-        let members = self.shared.catalog.read().site.list_robots();
-        let history = self.shared.status_table.lock().contact_history.clone();
+        let shared = self.shared.clone();
+        let history = shared.status_table.lock().contact_history.clone();
         spawn_blocking(move || {
             let _guard = guard;
-            Some(history.list_witnesses(now, members, &subject, period))
+            match query {
+                ExposureQuery::ListWitnesses(subject, period) => {
+                    let members = shared.catalog.read().site.list_robots();
+                    let witnesses = history.list_witnesses(now, members, &subject, period);
+                    codec::encode(&ExposureResponse::Some(witnesses))
+                }
+                ExposureQuery::ListContactHashes(subject, period) => {
+                    let hashes = Vec::from_iter(history.index_reports(now, &subject, period));
+                    codec::encode(&ContactHashResponse::Some(hashes))
+                }
+            }
         })
         .await
     }
