@@ -14,7 +14,7 @@ need not come. These are the caches that were checked, by reading unless a bug i
 | Gateway | Attestations, offers and time batches | Sound: an epoch change discards them. |
 | Gateway | Suspension of a feed | It passes to the successor for up to 240 s, but ends when the quorum needs that feed. |
 | Gateway | A session's grant | Sound: it is stored with the site version, which is compared at each use. |
-| Robot | Peers' grants | [One byte of the version was compared](bugs/admission-unseen-after-label-changes.md). [A removal discards more than it must](bugs/zone-change-slows-site.md). |
+| Robot | Peers' grants | [One byte of the version was compared](bugs/admission-unseen-after-label-changes.md). [A renewal replaced only 70](bugs/zone-change-slows-site.md). |
 | Robot | Pair keys | Sound: each is stored with both key hashes. |
 | Robot | Bounds on true time | [The lower one never fell](bugs/clock-error-keeps-robot-distrusted.md). |
 | Robot | Sessions, proofs and notices by gateway | Sound: a changed list remaps them by address. |

@@ -21,7 +21,7 @@ pub use self::fragment::{
 };
 pub use self::update::{
     AttestationTag, HEADER_COUNT_MAX, HeaderEntry, LeaseUpdate, Membership, SiteChange,
-    decode_lease_object, encode_lease_update,
+    decode_lease_object, encode_contact_grants, encode_lease_update,
 };
 use crate::codec::{self, DecodeError};
 use crate::{ChainExtension, Epoch, ReplicaId, RobotId, SiteId, SiteVersion, TimeNonce, WallTime};

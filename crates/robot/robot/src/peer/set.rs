@@ -192,7 +192,7 @@ impl PeerSet {
     }
 
     /// Iterates over the indexes of the contacts' verified grants. Near contacts come first, because
-    /// a renewal has room for only some of their replacements.
+    /// a gateway of version 0.3.0 replaces only about the first 70 in a renewal.
     pub(crate) fn iter_contact_grants(&self) -> impl Iterator<Item = GrantIndex> {
         let contacts = [Proximity::Near, Proximity::Approaching]
             .into_iter()

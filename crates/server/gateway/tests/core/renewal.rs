@@ -184,26 +184,29 @@ fn stalled_gateway_refuses_for_one_failover_and_then_serves() {
     }
 }
 
-/// Removes a zone from 1,400 robots, and counts the new grants in a renewal with `contact_count` contacts.
-fn count_replacement_grants(contact_count: u32) -> usize {
+/// Removes a zone from `robot_count` robots, and counts the valid new grants in a renewal with
+/// `contact_count` contacts, whose indexes are spread over the site.
+fn count_replacement_grants(robot_count: u32, contact_count: u32) -> usize {
     let mut fleet = ScriptedFleet::new(1);
     let harness = &mut fleet.harness;
-    let update = harness.commit_version(0..0, (1..1400).map(create_grant));
+    let update = harness.commit_version(0..0, (1..robot_count).map(create_grant));
     harness.publish_update(ALL, &update);
     let mut robot = TestRobot::new(0);
     robot.query.site_version = Some(update.header.version);
-    let grants = (1..1400).map(|index| Grant {
+    let grants = (1..robot_count).map(|index| Grant {
         version: 2,
         zones: [ZoneId(0)].into_iter().collect(),
         ..create_grant(index)
     });
-    let mut update = harness.commit_version(1..1400, grants);
+    let mut update = harness.commit_version(1..robot_count, grants);
     update.changes.retain(|(_, grant)| grant.is_some());
     harness.publish_update(ALL, &update);
     let request = SessionRequest::Object {
         request: harness.create_request(robot.create_query(), Selection::All),
         options: RenewalOptions {
-            contact_grants: (1..=contact_count).map(GrantIndex).collect(),
+            contact_grants: (1..=contact_count)
+                .map(|index| GrantIndex(index * 617 % robot_count))
+                .collect(),
         },
     };
     let datagram = fleet.encode_request(0, &request);
@@ -213,17 +216,26 @@ fn count_replacement_grants(contact_count: u32) -> usize {
             object.extend(fragment.payload);
         }
     }
-    decode_lease_object(&object).unwrap().1.len()
+    println!(
+        "{contact_count} of {robot_count} grants: object of {} bytes",
+        object.len()
+    );
+    let (_, mut memberships) = decode_lease_object(&object).unwrap();
+    memberships.retain(|membership| {
+        update
+            .header
+            .verify_grant(&membership.grant, &membership.proof)
+            .is_ok()
+    });
+    memberships.len()
 }
 
 #[test]
-fn renewal_replaces_the_grants_of_70_contacts_that_lost_a_zone() {
-    assert_eq!(count_replacement_grants(70), 70);
-}
-
-#[test]
-#[should_panic(expected = "known bug zone-change-slows-site")]
-fn renewal_replaces_the_grants_of_100_contacts_that_lost_a_zone() {
-    let grant_count = count_replacement_grants(100);
-    assert_eq!(grant_count, 100, "known bug zone-change-slows-site");
+fn renewal_replaces_the_grants_of_all_contacts_that_lost_a_zone() {
+    for (robot_count, contact_count) in [(1400, 70), (1400, 100), (1400, 256), (10_000, 256)] {
+        assert_eq!(
+            count_replacement_grants(robot_count, contact_count),
+            contact_count as usize
+        );
+    }
 }
