@@ -311,6 +311,83 @@ fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() 
 }
 
 #[test]
+fn gateway_that_forwards_a_session_captures_no_delivery_behind_destination_nat() {
+    let public_address = SocketAddr::from(([127, 0, 0, 8], 7500));
+    let forwarding_address = get_robot_address(99);
+    for (faulty_address, is_withholding) in [
+        (([127, 0, 0, 7], 7500), true),
+        (([127, 0, 0, 9], 7500), true),
+        (([127, 0, 0, 8], 7499), true),
+        (([127, 0, 0, 8], 7501), true),
+        (([127, 0, 0, 9], 7500), false),
+    ] {
+        let (mut fleet, faulty_address) = (Fleet::boot(2), SocketAddr::from(faulty_address));
+        fleet.robots[1]
+            .set_gateways(fleet.now, &[public_address, faulty_address])
+            .unwrap();
+        let first_delivery = Rc::new(OnceCell::new());
+        let recorded_delivery = Rc::clone(&first_delivery);
+        fleet.filter = Box::new(move |datagram| {
+            if datagram.destination == public_address {
+                datagram.destination = get_gateway_address(0);
+            } else if datagram.destination == faulty_address {
+                (datagram.source, datagram.destination) =
+                    (forwarding_address, get_gateway_address(0));
+            } else if datagram.destination == forwarding_address {
+                (datagram.source, datagram.destination) = (faulty_address, get_robot_address(1));
+                if let Ok(SessionReply::Delivery(_)) = decode_unverified_reply(&datagram.payload)
+                    && is_withholding
+                {
+                    recorded_delivery.get_or_init(|| datagram.clone());
+                    return false;
+                }
+            } else if (datagram.source, datagram.destination)
+                == (get_gateway_address(0), get_robot_address(1))
+            {
+                datagram.source = public_address;
+            }
+            true
+        });
+        let handles = [fleet.begin_contact(0, 1), fleet.begin_contact(1, 0)];
+        fleet.run_for(3000);
+        fleet.run_steps(30_000, |fleet| {
+            fleet.in_flight.extend(first_delivery.get().cloned());
+            assert!(
+                fleet.is_trusted(0, handles[0]) && fleet.is_trusted(1, handles[1]),
+                "faulty_address {faulty_address}, is_withholding {is_withholding}"
+            );
+        });
+    }
+}
+
+#[test]
+fn session_at_two_ports_of_one_ip_address_has_two_destination_hashes() {
+    let mut fleet = Fleet::boot(1);
+    let (faulty_address, forwarding_address) = (get_gateway_address(1), get_robot_address(99));
+    fleet.filter = Box::new(move |datagram| {
+        if datagram.destination == faulty_address {
+            (datagram.source, datagram.destination) = (forwarding_address, get_gateway_address(0));
+        } else if datagram.destination == forwarding_address {
+            (datagram.source, datagram.destination) = (faulty_address, get_robot_address(0));
+        }
+        true
+    });
+    let mut destinations = BTreeMap::new();
+    fleet.run_steps(3000, |fleet| {
+        for datagram in &fleet.in_flight {
+            if let Ok((header, _)) = decode_unverified_request(&datagram.payload) {
+                let destination = destinations.entry(header.destination_hash);
+                assert_eq!(
+                    *destination.or_insert(datagram.destination),
+                    datagram.destination
+                );
+            }
+        }
+    });
+    assert_eq!(destinations.len(), 2);
+}
+
+#[test]
 fn gateway_that_forwards_a_session_after_a_failover_gets_no_session_reply() {
     let (mut fleet, faulty_address, forwarding_address) = boot_with_forwarding_gateway();
     fleet.filter = Box::new(move |datagram| {

@@ -64,7 +64,7 @@ impl Responder {
         if is_charged {
             return Ok(serve(self, outbox));
         }
-        self.serve_within_limit(now, reply.source, outbox, serve)
+        self.serve_within_limit(now, reply.source, 1, outbox, serve)
     }
 
     /// Charges `query` to a robot with a session from the IP address of `source`, if possible.
@@ -80,8 +80,9 @@ impl Responder {
             DiscoveryQuery::GetDirectoryChunk(_) => None,
         };
         let robot = robot.filter(|robot| {
-            let address = self.sessions.lock().find_address(now, robot);
-            address.is_some_and(|address| address.remote.ip() == source.remote.ip())
+            self.sessions
+                .lock()
+                .has_source_ip(now, robot, source.remote.ip())
         });
         let budgets = &mut self.status_table.lock().discovery.budgets;
         if let Some(robot) = robot {

@@ -172,7 +172,7 @@ impl Responder {
         serve: impl FnOnce(&mut Self, &mut Outbox) -> Outcome,
     ) -> Result<Outcome, Outcome> {
         let cookie_status = self.check_cookie(now, reply, cookie, outbox)?;
-        self.serve_within_limit(now, reply.source, outbox, |responder, outbox| {
+        self.serve_within_limit(now, reply.source, 1, outbox, |responder, outbox| {
             if cookie_status == CookieStatus::Outdated {
                 responder.send_cookie(now, reply, true, outbox);
             }
@@ -198,11 +198,13 @@ impl Responder {
         Ok(status)
     }
 
-    /// Calls `serve` if `source` is within its rate limit, and charges it for what that sends.
+    /// Calls `serve` if `source` is within its rate limit, and charges it `cost_factor` times the bytes
+    /// that this sends.
     fn serve_within_limit(
         &mut self,
         now: MonotonicTime,
         source: SourceKey,
+        cost_factor: u8,
         outbox: &mut Outbox,
         serve: impl FnOnce(&mut Self, &mut Outbox) -> Outcome,
     ) -> Result<Outcome, Outcome> {
@@ -211,8 +213,10 @@ impl Responder {
         }
         let initial_byte_count = outbox.get_byte_count();
         let outcome = serve(self, outbox);
-        self.sources
-            .charge_reply(now, source, outbox.get_byte_count() - initial_byte_count);
+        let byte_count = outbox.get_byte_count() - initial_byte_count;
+        for _ in 0..cost_factor {
+            self.sources.charge_reply(now, source, byte_count);
+        }
         Ok(outcome)
     }
 

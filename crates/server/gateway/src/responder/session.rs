@@ -29,7 +29,7 @@ impl Responder {
     ) {
         let session_ids = datagrams.filter_map(SessionId::from_request);
         self.sessions.lock().prefetch_sessions(session_ids.clone());
-        for source in session_ids.map(SourceKey::Session) {
+        for source in session_ids.map(|session_id| SourceKey::Session(session_id, 0)) {
             black_box(self.sources.is_within_limit(now, source));
         }
     }
@@ -72,7 +72,7 @@ impl Responder {
     ) -> Result<Outcome, Outcome> {
         let (header, request) =
             decode_unverified_request(datagram).map_err(|_| Outcome::Malformed)?;
-        let reply = create_reply(address, header, &request);
+        let mut reply = create_reply(address, header, &request);
         let cookie_status = self.check_cookie(now, reply, header.cookie, outbox)?;
         let result = self.sessions.lock().authenticate_datagram(
             now,
@@ -101,9 +101,17 @@ impl Responder {
                 .then_some(Outcome::Relay)
                 .ok_or(Outcome::RateLimited);
         }
-        self.serve_within_limit(now, reply.source, outbox, |responder, outbox| {
-            responder.serve_session_request(now, catalog, sender, request, reply, outbox)
-        })
+        reply.source = SourceKey::Session(header.session_id, sender.route.index);
+        let route_count = sender.route.route_count;
+        self.serve_within_limit(
+            now,
+            reply.source,
+            route_count,
+            outbox,
+            |responder, outbox| {
+                responder.serve_session_request(now, catalog, sender, request, reply, outbox)
+            },
+        )
     }
 
     fn serve_session_request(
@@ -159,7 +167,7 @@ fn create_reply(
     };
     Reply {
         destination,
-        source: SourceKey::Session(header.session_id),
+        source: SourceKey::Session(header.session_id, 0),
         request_id,
         selection,
     }

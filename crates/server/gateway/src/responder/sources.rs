@@ -33,10 +33,10 @@ const FAILOVER_DURATION: Duration = Duration::from_millis(80);
 /// A request this long after the first refusal belongs to another renewal.
 const FAILOVER_INTERVAL_MIN: Duration = Duration::from_millis(300);
 
-/// A robot with a session, or else a validated address.
+/// A session with the index of one of its routes, or else a validated address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum SourceKey {
-    Session(SessionId),
+    Session(SessionId, u8),
     Address(SocketAddr),
 }
 

@@ -13,6 +13,7 @@ use qlease_core::{Grant, MonotonicTime, RobotId, SiteVersion};
 use smallvec::SmallVec;
 
 use super::mailbox::{KEY_PROOF_LIFETIME, LargeItem, Urgency};
+use super::routes::{ROUTE_COUNT_MAX, RouteShare};
 use super::{Sender, Session, SessionTable};
 use crate::Outbox;
 use crate::catalog::Catalog;
@@ -36,8 +37,9 @@ const GRANT_REPEAT_INTERVAL: Duration = Duration::from_secs(15);
 /// What a robot has sent.
 #[derive(Debug, Default)]
 pub(super) struct SenderState {
-    budget: TokenBucket,
-    /// The recipient's slot for each key proof that may still give trust, oldest first. `budget` bounds
+    /// By route index.
+    budgets: [TokenBucket; ROUTE_COUNT_MAX],
+    /// The recipient's slot for each key proof that may still give trust, oldest first. `budgets` bound
     /// it. If a slot is reused, its new robot at worst gets a true notice.
     proof_recipients: VecDeque<(MonotonicTime, usize)>,
     grant_recipients: GrantRecipients,
@@ -84,11 +86,12 @@ impl SessionTable {
             outbox,
         };
         let session = &mut self.sessions[sender_slot];
-        if !session.sent.try_charge_cost(now, ITEM_COST) {
+        if !session.sent.try_charge_cost(now, sender.route, ITEM_COST) {
             return false;
         }
         session.report = batch.report.map(|report| (now, report)).or(session.report);
         session.sent.remove_expired_proofs(now);
+        session.batch_route_index = sender.route.index;
         writer.update_mailbox(session, |_, session| {
             session.mailbox.record_batch(now, &batch)
         });
@@ -107,7 +110,10 @@ impl SessionTable {
                 }
                 None => (&mut self.sessions[sender_slot], None),
             };
-            if !session.sent.try_charge_cost(now, compute_cost(&item)) {
+            if !session
+                .sent
+                .try_charge_cost(now, sender.route, compute_cost(&item))
+            {
                 return false;
             }
             if let (Some(grant), Some(recipient)) = (ambiguous_grant, &mut recipient) {
@@ -189,8 +195,7 @@ impl SessionTable {
             let session: &Session = &self.sessions[slot];
             black_box((
                 session.granted_version,
-                session.address,
-                session.last_use_time,
+                session.has_route(session.last_use_time),
             ));
             session.mailbox.prefetch_fields();
         }
@@ -271,9 +276,7 @@ impl MailboxWriter<'_> {
                 },
             );
         }
-        let Some(recipient) =
-            recipient.filter(|session| session.get_recent_address(self.now).is_some())
-        else {
+        let Some(recipient) = recipient.filter(|session| session.has_route(self.now)) else {
             return;
         };
         let peer = sender.robot.clone();
@@ -401,11 +404,11 @@ impl MailboxWriter<'_> {
     }
 
     fn send_deliveries(&mut self, session: &mut Session) {
-        let address = session.get_recent_address(self.now);
         session
             .mailbox
             .take_deliveries(self.now, self.catalog, |echo, items| {
-                if let Some(address) = address {
+                for (index, address) in session.routes.iter_addresses(self.now) {
+                    let echo = echo.filter(|_| index == session.batch_route_index);
                     self.outbox.write_burst(address, |output| {
                         session.key.encode_delivery(echo, items, output)
                     });
@@ -432,8 +435,9 @@ impl MailboxWriter<'_> {
 }
 
 impl SenderState {
-    fn try_charge_cost(&mut self, now: MonotonicTime, cost: Duration) -> bool {
-        self.budget.try_charge_cost(now, cost, BURST_CAPACITY)
+    fn try_charge_cost(&mut self, now: MonotonicTime, route: RouteShare, cost: Duration) -> bool {
+        let budget = &mut self.budgets[usize::from(route.index)];
+        budget.try_charge_cost(now, cost * route.route_count.into(), BURST_CAPACITY)
     }
 
     fn remove_expired_proofs(&mut self, now: MonotonicTime) {

@@ -6,10 +6,11 @@ mod clones;
 mod forwarding;
 mod mailbox;
 mod replay;
+mod routes;
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -30,14 +31,12 @@ use self::clones::CloneDetector;
 use self::forwarding::{MailboxDeadlines, SenderState};
 use self::mailbox::Mailbox;
 use self::replay::ReplayFilter;
+use self::routes::{ADDRESS_LIFETIME, RouteShare, RouteTable};
 use crate::catalog::Site;
 use crate::{AddressPair, Outbox};
 
 /// How long the state of a robot without a grant outlives its last datagram.
 const RETENTION_DURATION: Duration = Duration::from_secs(600);
-
-/// How long after its last session datagram a robot's address is used.
-const ADDRESS_LIFETIME: Duration = Duration::from_secs(15);
 
 /// The robot that sent an authentic session datagram.
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +45,7 @@ pub(crate) struct Sender {
     /// A version in which the robot has no grant. It keeps its session, to learn and report that.
     pub(crate) removal_version: Option<SiteVersion>,
     address: AddressPair,
+    pub(crate) route: RouteShare,
 }
 
 /// Why a session datagram has no [`Sender`].
@@ -76,8 +76,9 @@ struct Session {
     replay_filter: ReplayFilter,
     clone_detector: CloneDetector,
     last_use_time: MonotonicTime,
-    /// The source of the latest session datagram.
-    address: Option<AddressPair>,
+    routes: RouteTable,
+    /// The route of the latest batch. Its echo describes the round trip of no other.
+    batch_route_index: u8,
     /// Until when the robot is known to send to this host's own IP address, and not to a translated one.
     addressed_directly_until: MonotonicTime,
     sent: SenderState,
@@ -100,16 +101,15 @@ impl Session {
         Ok(site.deletions.find_uncertified(&self.robot))
     }
 
-    fn get_recent_address(&self, now: MonotonicTime) -> Option<AddressPair> {
-        self.address
-            .filter(|_| now < self.last_use_time + ADDRESS_LIFETIME)
+    fn has_route(&self, now: MonotonicTime) -> bool {
+        self.routes.iter_addresses(now).next().is_some()
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct SessionTable {
-    /// The destination of the datagrams without an [`AddressPair::local_ip`].
-    pub(crate) listen_ip: Option<IpAddr>,
+    /// The destination of all datagrams, unless [`AddressPair::local_ip`] gives another IP address.
+    pub(crate) listen_address: Option<SocketAddr>,
     sessions: Slab<Session>,
     /// The keys of `sessions`. Small entries keep these maps in the CPU cache.
     slots_by_id: HashMap<SessionId, usize>,
@@ -124,7 +124,7 @@ pub(crate) struct SessionTable {
 impl SessionTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
-            listen_ip: None,
+            listen_address: None,
             sessions: Slab::new(),
             slots_by_id: HashMap::new(),
             slots_by_robot: HashMap::new(),
@@ -173,7 +173,7 @@ impl SessionTable {
                 session.key.clone(),
                 session.replay_filter.get_highest_sequence(),
                 session.clone_detector.is_key_cloned(session.last_use_time),
-                session.address,
+                session.has_route(session.last_use_time),
             ));
         }
     }
@@ -195,9 +195,11 @@ impl SessionTable {
         }
         // A faulty gateway can pass a robot's hello on, and would then be its address here. Its
         // datagrams are refused first, so that they evict no replay window.
-        let local_ip = address.local_ip.or(self.listen_ip);
-        let is_direct =
-            local_ip.map(SessionHeader::hash_destination) == Some(header.destination_hash);
+        let local_ip = address
+            .local_ip
+            .or(self.listen_address.map(|local| local.ip()));
+        let local_port = self.listen_address.map_or(0, |local| local.port());
+        let is_direct = local_ip.is_some_and(|ip| header.has_destination((ip, local_port).into()));
         if !is_direct && now < session.addressed_directly_until {
             return Err(AuthenticationError::Forwarded);
         }
@@ -216,25 +218,36 @@ impl SessionTable {
         {
             session.mailbox.clear_sent_grants();
         }
-        (session.last_use_time, session.address) = (now, Some(address));
+        session.last_use_time = now;
         Ok(Sender {
             session_id: header.session_id,
             removal_version,
             address,
+            route: session
+                .routes
+                .record_request(now, address, header.destination_hash, is_direct),
         })
     }
 
     /// Counts the robots with a grant in `site` to which key proofs can be delivered.
     pub(crate) fn count_active_sessions(&self, now: MonotonicTime, site: &Site) -> usize {
         let is_active = |(_, session): &(_, &Session)| {
-            session.get_recent_address(now).is_some() && site.get_grant(&session.robot).is_some()
+            session.has_route(now) && site.get_grant(&session.robot).is_some()
         };
         self.sessions.iter().filter(is_active).count()
     }
 
-    /// Returns the source of the latest session datagram of `robot`, if that is recent.
-    pub(crate) fn find_address(&self, now: MonotonicTime, robot: &RobotId) -> Option<AddressPair> {
-        self.sessions[*self.slots_by_robot.get(robot)?].get_recent_address(now)
+    /// Returns whether a recent session datagram of `robot` came from `source_ip`.
+    pub(crate) fn has_source_ip(
+        &self,
+        now: MonotonicTime,
+        robot: &RobotId,
+        source_ip: IpAddr,
+    ) -> bool {
+        self.slots_by_robot.get(robot).is_some_and(|&slot| {
+            let mut addresses = self.sessions[slot].routes.iter_addresses(now);
+            addresses.any(|(_, address)| address.remote.ip() == source_ip)
+        })
     }
 
     pub(crate) fn find_robot(&self, sender: Sender) -> Option<RobotId> {
@@ -338,7 +351,8 @@ impl SessionTable {
             replay_filter: ReplayFilter::default(),
             clone_detector: CloneDetector::default(),
             last_use_time: now,
-            address: None,
+            routes: RouteTable::default(),
+            batch_route_index: 0,
             granted_version: None,
             addressed_directly_until: MonotonicTime::ZERO,
             sent: SenderState::default(),

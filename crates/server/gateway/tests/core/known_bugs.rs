@@ -1,13 +1,10 @@
 //! Open bugs. Each test asserts the correct behaviour, and `journal/bugs` has a file for each name.
 
 use qlease_core::feed::{FeedMessage, FeedRequest, NO_EPOCH_CHANGES};
-use qlease_core::radio::GatewayMessage;
-use qlease_core::session::{ProofKind, SessionHeader, SessionRequest};
 use qlease_core::{ReplicaId, codec};
 use qlease_fixtures::create_grant;
 
 use crate::harness::{ALL, Harness, STEP_MS};
-use crate::scripted_fleet::ScriptedFleet;
 
 /// The renewal time of P5.
 const RENEWAL_MS_MAX: u64 = 300;
@@ -17,45 +14,6 @@ const BURST_SIZE_MAX: usize = 250 * RENEWAL_MS_MAX as usize;
 
 fn is_suspended(harness: &Harness, replica: u8) -> bool {
     harness.gateway.is_feed_suspended(ReplicaId(replica))
-}
-
-/// Returns the ports that get a proof for robot 0, after a faulty gateway has forwarded one of its
-/// requests. The robot sends its other requests to `gateway_ip`, and they arrive at 192.0.2.0.
-fn list_ports_after_forwarding(gateway_ip: [u8; 4]) -> Vec<u16> {
-    const FAULTY_PORT: u32 = 9;
-    let mut fleet = ScriptedFleet::new(2);
-    let keep_alive = SessionRequest::KeepAlive {
-        needs_confirmation: false,
-    };
-    fleet.sessions[0].1.destination_hash = SessionHeader::hash_destination(gateway_ip.into());
-    fleet.send_request(0, &keep_alive);
-
-    // The faulty gateway also relays the replies, so the robot uses its cookie.
-    let datagram = fleet.encode_request(0, &keep_alive);
-    let (_, replies) = fleet.send_datagram(FAULTY_PORT, &datagram);
-    let Ok(GatewayMessage::Cookie(reply)) = GatewayMessage::decode(&replies[0]) else {
-        panic!("expected a cookie");
-    };
-    let (_, header) = &mut fleet.sessions[0];
-    header.cookie = reply.cookie;
-    header.destination_hash = SessionHeader::hash_destination([198, 51, 100, 1].into());
-    let datagram = fleet.encode_request(0, &keep_alive);
-    fleet.send_datagram(FAULTY_PORT, &datagram);
-
-    fleet.send_proof(1, 0, ProofKind::Refresh);
-    let outbox = fleet.harness.run_timers(1500);
-    Vec::from_iter(outbox.iter_datagrams().map(|(address, _)| address.port()))
-}
-
-#[test]
-#[should_panic(expected = "known bug gateway-takes-over-session-behind-nat")]
-fn forwarded_request_redirects_no_delivery_with_or_without_destination_nat() {
-    assert_eq!(list_ports_after_forwarding([192, 0, 2, 0]), [0]);
-    assert_eq!(
-        list_ports_after_forwarding([203, 0, 113, 1]),
-        [0],
-        "known bug gateway-takes-over-session-behind-nat: the proof went to another port"
-    );
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod known_bugs;
 mod mailboxes;
 mod notices;
 mod renewal;
+mod routes;
 mod scripted_fleet;
 mod sessions;
 mod signers;
