@@ -1,10 +1,24 @@
 # A host on the network can end leases and trust early (K4)
 
-- **Status:** open
+- **Status:** fixed for established sessions, and open for a session that is being opened
 - **Found by:** a model that wrote none of the code, by reading.
-- **Symptom:** A host without any key closes both of a robot's sessions, answers its hellos and claims its removal, and the robot gives up
-  its lease. A refuted notice also makes the robot ignore that gateway's notices for 10 minutes. No trust is created or extended.
-- **Cause:** A welcome does not authenticate the gateway: anyone can encapsulate a secret to the key in a hello.
-- **Fix:** Not attempted. Robots would need the gateways' keys and a signed welcome, which is a new session protocol.
-- **Test:** `host_that_only_injects_datagrams_cannot_withdraw_a_lease` in `crates/robot/robot/tests/renewal/forged_sessions.rs`, expected to
-  fail.
+- **Symptom:** A host without any key closed both of a robot's sessions, answered its hellos and claimed its removal, and the robot gave up
+  its lease. A refuted notice also makes the robot ignore that gateway's notices for 10 minutes. P3 holds throughout.
+- **Cause:** A robot discarded a working session after one unauthenticated `UnknownSession` or cookie rejection. And a welcome does not
+  authenticate the gateway: anyone can encapsulate a secret to the key in a hello.
+- **Fix:** The robot keeps its key until three probes get no authentic reply. A probe whose cookie is rejected does not count, so
+  forged cookies do not help. A host that only injects datagrams can no longer replace a session while the gateway's replies arrive.
+- **Still open:** The host can answer a hello first when the robot or the gateway starts, or after the radio has lost all three probes.
+- **Rejected for that case,** by analysis:
+
+  | Design | Why not |
+  |---|---|
+  | Ignore notices after two different welcomes | One injected welcome would disable true notices, so a revoked robot would stay trusted longer. |
+  | Keep the lease until a renewal confirms the notice | A revoked robot would slow later, and refusals are not authenticated either. |
+  | End the 10 minutes with the session | A lying gateway would open a new session after each false notice. |
+  | Signed welcomes | Replicas would have to certify the gateways' keys to robots. A robot must still accept unsigned welcomes from gateways of 0.3.0 and those without a key file. Forged refusals would slow it all the same. |
+
+- **Cost:** After a gateway's restart, each robot sends it three more small datagrams. One without another gateway opens its session
+  90 ms later, or up to 750 ms on a congested radio. A robot whose address changes now needs no hello. No format changes.
+- **Test:** `crates/robot/robot/tests/renewal/forged_sessions.rs`. `host_that_only_injects_datagrams_cannot_withdraw_a_lease` now passes.
+  `host_that_answers_hellos_after_a_gateway_restart_cannot_withdraw_a_lease` is expected to fail.

@@ -50,6 +50,15 @@ pub(crate) struct LinkSession {
     due_time: MonotonicTime,
     /// When the oldest request to a peer since the gateway's latest datagram times out.
     answer_deadline: Option<MonotonicTime>,
+    pending_close: Option<PendingClose>,
+}
+
+/// An unauthenticated reply has claimed that the gateway lacks the session. Any host can forge that and
+/// the next welcome, so the robot keeps the key unless [`SESSION_SILENCE_COUNT`] probes get no confirmation.
+#[derive(Debug)]
+struct PendingClose {
+    probe_count: u32,
+    hello_time: MonotonicTime,
 }
 
 impl SessionClient {
@@ -83,9 +92,16 @@ impl SessionClient {
         if now < self.timeout {
             return;
         }
-        for link in &mut channel.links {
+        for (index, link) in channel.links.iter_mut().enumerate() {
             match (link.session.due_time <= now, link.session.is_confirmed) {
                 (false, _) => {}
+                (true, _) if link.session.pending_close.is_some() => {
+                    let timeout = channel.traffic.compute_renewal_timeout(index, 0);
+                    link.probe_session(now + timeout, outbox);
+                    if link.session.due_time <= now {
+                        self.continue_handshake(now, link, outbox);
+                    }
+                }
                 (true, true) => link.send_keep_alive(now, outbox),
                 (true, false) => self.continue_handshake(now, link, outbox),
             }
@@ -122,7 +138,7 @@ impl SessionClient {
                 channel.detect_shared_session(index);
             }
             HandshakeReply::Welcome { .. } => {}
-            HandshakeReply::UnknownSession { .. } => channel.close_session(now, index),
+            HandshakeReply::UnknownSession { .. } => channel.begin_close(now, index),
         }
         self.update_timeout(channel);
     }
@@ -132,7 +148,9 @@ impl SessionClient {
     pub(crate) fn check_silence(&mut self, channel: &mut Channel) {
         for GatewayLink { session, .. } in &mut channel.links {
             let is_overdue = |deadline: &mut MonotonicTime| *deadline <= self.retransmitted_at;
-            if session.answer_deadline.take_if(is_overdue).is_some() {
+            if session.answer_deadline.take_if(is_overdue).is_some()
+                && session.pending_close.is_none()
+            {
                 (session.is_confirmed, session.due_time) = (false, session.retry_time);
                 self.timeout = self.timeout.min(session.due_time);
             }
@@ -152,10 +170,21 @@ impl SessionClient {
         };
         let link = &mut channel.links[index];
         let previous = core::mem::replace(&mut link.cookie, reply.cookie);
-        if !reply.is_request_served && ![reply.cookie, Cookie::default()].contains(&previous) {
-            channel.close_session(now, index);
-            self.update_timeout(channel);
+        if reply.is_request_served {
+            return;
         }
+        // The cookie may have been forged, so a rejected keep-alive shows nothing about the session.
+        if let Some(pending_close) = &mut link.session.pending_close {
+            pending_close.probe_count = 0;
+            if previous != reply.cookie {
+                link.session.due_time = now;
+            }
+        } else if ![reply.cookie, Cookie::default()].contains(&previous) {
+            channel.begin_close(now, index);
+        } else {
+            link.session.unconfirmed_keep_alive_count = 0;
+        }
+        self.update_timeout(channel);
     }
 
     fn continue_handshake(&self, now: MonotonicTime, link: &mut GatewayLink, outbox: &mut Outbox) {
@@ -213,6 +242,7 @@ impl LinkSession {
             .as_ref()
             .is_some_and(|key| key.verify_datagram(datagram));
         self.answer_deadline.take_if(|_| is_authentic);
+        self.pending_close.take_if(|_| is_authentic);
         if is_authentic && !core::mem::replace(&mut self.is_confirmed, true) {
             self.unconfirmed_keep_alive_count = 0;
             self.due_time = self.due_time.max(self.retry_time + KEEP_ALIVE_INTERVAL);
@@ -227,7 +257,7 @@ impl LinkSession {
             self.is_confirmed = false;
             return false;
         }
-        self.is_open()
+        self.is_open() && self.pending_close.is_none()
     }
 
     /// Notes a reply to a request for an object.
@@ -260,16 +290,28 @@ impl Channel {
         self.links[gateway].session.needs_port_hash = is_shared;
     }
 
-    /// Discards the key for `gateway`. After a restart the whole site does that at once, so a robot
-    /// that has another gateway delays its hello.
-    fn close_session(&mut self, now: MonotonicTime, gateway: usize) {
+    /// Starts a [`PendingClose`] for `gateway`, or discards a key that is already known to fail. After a
+    /// restart the whole site does that at once, so a robot that has another gateway delays its hello.
+    fn begin_close(&mut self, now: MonotonicTime, gateway: usize) {
         let session = &mut self.links[gateway].session;
-        (session.key, session.is_confirmed) = (None, false);
-        let mut due_time = session.retry_time;
-        if self.links.iter().any(|link| link.session.is_confirmed) {
-            due_time = due_time.max(now + self.sample_delay(KEEP_ALIVE_INTERVAL / 2));
+        if session.pending_close.is_some() {
+            return;
         }
-        self.links[gateway].session.due_time = due_time;
+        session.is_confirmed = false;
+        let mut hello_time = session.retry_time;
+        if self.links.iter().any(|link| link.session.is_confirmed) {
+            hello_time = hello_time.max(now + self.sample_delay(KEEP_ALIVE_INTERVAL / 2));
+        }
+        let session = &mut self.links[gateway].session;
+        if session.needs_hello() {
+            (session.key, session.due_time) = (None, hello_time);
+        } else {
+            session.pending_close = Some(PendingClose {
+                probe_count: 0,
+                hello_time,
+            });
+            session.due_time = now;
+        }
     }
 }
 
@@ -300,6 +342,25 @@ impl GatewayLink {
         outbox.push_transmit(self.address, datagram, class);
         self.session.has_sent = true;
         self.session.last_sent_sequence = header.sequence;
+    }
+
+    /// Sends the next probe of the [`PendingClose`], which times out at `deadline`, or discards the key.
+    fn probe_session(&mut self, deadline: MonotonicTime, outbox: &mut Outbox) {
+        let session = &mut self.session;
+        let Some(pending_close) = &mut session.pending_close else {
+            return;
+        };
+        if pending_close.probe_count == SESSION_SILENCE_COUNT {
+            session.due_time = pending_close.hello_time;
+            (session.key, session.pending_close) = (None, None);
+            return;
+        }
+        pending_close.probe_count += 1;
+        session.due_time = deadline;
+        let request = SessionRequest::KeepAlive {
+            needs_confirmation: true,
+        };
+        self.send_in_session(outbox, &request, TrafficClass::Control);
     }
 
     fn send_keep_alive(&mut self, now: MonotonicTime, outbox: &mut Outbox) {

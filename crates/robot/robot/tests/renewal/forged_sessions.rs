@@ -2,6 +2,7 @@
 
 use ml_kem::Encapsulate;
 use ml_kem::ml_kem_512::EncapsulationKey;
+use qlease_core::radio::{Cookie, CookieReply, GatewayMessage};
 use qlease_core::session::{
     Delivery, DeliveryItem, HandshakeReply, Hello, SessionId, SessionKey, SessionReply, Welcome,
 };
@@ -11,6 +12,14 @@ use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 
 use crate::fleet::{Datagram, Fleet};
+
+fn create_reply(request: &Datagram, payload: Vec<u8>) -> Datagram {
+    Datagram {
+        source: request.destination,
+        destination: request.source,
+        payload,
+    }
+}
 
 /// Answers `hello` with a new session, and a notice in it that the robot has no grant.
 fn forge_replies(hello: &Hello, site_version: SiteVersion) -> [Vec<u8>; 2] {
@@ -40,7 +49,6 @@ fn forge_replies(hello: &Hello, site_version: SiteVersion) -> [Vec<u8>; 2] {
 }
 
 #[test]
-#[should_panic(expected = "known bug forged-notices-end-trust")]
 fn host_that_only_injects_datagrams_cannot_withdraw_a_lease() {
     let mut fleet = Fleet::boot(1);
     fleet.run_for(3000);
@@ -62,16 +70,83 @@ fn host_that_only_injects_datagrams_cannot_withdraw_a_lease() {
             } else {
                 continue;
             };
-            fleet
-                .in_flight
-                .extend(replies.into_iter().map(|payload| Datagram {
-                    source: request.destination,
-                    destination: request.source,
-                    payload,
-                }));
+            fleet.in_flight.extend(
+                replies
+                    .into_iter()
+                    .map(|payload| create_reply(&request, payload)),
+            );
         }
     });
     assert_eq!(closed_gateways.len(), 2);
+    assert!(
+        !fleet.events.contains(&Event::LeaseWithdrawn),
+        "the robot gave up its lease"
+    );
+}
+
+#[test]
+fn forged_replies_to_every_request_close_no_session() {
+    // The forged cookie arrives before the gateway's reply, or after it.
+    for (cookie, is_request_served, delay_step_count) in [
+        (None, false, 0),
+        (Some(Cookie([7; 8])), false, 0),
+        (Some(Cookie([7; 8])), false, 1),
+        (Some(Cookie([7; 8])), true, 1),
+        (Some(Cookie::default()), true, 1),
+    ] {
+        let mut fleet = Fleet::boot(1);
+        fleet.run_for(3000);
+        let mut delayed_replies =
+            std::collections::VecDeque::from(vec![Vec::new(); delay_step_count]);
+        let mut forged_count = 0;
+        fleet.run_steps(10_000, |fleet| {
+            let mut replies = Vec::new();
+            for request in &fleet.in_flight {
+                assert!(
+                    Hello::decode(&request.payload).is_err(),
+                    "cookie {cookie:?}"
+                );
+                let Some(session_id) = SessionId::from_request(&request.payload) else {
+                    continue;
+                };
+                let request_id = session_id.to_request_id();
+                let cookie_reply = cookie.map(|cookie| {
+                    codec::encode(&GatewayMessage::Cookie(CookieReply {
+                        request_id,
+                        cookie,
+                        is_request_served,
+                    }))
+                });
+                let unknown_session = codec::encode(&HandshakeReply::UnknownSession { request_id });
+                let payloads = cookie_reply.into_iter().chain([unknown_session]);
+                replies.extend(payloads.map(|payload| create_reply(request, payload)));
+            }
+            forged_count += replies.len();
+            delayed_replies.push_back(replies);
+            fleet.in_flight.extend(delayed_replies.pop_front().unwrap());
+        });
+        assert!(forged_count > 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug forged-notices-end-trust")]
+fn host_that_answers_hellos_after_a_gateway_restart_cannot_withdraw_a_lease() {
+    let mut fleet = Fleet::boot(1);
+    fleet.run_for(3000);
+    assert_eq!(fleet.count_slow_robots(), 0);
+    let site_version = fleet.site.get_header().version.next();
+    (0..2).for_each(|gateway| fleet.site.restart_gateway(fleet.now, gateway));
+    fleet.run_steps(10_000, |fleet| {
+        for request in fleet.in_flight.clone() {
+            if let Ok(hello) = Hello::decode(&request.payload) {
+                let replies = forge_replies(&hello, site_version);
+                fleet
+                    .in_flight
+                    .extend(replies.map(|payload| create_reply(&request, payload)));
+            }
+        }
+    });
     assert!(
         !fleet.events.contains(&Event::LeaseWithdrawn),
         "known bug forged-notices-end-trust: the robot gave up its lease"

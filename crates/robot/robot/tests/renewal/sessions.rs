@@ -149,7 +149,8 @@ fn delayed_welcome_does_not_rewind_the_sequence() {
         }
     });
 
-    // `UnknownSession` makes the robot send a hello, whose reply becomes a copy of the first welcome.
+    // `UnknownSession` and the loss of the confirmations make the robot send a hello, whose reply
+    // becomes a copy of the first welcome.
     let (first_welcome, initial_count) = (first_welcome.unwrap(), headers.len());
     let request_id = headers[0].session_id.to_request_id();
     fleet.in_flight.push_back(Datagram {
@@ -159,6 +160,11 @@ fn delayed_welcome_does_not_rewind_the_sequence() {
     let mut replaced_count = 0;
     fleet.run_steps(10_000, |fleet| {
         headers.extend(find_headers(fleet));
+        if replaced_count == 0 {
+            fleet.in_flight.retain(|datagram| {
+                datagram.source != gateway || !is_session_datagram(&datagram.payload)
+            });
+        }
         for welcome in fleet
             .in_flight
             .iter_mut()
