@@ -459,3 +459,52 @@ fn gateway_that_withholds_after_a_failover_is_left_whatever_its_echoes_say() {
         assert_eq!((distrust_count, withheld_count), (0, 0), "gateway {index}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug neighbour-keeps-robot-at-withholding-gateway")]
+fn retransmissions_of_one_neighbour_keep_no_robot_at_a_withholding_gateway() {
+    const NEIGHBOUR_COUNT: usize = 6;
+    for faulty_address in [0, 1].map(get_gateway_address) {
+        let (mut fleet, mut contacts) = (Fleet::boot(NEIGHBOUR_COUNT as u32 + 1), Vec::new());
+        fleet.run_for(1000);
+        for observer in 0..NEIGHBOUR_COUNT {
+            for target in (0..NEIGHBOUR_COUNT).filter(|&target| target != observer) {
+                contacts.push((observer, target, fleet.begin_contact(observer, target)));
+            }
+        }
+        let handle = fleet.begin_contact(1, NEIGHBOUR_COUNT);
+        fleet.run_for(3000);
+        fleet.robots[1].end_contact(handle);
+        // The faulty gateway forwards only the batches of robot 0, which uses no other and ignores answers.
+        let compromised_address = get_robot_address(0);
+        fleet.filter = Box::new(move |datagram| {
+            if let Ok((_, SessionRequest::Batch(_))) = decode_unverified_request(&datagram.payload)
+            {
+                return (datagram.source == compromised_address)
+                    == (datagram.destination == faulty_address);
+            }
+            let reply = decode_unverified_reply(&datagram.payload);
+            datagram.destination != compromised_address
+                || !matches!(reply, Ok(SessionReply::Delivery(_)))
+        });
+        for time_s in 0..32 {
+            // A new contact restarts the backoff of the retransmissions.
+            for (_, target, handle) in contacts.iter_mut().filter(|(observer, ..)| *observer == 0) {
+                fleet.robots[0].end_contact(*handle);
+                *handle = fleet.begin_contact(0, *target);
+            }
+            fleet.run_for(950);
+            let handle =
+                (time_s >= 8 && time_s % 4 == 0).then(|| fleet.begin_contact(1, NEIGHBOUR_COUNT));
+            fleet.run_for(50);
+            if let Some(handle) = handle {
+                assert!(
+                    fleet.is_trusted(1, handle),
+                    "known bug neighbour-keeps-robot-at-withholding-gateway: time_s {time_s}"
+                );
+                fleet.robots[1].end_contact(handle);
+            }
+        }
+        assert!(fleet.robots[0].get_peer_statistics().retransmission_count > 100);
+    }
+}
