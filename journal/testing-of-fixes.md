@@ -71,4 +71,3 @@ A slowdown of 1.1 s after IPv4 fails at a site's only dual-stack gateway did not
 - A peer's response budget has no floor, so a replica that crashes repeatedly may catch up slowly.
 - With two hung replicas a gateway has one handshake permit left, which may delay its fetch of removed keys.
 - A replica that floods only by UDP is no longer suspended. With `flood_messages`, `testing/links/run flood` gave 1.52 to 1.58 times the traffic on loaded cores, against a limit of 1.5 and 1.36 for 0.3.0.
-- Two retransmissions of a compromised neighbour can return a robot to a withholding gateway.

@@ -8,6 +8,7 @@
   authenticate the gateway: anyone can encapsulate a secret to the key in a hello.
 - **Fix:** The robot keeps its key until three probes get no authentic reply. A probe whose cookie is rejected does not count, so
   forged cookies do not help. A host that only injects datagrams can no longer replace a session while the gateway's replies arrive.
+  A first version also probed after the cookie rejections of an ordinary boot, and failed `early_contacts_hide_roaming_gaps`.
 - **Still open:** The host can answer a hello first when the robot or the gateway starts, or after the radio has lost all three probes.
 - **Rejected for that case,** by analysis:
 

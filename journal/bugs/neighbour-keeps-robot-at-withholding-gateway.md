@@ -12,4 +12,7 @@
   | One retransmission of each neighbour counts in a minute, with bursts of two. | With 3 to 12 robots, new contacts took 10 to 28 ms. But `early_contacts_hide_roaming_gaps` had 0.045% degraded time with seed 2, against a limit of 0.01%. |
   | The same, only for retransmissions through a suspected gateway | The test below still failed, after 24 s. |
 
+  The first result is inconclusive, so that change is worth repeating. Its build also had a defect in session probes, since fixed, that
+  failed the same test on its own (0.0101% with seed 1). The change is a `TokenBucket` in `Neighbour` that guards `record_peer_retransmission`.
+
 - **Test:** `retransmissions_of_one_neighbour_keep_no_robot_at_a_withholding_gateway`, expected to fail.
