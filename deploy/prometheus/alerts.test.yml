@@ -223,6 +223,25 @@ tests:
       - { expr: *silent, eval_time: 59m, exp_samples: *north }
       - { expr: *silent, eval_time: 60m, exp_samples: [] }
 
+  - name: an outage of 90 or 10 of 1,000 robots alerts, unlike a shutdown or a retirement
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qlease-gateway", instance="a", site="north"}', values: 1x30 }
+      - { series: 'qlease:robots{site="north", mode="normal"}', values: 1000x4 910x25 }
+      - { series: 'qlease:robots{site="north", mode="silent"}', values: 0x4 90x25 }
+      - { series: 'qlease:robots{site="north", mode="unknown"}', values: 0x30 }
+      - { series: 'qlease:robots{site="repaired", mode="normal"}', values: 1000x4 990x9 998x15 }
+      - { series: 'qlease:robots{site="repaired", mode="silent"}', values: 0x4 10x9 2x15 }
+      - { series: 'qlease:robots{site="shutdown", mode="normal"}', values: 1000x4 970 940 910x23 }
+      - { series: 'qlease:robots{site="shutdown", mode="silent"}', values: 0x4 30 60 90x23 }
+      - { series: 'qlease:robots{site="retirement", mode="normal"}', values: 1000x4 910x25 }
+      - { series: 'qlease:robots{site="retirement", mode="silent"}', values: 0x30 }
+    promql_expr_test:
+      - expr: *silent
+        eval_time: 7m
+        exp_samples: [{ labels: '{site="north"}', value: 1 }, { labels: '{site="repaired"}', value: 1 }]
+      - { expr: *silent, eval_time: 20m, exp_samples: *north }
+
   - name: robots that fall silent while their gateways are down alert until they return
     interval: 1m
     input_series:

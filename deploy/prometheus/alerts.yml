@@ -137,10 +137,20 @@ groups:
         expr: >-
           (qlease:silent_robots unless on (site) qlease:robots{mode="unknown"} > 0)
           or on (site) qlease:last_known_silent_robots and on (site) (up{job="qlease-gateway"} or qlease:robots)
+      # The loss of reporting robots in the third minute before now, if it is over three times that of the
+      # two minutes on either side, unlike a gradual shutdown. The minimum excludes coincident shutdowns.
+      - record: qlease:abruptly_lost_robots
+        expr: >-
+          qlease:last_known_reporting_robots offset 3m - qlease:last_known_reporting_robots offset 2m
+            >= clamp_min(sqrt(qlease:last_known_reporting_robots offset 3m / 10), 10)
+            > 3 * (max_over_time(qlease:last_known_reporting_robots[2m] offset 3m)
+              - qlease:last_known_reporting_robots offset 3m
+              + qlease:last_known_reporting_robots offset 2m - qlease:last_known_reporting_robots)
       # Exists during an outage, and is the count of unreported robots below which it has ended. The
       # first operand keeps the previous value. Robots that are switched off are silent too, so an
-      # outage starts only with a tenth of a site in one minute, or half of its running robots in two.
-      # The last operand applies the same conditions to the counts before and after a gateway outage.
+      # outage starts at once with a tenth of a site in one minute, or half of its running robots in two.
+      # The third operand applies the same conditions to the counts before and after a gateway outage.
+      # The last one starts a smaller outage two minutes late.
       - record: qlease:outage_threshold_robots
         expr: >-
           (qlease:outage_threshold_robots
@@ -159,6 +169,8 @@ groups:
             and (qlease:last_known_reporting_robots < qlease:last_known_reporting_robots offset 2m / 2 - 1
               or qlease:last_known_reporting_robots offset 1m - qlease:last_known_reporting_robots
                 >= (qlease:reporting_robots + qlease:unreported_robots) / 10)
+          or on (site)
+          qlease:last_known_silent_robots offset 3m + qlease:abruptly_lost_robots / 2 <= qlease:silent_robots
       - alert: QleaseRobotsSilent
         expr: qlease:outage_threshold_robots
         labels: { severity: warning }
