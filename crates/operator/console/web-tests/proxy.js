@@ -49,11 +49,19 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
     }),
   );
   let isRefreshAllowed = false;
+  const accessTokens = new Set();
   provider.service.on("beforeResponse", (response, request) => {
     if (request.body.grant_type === "refresh_token") account.refreshCount++;
+    accessTokens.add(`Bearer ${response.body.access_token}`);
     // OpenID Connect Core, section 11, lets a provider withhold the refresh token without this scope.
     if (!isRefreshAllowed) delete response.body.refresh_token;
     if (account.isDisabled) Object.assign(response, { statusCode: 400, body: { error: "invalid_grant" } });
+  });
+  // Like Keycloak, the provider refuses the access token of a disabled account.
+  provider.service.on("beforeUserinfo", (response, request) => {
+    account.userinfoHeaders = request.headers;
+    const isValid = !account.isDisabled && accessTokens.has(request.headers.authorization);
+    response.statusCode = account.userinfoStatus ?? (isValid ? 200 : 401);
   });
   // Like Keycloak, the provider refuses a scope that it does not know.
   provider.service.on("beforeAuthorizeRedirect", ({ url }, request) => {
@@ -64,14 +72,19 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
   });
   await provider.start(0, "127.0.0.1");
   const proxyAddress = await findFreeAddress();
+  const checkUrl = new URL(`http://${await findFreeAddress()}`);
   const env = {
     PATH: process.env.PATH,
     HOME: directory,
     QLEASE_CADDY_OPTIONS: CADDY_OPTIONS.join("\n"),
     QLEASE_CONSOLE_URL: publicUrl,
     QLEASE_TOKEN_FILE: tokenFile,
+    QLEASE_ACCOUNT_CHECK_PORT: checkUrl.port,
+    QLEASE_CONSOLE_ADDRESS: new URL(consoleUrl).host,
+    QLEASE_USERINFO_ORIGIN: provider.issuer.url,
+    QLEASE_USERINFO_TLS_OPTIONS: "",
     OAUTH2_PROXY_HTTP_ADDRESS: proxyAddress,
-    OAUTH2_PROXY_UPSTREAMS: consoleUrl,
+    OAUTH2_PROXY_UPSTREAMS: checkUrl.origin,
     OAUTH2_PROXY_REDIRECT_URL: `${publicUrl}/oauth2/callback`,
     OAUTH2_PROXY_OIDC_ISSUER_URL: provider.issuer.url,
     OAUTH2_PROXY_CLIENT_SECRET: "test",

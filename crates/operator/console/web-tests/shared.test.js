@@ -34,6 +34,7 @@ const callProxy = (path, data, headers = { Origin: publicUrl }) =>
   page.request.fetch(`${publicUrl}/api/v1${path}`, { method: data ? "POST" : "GET", data, headers });
 const previewChange = async (id, action) =>
   (await callProxy("/operations", { selector: { ids: [id] }, change: { action } })).json();
+const resetAccount = () => Object.assign(account, { isDisabled: false, userinfoStatus: undefined });
 const getLastDecision = (id) => cluster.runCommand("audit", "list", "--robot", id).at(-1);
 
 test(
@@ -179,7 +180,9 @@ test("an open page renews its identity token", async () => {
 });
 
 test("a disabled account loses its pages and event streams with its identity token", async (context) => {
-  context.after(() => (account.isDisabled = false));
+  context.after(resetAccount);
+  // Some providers answer for any access token that has not expired.
+  account.userinfoStatus = 200;
   const stream = page.request.get(`${publicUrl}/api/v1/events?after=0`, { timeout: TIMEOUT_MS });
   await page.goto(publicUrl);
   await waitForText("Recent changes");
@@ -197,17 +200,36 @@ test("an open page says that its session has ended", async () => {
   await waitForText("Your session has ended");
 });
 
-test("expected failure: a disabled account cannot read before its identity token expires", async () => {
+test("a disabled account cannot read before its identity token expires", async (context) => {
+  context.after(resetAccount);
   account.tokenLifetimeS = 3600;
   await page.goto(`${publicUrl}/oauth2/start`);
   await waitForText("Recent changes");
   account.isDisabled = true;
-  await setTimeout(2500);
-  const status = (await callProxy("/decisions")).status();
-  assert.throws(
-    () => assert.notEqual(status, 200, "known bug disabled-account-keeps-console"),
-    /known bug disabled-account-keeps-console/,
-  );
+  // Caddy suspends its check if a stall of this process has delayed the provider.
+  const deadlineMs = Date.now() + TIMEOUT_MS;
+  for (const [path, expectedStatus] of [
+    ["/api/v1/decisions", 401],
+    ["/", 302],
+  ]) {
+    while ((await page.request.get(publicUrl + path, { maxRedirects: 0 })).status() !== expectedStatus) {
+      assert.ok(Date.now() < deadlineMs, `the disabled account can read ${path}`);
+      await setTimeout(100);
+    }
+  }
+  assert.equal(account.userinfoHeaders.cookie, undefined);
+  assert.ok(!JSON.stringify(account.userinfoHeaders).includes(readFileSync(tokenFile, "utf8")));
+});
+
+test("a failing provider blocks no revocation", async (context) => {
+  context.after(resetAccount);
+  await page.goto(`${publicUrl}/oauth2/start`);
+  await waitForText("Recent changes");
+  await page.goto("about:blank");
+  account.userinfoStatus = 503;
+  const { id } = await previewChange("north-0005", "revoke");
+  await callProxy(`/operations/${id}/submit`, { reason: "spill" });
+  assert.equal(getLastDecision("north-0005").person, account.email);
 });
 
 test("no page raised an exception", () => assert.deepEqual(pageErrors, []));
