@@ -73,7 +73,7 @@ def run_adapter(inputs: InputLimits, arguments: argparse.Namespace) -> None:
         velocity.follow_publishers(publishers)
         now = time.clock_gettime(time.CLOCK_BOOTTIME)
         verdicts = checker.check_surroundings(now, speed_limit.receive_limits())
-        velocity.forward_commands(now, verdicts.speed_limit_m_s)
+        velocity.forward_commands(verdicts.speed_limit_m_s)
         speed_limit.publish_limit(now, verdicts.speed_limit_m_s)
         bypasses = [
             f"another node publishes {topic}; remap it to an input of the adapter"

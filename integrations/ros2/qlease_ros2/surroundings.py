@@ -13,6 +13,7 @@ from cyclonedds.domain import DomainParticipant
 from qlease_ros2.agent import AgentConnector
 from qlease_ros2.endpoints import Subscription, UndecodableMessage
 from qlease_ros2.messages import BEST_EFFORT_QOS, LATCHED_INPUT_QOS_PROFILES, String
+from qlease_ros2.stall import StallTracker
 
 # Holds the 1,024 IDs that a check accepts, and bounds the time spent on parsing.
 MESSAGE_LENGTH_MAX = 128 * 1024
@@ -35,12 +36,19 @@ class MissingInputError(Exception):
     """A configured input has no current message."""
 
 
+def create_unique_fields(pairs: list[tuple[str, object]]) -> dict[str, object]:
+    fields = dict(pairs)
+    if len(fields) < len(pairs):
+        raise ValueError("an object repeats a key")
+    return fields
+
+
 def parse_neighbours(text: str) -> tuple[list[str | None], list[str]]:
     """Return the neighbours and the approaching robots in `text`, or raise ValueError."""
     if len(text) > MESSAGE_LENGTH_MAX:
         raise ValueError(f"message has over {MESSAGE_LENGTH_MAX} characters")
     try:
-        content = json.loads(text)
+        content = json.loads(text, object_pairs_hook=create_unique_fields)
     except (ValueError, RecursionError) as error:
         raise ValueError(f"message is not JSON: {error}") from error
     fields = content if isinstance(content, dict) else {"neighbours": content}
@@ -70,13 +78,15 @@ class NeighbourInput:
         self._subscription = Subscription(participant, topic, String, [BEST_EFFORT_QOS])
         self._topic = topic
         self._timeout_s = timeout_s
+        self._stalls = StallTracker()
         self._polled_at = self._expires_at = -math.inf
         self._message: String | UndecodableMessage = String("")
 
     def receive_messages(self, now: float) -> None:
+        # The message can be as old as the previous poll, or as a recent stall.
+        sent_at = min(self._polled_at, now - self._stalls.record_poll(now))
         for message in self._subscription.take_messages():
-            # After a suspend, the message can be as old as the previous poll.
-            self._message, self._expires_at = message, self._polled_at + self._timeout_s
+            self._message, self._expires_at = message, sent_at + self._timeout_s
         self._polled_at = now
 
     def get_robots(self, now: float) -> tuple[list[str | None], list[str]]:

@@ -26,6 +26,7 @@ from qlease_ros2.messages import (
     create_header,
     create_topic,
 )
+from qlease_ros2.stall import StallTracker
 
 Command = Twist | TwistStamped
 
@@ -47,6 +48,7 @@ class CommandPublisher:
         self.topic = topic
         self.last_command: Command | None = None
         self._participant = participant
+        self._timeout_s = timeout_s
         self._clamp = CommandClamp(timeout_s)
         self._writers: dict[type[Command], DataWriter[Command]] = {}
         self._participant_keys: dict[int, UUID] = {}
@@ -68,9 +70,14 @@ class CommandPublisher:
                         self._participant_keys[handle] = endpoint.participant_key
         return set(self._participant_keys.values())
 
-    def publish_command(self, now: float, command: Command, limit: float) -> None:
+    def publish_command(self, now: float, command: Command, limit: float, age_s: float = 0) -> None:
+        """Publish zero instead of a command whose `age_s` has reached the timeout."""
         self.last_command = command
-        self.publish_twist(command, self._clamp.handle_command(now, get_twist(command), limit))
+        twist = Twist() if self.is_expired(age_s) else get_twist(command)
+        self.publish_twist(command, self._clamp.handle_command(now - age_s, twist, limit))
+
+    def is_expired(self, age_s: float) -> bool:
+        return age_s >= self._timeout_s
 
     def publish_correction(self, now: float, limit: float) -> None:
         correction = self._clamp.poll_correction(now, limit)
@@ -104,6 +111,7 @@ class VelocityOutput:
         self._types_by_name = {item.__idl_typename__: item for item in command_types}
         self._wait_set = WaitSet(participant)
         self._subscriptions: dict[tuple[str, str], Subscription[Command]] = {}
+        self._stalls = StallTracker()
         self._errors_by_topic: dict[str, str] = {}
 
     def follow_publishers(self, publishers: PublisherDirectory) -> None:
@@ -112,9 +120,13 @@ class VelocityOutput:
                 if (topic, type_name) not in self._subscriptions:
                     self._create_endpoints(topic, type_name)
 
-    def forward_commands(self, now: float, limit: float) -> None:
-        for (topic, type_name), subscription in self._subscriptions.items():
-            for command in subscription.take_messages():
+    def forward_commands(self, limit: float) -> None:
+        batches = {key: item.take_messages() for key, item in self._subscriptions.items()}
+        # An earlier reading would miss a stall before the messages were taken.
+        now = time.clock_gettime(time.CLOCK_BOOTTIME)
+        age_s = self._stalls.record_poll(now)
+        for (topic, type_name), commands in batches.items():
+            for command in commands:
                 if isinstance(command, UndecodableMessage):
                     # It may have been a stop command, so the previous one must not continue.
                     self._errors_by_topic[topic] = command.error
@@ -123,13 +135,14 @@ class VelocityOutput:
                     self._output.publish_command(now, zero_command, limit)
                     continue
                 self._errors_by_topic.pop(topic, None)
-                self._drive.publish_command(now, command, limit)
+                self._drive.publish_command(now, command, limit, age_s)
                 twist = get_twist(command)
                 if topic == self._input_topic:
-                    self._output.publish_command(now, command, limit)
+                    self._output.publish_command(now, command, limit, age_s)
                 elif (clamped := clamp_twist(twist, limit)) != twist:
                     # A drive that reads this topic has the original, and executes the last command.
-                    self._output.publish_twist(command, clamped)
+                    is_expired = self._output.is_expired(age_s)
+                    self._output.publish_twist(command, Twist() if is_expired else clamped)
         self._drive.publish_correction(now, limit)
         self._output.publish_correction(now, limit)
 

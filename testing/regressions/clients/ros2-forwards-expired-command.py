@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Pauses the adapter of a standing robot, publishes one command, and resumes the adapter 5 s later.
 
 The control does not pause it. Only what the drive receives after those 5 s counts.

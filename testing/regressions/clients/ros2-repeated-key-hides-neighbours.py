@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Publishes an unidentified neighbour, followed by a second `neighbours` key with an empty list.
 
 The control omits the second key.
