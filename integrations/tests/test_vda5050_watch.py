@@ -5,14 +5,18 @@ import os
 import signal
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
+import pytest
 from harness import QLEASE, SITE, Workspace, run_cluster, wait_until
+from qlease_vda5050.revoked import RevokedRobots
+from qlease_vda5050.watch import LOG_READ_TIMEOUT_S, Changes, RegistryWatcher
 from test_vda5050 import Warehouse
 
 
 def is_watch_process(process_id: int) -> bool:
     with suppress(OSError):
-        return Path(f"/proc/{process_id}/cmdline").read_bytes().endswith(b"robot\0watch\0")
+        return b"\0robot\0watch\0" in Path(f"/proc/{process_id}/cmdline").read_bytes()
     return False
 
 
@@ -50,7 +54,9 @@ def test_watch_reports_a_change_and_exits_for_another_cluster(
 ) -> None:
     link = tmp_path / "current"
     link.symlink_to(Path(workspace.environment["QLEASE_CONFIG"]).parent)
-    watch = workspace.start_program(QLEASE, "robot", "watch", "--config", link / "operator.toml")
+    watch = workspace.start_program(
+        QLEASE, "robot", "watch", f"--site={SITE}", "--config", link / "operator.toml"
+    )
     wait_until(lambda: watch.read_last_line() == "[]")
     robot_id = workspace.enrol_robot()
     lines = wait_until(
@@ -62,3 +68,55 @@ def test_watch_reports_a_change_and_exits_for_another_cluster(
         (tmp_path / "next").replace(link)
         assert watch.process.wait(60) != 0
     assert "another cluster ID" in watch.log_path.read_text()
+
+
+def test_bulk_changes_make_only_the_affected_lists_stale(
+    workspace: Workspace, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("QLEASE_CONFIG", workspace.environment["QLEASE_CONFIG"])
+    workspace.run_qlease("site", "create", "bulk", "--zone=dock", "--reason=test", "--yes")
+    robot_ids = [f"bulk-{index}" for index in range(200)]
+    rows = [f"{robot_id},bulk,dock,{os.urandom(32).hex()}\n" for robot_id in robot_ids]
+    inventory_path = workspace.directory / "robots.csv"
+    inventory_path.write_text("id,site,zones,key_hash\n" + "".join(rows))
+    watch = workspace.start_program(QLEASE, "robot", "watch", "--site=bulk")
+    wait_until(watch.read_last_line)
+
+    def list_reports() -> list[str]:
+        return [line for line in watch.log_path.read_text().split("\n")[:-1] if "bulk-0" in line]
+
+    def submit_change(*arguments: object) -> Changes:
+        report_count = len(list_reports())
+        workspace.run_qlease("robot", *arguments, "--reason=test", "--yes")
+        changes = Changes()
+        changes.add_report(json.loads(wait_until(lambda: list_reports()[report_count:])[0]))
+        assert (changes.robots, changes.bulk_robot_ids) == ({}, set(robot_ids))
+        return changes
+
+    revoked = RevokedRobots(str(QLEASE), "bulk")
+    changes = submit_change("import", inventory_path)
+    assert changes.bulk_site_robot_ids == set(robot_ids)
+    assert not revoked.apply_changes(changes)
+    for action, expected_count in ("revoke", 200), ("reinstate", 0), ("revoke", 200):
+        changes = submit_change(action, *robot_ids)
+        assert revoked.apply_changes(changes)
+        assert not changes.may_remove_robots
+        assert len(revoked.fetch_vehicles()) == expected_count
+    assert submit_change("retire", *robot_ids).may_remove_robots
+
+
+def test_slow_log_read_reports_revocations_until_it_is_overdue(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    now = 0.0
+    monkeypatch.setattr("qlease_vda5050.watch.time", SimpleNamespace(monotonic=lambda: now))
+    watcher = RegistryWatcher("qlease", SITE, ["revoked"])
+    watcher._publish_report(None, has_gap=False)
+    while now <= LOG_READ_TIMEOUT_S:
+        now += 1
+        watcher._publish_report({"revoked": [{"id": "amr-1"}]}, has_gap=False)
+        watcher._publish_report("reading", has_gap=False)
+        changes = watcher.take_changes("revoked")
+        assert (list(changes.robots), changes.is_overdue) == (["amr-1"], now >= LOG_READ_TIMEOUT_S)
+    watcher._publish_report([], has_gap=False)
+    assert not watcher.take_changes("revoked").is_overdue

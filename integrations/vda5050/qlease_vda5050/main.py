@@ -71,9 +71,9 @@ def main() -> None:
     client.loop_start()
     sources: dict[str, VehicleSource] = {
         "revoked": RevokedRobots(arguments.qlease, arguments.site),
-        "retired": RetiredRobots(arguments.qlease, arguments.site),
+        "retired, or moved while revoked": RetiredRobots(arguments.qlease, arguments.site),
     }
-    watcher = RegistryWatcher(arguments.qlease, list(sources))
+    watcher = RegistryWatcher(arguments.qlease, arguments.site, list(sources))
     threading.Thread(target=watcher.run_forever, daemon=True).start()
     # A poll can take seconds, which must delay neither the retries nor the other poll.
     for source in sources.items():

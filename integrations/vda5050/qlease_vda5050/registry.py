@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections.abc import Generator
 from dataclasses import dataclass
 from typing import Any
 
@@ -43,6 +44,31 @@ def fetch_revoked_robots(program: str, site: str) -> dict[str, Vehicle | None]:
 
 def list_robots(program: str, *filters: str) -> list[dict[str, Any]]:
     return list(json.loads(run_robot_command(program, "list", *filters)))
+
+
+def stream_former_sites(
+    program: str, include_revoked: bool
+) -> Generator[tuple[str, int, list[str]], None, None]:
+    """Yield the ID, version and sites of each retired or released robot, newest first."""
+    command = [
+        program,
+        "robot",
+        "former-sites",
+        *(["--include-revoked"] if include_revoked else []),
+    ]
+    try:
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as child:
+            assert child.stdout is not None
+            try:
+                for line in child.stdout:
+                    robot_id, version, site = json.loads(line)
+                    yield robot_id, version, site
+                if child.wait() != 0:
+                    raise RegistryError(f"qlease robot former-sites exited with {child.returncode}")
+            finally:
+                child.kill()
+    except (OSError, ValueError) as error:
+        raise RegistryError(str(error)) from error
 
 
 def run_robot_command(program: str, subcommand: str, *arguments: str) -> str:

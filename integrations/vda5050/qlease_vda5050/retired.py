@@ -1,4 +1,7 @@
-"""Finds the vehicles of retired and released robots, whose records have no site or labels."""
+"""Finds the vehicles of retired and released robots, whose records have no site or labels.
+
+A robot that was moved to another site while revoked counts as retired from its former site.
+"""
 
 import json
 import logging
@@ -6,10 +9,12 @@ import math
 import threading
 import time
 from collections import deque
+from contextlib import closing
 from itertools import count
 from queue import PriorityQueue
 from typing import Any
 
+from qlease_vda5050.history import has_left_site_revoked, has_only_actions, is_only_blocked
 from qlease_vda5050.registry import (
     MANUFACTURER_LABEL,
     SERIAL_NUMBER_LABEL,
@@ -18,6 +23,7 @@ from qlease_vda5050.registry import (
     list_robots,
     parse_vehicle,
     run_robot_command,
+    stream_former_sites,
 )
 from qlease_vda5050.watch import Changes
 
@@ -27,7 +33,7 @@ WORKER_COUNT = 4
 # How long a poll waits for pending checks before it returns the finished ones.
 RESULT_TIMEOUT_S = 0.5
 
-# The least interval of the list of the site's robots, which only orders the checks after a gap.
+# The least interval of the list of the site's robots, which is read again after a gap.
 SITE_LIST_INTERVAL_S = 3
 
 # The interval of the list of blocked IDs while no change of one is reported.
@@ -40,18 +46,6 @@ Retirement = tuple[str, int]
 Dependencies = set[str | Vehicle]
 
 logger = logging.getLogger(__name__)
-
-
-def is_only_blocked(history: list[dict[str, Any]]) -> bool:
-    """Return whether `history` is complete, and its ID has never been enrolled or retired."""
-    return has_only_actions(history, "block", "revoke", "release")
-
-
-def has_only_actions(history: list[dict[str, Any]], *actions: str) -> bool:
-    """Return whether `history` is complete, and consists of `actions`."""
-    return any(event["version"] == 1 for event in history) and all(
-        event["action"] in actions for event in history
-    )
 
 
 class RetiredRobots:
@@ -68,12 +62,14 @@ class RetiredRobots:
         self._site_listed_at = -math.inf
         self._is_site_list_stale = True
         self._is_result_complete = True
+        self._can_reuse_lists = False
+        self._has_current_lists = False
         self._unblocked: set[Retirement] = set()
         self._blocked: set[Retirement] = set()
         self._blocked_list_deadline = -math.inf
         self._poll_numbers = count()
         self._listed: set[Retirement] = set()
-        self._queue: PriorityQueue[tuple[bool, int, Retirement]] = PriorityQueue()
+        self._queue: PriorityQueue[tuple[bool, int, float, Retirement]] = PriorityQueue()
         # Guards the fields below, and signals each finished check.
         self._condition = threading.Condition()
         self._pending_count = 0
@@ -92,9 +88,11 @@ class RetiredRobots:
 
     def apply_changes(self, changes: Changes) -> bool:
         """Start rechecks, and return whether the last result of `fetch_vehicles` can be stale."""
-        is_stale = changes.has_gap or changes.is_overdue or not self._is_result_complete
-        if changes.robots:
-            is_stale |= self._apply_robots(changes.robots)
+        is_stale = changes.has_gap or changes.is_overdue
+        if changes.robots or changes.bulk_robot_ids:
+            is_stale |= self._apply_robots(changes)
+        self._has_current_lists &= not is_stale
+        self._can_reuse_lists = self._has_current_lists
         with self._condition:
             if changes.has_gap:
                 self._gap_count += 1
@@ -102,19 +100,18 @@ class RetiredRobots:
                 self._blocked_list_deadline = -math.inf
                 self._recheck_queue.extend(self._dependencies)
                 self._dependencies.clear()
-        return is_stale
+        return is_stale or not self._is_result_complete
 
-    def _apply_robots(self, robots: dict[str, dict[str, Any]]) -> bool:
-        """Return whether the changed `robots` affect a check or the list of retirements."""
-        changed: Dependencies = set(robots)
-        for robot_id, robot in robots.items():
+    def _apply_robots(self, changes: Changes) -> bool:
+        """Return whether the lists of retirements must be read again."""
+        changed: Dependencies = {*changes.robots, *changes.bulk_robot_ids, *changes.bulk_vehicles}
+        self._site_robot_ids |= changes.bulk_site_robot_ids
+        for robot_id, robot in changes.robots.items():
             if vehicle := parse_vehicle(robot["labels"]):
                 changed.add(vehicle)
             if robot["site"] == self._site:
                 self._site_robot_ids.add(robot_id)
-        statuses = {robot["status"] for robot in robots.values() if robot["site"] is None}
-        if "revoked" in statuses or any(robot_id in robots for robot_id, _ in self._blocked):
-            self._blocked_list_deadline = -math.inf
+        self._update_retirements(changes.robots)
         with self._condition:
             for concurrent_changes in self._changes_during_check.values():
                 concurrent_changes.update(changed)
@@ -123,20 +120,67 @@ class RetiredRobots:
                 del self._dependencies[item]
                 self._start_recheck(item)
             self._recheck_vehicles({key for key in changed if isinstance(key, Vehicle)})
-        return bool(affected or statuses) or any(
-            robot_id in robots for robot_id, _ in self._unblocked | self._blocked
+        self._is_result_complete &= not affected
+        needs_lists = any(
+            robot_id in changes.bulk_robot_ids and self._may_be_site_robot(robot_id)
+            for robot_id, _ in self._unblocked | self._blocked
+        ) or (
+            changes.may_remove_robots
+            and not changes.bulk_robot_ids.isdisjoint(self._site_robot_ids)
+        )
+        if needs_lists:
+            self._blocked_list_deadline = -math.inf
+        return needs_lists
+
+    def _may_be_site_robot(self, listed_id: str) -> bool:
+        with self._condition:
+            return bool(
+                listed_id in self._site_robot_ids or self._pending_count or self._recheck_queue
+            )
+
+    def _update_retirements(self, robots: dict[str, dict[str, Any]]) -> None:
+        """Apply the records of `robots` to the lists, unless a list has the same or a newer one."""
+        newer_robots = robots.copy()
+        site_ids = robots.keys() & self._site_robot_ids
+        for retirements in self._unblocked, self._blocked:
+            for robot_id, version in [item for item in retirements if item[0] in robots]:
+                if version < robots[robot_id]["version"]:
+                    retirements.remove((robot_id, version))
+                    if self._may_be_site_robot(robot_id):
+                        site_ids.add(robot_id)
+                    self._is_result_complete = False
+                else:
+                    newer_robots.pop(robot_id, None)
+        for robot_id, robot in newer_robots.items():
+            if robot["site"] is None or (
+                robot_id in site_ids and self._is_revoked_elsewhere(robot)
+            ):
+                retirements = self._blocked if robot["status"] == "revoked" else self._unblocked
+                retirements.add((robot_id, robot["version"]))
+                self._is_result_complete = False
+
+    def _is_revoked_elsewhere(self, robot: dict[str, Any]) -> bool:
+        return (
+            robot["status"] == "revoked"
+            and robot["site"] != self._site
+            and parse_vehicle(robot["labels"]) is not None
         )
 
     def fetch_vehicles(self) -> dict[str, Vehicle | None]:
         """Return each checked robot's vehicle by robot ID, unless it was enrolled again."""
         if not all(worker.is_alive() for worker in self._workers):
             raise RuntimeError("a worker that checks retirements stopped")
-        retirements = self._list_retirements()
+        # The lists cover all sites, so a poll that only waits for checks does not repeat them.
+        can_reuse_lists, self._can_reuse_lists = self._can_reuse_lists, False
+        retirements = (
+            self._unblocked | self._blocked if can_reuse_lists else self._list_retirements()
+        )
+        self._has_current_lists = True
         self._schedule_checks(retirements)
         self._refresh_site_robot_ids()
         with self._condition:
             self._condition.wait_for(lambda: self._pending_count == 0, RESULT_TIMEOUT_S)
-            self._is_result_complete = not (
+            self._is_result_complete = self._has_current_lists and not (
                 self._pending_count or self._recheck_queue or self._is_site_list_stale
             )
             return {
@@ -146,7 +190,7 @@ class RetiredRobots:
             }
 
     def _list_retirements(self) -> set[Retirement]:
-        """Return the retired, released and blocked IDs."""
+        """Return the retired, released and blocked IDs, and other sites' revoked vehicles."""
         # In another order, a release or block between two commands would hide its robot.
         unblocked = {
             (robot["id"], robot["version"])
@@ -158,7 +202,7 @@ class RetiredRobots:
             self._blocked = {
                 (robot["id"], robot["version"])
                 for robot in list_robots(self._program, "--status=revoked")
-                if robot["site"] is None
+                if robot["site"] is None or self._is_revoked_elsewhere(robot)
             }
             self._unblocked = unblocked
             self._blocked_list_deadline = time.monotonic() + BLOCKED_LIST_INTERVAL_S
@@ -178,10 +222,41 @@ class RetiredRobots:
                     self._listed.discard(retirement)
             self._listed.update(due)
             self._pending_count += len(due)
+            unattributed = {item for item in due if item[0] not in self._site_robot_ids}
+            if len(unattributed) > WORKER_COUNT:
+                due = [item for item in due if item not in unattributed]
+                threading.Thread(
+                    target=self._schedule_site_checks,
+                    args=(unattributed, poll_number, not unattributed.isdisjoint(self._blocked)),
+                    daemon=True,
+                ).start()
             for entry in sorted(
-                (item[0] not in self._site_robot_ids, -poll_number, item) for item in due
+                (item[0] not in self._site_robot_ids, -poll_number, math.inf, item) for item in due
             ):
                 self._queue.put(entry)
+
+    def _schedule_site_checks(
+        self, retirements: set[Retirement], poll_number: int, has_revoked: bool
+    ) -> None:
+        """Queue the pending `retirements`, except those that one command finds in other sites."""
+        try:
+            with closing(stream_former_sites(self._program, has_revoked)) as rows:
+                for index, (robot_id, version, sites) in enumerate(rows):
+                    if (item := (robot_id, version)) not in retirements:
+                        continue
+                    retirements.remove(item)
+                    if self._site in sites or not sites:
+                        self._queue.put((True, -poll_number, index if sites else math.inf, item))
+                    else:
+                        with self._condition:
+                            self._pending_count -= 1
+                            self._condition.notify()
+                    if not retirements:
+                        break
+        except RegistryError as error:
+            logger.warning("cannot read the sites of retired robots at once: %s", error)
+        for item in retirements:
+            self._queue.put((True, -poll_number, math.inf, item))
 
     def _refresh_site_robot_ids(self) -> None:
         is_required = self._is_site_list_stale or len(self._recheck_queue) > WORKER_COUNT
@@ -196,6 +271,9 @@ class RetiredRobots:
             removed = self._active_vehicles - active_vehicles
             self._recheck_vehicles((added | removed) - {None})
             self._active_vehicles = active_vehicles
+            if self._is_site_list_stale:
+                # A robot that left the site between the two lists is in neither.
+                self._has_current_lists, self._blocked_list_deadline = False, -math.inf
             self._is_site_list_stale = False
 
     def _recheck_vehicles(self, vehicles: set[Vehicle | None]) -> None:
@@ -209,7 +287,7 @@ class RetiredRobots:
 
     def _start_recheck(self, retirement: Retirement) -> None:
         self._pending_count += 1
-        self._queue.put((False, 1, retirement))
+        self._queue.put((False, 1, 0, retirement))
 
     def _run_checks(self) -> None:
         while True:
@@ -242,6 +320,14 @@ class RetiredRobots:
                 run_robot_command(self._program, "explain", "--", retirement[0])
             )
             site, labels = explanation.get("former_site"), explanation.get("former_labels")
+            if (robot := explanation.get("robot")) and robot["site"] is not None:
+                if not explanation["history"]:
+                    return None
+                if not has_left_site_revoked(explanation["history"], self._site):
+                    return set()
+                site, labels = self._site, robot["labels"]
+            elif has_left_site_revoked(explanation["history"], self._site):
+                site = self._site
             if site not in (None, self._site) or is_only_blocked(explanation["history"]):
                 return set()
             if site is None or labels is None:
@@ -249,40 +335,42 @@ class RetiredRobots:
                 actions = ("block", "revoke", "release", "retire")
                 return set() if has_only_actions(explanation["history"], *actions) else None
             vehicle = parse_vehicle(labels)
-        successor_ids = self._list_active_robot_ids(vehicle) if vehicle else []
+        robots = self._list_vehicle_robots(vehicle) if vehicle else []
+        successor_ids = [
+            robot["id"]
+            for robot in robots
+            if robot["status"] == "active"
+            and (robot["site"] == self._site or self._was_in_site(robot["id"]))
+        ]
         message = f"is not paused: the active robot {', '.join(successor_ids)} has its labels"
         self._log_state(retirement, message if successor_ids else None)
         with self._condition:
             self._vehicles[retirement] = vehicle
+            self._site_robot_ids.add(retirement[0])
             if vehicle and successor_ids:
                 self._enrolled_again.add(vehicle)
             elif vehicle:
                 self._enrolled_again.discard(vehicle)
-        return {vehicle, *successor_ids} if vehicle else set()
+        # A bulk reinstatement or move can make any of `robots` a successor, and names only its ID.
+        return {vehicle, *(robot["id"] for robot in robots)} if vehicle else set()
 
-    def _list_active_robot_ids(self, vehicle: Vehicle) -> list[str]:
+    def _list_vehicle_robots(self, vehicle: Vehicle) -> list[dict[str, Any]]:
         robots = list_robots(
             self._program,
-            "--status=active",
             f"--label={MANUFACTURER_LABEL}={vehicle.manufacturer}",
             f"--label={SERIAL_NUMBER_LABEL}={vehicle.serial_number}",
         )
         # The filter ignores letter case, and MQTT topics do not.
-        return [
-            robot["id"]
-            for robot in robots
-            if parse_vehicle(robot["labels"]) == vehicle
-            and (robot["site"] == self._site or self._was_in_site(robot["id"]))
-        ]
+        return [robot for robot in robots if parse_vehicle(robot["labels"]) == vehicle]
 
     def _was_in_site(self, robot_id: str) -> bool:
         """Return whether a robot of another site has been moved there from this one."""
         history = json.loads(run_robot_command(self._program, "explain", "--", robot_id))["history"]
         for event in history:
-            if event["action"] in ("enrol", "move"):
+            if event["action"] in ("enrol", "enrol_revoked", "move"):
                 if event["details"].startswith(f"site {self._site};"):
                     return True
-                if event["action"] == "enrol":
+                if event["action"] != "move":
                     break
         return False
 

@@ -1,6 +1,6 @@
 """Finds the vehicles of revoked robots."""
 
-from qlease_vda5050.registry import Vehicle, fetch_revoked_robots
+from qlease_vda5050.registry import Vehicle, fetch_revoked_robots, parse_vehicle
 from qlease_vda5050.watch import Changes
 
 
@@ -11,19 +11,27 @@ class RevokedRobots:
         self._program = program
         self._site = site
         self._vehicles: dict[str, Vehicle | None] = {}
+        self._is_list_stale = True
 
     def apply_changes(self, changes: Changes) -> bool:
         """Return whether the last result of `fetch_vehicles` can be stale."""
-        return (
+        previous = self._vehicles.copy() if changes.robots else self._vehicles
+        for robot_id, robot in changes.robots.items():
+            if (robot["site"], robot["status"]) == (self._site, "revoked"):
+                self._vehicles[robot_id] = parse_vehicle(robot["labels"])
+            else:
+                self._vehicles.pop(robot_id, None)
+        needs_list = (
             changes.has_gap
             or changes.is_overdue
-            or any(
-                robot_id in self._vehicles
-                or (robot["site"], robot["status"]) == (self._site, "revoked")
-                for robot_id, robot in changes.robots.items()
-            )
+            or changes.may_add_revoked
+            or not changes.bulk_robot_ids.isdisjoint(self._vehicles)
         )
+        self._is_list_stale |= needs_list
+        return needs_list or self._vehicles != previous
 
     def fetch_vehicles(self) -> dict[str, Vehicle | None]:
-        self._vehicles = fetch_revoked_robots(self._program, self._site)
-        return self._vehicles
+        if self._is_list_stale:
+            self._vehicles = fetch_revoked_robots(self._program, self._site)
+            self._is_list_stale = False
+        return self._vehicles.copy()

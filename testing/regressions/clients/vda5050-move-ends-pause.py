@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Moves a revoked robot to south, and resumes its vehicle, which still uses north's broker.
 
 The control omits the move.

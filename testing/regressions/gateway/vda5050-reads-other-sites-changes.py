@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Counts the bytes that north's VDA 5050 bridge receives after a label change of south's robots.
 
 The control changes one robot. The result depends on bytes only, because delays vary with the load.

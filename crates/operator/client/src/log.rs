@@ -4,8 +4,8 @@
 //! chain. So the log crosses the network once, or f + 1 times on a slow link, and one replica that
 //! has it is enough.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::ReplicaId;
@@ -16,9 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::change::AppliedEntry;
 use crate::retry::{HEDGE_DELAY, RESEND_INTERVAL};
 use crate::transport::CallEvent;
-use crate::{
-    Client, ClientError, DecisionSummary, EntryResult, RobotView, SiteDirectory, UnappliedId,
-};
+use crate::{Client, ClientError, DecisionSummary, EntryResult, SiteDirectory, UnappliedId};
 
 /// What the cluster knows about a decision digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -122,35 +120,6 @@ impl Client {
             .await
     }
 
-    /// Returns the current state of each robot that the decisions from `first_sequence` to
-    /// `last_sequence` name. Reads `sites` again only if it lacks the site of one of them.
-    pub async fn list_changed_robots(
-        &self,
-        sites: &mut SiteDirectory,
-        first_sequence: u64,
-        last_sequence: u64,
-    ) -> Result<Vec<RobotView>, ClientError> {
-        let mut reader = LogReader::new(self, first_sequence, last_sequence);
-        let mut robot_ids = BTreeSet::new();
-        while let Some(entries) = reader.read_page().await? {
-            let changes = entries
-                .iter()
-                .flat_map(|entry| entry.signed.decision.command.get_robot_changes());
-            robot_ids.extend(changes.map(|change| change.robot_id.clone()));
-        }
-        let robots = self.get_robots_with_ids(Vec::from_iter(robot_ids)).await?;
-        let mut enrolments = robots
-            .iter()
-            .filter_map(|(_, record)| record.enrolment.as_ref());
-        if !enrolments.all(|enrolment| sites.contains_site(enrolment.site_id)) {
-            *sites = self.get_site_directory().await?;
-        }
-        Ok(robots
-            .iter()
-            .map(|(id, record)| sites.describe_robot(id, record))
-            .collect())
-    }
-
     pub(crate) async fn describe_decisions(
         &self,
         sites: &SiteDirectory,
@@ -170,6 +139,8 @@ pub(crate) struct LogReader<'a> {
     client: &'a Client,
     next_sequence: u64,
     last_sequence: u64,
+    verified_head: Option<LogHead>,
+    single_source_duration: Duration,
 }
 
 impl<'a> LogReader<'a> {
@@ -178,7 +149,21 @@ impl<'a> LogReader<'a> {
             client,
             next_sequence: first_sequence.max(1),
             last_sequence,
+            verified_head: None,
+            single_source_duration: Duration::ZERO,
         }
+    }
+
+    /// Omits the quorum read for a page that ends at `head`, which a quorum must have confirmed.
+    pub(crate) fn with_verified_head(mut self, head: LogHead) -> Self {
+        self.verified_head = Some(head);
+        self
+    }
+
+    /// Asks no further replica for a page during `duration`, while one is sending it.
+    pub(crate) fn with_single_source_duration(mut self, duration: Duration) -> Self {
+        self.single_source_duration = duration;
+        self
     }
 
     /// Returns the next entries, or `None` at the end of the range.
@@ -195,11 +180,12 @@ impl<'a> LogReader<'a> {
     async fn fetch_verified_page(&self) -> Result<(ReplicaId, Vec<LogEntry>), ClientError> {
         let mut sources = self.client.transport.list_log_sources().into_iter();
         let (mut attempts, mut pending_ids) = (FuturesUnordered::new(), Vec::new());
-        let mut hedge_time = Instant::now();
+        let start_time = Instant::now();
+        let mut hedge_time = start_time;
         while sources.len() > 0 || !attempts.is_empty() {
             if Instant::now() >= hedge_time {
                 hedge_time = Instant::now() + HEDGE_DELAY;
-                if !self.is_correct_source_advancing(&pending_ids)
+                if self.needs_further_source(&pending_ids, start_time.elapsed())
                     && let Some(replica_id) = sources.next()
                 {
                     pending_ids.push(replica_id);
@@ -213,12 +199,13 @@ impl<'a> LogReader<'a> {
             pending_ids.retain(|&id| id != replica_id);
             if let Some(last) = entries.last()
                 && self.is_requested_chain(&entries)
-                && self
-                    .client
-                    .find_decision(last.record.digest)
-                    .await?
-                    .as_ref()
-                    == Some(&last.record)
+                && (self.verified_head == Some(LogHead::from(&last.record))
+                    || self
+                        .client
+                        .find_decision(last.record.digest)
+                        .await?
+                        .as_ref()
+                        == Some(&last.record))
             {
                 return Ok((replica_id, entries));
             }
@@ -226,14 +213,17 @@ impl<'a> LogReader<'a> {
         Err(ClientError::LogUnavailable(self.next_sequence))
     }
 
-    /// Returns whether more than f of `pending_ids` are sending. Fewer could all trickle on purpose.
-    fn is_correct_source_advancing(&self, pending_ids: &[ReplicaId]) -> bool {
+    /// Returns whether too few of `pending_ids` are sending. Up to f could all trickle on purpose.
+    fn needs_further_source(&self, pending_ids: &[ReplicaId], elapsed: Duration) -> bool {
         let transport = &self.client.transport;
         let advancing_count = (pending_ids.iter())
             .filter_map(|&replica_id| transport.poll_progress_time(replica_id))
             .filter(|&time| transport.read_time() < time + RESEND_INTERVAL)
             .count();
-        advancing_count > transport.trust_bundle.borrow().get_fault_count_max()
+        if elapsed < self.single_source_duration {
+            return advancing_count == 0;
+        }
+        advancing_count <= transport.trust_bundle.borrow().get_fault_count_max()
     }
 
     /// Returns the unverified entries that one replica sends, or none after the timeout.

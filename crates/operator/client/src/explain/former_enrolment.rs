@@ -1,11 +1,12 @@
 //! Finds the site and the labels of a retired robot, which only the audit log still has.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use qlease_core::{RobotId, SiteId};
 use qlease_registry::{Labels, RobotAction, RobotEvent};
 
-use crate::Client;
+use crate::{Client, ClientError};
 
 /// The last values before retirement. A field is `None` if its log entry is unavailable.
 #[derive(Default)]
@@ -15,6 +16,27 @@ pub(super) struct FormerEnrolment {
 }
 
 impl Client {
+    /// Returns the sites of each of `robots` since its last enrolment. Each robot comes with the
+    /// sequence of its latest change, and they share their reads of the log.
+    pub async fn find_former_sites(
+        &self,
+        robots: Vec<(&RobotId, u64)>,
+    ) -> Result<HashMap<RobotId, Vec<SiteId>>, ClientError> {
+        let mut site_ids = HashMap::<_, Vec<_>>::new();
+        let walk = self.walk_histories::<()>(robots, usize::MAX, |_, change, _| {
+            let mut former = FormerEnrolment::default();
+            former.add_older_action(&change.action);
+            site_ids
+                .entry(change.robot_id.clone())
+                .or_default()
+                .extend(former.site_id);
+            // Only an enrolment has both.
+            ControlFlow::Continue(former.site_id.is_none() || former.labels.is_none())
+        });
+        walk.await?;
+        Ok(site_ids)
+    }
+
     /// Searches `history`, and then the log entries of the robot that precede it.
     pub(super) async fn find_former_enrolment(
         &self,

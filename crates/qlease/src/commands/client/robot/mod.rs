@@ -2,6 +2,7 @@
 
 mod change;
 mod enrol;
+mod former_sites;
 mod import;
 mod inspect;
 mod join;
@@ -39,7 +40,18 @@ pub enum RobotCommand {
     },
     /// Print the robots that new decisions name, for the VDA 5050 bridge
     #[command(hide = true)]
-    Watch,
+    Watch {
+        /// The site of the bridge
+        #[arg(long)]
+        site: String,
+    },
+    /// Print the sites of each retired or released ID, for the VDA 5050 bridge
+    #[command(hide = true)]
+    FormerSites {
+        /// Also print revoked robots and blocked IDs
+        #[arg(long)]
+        include_revoked: bool,
+    },
 }
 
 pub async fn run_command(
@@ -48,7 +60,12 @@ pub async fn run_command(
 ) -> anyhow::Result<()> {
     let session = &session_arguments.connect()?;
     match command {
-        RobotCommand::Watch => watch::watch_robots(&session.client, session_arguments).await,
+        RobotCommand::Watch { site } => {
+            watch::watch_robots(&session.client, &site, session_arguments).await
+        }
+        RobotCommand::FormerSites { include_revoked } => {
+            former_sites::print_former_sites(&session.client, include_revoked).await
+        }
         RobotCommand::List(selector) => {
             inspect::list_robots(&selector.into_selector()?, session).await
         }

@@ -1,22 +1,33 @@
 //! `qlease robot watch`, which lets the VDA 5050 bridge follow the log on one set of connections.
 //!
-//! Each poll prints a line with a JSON array of the robots that new decisions name. The line `null`
-//! precedes it if the log has grown. The first line marks the start: no later decision is omitted.
+//! Each poll prints a line with the JSON of [`ChangedRobots`]. The line `null` precedes it if the log
+//! has grown. The first line marks the start: no later decision is omitted. During a long read of the
+//! log, `"reading"` is a heartbeat, and `{"revoked": [...]}` has the site's revoked robots.
 //! The command exits at any error, including a closed standard output.
 
+use std::convert::Infallible;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use qlease_client::{Client, RobotView, SiteDirectory};
-use tokio::time::{MissedTickBehavior, interval};
+use qlease_client::{ChangedRobots, Client, RobotView, SiteDirectory};
+use qlease_core::SiteId;
+use qlease_registry::{RobotFilter, RobotStatus};
+use serde::Serialize;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::commands::client::session::SessionArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const NO_CHANGES: ChangedRobots = ChangedRobots::Records(Vec::new());
 
-pub async fn watch_robots(client: &Client, arguments: &SessionArguments) -> anyhow::Result<()> {
+pub async fn watch_robots(
+    client: &Client,
+    site: &str,
+    arguments: &SessionArguments,
+) -> anyhow::Result<()> {
     let mut sequence = client.get_log_head().await?.sequence;
-    print_robots(Some(&[]))?;
+    print_line(&NO_CHANGES)?;
+    let site_id = SiteId::from_name(site);
     let mut sites = SiteDirectory::default();
     let mut polls = interval(POLL_INTERVAL);
     polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -28,23 +39,52 @@ pub async fn watch_robots(client: &Client, arguments: &SessionArguments) -> anyh
             cluster_id == client.get_trust_bundle().cluster,
             "the configuration has changed to another cluster ID"
         );
-        let last_sequence = client.get_log_head().await?.sequence;
-        let mut robots = Vec::new();
-        if last_sequence > sequence {
-            print_robots(None)?;
-            robots = client
-                .list_changed_robots(&mut sites, sequence + 1, last_sequence)
-                .await?;
-            sequence = last_sequence;
+        let head = client.get_log_head().await?;
+        let mut robots = NO_CHANGES;
+        if head.sequence > sequence {
+            print_line(&())?;
+            robots = tokio::select! {
+                robots = client.list_changed_robots(&mut sites, site_id, sequence + 1, head) => robots?,
+                Err(error) = report_revoked_robots(client, site) => return Err(error),
+                Err(error) = print_heartbeats() => return Err(error),
+            };
+            sequence = head.sequence;
         }
-        print_robots(Some(&robots))?;
+        print_line(&robots)?;
     }
 }
 
-fn print_robots(robots: Option<&[RobotView]>) -> anyhow::Result<()> {
-    Ok(writeln!(
-        io::stdout(),
-        "{}",
-        serde_json::to_string(&robots)?
-    )?)
+/// Lists the site's revoked robots after each new decision, so that they do not wait for a long read.
+async fn report_revoked_robots(client: &Client, site: &str) -> anyhow::Result<Infallible> {
+    let filter = RobotFilter {
+        site_id: Some(SiteId::from_name(site)),
+        status: Some(RobotStatus::Revoked),
+        ..RobotFilter::default()
+    };
+    let mut listed_sequence = 0;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let sequence = client.get_log_head().await?.sequence;
+        if sequence > listed_sequence {
+            let records = client.list_robots(&filter).await?;
+            let robots = Vec::from_iter(records.iter().map(|(id, record)| RobotView {
+                site: Some(site.into()),
+                ..SiteDirectory::default().describe_robot(id, record)
+            }));
+            print_line(&serde_json::json!({ "revoked": robots }))?;
+            listed_sequence = sequence;
+        }
+    }
+}
+
+/// Keeps the bridge from starting commands, whose handshakes would starve the read on a full link.
+async fn print_heartbeats() -> anyhow::Result<Infallible> {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        print_line(&"reading")?;
+    }
+}
+
+fn print_line(value: &impl Serialize) -> anyhow::Result<()> {
+    Ok(writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?)
 }
