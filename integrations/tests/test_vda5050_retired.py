@@ -22,10 +22,12 @@ class FakeRegistry:
         self.failing_ids: set[str] = set()
         self.unattributed_ids: set[str] = set()
         self.explained_ids: list[str] = []
+        self.list_filters: list[str] = []
         self.permits = threading.Semaphore(0)
 
     def run_command(self, _program: str, subcommand: str, *arguments: str) -> str:
         if subcommand == "list":
+            self.list_filters += arguments
             lists = {("--status=retired",): self.retired_ids, ("--site=north",): self.enrolled_ids}
             fields = {"version": 2, "status": "active", "labels": {}}
             return json.dumps([{"id": item, **fields} for item in lists.get(arguments, [])])
@@ -187,7 +189,7 @@ def test_bulk_retirement_is_listed_only_if_it_has_a_robot_of_the_site(
     fake_registry: FakeRegistry,
 ) -> None:
     fake_registry.enrolled_ids = ["north-2"]
-    fake_registry.permits.release(3)
+    fake_registry.permits.release(2)
     robots = RetiredRobots("qlease", "north")
 
     def poll_vehicles() -> dict[str, Vehicle | None]:
@@ -198,8 +200,9 @@ def test_bulk_retirement_is_listed_only_if_it_has_a_robot_of_the_site(
 
     robots.fetch_vehicles()
     robots.apply_changes(Changes(bulk_robot_ids={"north-3"}, bulk_site_robot_ids={"north-3"}))
-    # north-1 was retired after the first list of retirements, and before that of the site.
-    for robot_id in ("north-1", "north-2", "north-3"):
+    # In another order, a robot that is retired between two lists would be in neither.
+    assert fake_registry.list_filters[:2] == ["--site=north", "--status=retired"]
+    for robot_id in ("north-2", "north-3"):
         fake_registry.retired_ids.append(robot_id)
         assert robots.apply_changes(Changes(bulk_robot_ids={robot_id}, may_remove_robots=True))
         assert robot_id in poll_vehicles()

@@ -8,7 +8,7 @@
 - **Fix:** With over four retirements of unknown site, the bridge runs the hidden `qlease robot former-sites`. It follows all histories
   on one set of connections with shared reads of the log, newest first. The bridge explains only its own site's robots, or all if the command
   fails. Behind 3,000 retirements of another site, a vehicle was found 1.0 and 1.6 s after the start, instead of over 60 s.
-- **Cost:** A start reads the lists of retired and revoked robots, which cover all sites, up to three times. The site's own retirements
+- **Cost:** A start reads the lists of retired and revoked robots, which cover all sites, twice. The site's own retirements
   still take about 20 ms each, but the newest, which no earlier bridge has paused, come first.
 - **Test:** `test_own_robot_is_checked_first_after_a_start`, and with a real cluster `test_start_explains_no_retirement_of_another_site`, in
   `integrations/tests/test_vda5050_retired.py`.

@@ -170,6 +170,7 @@ class RetiredRobots:
         """Return each checked robot's vehicle by robot ID, unless it was enrolled again."""
         if not all(worker.is_alive() for worker in self._workers):
             raise RuntimeError("a worker that checks retirements stopped")
+        self._refresh_site_robot_ids()
         # The lists cover all sites, so a poll that only waits for checks does not repeat them.
         can_reuse_lists, self._can_reuse_lists = self._can_reuse_lists, False
         retirements = (
@@ -177,10 +178,9 @@ class RetiredRobots:
         )
         self._has_current_lists = True
         self._schedule_checks(retirements)
-        self._refresh_site_robot_ids()
         with self._condition:
             self._condition.wait_for(lambda: self._pending_count == 0, RESULT_TIMEOUT_S)
-            self._is_result_complete = self._has_current_lists and not (
+            self._is_result_complete = not (
                 self._pending_count or self._recheck_queue or self._is_site_list_stale
             )
             return {
@@ -272,7 +272,7 @@ class RetiredRobots:
             self._recheck_vehicles((added | removed) - {None})
             self._active_vehicles = active_vehicles
             if self._is_site_list_stale:
-                # A robot that left the site between the two lists is in neither.
+                # A robot that has left the site since the lists of retirements is in none of them.
                 self._has_current_lists, self._blocked_list_deadline = False, -math.inf
             self._is_site_list_stale = False
 
