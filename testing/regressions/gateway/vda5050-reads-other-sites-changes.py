@@ -18,11 +18,18 @@ BRIDGE_UPLINK_IP = "127.0.0.3"
 ROBOT_COUNT, CHANGE_COUNT = 2000, 3
 # 16 s of an uplink of 0.5 Mbit/s.
 BYTE_COUNT_MAX = 1_000_000
+# Less than the handshakes of one command.
+IDLE_BYTE_COUNT_MAX = 30_000
 
 
 def count_bridge_bytes() -> int:
     rules = subprocess.check_output(["nft", "list", "ruleset"], text=True)
     return int(re.findall(r"bytes (\d+)", rules)[0])
+
+
+def is_bridge_idle() -> bool:
+    initial_bytes = count_bridge_bytes()
+    return not poll_until(lambda: count_bridge_bytes() - initial_bytes > IDLE_BYTE_COUNT_MAX, 2)
 
 
 def start_bridge(cluster: Cluster) -> None:
@@ -38,6 +45,7 @@ def start_bridge(cluster: Cluster) -> None:
     with open("bridge.log", "w") as log:
         cluster.processes.append(subprocess.Popen(command, env=environment, stderr=log))
     wait_until(lambda: "is revoked" in Path("bridge.log").read_text(), "the bridge's first read")
+    wait_until(is_bridge_idle, "the end of the commands of the bridge's start")
 
 
 def reproduce_bug(cluster: Cluster, is_control: bool) -> tuple[bool, str]:

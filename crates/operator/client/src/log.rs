@@ -160,7 +160,8 @@ impl<'a> LogReader<'a> {
         self
     }
 
-    /// Asks no further replica for a page during `duration`, while one is sending it.
+    /// Asks no further replica for a page during `duration`, while one is sending it. The first
+    /// gets [`RESEND_INTERVAL`] to start.
     pub(crate) fn with_single_source_duration(mut self, duration: Duration) -> Self {
         self.single_source_duration = duration;
         self
@@ -221,7 +222,7 @@ impl<'a> LogReader<'a> {
             .filter(|&time| transport.read_time() < time + RESEND_INTERVAL)
             .count();
         if elapsed < self.single_source_duration {
-            return advancing_count == 0;
+            return advancing_count == 0 && (pending_ids.is_empty() || elapsed >= RESEND_INTERVAL);
         }
         advancing_count <= transport.trust_bundle.borrow().get_fault_count_max()
     }
