@@ -27,7 +27,7 @@ class FakeRegistry:
 
     def run_command(self, _program: str, subcommand: str, *arguments: str) -> str:
         if subcommand == "list":
-            self.list_filters += arguments
+            self.list_filters += [item for item in arguments if not item.startswith("--label")]
             lists = {("--status=retired",): self.retired_ids, ("--site=north",): self.enrolled_ids}
             fields = {"version": 2, "status": "active", "labels": {}}
             return json.dumps([{"id": item, **fields} for item in lists.get(arguments, [])])
@@ -169,6 +169,8 @@ def test_released_robot_is_found_until_its_vehicle_is_enrolled_again(
     changes.add_report(json.loads(wait_until(find_report)))
     assert robots.apply_changes(changes)
     wait_until(lambda: robot_id not in robots.fetch_vehicles())
+    # An unfinished check would use the fake registry of the next test.
+    wait_until(lambda: robots._pending_count == 0)
 
 
 def create_enrolment(serial_number: str) -> Changes:
