@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Polls a console's overview while it reads an import over a slow link. No replica fails.
 
 --control does not limit the link.

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::ClientError;
 use crate::pending::{PendingStore, get_pending_directory};
-use crate::transport::Transport;
+use crate::transport::{Lane, Transport};
 
 /// The default timeout of one decision or read. It covers two faulty proposers in a row (3 s) and a
 /// restart of all replicas (5 s).
@@ -86,6 +86,8 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// Whether the `timeout` of a read restarts while its answers arrive over a slow link.
     pub(crate) extends_read_deadlines: bool,
+    /// The lane of requests for a replica's status and rules version.
+    pub(crate) status_lane: Lane,
     /// Whether f + 1 equal answers establish a read, which is then authentic but may be stale.
     pub(crate) allows_stale_reads: bool,
     /// Set once a correct replica has shown that the key is or was an operator's.
@@ -117,6 +119,7 @@ impl Client {
             gateways: Arc::new(options.gateways),
             timeout: options.timeout,
             extends_read_deadlines: true,
+            status_lane: Lane::General,
             allows_stale_reads: false,
             is_key_confirmed: Arc::default(),
             role: Arc::default(),
@@ -141,6 +144,16 @@ impl Client {
         Self {
             timeout,
             extends_read_deadlines: false,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client that probes the replicas' health on separate connections, where no response
+    /// to a concurrent read precedes theirs.
+    #[must_use]
+    pub fn with_status_lane(&self) -> Self {
+        Self {
+            status_lane: Lane::Status,
             ..self.clone()
         }
     }

@@ -159,9 +159,9 @@ impl Client {
             address: address.clone(),
             ..ReplicaReport::default()
         };
-        let mut call = self
-            .transport
-            .call_replicas([id], Request::GetStatus, self.timeout);
+        let mut call =
+            self.transport
+                .call_on_lane(self.status_lane, [id], Request::GetStatus, self.timeout);
         let receive_reply = async {
             loop {
                 if let CallEvent::Reply(reply) = call.receive_event().await.ok()?

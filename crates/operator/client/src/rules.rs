@@ -63,7 +63,9 @@ impl Client {
         timeout: Duration,
     ) -> Option<RulesVersion> {
         let request = Request::Query(query);
-        let mut call = self.transport.call_replicas([replica_id], request, timeout);
+        let mut call =
+            self.transport
+                .call_on_lane(self.status_lane, [replica_id], request, timeout);
         loop {
             if let CallEvent::Reply(reply) = call.receive_event().await.ok()?
                 && let Response::Answer(answer) = reply.response

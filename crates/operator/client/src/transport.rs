@@ -26,20 +26,22 @@ use self::progress::CallProgress;
 use self::window::SendWindow;
 use crate::ClientOptions;
 
-/// One connection to each replica, with one window.
+/// One connection to each replica. A lane that carries decisions has one window.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Lane {
     /// Reads and all decisions that are not urgent.
     General,
     /// Removals. They wait behind no import, and a replica that pauses them delays no read.
     Urgent,
+    /// Status requests that must wait behind no large response. It connects at its first request.
+    Status,
 }
 
 /// The connections and the newest trust bundle.
 #[derive(Debug)]
 pub(crate) struct Transport {
     /// By replica and then by [`Lane`].
-    connections: Vec<[Arc<ReplicaConnection>; 2]>,
+    connections: Vec<[Arc<ReplicaConnection>; 3]>,
     pub(crate) window: SendWindow,
     pub(crate) identity: Identity,
     pub(crate) trust_bundle: watch::Sender<Arc<TrustBundle>>,
@@ -64,9 +66,10 @@ impl Transport {
             connections: (0..)
                 .zip(addresses)
                 .map(|(index, address)| {
-                    std::array::from_fn(|_| {
+                    [Lane::General, Lane::Urgent, Lane::Status].map(|lane| {
                         ReplicaConnection::spawn(
                             ReplicaId(index),
+                            lane,
                             address.to_string(),
                             identity.clone(),
                             tasks,

@@ -93,7 +93,7 @@ impl Monitor {
             .into_keys()
             .map(|site| (site, ReportTracker::default()));
         Self {
-            client: client.with_timeout(POLL_INTERVAL),
+            client: client.with_timeout(POLL_INTERVAL).with_status_lane(),
             gateways: gateways.collect(),
             registry,
         }

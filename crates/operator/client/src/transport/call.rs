@@ -19,6 +19,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// replacing a source that has stalled for [`RESEND_INTERVAL`].
 const STALL_TIMEOUT_MIN: Duration = RESEND_INTERVAL.saturating_mul(2);
 
+/// For how many timeouts a slow link can restart that of a call on [`Lane::Status`].
+const STATUS_TIMEOUT_COUNT_MAX: u32 = 3;
+
 pub(crate) enum CallEvent {
     Reply(Box<Reply>),
     /// The call restarted with a newer trust bundle. Earlier replies must be discarded.
@@ -35,6 +38,7 @@ pub(crate) struct Reply {
 /// A request in progress. Dropping it stops the repetitions.
 pub(crate) struct Call<'a> {
     transport: &'a Transport,
+    lane: Lane,
     channel: RequestChannel<'a>,
     request: Arc<Request>,
     replica_ids: Vec<ReplicaId>,
@@ -75,13 +79,25 @@ impl Transport {
         request: Request,
         timeout: Duration,
     ) -> Call<'_> {
+        self.call_on_lane(Lane::General, replica_ids, request, timeout)
+    }
+
+    /// Does [`Self::call_replicas`] on `lane`. Progress is still that of [`Lane::General`].
+    pub(crate) fn call_on_lane(
+        &self,
+        lane: Lane,
+        replica_ids: impl IntoIterator<Item = ReplicaId>,
+        request: Request,
+        timeout: Duration,
+    ) -> Call<'_> {
         let now = self.read_time();
         let replica_ids: Vec<_> = replica_ids.into_iter().collect();
         // Epoch changes carry their own signatures, so any server may supply them.
         let accepts_any_key = matches!(request, Request::GetEpochChanges { .. });
         Call {
             transport: self,
-            channel: self.open_channel(Lane::General, replica_ids.clone(), accepts_any_key),
+            lane,
+            channel: self.open_channel(lane, replica_ids.clone(), accepts_any_key),
             request: Arc::new(request),
             schedule: RetrySchedule::new(now, replica_ids.clone()),
             replica_ids,
@@ -190,6 +206,13 @@ impl Call<'_> {
         {
             let stall_timeout = self.timeout.max(STALL_TIMEOUT_MIN);
             self.deadline = self.deadline.max(time + stall_timeout);
+        }
+        // The transfers on the general lane fill the link's queue, which delays and drops packets.
+        if matches!(self.lane, Lane::Status)
+            && let Some(time) = self.progress.find_slow_link_time(bundle)
+        {
+            let time_max = self.start_time + self.timeout * STATUS_TIMEOUT_COUNT_MAX;
+            self.deadline = self.deadline.max(time.min(time_max) + self.timeout);
         }
         let is_connected = |&replica_id: &ReplicaId| {
             let connection = self.transport.get_connection(replica_id, Lane::General);

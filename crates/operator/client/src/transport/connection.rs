@@ -18,6 +18,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::Lane;
 use super::channel::{ChannelEvent, EventQueue};
 
 /// Capacity of the link's queue in bytes. Further frames wait in [`ConnectionState::outbox`].
@@ -34,6 +35,7 @@ pub(crate) struct ReplicaConnection {
     pub(crate) address: String,
     state: Mutex<ConnectionState>,
     frame_queued: Notify,
+    request_registered: Notify,
 }
 
 #[derive(Debug)]
@@ -61,6 +63,7 @@ struct Registration {
 impl ReplicaConnection {
     pub(super) fn spawn(
         replica_id: ReplicaId,
+        lane: Lane,
         address: String,
         identity: Identity,
         tasks: &mut JoinSet<()>,
@@ -83,8 +86,9 @@ impl ReplicaConnection {
             address,
             state: state.into(),
             frame_queued: Notify::new(),
+            request_registered: Notify::new(),
         });
-        tasks.spawn(Arc::clone(&connection).run_link(endpoint));
+        tasks.spawn(Arc::clone(&connection).run_link(endpoint, lane));
         tasks.spawn(Arc::clone(&connection).drain_outbox());
         connection
     }
@@ -119,6 +123,7 @@ impl ReplicaConnection {
             frame_count: 0,
         };
         state.requests.insert(request_id, registration);
+        self.request_registered.notify_one();
     }
 
     /// Also discards the unsent frames of the request.
@@ -166,7 +171,10 @@ impl ReplicaConnection {
         Some(sender.clone())
     }
 
-    async fn run_link(self: Arc<Self>, endpoint: Endpoint) {
+    async fn run_link(self: Arc<Self>, endpoint: Endpoint, lane: Lane) {
+        if matches!(lane, Lane::Status) {
+            self.request_registered.notified().await;
+        }
         loop {
             tokio::select! {
                 () = self.handle_link_events(endpoint.clone()) => return,
@@ -261,7 +269,8 @@ mod tests {
             .await
             .unwrap();
         let (address, mut tasks) = (listener.get_local_address().to_string(), JoinSet::new());
-        let connection = ReplicaConnection::spawn(ReplicaId(0), address, identity, &mut tasks);
+        let connection =
+            ReplicaConnection::spawn(ReplicaId(0), Lane::General, address, identity, &mut tasks);
         let _first = listener.accept().await;
         let successor_key = qlease_fixtures::create_key(2).get_public_key().clone();
         connection.register_request(1, Some(successor_key), Arc::default());
@@ -278,7 +287,8 @@ mod tests {
             .await
             .unwrap();
         let (address, mut tasks) = (listener.get_local_address().to_string(), JoinSet::new());
-        let connection = ReplicaConnection::spawn(ReplicaId(0), address, identity, &mut tasks);
+        let connection =
+            ReplicaConnection::spawn(ReplicaId(0), Lane::General, address, identity, &mut tasks);
         let (mut reader, _writer) = listener.accept().await.split(BULK_FRAME_SIZE_MIN);
         while connection.get_peer_key().is_err() {
             tokio::task::yield_now().await;
