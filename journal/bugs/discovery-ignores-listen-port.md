@@ -1,6 +1,6 @@
 # A firewall that admits only the agent's port blocks joins and moves
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `listen_address` is the agent's local UDP address, and after `robot move` the agent finds the new site (EK9).
 - **Symptom:** behind such a firewall a robot had its lease, but had none 50 s after a move, with the reason `no_grant`. `join
@@ -8,4 +8,10 @@
 - **Cause:** `DiscoveryClient::open` and `fetch_own_lease` in `crates/robot/agent/src` always bind a free port. `SourcePort` allows for
   this firewall, but no document says that the agent needs other ports.
 - **Runs:** 3 of 3, and 0 of 2 without the firewall.
-- **Test:** `testing/regressions/clients/discovery-ignores-listen-port.py`, expected to fail.
+- **Fix:** with a fixed port, the agent sends discovery requests through its own socket, and repeats the unanswered ones from a free
+  port, which avoids a stale NAT entry. It fetches another site's lease through both. `join` binds the fixed port unless an agent has
+  it, so a starting agent waits up to 4 s for that port.
+- **Limit:** `qlease-agent doctor`, and `join` beside a running agent, still use free ports, so such a firewall makes them report
+  unreachable gateways. The running agent sends the join request itself.
+- **Cost:** with a fixed port, a lookup waits 1.8 s instead of 0.9 s for a silent gateway.
+- **Test:** `testing/regressions/clients/discovery-ignores-listen-port.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Moves a robot whose firewall admits only the UDP port of `listen_address`.
 
 The control has no firewall.

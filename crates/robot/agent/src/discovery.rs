@@ -1,4 +1,4 @@
-//! Sends discovery requests to gateways, from a socket of its own so that they never delay a renewal.
+//! Sends discovery requests to gateways.
 
 use std::collections::HashMap;
 use std::io;
@@ -10,12 +10,11 @@ use qlease_core::discovery::{
     DIRECTORY_CHUNK_SIZE, DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest,
     LookupResult,
 };
-use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX, GatewayMessage};
+use qlease_core::radio::{Cookie, GatewayMessage};
 use qlease_core::{TrustBundle, codec};
-use tokio::net::UdpSocket;
 use tokio::time::{Instant, timeout_at};
 
-use crate::gateways::open_socket;
+use crate::request_socket::RequestSocket;
 use crate::store::generate_integer;
 
 const ATTEMPT_COUNT: usize = 3;
@@ -24,19 +23,30 @@ const COOKIE_COUNT_MAX: usize = 256;
 const PARTIAL_DIRECTORY_COUNT_MAX: usize = 16;
 
 pub(crate) struct DiscoveryClient {
-    socket: UdpSocket,
-    cookies: HashMap<SocketAddr, Cookie>,
+    local_address: SocketAddr,
+    /// The fixed port of `listen_address`, which is tried first.
+    fixed_port: Option<DiscoveryPort>,
+    free_port: DiscoveryPort,
     /// The chunks of unfinished downloads, by gateway and version. Gateways hold different signatures.
     partial_directories: HashMap<(SocketAddr, u64), Vec<u8>>,
 }
 
+/// A socket, and the cookies that gateways have issued for its address.
+struct DiscoveryPort {
+    socket: RequestSocket,
+    cookies: HashMap<SocketAddr, Cookie>,
+}
+
 impl DiscoveryClient {
-    /// Binds a free port of the IP address of `local_address`.
-    pub(crate) async fn open(mut local_address: SocketAddr) -> io::Result<Self> {
-        local_address.set_port(0);
+    /// Binds a free port of the IP address of `local_address`. `fixed_socket` has that address itself.
+    pub(crate) async fn open(
+        local_address: SocketAddr,
+        fixed_socket: Option<RequestSocket>,
+    ) -> io::Result<Self> {
         Ok(Self {
-            socket: open_socket(local_address).await?,
-            cookies: HashMap::new(),
+            local_address,
+            fixed_port: fixed_socket.map(DiscoveryPort::new),
+            free_port: DiscoveryPort::new(RequestSocket::bind_free_port(local_address).await?),
             partial_directories: HashMap::new(),
         })
     }
@@ -93,6 +103,34 @@ impl DiscoveryClient {
         gateways: &[SocketAddr],
         query: &DiscoveryQuery,
     ) -> Vec<(SocketAddr, DiscoveryAnswer)> {
+        let (mut answers, mut pending) = (Vec::new(), gateways.to_vec());
+        for port in self.fixed_port.iter_mut().chain([&mut self.free_port]) {
+            answers.extend(port.query_gateways(&pending, query).await);
+            pending.retain(|gateway| answers.iter().all(|(other, _)| other != gateway));
+        }
+        // A router may hold a stale NAT entry for this port, which each retry would prolong.
+        if !pending.is_empty()
+            && let Ok(socket) = RequestSocket::bind_free_port(self.local_address).await
+        {
+            self.free_port.socket = socket;
+        }
+        answers
+    }
+}
+
+impl DiscoveryPort {
+    fn new(socket: RequestSocket) -> Self {
+        Self {
+            socket,
+            cookies: HashMap::new(),
+        }
+    }
+
+    async fn query_gateways(
+        &mut self,
+        gateways: &[SocketAddr],
+        query: &DiscoveryQuery,
+    ) -> Vec<(SocketAddr, DiscoveryAnswer)> {
         if self.cookies.len() > COOKIE_COUNT_MAX {
             self.cookies.clear();
         }
@@ -101,7 +139,7 @@ impl DiscoveryClient {
             .iter()
             .map(|&gateway| (generate_integer(), gateway))
             .collect();
-        let (mut answers, mut buffer) = (Vec::new(), [0; DATAGRAM_SIZE_MAX]);
+        let mut answers = Vec::new();
         for _ in 0..ATTEMPT_COUNT {
             for (&request_id, &gateway) in &pending {
                 self.send_request(gateway, request_id, query);
@@ -109,14 +147,13 @@ impl DiscoveryClient {
             let (deadline, mut repeatable) = (Instant::now() + ATTEMPT_TIMEOUT, pending.clone());
             while !pending.is_empty()
                 && Instant::now() < deadline
-                && let Ok(Ok(size)) = timeout_at(deadline, self.socket.recv(&mut buffer)).await
+                && let Ok(Ok(datagram)) = timeout_at(deadline, self.socket.receive_datagram()).await
             {
                 if let Ok(DiscoveryReply { answer, request_id }) =
-                    codec::decode(&buffer[..size], size)
+                    codec::decode(&datagram, datagram.len())
                 {
                     answers.extend(pending.remove(&request_id).map(|gateway| (gateway, answer)));
-                } else if let Ok(GatewayMessage::Cookie(reply)) =
-                    GatewayMessage::decode(&buffer[..size])
+                } else if let Ok(GatewayMessage::Cookie(reply)) = GatewayMessage::decode(&datagram)
                     && let Some(gateway) = repeatable.remove(&reply.request_id)
                 {
                     self.cookies.insert(gateway, reply.cookie);
@@ -125,13 +162,6 @@ impl DiscoveryClient {
                     }
                 }
             }
-        }
-        // A router may hold a stale NAT entry for this port, which each retry would prolong.
-        if !pending.is_empty()
-            && let Ok(address) = self.socket.local_addr()
-            && let Ok(client) = Self::open(address).await
-        {
-            self.socket = client.socket;
         }
         answers
     }
@@ -142,17 +172,16 @@ impl DiscoveryClient {
             request_id,
             cookie: self.cookies.get(&gateway).copied().unwrap_or_default(),
         };
-        // A failed send counts as a lost datagram.
-        self.socket
-            .try_send_to(&codec::encode(&request), gateway)
-            .ok();
+        self.socket.send_datagram(&codec::encode(&request), gateway);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use qlease_core::directory::DirectoryStatement;
+    use qlease_core::radio::DATAGRAM_SIZE_MAX;
     use qlease_fixtures::TestCluster;
+    use tokio::net::UdpSocket;
 
     use super::*;
 
@@ -203,7 +232,7 @@ mod tests {
         let local_address = SocketAddr::from(([127, 0, 0, 1], 0));
         let socket = UdpSocket::bind(local_address).await.unwrap();
         let gateway = socket.local_addr().unwrap();
-        let mut client = DiscoveryClient::open(local_address).await.unwrap();
+        let mut client = DiscoveryClient::open(local_address, None).await.unwrap();
         let mut results = Vec::new();
         for _ in 0..3 {
             results.push(tokio::select! {

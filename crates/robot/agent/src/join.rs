@@ -15,6 +15,8 @@ use qlease_core::{Digest, RobotId};
 use serde::{Deserialize, Serialize};
 
 use crate::discovery::DiscoveryClient;
+use crate::gateways::open_socket;
+use crate::request_socket::RequestSocket;
 use crate::site_state::SiteState;
 use crate::{AgentConfig, GatewayResolver, StateDirectory};
 
@@ -110,14 +112,22 @@ pub async fn is_join_finished(config: &AgentConfig) -> bool {
 
 /// Sends `request` to the gateways once.
 pub async fn send_join_request(config: &AgentConfig, request: JoinRequest) -> JoinState {
-    let Ok(mut client) = DiscoveryClient::open(config.listen_address).await else {
-        return JoinState::GatewayUnreachable;
-    };
-    let mut query_gateways = async |gateways: &[HostAddress], query| {
+    let query_gateways = async |gateways: &[HostAddress], query| {
         let addresses = GatewayResolver::new(gateways, config.listen_address)
             .resolve_within(LOOKUP_TIMEOUT)
             .await;
-        client.look_up_robot(&addresses, &query).await
+        // A running agent holds a fixed port, and then sends the stored request from it.
+        let fixed_socket = match config.listen_address.port() {
+            0 => None,
+            _ => open_socket(config.listen_address)
+                .await
+                .ok()
+                .map(RequestSocket::Bound),
+        };
+        match DiscoveryClient::open(config.listen_address, fixed_socket).await {
+            Ok(mut client) => client.look_up_robot(&addresses, &query).await,
+            Err(_) => Vec::new(),
+        }
     };
     let key_hash = request.claim.key_hash;
     let results = query_gateways(&config.gateways, DiscoveryQuery::Join(request)).await;

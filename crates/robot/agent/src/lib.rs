@@ -22,6 +22,7 @@ mod gateways;
 mod join;
 mod probe;
 pub mod protocol;
+mod request_socket;
 mod site_state;
 mod source_port;
 mod startup;

@@ -4,15 +4,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::join_all;
+use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
 use qlease_core::{Digest, Lease};
 use qlease_robot::RobotConfig;
-use qlease_robot::udp::{FetchError, fetch_lease};
+use qlease_robot::udp::{FetchError, LeaseFetch};
 
+use crate::request_socket::RequestSocket;
 use crate::store::generate_seed;
 use crate::{
-    AgentConfig, AgentError, GatewayAddressError, GatewayResolver, StartupReport, bind_udp_socket,
-    check_startup,
+    AgentConfig, AgentError, GatewayAddressError, GatewayResolver, StartupReport, check_startup,
 };
 
 /// The answer from one address of a gateway.
@@ -75,6 +76,7 @@ async fn probe_gateway(
         let robot_config = report.create_robot_config(config, vec![address]);
         let fetch = fetch_own_lease(
             robot_config,
+            None,
             config.listen_address,
             report.key_hash,
             timeout,
@@ -84,21 +86,36 @@ async fn probe_gateway(
     join_all(probes).await
 }
 
-/// Fetches a fresh lease for the key with the hash `actual`, from a free port of `local_address`.
+/// Fetches a fresh lease for the key with the hash `actual`, through `socket` or else from a free port
+/// of `local_address`.
 pub(crate) async fn fetch_own_lease(
     config: RobotConfig,
-    mut local_address: SocketAddr,
+    socket: Option<RequestSocket>,
+    local_address: SocketAddr,
     actual: Digest,
     timeout: Duration,
 ) -> Result<Lease, ProbeError> {
-    local_address.set_port(0);
-    let task = tokio::task::spawn_blocking(move || {
-        let socket = bind_udp_socket(local_address).map_err(FetchError::Socket)?;
-        let (lease, _) = fetch_lease(&config, &socket, generate_seed(), timeout)?;
-        match lease.grant.key_hash {
-            enrolled if enrolled != actual => Err(ProbeError::KeyMismatch { enrolled, actual }),
-            _ => Ok(lease),
+    let mut socket = match socket {
+        Some(socket) => socket,
+        None => RequestSocket::bind_free_port(local_address)
+            .await
+            .map_err(FetchError::Socket)?,
+    };
+    let mut fetch = LeaseFetch::new(&config, generate_seed(), timeout)?;
+    loop {
+        let wait_duration = fetch
+            .advance_time()?
+            .saturating_duration_since(read_monotonic_time());
+        while let Some(transmit) = fetch.poll_transmit() {
+            socket.send_datagram(&transmit.payload, transmit.destination);
         }
-    });
-    task.await.expect("fetch_lease does not panic")
+        if let Ok(result) = tokio::time::timeout(wait_duration, socket.receive_datagram()).await
+            && let Some((lease, _)) = fetch.handle_datagram(&result.map_err(FetchError::Socket)?)
+        {
+            return match lease.grant.key_hash {
+                enrolled if enrolled != actual => Err(ProbeError::KeyMismatch { enrolled, actual }),
+                _ => Ok(lease),
+            };
+        }
+    }
 }

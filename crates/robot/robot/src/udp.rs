@@ -72,26 +72,71 @@ pub fn fetch_lease(
     seed: [u8; 32],
     timeout: Duration,
 ) -> Result<(Lease, Arc<TrustBundle>), FetchError> {
-    config.validate()?;
-    let start = read_monotonic_time();
-    let mut client = RenewalClient::new(config, None, seed, start);
-    let (mut outbox, mut buffer) = (Outbox::default(), [0; _]);
+    let (mut fetch, mut buffer) = (LeaseFetch::new(config, seed, timeout)?, [0; _]);
     loop {
-        let now = read_monotonic_time();
-        if now >= start + timeout || client.is_grant_denied() {
-            return Err(FetchError::Unavailable(client.get_failure_reason()));
-        }
-        client.handle_timeout(now, &mut outbox);
-        send_datagrams(socket, || outbox.pop_transmit());
-        let deadline = client.poll_timeout().min(start + timeout);
+        let deadline = fetch.advance_time()?;
+        send_datagrams(socket, || fetch.poll_transmit());
         if let Some((datagram, _)) = receive_datagram(socket, &mut buffer, deadline)?
-            && let Ok(message) = GatewayMessage::decode(datagram)
-            && let Ok(Some(change)) = client.handle_reply(read_clocks(), &mut outbox, message)
-            && change.valid_until > now
-            && let Some(lease) = client.export_lease()
+            && let Some(result) = fetch.handle_datagram(datagram)
         {
-            return Ok((lease, Arc::clone(client.get_trust_bundle())));
+            return Ok(result);
         }
+    }
+}
+
+/// The state of one [`fetch_lease`], for a caller that does the I/O itself.
+#[derive(Debug)]
+pub struct LeaseFetch {
+    client: RenewalClient,
+    outbox: Outbox,
+    deadline: MonotonicTime,
+    /// The time of the last [`Self::advance_time`].
+    advanced_at: MonotonicTime,
+}
+
+impl LeaseFetch {
+    /// Starts a fetch with the arguments of [`fetch_lease`].
+    pub fn new(
+        config: &RobotConfig,
+        seed: [u8; 32],
+        timeout: Duration,
+    ) -> Result<Self, FetchError> {
+        config.validate()?;
+        let now = read_monotonic_time();
+        Ok(Self {
+            client: RenewalClient::new(config, None, seed, now),
+            outbox: Outbox::default(),
+            deadline: now + timeout,
+            advanced_at: now,
+        })
+    }
+
+    /// Queues the requests that are due, and returns when to call it again if no datagram arrives.
+    pub fn advance_time(&mut self) -> Result<MonotonicTime, FetchError> {
+        self.advanced_at = read_monotonic_time();
+        if self.advanced_at >= self.deadline || self.client.is_grant_denied() {
+            return Err(FetchError::Unavailable(self.client.get_failure_reason()));
+        }
+        self.client
+            .handle_timeout(self.advanced_at, &mut self.outbox);
+        Ok(self.client.poll_timeout().min(self.deadline))
+    }
+
+    /// Returns the next datagram to send.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.outbox.pop_transmit()
+    }
+
+    /// Returns the lease and the trust bundle of its epoch if `datagram` completes the fetch.
+    pub fn handle_datagram(&mut self, datagram: &[u8]) -> Option<(Lease, Arc<TrustBundle>)> {
+        let (client, message) = (&mut self.client, GatewayMessage::decode(datagram).ok()?);
+        let change = client
+            .handle_reply(read_clocks(), &mut self.outbox, message)
+            .ok()??;
+        let lease = client
+            .export_lease()
+            .filter(|_| change.valid_until > self.advanced_at)?;
+        Some((lease, Arc::clone(client.get_trust_bundle())))
     }
 }
 

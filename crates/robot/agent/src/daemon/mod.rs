@@ -29,6 +29,7 @@ use self::setup::{FileWatcher, SetupTask};
 use self::storage::StateWriter;
 use crate::discovery::DiscoveryClient;
 use crate::gateways::{REMAINING_LOOKUP_TIMEOUT, open_socket};
+use crate::request_socket::{OutgoingDatagram, SocketRelay};
 use crate::site_state::SiteState;
 use crate::store::generate_seed;
 use crate::{AgentConfig, GatewayResolver, SourcePort, StateDirectory, check_startup};
@@ -36,6 +37,10 @@ use crate::{AgentConfig, GatewayResolver, SourcePort, StateDirectory, check_star
 /// The longest sleep. Timers stop during suspend, so this bounds the delay of the first renewal
 /// after resuming.
 const SLEEP_DURATION_MAX: Duration = Duration::from_millis(500);
+
+/// How long the agent waits at its start for a port that is in use. `join` holds it twice for 1.8 s at most.
+const BIND_TIMEOUT: Duration = Duration::from_secs(4);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why the agent could not start.
 #[derive(Debug, thiserror::Error)]
@@ -84,7 +89,7 @@ async fn run_daemon(
     let state = StateDirectory::open(&config.state_directory)?;
     let address = config.listen_address;
     let convert_error = |cause| AgentError::UdpSocket { address, cause };
-    let socket = open_socket(address).await.map_err(convert_error)?;
+    let socket = bind_listen_address(address).await.map_err(convert_error)?;
     let resolver = GatewayResolver::new(&config.gateways, address);
     // Starting with all addresses spreads the fleet over them. `drive_robot` adds any late ones.
     let gateways = resolver.resolve_within(REMAINING_LOOKUP_TIMEOUT).await;
@@ -92,15 +97,18 @@ async fn run_daemon(
     let agent = Arc::new(SharedAgent::new(robot, &config));
     agent.lock().apply_config(&config);
     let (resolvers, resolver_updates) = mpsc::unbounded_channel();
+    let (relay, relayed_datagrams) = SocketRelay::new();
+    let setup_relay = (address.port() != 0).then(|| relay.clone());
     let setup = SetupTask {
         agent: &agent,
         key: state.get_key().clone(),
         config: file_config,
         active_config: config.clone(),
         site_state,
-        client: DiscoveryClient::open(address)
+        client: DiscoveryClient::open(address, setup_relay.as_ref().map(SocketRelay::open_socket))
             .await
             .map_err(convert_error)?,
+        relay: setup_relay,
         resolvers,
     };
     let writer = StateWriter::new(&agent, state, report.storage_error);
@@ -115,13 +123,36 @@ async fn run_daemon(
         observe_only = config.observe_only,
         "agent started"
     );
+    let udp_task = drive_robot(
+        &agent,
+        socket,
+        SourcePort::new(address),
+        resolver,
+        resolver_updates,
+        relay,
+        relayed_datagrams,
+    );
     tokio::select! {
-        () = drive_robot(&agent, socket, SourcePort::new(address), resolver, resolver_updates) => {}
+        () = udp_task => {}
         () = setup.follow_changes(watcher) => {}
         () = server.accept_clients(&agent) => {}
         () = writer.persist_state(&agent, shutdown) => {}
     }
     Ok(())
+}
+
+async fn bind_listen_address(address: SocketAddr) -> io::Result<UdpSocket> {
+    let deadline = read_monotonic_time() + BIND_TIMEOUT;
+    loop {
+        match open_socket(address).await {
+            Err(error)
+                if error.kind() == io::ErrorKind::AddrInUse && read_monotonic_time() < deadline =>
+            {
+                tokio::time::sleep(BIND_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 fn create_robot(robot_config: RobotConfig, state: &StateDirectory) -> Result<Robot, AgentError> {
@@ -148,6 +179,8 @@ async fn drive_robot(
     mut source_port: SourcePort,
     mut resolver: GatewayResolver,
     mut resolver_updates: mpsc::UnboundedReceiver<GatewayResolver>,
+    relay: SocketRelay,
+    mut relayed_datagrams: mpsc::Receiver<OutgoingDatagram>,
 ) {
     // The extra byte lets the decoder see that a truncated datagram was too large.
     let mut buffer = [0; DATAGRAM_SIZE_MAX + 1];
@@ -180,7 +213,11 @@ async fn drive_robot(
             () = tokio::time::sleep(sleep_duration.min(SLEEP_DURATION_MAX)) => {}
             () = agent.contacts_changed.notified() => {}
             Some(update) = resolver_updates.recv() => resolver = update,
+            Some((payload, destination)) = relayed_datagrams.recv() => {
+                socket.try_send_to(&payload, destination).ok();
+            }
             Ok((size, source)) = socket.recv_from(&mut buffer) => {
+                relay.publish_datagram(&buffer[..size]);
                 let (mut agent, now) = (agent.lock(), read_clocks());
                 agent.update_slew_offset();
                 if let Err(error) = agent.handle_datagram(now, source, &buffer[..size]) {

@@ -18,6 +18,7 @@ use self::search::SiteSearch;
 use super::agent::SharedAgent;
 use crate::discovery::DiscoveryClient;
 use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
+use crate::request_socket::SocketRelay;
 use crate::site_state::SiteState;
 use crate::store::generate_seed;
 use crate::{AgentConfig, GatewayResolver, JoinState, join};
@@ -34,6 +35,8 @@ pub(super) struct SetupTask<'a> {
     pub(super) active_config: AgentConfig,
     pub(super) site_state: SiteState,
     pub(super) client: DiscoveryClient,
+    /// Present if `listen_address` has a fixed port.
+    pub(super) relay: Option<SocketRelay>,
     /// Passes changed gateways to the UDP task.
     pub(super) resolvers: mpsc::UnboundedSender<GatewayResolver>,
 }

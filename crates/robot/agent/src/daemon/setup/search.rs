@@ -20,6 +20,7 @@ use qlease_robot::{ConservativeReason, MotionMode};
 use super::SetupTask;
 use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
 use crate::probe::fetch_own_lease;
+use crate::request_socket::SocketRelay;
 use crate::store::generate_integer;
 use crate::{GatewayResolver, JoinState, join};
 
@@ -222,13 +223,18 @@ impl SiteSearch {
             if claimants.contains(&gateway) {
                 let mut config = task.create_robot_config(&site, &bundle);
                 config.gateways.push(gateway);
-                let fetch = fetch_own_lease(
-                    config,
-                    task.config.listen_address,
-                    key_hash,
-                    DOWNLOAD_TIMEOUT,
-                );
-                fetches.push(async move { (site, fetch.await) });
+                let fixed_socket = task.relay.as_ref().map(SocketRelay::open_socket);
+                for socket in fixed_socket.map(Some).into_iter().chain([None]) {
+                    let (site, address) = (site.clone(), task.config.listen_address);
+                    let fetch = fetch_own_lease(
+                        config.clone(),
+                        socket,
+                        address,
+                        key_hash,
+                        DOWNLOAD_TIMEOUT,
+                    );
+                    fetches.push(async move { (site, fetch.await) });
+                }
             }
         }
         while let Some((site, result)) = fetches.next().await {
