@@ -1,6 +1,6 @@
 # Fixed timeouts hide a large site's reports on a slow uplink
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** the console shows robots' modes (CO1), and `robot explain --contacts` lists their contacts (OP31). The only stated need
   of an uplink is inbound, from 0.5 Mbit/s, whatever the number of robots (DP17).
@@ -10,4 +10,10 @@
 - **Cause:** the console fetches every report every 2 s, and `POLL_INTERVAL` in `crates/operator/console/src/monitor.rs` is also the
   timeout. `CONNECTION_TIMEOUT` in `crates/server/gateway/src/runtime/status_server.rs` ends a response after 5 s, even if it advances.
 - **Controls:** no mode was unknown at 10 Mbit/s, and the contacts arrived at 4 Mbit/s.
+- **Fix:** a gateway allows 128 µs more for each byte of a response. The console gives each gateway's fetch 10 s, across polls. Meanwhile
+  it shows the previous response with its true age, until the fetch has taken four times as long as that one. With 2,667 robots at
+  0.5 Mbit/s, all modes were known from the third sample after the link slowed, 12 s later. Before, none was in 5 of 5.
+- **Limit:** a site whose reports take over 10 s is still shown as unknown. By calculation, that is about 6,000 robots at 0.5 Mbit/s.
+- **Cost:** on a slow link the console notices a dead gateway after up to 10 s instead of 2 s. After packet loss, its next connection
+  can start up to 10 s later.
 - **Test:** none in CI, because the results depend on timing. Limit the TCP traffic from the gateways' ports with `tc` to see them.

@@ -12,6 +12,7 @@ mod monitor;
 mod operation;
 mod proxy;
 mod registry_cache;
+mod report_poller;
 mod report_tracker;
 mod server;
 

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
 use crate::registry_cache::RegistryCache;
+use crate::report_poller::{FETCH_TIMEOUT, ReportPoller};
 use crate::report_tracker::ReportTracker;
 
 /// The time between polls, and the timeout of each.
@@ -79,7 +80,7 @@ impl Snapshot {
 
 pub(crate) struct Monitor {
     client: Client,
-    gateways: BTreeMap<String, ReportTracker>,
+    gateways: BTreeMap<String, (ReportPoller, ReportTracker)>,
     registry: watch::Receiver<RegistryCache>,
 }
 
@@ -89,9 +90,7 @@ impl Monitor {
         gateways: BTreeMap<String, Vec<HostAddress>>,
         registry: watch::Receiver<RegistryCache>,
     ) -> Self {
-        let gateways = gateways
-            .into_keys()
-            .map(|site| (site, ReportTracker::default()));
+        let gateways = gateways.into_keys().map(|site| (site, Default::default()));
         Self {
             client: client.with_timeout(POLL_INTERVAL).with_status_lane(),
             gateways: gateways.collect(),
@@ -115,11 +114,18 @@ impl Monitor {
     ) -> Arc<Snapshot> {
         let (client, time_ms, start_time) = (&self.client, read_time_ms(), Instant::now());
         let directory = &Arc::clone(&self.registry.borrow().gateway_directory);
-        let reports = self.gateways.iter_mut().map(|(site, tracker)| async move {
+        let reports = self.gateways.iter_mut().map(|(site, state)| async move {
+            let (poller, tracker) = state;
             let addresses = client.list_site_gateways(site, directory);
-            let mut status = client
-                .fetch_site_status(&addresses, None, POLL_INTERVAL)
-                .await;
+            let fetch_status = |address| {
+                let client = client.clone();
+                async move {
+                    client
+                        .fetch_site_status(&[address], None, FETCH_TIMEOUT)
+                        .await
+                }
+            };
+            let mut status = poller.poll_gateways(addresses, fetch_status).await;
             tracker.remove_superseded_reports(&mut status, start_time);
             (site.clone(), status)
         });

@@ -12,10 +12,11 @@ use qlease_core::status::{
     REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
 };
 use qlease_core::{Digest, MonotonicTime, TrustBundle, codec};
-use qlease_net::{Connection, ConnectionTasks, Listener, NetError, Protocol};
+use qlease_net::{Connection, ConnectionTasks, FrameReader, Listener, NetError, Protocol};
 use qlease_registry::Request;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
+use tokio::time::{Instant, timeout_at};
 
 use super::Shared;
 use super::operator_keys::{CACHE_LIFETIME, OperatorKeys};
@@ -26,8 +27,11 @@ const CONNECTION_COUNT_MAX: usize = 1024;
 /// The most responses in memory for operators, and for gateways. Those for other clients are tiny.
 const RESPONSE_COUNT_MAX: usize = 32;
 
-/// The time that a client has to send its request and read the response.
+/// The time that a client has to send its request and read a small response.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The further time for each byte of a response. It allows for an eighth of 0.5 Mbit/s.
+const TIMEOUT_PER_RESPONSE_BYTE: Duration = Duration::from_micros(128);
 
 /// The first and the longest delay before an attempt to prefetch the operators' keys.
 const PREFETCH_DELAY_MIN: Duration = Duration::from_secs(1);
@@ -79,10 +83,7 @@ pub(super) async fn serve_status(
         let host = connection.get_peer_address().ip();
         let response = server.clone().answer_request(connection);
         let task = async {
-            if let Err(error) = tokio::time::timeout(CONNECTION_TIMEOUT, response)
-                .await
-                .unwrap_or_else(|elapsed| Err(elapsed.into()))
-            {
+            if let Err(error) = response.await {
                 tracing::debug!(%error, "status request failed");
             }
         };
@@ -136,6 +137,22 @@ impl StatusServer {
         let fingerprint = connection
             .get_peer_key()
             .map(|key| key.compute_fingerprint());
+        let deadline = Instant::now() + CONNECTION_TIMEOUT;
+        let (mut reader, mut writer) = connection.split(SITE_STATUS_REQUEST_SIZE_MAX);
+        let preparation = self.prepare_response(protocol, fingerprint, &mut reader);
+        let (response, _permit) = timeout_at(deadline, preparation).await??;
+        let deadline = deadline + TIMEOUT_PER_RESPONSE_BYTE * u32::try_from(response.len())?;
+        Ok(timeout_at(deadline, writer.write_frame(&response)).await??)
+    }
+
+    /// Reads the request of the client with the key `fingerprint`. Returns the encoded response, and
+    /// the permit to hold it in memory.
+    async fn prepare_response(
+        &self,
+        protocol: Protocol,
+        fingerprint: Option<Digest>,
+        reader: &mut FrameReader,
+    ) -> Result<(Vec<u8>, Option<SemaphorePermit<'_>>), Box<dyn Error + Send + Sync>> {
         let is_gateway = match fingerprint {
             Some(key) => self.is_gateway_key(&key).await,
             None => false,
@@ -147,20 +164,19 @@ impl StatusServer {
             }
             _ => false,
         };
-        let (mut reader, mut writer) = connection.split(SITE_STATUS_REQUEST_SIZE_MAX);
         let frame = reader.read_frame().await?;
-        let _permit = match (is_operator, is_gateway) {
+        let permit = match (is_operator, is_gateway) {
             (true, _) => Some(self.operator_responses.acquire().await?),
             (false, true) => Some(self.gateway_responses.acquire().await?),
             (false, false) => None,
         };
         if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
             let list = codec::encode(&self.list_join_requests(&query, is_operator));
-            return Ok(writer.write_frame(&list).await?);
+            return Ok((list, permit));
         }
         if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
             let list = self.answer_exposure_query(query, is_operator).await?;
-            return Ok(writer.write_frame(&list).await?);
+            return Ok((list, permit));
         }
         let request: SiteStatusRequest = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)?;
         // Until then, a robot whose report was lost in a restart would be counted as silent.
@@ -170,7 +186,7 @@ impl StatusServer {
         if protocol == Protocol::StatusV3 {
             response.remove_surroundings_reasons();
         }
-        Ok(writer.write_frame(&codec::encode(&response)).await?)
+        Ok((codec::encode(&response), permit))
     }
 
     /// Returns whether `fingerprint` is of one of the site's gateways. A known key is confirmed first

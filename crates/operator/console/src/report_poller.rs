@@ -1,0 +1,152 @@
+//! Fetches a site's reports, and lets a slow response outlast the poll that requested it.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use qlease_client::{GatewayStatus, SiteStatus};
+use qlease_config::HostAddress;
+use qlease_core::status::merge_reports;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
+
+use crate::monitor::POLL_INTERVAL;
+
+/// The timeout of one fetch. Two of them and a report interval are within `REPORT_AGE_MAX`.
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A response stays in use until the next fetch has taken this many times as long as its own.
+const FETCH_DURATION_RATIO_MAX: u32 = 4;
+
+/// The fetches from the gateways of one site.
+#[derive(Default)]
+pub(crate) struct ReportPoller(Vec<GatewayPoller>);
+
+struct GatewayPoller {
+    address: HostAddress,
+    /// The running fetch and its start time.
+    pending: Option<(Instant, JoinHandle<FetchResult>)>,
+    last_result: Option<FetchResult>,
+}
+
+struct FetchResult {
+    start_time: Instant,
+    duration: Duration,
+    status: SiteStatus,
+}
+
+impl ReportPoller {
+    /// Returns the status of `addresses` within [`POLL_INTERVAL`]. `fetch_status` asks one of them.
+    pub(crate) async fn poll_gateways<F: Future<Output = SiteStatus> + Send + 'static>(
+        &mut self,
+        addresses: Vec<HostAddress>,
+        fetch_status: impl Fn(HostAddress) -> F,
+    ) -> SiteStatus {
+        let mut previous = std::mem::take(&mut self.0);
+        for address in addresses {
+            let existing = previous
+                .extract_if(.., |poller| poller.address == address)
+                .next();
+            self.0.push(existing.unwrap_or(GatewayPoller {
+                address,
+                pending: None,
+                last_result: None,
+            }));
+        }
+        let mut polls = Vec::new();
+        for poller in &mut self.0 {
+            polls.push(poller.poll_gateway(fetch_status(poller.address.clone())));
+        }
+        let mut site = SiteStatus::default();
+        for status in join_all(polls).await {
+            site.gateways.extend(status.gateways);
+            merge_reports(&mut site.robots, Vec::from_iter(status.robots));
+        }
+        site
+    }
+}
+
+impl GatewayPoller {
+    /// Starts `fetch`, unless the previous one is still running.
+    async fn poll_gateway(
+        &mut self,
+        fetch: impl Future<Output = SiteStatus> + Send + 'static,
+    ) -> SiteStatus {
+        let poll_time = Instant::now();
+        if let Some((_, task)) = self.pending.take_if(|(_, task)| task.is_finished()) {
+            self.last_result = task.await.ok();
+        }
+        let (start_time, task) = self.pending.get_or_insert_with(|| {
+            let task = tokio::spawn(async move {
+                let status = fetch.await;
+                FetchResult {
+                    start_time: poll_time,
+                    duration: poll_time.elapsed(),
+                    status,
+                }
+            });
+            (poll_time, task)
+        });
+        if let Ok(result) = timeout_at(poll_time + POLL_INTERVAL, task).await {
+            (self.pending, self.last_result) = (None, result.ok());
+        } else {
+            self.last_result.take_if(|result| {
+                start_time.elapsed() > FETCH_DURATION_RATIO_MAX * result.duration
+            });
+        }
+        let Some(result) = &self.last_result else {
+            let gateway = GatewayStatus {
+                address: self.address.clone(),
+                site_version: None,
+                error: Some(format!("no response within {POLL_INTERVAL:?}")),
+            };
+            return SiteStatus {
+                gateways: vec![gateway],
+                ..SiteStatus::default()
+            };
+        };
+        let age_ms = (poll_time - result.start_time).as_millis() as u64;
+        let mut status = result.status.clone();
+        for report in status.robots.values_mut() {
+            report.age_ms = report.age_ms.saturating_add(age_ms);
+        }
+        status
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Polls a gateway that responds after `delay_ms`, and returns whether it counts as answering.
+    async fn poll_with_delay(poller: &mut ReportPoller, delay_ms: u64) -> bool {
+        let fetch_status = |address| async move {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            SiteStatus {
+                gateways: vec![GatewayStatus {
+                    address,
+                    site_version: None,
+                    error: None,
+                }],
+                ..SiteStatus::default()
+            }
+        };
+        let (addresses, start_time) = (vec!["127.0.0.1:1".parse().unwrap()], Instant::now());
+        let status = poller.poll_gateways(addresses, fetch_status).await;
+        assert!(start_time.elapsed() <= POLL_INTERVAL);
+        status.gateways[0].error.is_none()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_gateway_counts_as_answering_from_its_first_response() {
+        let mut poller = ReportPoller::default();
+        for index in 0..20 {
+            assert_eq!(poll_with_delay(&mut poller, 5000).await, index >= 2);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fast_gateway_that_stops_is_reported_in_the_next_poll() {
+        let mut poller = ReportPoller::default();
+        assert!(poll_with_delay(&mut poller, 50).await);
+        assert!(!poll_with_delay(&mut poller, 60_000).await);
+    }
+}
