@@ -14,4 +14,4 @@
 - **Limit:** `qlease-agent doctor`, and `join` beside a running agent, still use free ports, so such a firewall makes them report
   unreachable gateways. The running agent sends the join request itself.
 - **Cost:** with a fixed port, a lookup waits 1.8 s instead of 0.9 s for a silent gateway.
-- **Test:** `testing/regressions/clients/discovery-ignores-listen-port.py`.
+- **Test:** `testing/regressions/clients/discovery-ignores-listen-port.py` and `join-ignores-listen-port.py`.

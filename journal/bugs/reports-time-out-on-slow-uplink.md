@@ -16,4 +16,4 @@
 - **Limit:** a site whose reports take over 10 s is still shown as unknown. By calculation, that is about 6,000 robots at 0.5 Mbit/s.
 - **Cost:** on a slow link the console notices a dead gateway after up to 10 s instead of 2 s. After packet loss, its next connection
   can start up to 10 s later.
-- **Test:** none in CI, because the results depend on timing. Limit the TCP traffic from the gateways' ports with `tc` to see them.
+- **Test:** `testing/regressions/gateway/reports-time-out-on-slow-uplink.py`, and those in `crates/operator/console/src/report_poller.rs`.
