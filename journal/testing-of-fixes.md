@@ -53,7 +53,6 @@ Each tester found bugs again. These tests became weaker and stayed so:
 
 - `testing/links/check.py` accepts a sixth feed on standby, whose transport it cannot see. Any pause of 60 ms starts a standby.
 - The scripted replica in `backlog_from_before_the_start_of_the_gateway_causes_no_suspension` obeys the new filter. One of 0.3.0 is still suspended.
-- The two expected failures `*_on_many_seeds` begin with a harder workload, and so do not reach their original one.
 
 The fixes for slow links (d105db3) and withdrawn gateway keys (d104a1a) were only read. Of the fixes of these testers' own finds, only that of the
 bridge's traffic had a further tester.

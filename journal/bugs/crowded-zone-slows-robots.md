@@ -9,5 +9,6 @@
   around the gathering, the mean of 12 seeds went from 0.058% to 0.025%, which is within the noise. Eight revocations in 10 s need 94% of
   the channel, and degrade about 2%.
 - **Failed attempt:** Without any margin for roaming gaps, 18 seeds with three revocations had at most 0.0007%. But `roaming` needs that margin.
-- **Test:** `crowded_zone_keeps_full_speed_on_many_seeds` in `testing/chaos/tests/scenarios/field_misses.rs`, expected to fail. It now starts
-  with runs that have those eight revocations.
+- **Test:** `crowded_zone_keeps_full_speed_on_many_seeds` in `testing/chaos/tests/scenarios/field_misses.rs`, and
+  `crowded_zone_keeps_full_speed_during_site_changes` with those eight revocations. Both are expected to fail. Seed 5023 of the first
+  degrades about 5% of the burst, which is more than before the partial fix.

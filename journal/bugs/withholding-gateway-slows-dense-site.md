@@ -33,5 +33,6 @@
   `early-contacts`. One seed of `thin-uplink` needed 25% instead of 19%. On a congested one, leases have less margin for roaming gaps: in
   `jitter`, time without a lease rose from 0.017 to 0.026% over ten seeds. The format is unchanged.
 - **Test:** `margin_renewal_keeps_the_phase_and_congestion_cancels_it`, `request_timeout_shrinks_when_the_queue_has_drained` and
-  `two_peer_retransmissions_reverse_a_failover`. `withholding_gateway_slows_no_robot_on_many_seeds` in
-  `testing/chaos/tests/scenarios/field_misses.rs` is expected to fail, and now starts with runs whose fault begins during the incident.
+  `two_peer_retransmissions_reverse_a_failover`. `gateway_that_starts_withholding_in_an_incident_slows_no_robot` in
+  `testing/chaos/tests/scenarios/field_misses.rs` is expected to fail. `withholding_gateway_slows_no_robot_on_many_seeds` in `field.rs` has
+  the original workload and passes on seeds 4 to 40. It is too long for CI.

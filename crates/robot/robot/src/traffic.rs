@@ -6,6 +6,7 @@
 
 mod choice;
 mod estimator;
+mod overload;
 pub(crate) mod policy;
 
 use core::time::Duration;
@@ -15,9 +16,12 @@ use qlease_core::rate_limit::TokenBucket;
 use smallvec::SmallVec;
 
 use self::estimator::GatewayEstimate;
+use self::overload::OverloadState;
 use self::policy::{
-    BATCH_SPACING, CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION, IDLE_ROUND_TRIP_MAX,
-    QUEUE_SHARE_GAIN, REFRESH_AGE, RENEWAL_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
+    BACKUP_DELAY, BATCH_SPACING, CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION,
+    IDLE_REORDERING_DELAY_MAX, IDLE_ROUND_TRIP_MAX, OVERLOAD_BACKUP_DELAY, OVERLOAD_BATCH_SPACING,
+    OVERLOAD_RENEWAL_TIMEOUT, QUEUE_SHARE_GAIN, REFRESH_AGE, RENEWAL_TIMEOUT, REORDER_TIMEOUT,
+    REORDERING_SMOOTHING, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
 };
 use crate::transfer::GatewayMapping;
 
@@ -49,6 +53,10 @@ pub(crate) struct TrafficControl {
     first_answer_at: Option<MonotonicTime>,
     /// The share of recent deliveries that arrived behind a queue.
     queue_share: f32,
+    /// The smoothed time by which a summary has overtaken a fragment of its reply.
+    reordering_delay: Duration,
+    overload: OverloadState,
+    batch_sent_at: MonotonicTime,
 }
 
 impl TrafficControl {
@@ -60,6 +68,9 @@ impl TrafficControl {
             exchanges: TokenBucket::default(),
             first_answer_at: None,
             queue_share: 0.0,
+            reordering_delay: Duration::ZERO,
+            overload: OverloadState::Absent,
+            batch_sent_at: MonotonicTime::ZERO,
         }
     }
 
@@ -90,7 +101,59 @@ impl TrafficControl {
 
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.
     pub(crate) fn compute_renewal_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
-        RENEWAL_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count)
+        let mut round_trip = self.get_round_trip(gateway);
+        if self.is_overloaded() {
+            return OVERLOAD_RENEWAL_TIMEOUT.compute_duration(round_trip, timeout_count);
+        }
+        // The timeout grows to keep probes out of a queue, and a queue reorders nothing. So the jitter of
+        // both hops does not count, down to a timeout of one round trip.
+        if self.reordering_delay > IDLE_REORDERING_DELAY_MAX {
+            round_trip = round_trip
+                .saturating_sub(2 * self.reordering_delay)
+                .max(round_trip / RENEWAL_TIMEOUT.round_trip_count);
+        }
+        RENEWAL_TIMEOUT.compute_duration(round_trip, timeout_count)
+    }
+
+    /// Returns how long a transfer runs before it probes `gateway` as a backup.
+    pub(crate) fn compute_backup_delay(&self, gateway: usize) -> Duration {
+        if self.is_overloaded() {
+            OVERLOAD_BACKUP_DELAY
+        } else {
+            BACKUP_DELAY.max(self.compute_renewal_timeout(gateway, 0))
+        }
+    }
+
+    /// Returns whether the radio is overloaded. Every open gateway must show it, because a faulty one
+    /// can report any round trip.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        let shows_overload = |&gateway: &usize| self.estimates[gateway].shows_overload;
+        self.overload == OverloadState::Confirmed
+            && !self.open_gateways.is_empty()
+            && self.open_gateways.iter().all(shows_overload)
+    }
+
+    /// Returns the spacing that a batch asks `gateway` to keep between its deliveries.
+    pub(crate) fn compute_delivery_spacing(&self, gateway: usize) -> Duration {
+        if self.is_overloaded() {
+            OVERLOAD_BATCH_SPACING.compute_duration(self.get_round_trip(gateway), 0)
+        } else {
+            self.compute_batch_spacing(gateway)
+        }
+    }
+
+    /// Returns the earliest time at which an overload lets batches leave. None does during a renewal.
+    #[inline]
+    pub(crate) fn compute_earliest_batch_time(&self, is_renewing: bool) -> MonotonicTime {
+        match self.open_gateways.first().filter(|_| self.is_overloaded()) {
+            None => MonotonicTime::ZERO,
+            Some(_) if is_renewing => MonotonicTime::MAX,
+            Some(&gateway) => self.batch_sent_at + self.compute_delivery_spacing(gateway),
+        }
+    }
+
+    pub(crate) fn record_batch(&mut self, now: MonotonicTime) {
+        self.batch_sent_at = now;
     }
 
     /// Returns whether the round trip to `gateway` is longer than on an idle radio.
@@ -121,8 +184,28 @@ impl TrafficControl {
         self.exchanges.charge_cost(now, spacing);
     }
 
-    pub(crate) fn record_round_trip(&mut self, gateway: usize, sample: Duration) {
+    pub(crate) fn record_round_trip(
+        &mut self,
+        now: MonotonicTime,
+        gateway: usize,
+        sample: Duration,
+    ) {
         self.estimates[gateway].record_round_trip(sample);
+        self.overload.record_round_trip(now, sample);
+        self.estimates[gateway].shows_overload = true;
+        if self.overload == OverloadState::Absent {
+            for estimate in &mut self.estimates {
+                estimate.shows_overload = false;
+            }
+        }
+    }
+
+    /// Records that a fragment arrived `delay` after the summary that was sent behind it.
+    pub(crate) fn record_reordering(&mut self, delay: Duration) {
+        // With this limit, one outlier on a healthy radio does not count as jitter.
+        let sample = delay.min(REORDER_TIMEOUT);
+        self.reordering_delay =
+            (self.reordering_delay * (REORDERING_SMOOTHING - 1) + sample) / REORDERING_SMOOTHING;
     }
 
     /// Keeps the estimates of retained gateways. [`Self::set_open_gateways`] must follow.
@@ -141,4 +224,24 @@ pub(crate) fn compute_backoff(
     initial
         .saturating_mul(2_u32.saturating_pow(doubling_count))
         .min(maximum)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn jitter_shortens_the_renewal_timeout_to_at_least_one_round_trip() {
+        for (round_trip_ms, reordering_ms, expected_ms) in
+            [(30, 4, 90), (30, 15, 30), (90, 15, 180)]
+        {
+            let mut traffic = TrafficControl::new(1);
+            traffic.record_round_trip(MonotonicTime::ZERO, 0, Duration::from_millis(round_trip_ms));
+            (0..100).for_each(|_| traffic.record_reordering(Duration::from_millis(reordering_ms)));
+            assert_eq!(
+                traffic.compute_renewal_timeout(0, 0).as_millis(),
+                expected_ms
+            );
+        }
+    }
 }

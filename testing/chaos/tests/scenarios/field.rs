@@ -109,6 +109,14 @@ fn lossy_radio_meets_its_targets() {
     assert_limits(&reports, P99, [300.0; 2]);
 }
 
+#[test]
+fn jitter_with_loss_keeps_the_renewal_budget() {
+    let conditions = "network.radio = { delay_p99_ms = 70, loss_percent = 5 }";
+    for seed in 1..=10 {
+        run_seed("lossy-jitter", conditions, NO_FAULTS, seed).assert_at_most(P99, 300.0);
+    }
+}
+
 /// The limit needs the whole fleet: among 300 robots, the lengths of a few gaps decide the result.
 #[test]
 fn roaming_gaps_end_no_lease() {
@@ -145,6 +153,17 @@ fn withholding_gateway_slows_no_robot() {
         &conditions,
         &resize_incident(250, 75),
     ));
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn withholding_gateway_slows_no_robot_on_many_seeds() {
+    let conditions = format!("{DENSE_RADIO}\nfaults = [{{ kind = 'byzantine_gateways' }}]");
+    let overrides = resize_incident(250, 75);
+    for seed in 4..=40 {
+        let report = run_seed("withholding-gateway", &conditions, &overrides, seed);
+        assert_full_speed(&[report]);
+    }
 }
 
 #[test]
@@ -289,6 +308,8 @@ fn overload_ends_within_three_seconds() {
     let demand_percent = measure_demand_percent("");
     let reports = map_seeds(|seed| run_overload(demand_percent, seed));
     assert_limit(&reports, "recovered", DEGRADED, 0.1);
+    // It is over 50% if batches do not yield to renewals. `field_misses` has the target.
+    assert_limit(&reports, "overload", "conservative_percent", 45.0);
 }
 
 /// On these seeds, simultaneous requests for signed time overflowed the queue.

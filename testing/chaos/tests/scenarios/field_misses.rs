@@ -8,7 +8,7 @@ use crate::field::{
     DENSE_RADIO, NO_NEIGHBOURS, THIN_UPLINK, measure_demand_percent, resize_incident, run_overload,
     run_slow_radio,
 };
-use crate::field_runs::{NO_FAULTS, run_seed};
+use crate::field_runs::run_seed;
 use crate::harness::{Report, Scenario};
 
 const FULL_SPEED_LIMITS: [(&str, f64); 4] = [
@@ -53,30 +53,27 @@ fn slow_radio_keeps_the_renewal_budget_with_the_whole_fleet() {
     }
 }
 
-#[test]
-#[ignore = "takes up to several minutes"]
-#[should_panic(expected = "known bug crowded-zone-slows-robots")]
-fn crowded_zone_keeps_full_speed_on_many_seeds() {
+fn check_crowded_zone(overrides: &str) {
     let crowd = "faults = [{ kind = 'crowd_robots', robots.count = 180, mean_count = 30 }]";
-    // Misses need site changes during the gathering, which few seeds have by chance.
-    let site_changes = "decisions.bursts = [{ at_s = 11, duration_s = 10, count = 8 }]";
-    for overrides in [site_changes, ""] {
-        for seed in [5004, 5023, 5017].into_iter().chain(1..=100) {
-            let report = run_seed("crowded-zone", crowd, overrides, seed);
-            assert_targets("crowded-zone-slows-robots", &report, &FULL_SPEED_LIMITS);
-        }
+    for seed in [5004, 5023, 5017].into_iter().chain(1..=100) {
+        let report = run_seed("crowded-zone", crowd, overrides, seed);
+        assert_targets("crowded-zone-slows-robots", &report, &FULL_SPEED_LIMITS);
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug jitter-with-loss-delays-renewals")]
-fn jitter_with_loss_keeps_the_renewal_budget() {
-    let conditions = "network.radio = { delay_p99_ms = 70, loss_percent = 5 }";
-    for seed in 1..=10 {
-        let report = run_seed("lossy-jitter", conditions, NO_FAULTS, seed);
-        let limits = [("worst_site_renewal_p99_ms", 300.0)];
-        assert_targets("jitter-with-loss-delays-renewals", &report, &limits);
-    }
+#[ignore = "takes up to several minutes"]
+#[should_panic(expected = "known bug crowded-zone-slows-robots")]
+fn crowded_zone_keeps_full_speed_on_many_seeds() {
+    check_crowded_zone("");
+}
+
+/// Misses need site changes during the gathering, which few seeds have by chance.
+#[test]
+#[ignore = "takes up to a minute"]
+#[should_panic(expected = "known bug crowded-zone-slows-robots")]
+fn crowded_zone_keeps_full_speed_during_site_changes() {
+    check_crowded_zone("decisions.bursts = [{ at_s = 11, duration_s = 10, count = 8 }]");
 }
 
 /// The limit is that of `cold-keys`.
@@ -89,25 +86,21 @@ fn boot_without_pair_keys_keeps_full_speed() {
     assert_targets("boot-without-pair-keys-slows-robots", &report, &limits);
 }
 
+/// Misses need a site change during the failover, which few seeds have by chance.
 #[test]
 #[ignore = "takes up to a minute"]
 #[should_panic(expected = "known bug withholding-gateway-slows-dense-site")]
-fn withholding_gateway_slows_no_robot_on_many_seeds() {
+fn gateway_that_starts_withholding_in_an_incident_slows_no_robot() {
     let conditions = format!("{DENSE_RADIO}\nfaults = [{{ kind = 'byzantine_gateways' }}]");
-    let later_incident = resize_incident(250, 75);
-    // Misses need a site change during the failover, which few seeds have by chance.
-    let concurrent_incident = format!(
-        "{later_incident}faults = [
-           {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
-           {{ at_s = 12.5, kind = 'byzantine_gateways', gateways = [{{ index = 0 }}], behaviours = ['withhold_relayed'] }},
-         ]"
-    );
-    for overrides in [concurrent_incident, later_incident] {
-        for seed in 4..=40 {
-            let report = run_seed("withholding-gateway", &conditions, &overrides, seed);
-            let bug_name = "withholding-gateway-slows-dense-site";
-            assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);
-        }
+    let overrides = resize_incident(250, 75) +
+        "faults = [
+           { at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] },
+           { at_s = 12.5, kind = 'byzantine_gateways', gateways = [{ index = 0 }], behaviours = ['withhold_relayed'] },
+         ]";
+    for seed in 4..=40 {
+        let report = run_seed("withholding-gateway", &conditions, &overrides, seed);
+        let bug_name = "withholding-gateway-slows-dense-site";
+        assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);
     }
 }
 
@@ -162,7 +155,7 @@ fn overload_ends_no_lease() {
 #[should_panic(expected = "known bug radio-overload-ends-leases")]
 fn overload_keeps_most_airtime_useful() {
     let [total_demand, renewal_demand] = ["", NO_NEIGHBOURS].map(measure_demand_percent);
-    for seed in 1..=3 {
+    for seed in 1..=30 {
         let report = run_overload(total_demand, seed);
         let get_figure = |key| report.get_number(&format!("windows/overload/{key}"));
         let missing_renewals =

@@ -31,6 +31,7 @@ struct SentRequest {
     object_id: Option<ObjectId>,
     is_probe: bool,
     is_answered: bool,
+    summary_received_at: Option<MonotonicTime>,
 }
 
 /// What has happened since the latest request, which decides the request at the deadline.
@@ -137,6 +138,7 @@ impl Exchange {
             },
             is_probe,
             is_answered: false,
+            summary_received_at: None,
         });
         let timeout = channel
             .traffic
@@ -151,7 +153,7 @@ impl Exchange {
         channel: &mut Channel,
         message: GatewayMessage,
     ) -> Option<Outcome> {
-        let request = self.record_reply(now, channel, message.get_request_id())?;
+        let request = self.record_reply(now, channel, &message)?;
         match message {
             GatewayMessage::Fragment(fragment) => {
                 self.schedule_request(State::Incomplete, now + REORDER_TIMEOUT);
@@ -224,19 +226,26 @@ impl Exchange {
         &mut self,
         now: MonotonicTime,
         channel: &mut Channel,
-        request_id: u32,
+        message: &GatewayMessage,
     ) -> Option<SentRequest> {
         let request = self
             .requests
             .iter_mut()
-            .find(|request| request.id == request_id)?;
+            .find(|request| request.id == message.get_request_id())?;
+        match (message, request.summary_received_at) {
+            (GatewayMessage::Summary(_), None) => request.summary_received_at = Some(now),
+            (GatewayMessage::Fragment(_), Some(received_at)) => channel
+                .traffic
+                .record_reordering(now.saturating_duration_since(received_at)),
+            _ => {}
+        }
         if !core::mem::replace(&mut request.is_answered, true) {
             self.latest_round_trip = now
                 .saturating_duration_since(request.sent_at)
                 .min(2 * RENEWAL_TIMEOUT.maximum);
             channel
                 .traffic
-                .record_round_trip(self.gateway_index, self.latest_round_trip);
+                .record_round_trip(now, self.gateway_index, self.latest_round_trip);
         }
         channel.links[self.gateway_index].session.record_reply();
         self.timeout_count = 0;
