@@ -41,7 +41,7 @@ pub struct BulkChange {
 
 impl Client {
     /// Returns the robots that the decisions from `first_sequence` to `head` change. `head` must be a
-    /// result of [`Self::get_log_head`]. Reads `sites` again only if it lacks a robot's site.
+    /// result of [`Self::get_replicated_log_head`]. Reads `sites` again only if it lacks a robot's site.
     pub async fn list_changed_robots(
         &self,
         sites: &mut SiteDirectory,

@@ -5,15 +5,16 @@
 
 use std::sync::atomic::Ordering;
 
-use qlease_core::RobotId;
+use qlease_core::{ReplicaId, RobotId, TrustBundle};
 use qlease_registry::limits::PAGE_ROBOT_COUNT_MAX;
 use qlease_registry::{
-    Configuration, DecisionDigest, DecisionRecord, Genesis, LogHead, Query, QueryResult, Request,
-    Response, RobotEvent, RobotFilter, RobotPage, RobotRecord, Role, SiteSummary,
+    Configuration, DecisionDigest, DecisionRecord, Genesis, LogHead, Query, QueryAnswer,
+    QueryResult, Request, Response, RobotEvent, RobotFilter, RobotPage, RobotRecord, Role,
+    SiteSummary,
 };
 
 use crate::pending::LogPosition;
-use crate::read_quorum::{AnswerCollector, RejectionCollector};
+use crate::read_quorum::{AnswerCollector, RejectionCollector, ReplicatedHeadCollector};
 use crate::transport::CallEvent;
 use crate::{Client, ClientError};
 
@@ -156,6 +157,25 @@ impl Client {
     /// Returns the end of the audit log.
     pub async fn get_log_head(&self) -> Result<LogHead, ClientError> {
         let head = read_result!(self, Query::LogHead, QueryResult::LogHead(head) => head)?;
+        self.record_log_position(&head);
+        Ok(head)
+    }
+
+    /// Returns the end of the audit log once a quorum has reached it, so that every later read
+    /// reflects its decisions. [`Self::get_log_head`] ensures that only for acknowledged ones.
+    pub async fn get_replicated_log_head(&self) -> Result<LogHead, ClientError> {
+        let head = self
+            .collect_answers(
+                Query::LogHead,
+                ReplicatedHeadCollector::default,
+                ReplicatedHeadCollector::add_answer,
+            )
+            .await?;
+        self.record_log_position(&head);
+        Ok(head)
+    }
+
+    fn record_log_position(&self, head: &LogHead) {
         if let Some(store) = &self.pending_store {
             let position = LogPosition {
                 sequence: head.sequence,
@@ -163,18 +183,26 @@ impl Client {
             };
             store.observe_position(self.get_trust_bundle().cluster, position);
         }
-        Ok(head)
     }
 
     pub(crate) async fn run_query(&self, query: Query) -> Result<QueryResult, ClientError> {
+        let create_collector = || AnswerCollector::new(self.allows_stale_reads);
+        self.collect_answers(query, create_collector, AnswerCollector::add_answer)
+            .await
+    }
+
+    /// Repeats `query` until `add_answer` returns a result. Each epoch has a new collector.
+    async fn collect_answers<C, T>(
+        &self,
+        query: Query,
+        create_collector: impl Fn() -> C,
+        add_answer: fn(&mut C, ReplicaId, QueryAnswer, &TrustBundle) -> Option<T>,
+    ) -> Result<T, ClientError> {
         let mut call = self
             .transport
             .call_all(Request::Query(query), self.timeout)
             .with_deadline_extension(self.extends_read_deadlines);
-        let create_collectors = || {
-            let answers = AnswerCollector::new(self.allows_stale_reads);
-            (answers, RejectionCollector::default())
-        };
+        let create_collectors = || (create_collector(), RejectionCollector::default());
         let (mut answers, mut rejections) = create_collectors();
         loop {
             let CallEvent::Reply(reply) =
@@ -185,9 +213,12 @@ impl Client {
             };
             match reply.response {
                 Response::Answer(answer) => {
-                    if let Some(result) =
-                        answers.add_answer(reply.replica_id, answer, call.get_trust_bundle())
-                    {
+                    if let Some(result) = add_answer(
+                        &mut answers,
+                        reply.replica_id,
+                        answer,
+                        call.get_trust_bundle(),
+                    ) {
                         self.is_key_confirmed.store(true, Ordering::Relaxed);
                         return Ok(result);
                     }

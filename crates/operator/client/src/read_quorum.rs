@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use qlease_core::{Digest, Height, ReplicaId, TrustBundle};
-use qlease_registry::{QueryAnswer, QueryResult, Rejection};
+use qlease_registry::{LogHead, QueryAnswer, QueryResult, Rejection};
 
 /// Answers kept per replica. Under a constantly changing result, the answers of different retries
 /// can match.
@@ -73,6 +73,40 @@ impl AnswerCollector {
             .values()
             .filter(|answers| answers.iter().any(is_match))
             .count()
+    }
+}
+
+/// Establishes a log head, and waits until 2f + 1 replicas report it or a later one. Every later read
+/// then hears a correct replica that has applied the head, as it does after an acknowledgement.
+#[derive(Debug, Default)]
+pub(crate) struct ReplicatedHeadCollector {
+    answers: AnswerCollector,
+    head: Option<LogHead>,
+    sequences: BTreeMap<ReplicaId, u64>,
+}
+
+impl ReplicatedHeadCollector {
+    pub(crate) fn add_answer(
+        &mut self,
+        replica_id: ReplicaId,
+        answer: QueryAnswer,
+        bundle: &TrustBundle,
+    ) -> Option<LogHead> {
+        if let QueryResult::LogHead(head) = &answer.result {
+            self.sequences.insert(replica_id, head.sequence);
+        }
+        if let Some(QueryResult::LogHead(head)) =
+            self.answers.add_answer(replica_id, answer, bundle)
+        {
+            self.head.get_or_insert(head);
+        }
+        self.head.filter(|head| {
+            let sequences = self.sequences.values();
+            sequences
+                .filter(|&&sequence| sequence >= head.sequence)
+                .count()
+                >= bundle.get_quorum_size()
+        })
     }
 }
 

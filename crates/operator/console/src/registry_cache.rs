@@ -49,7 +49,10 @@ impl RegistryCache {
     /// Changes nothing if it fails.
     async fn refresh_content(&mut self, client: &Client) -> Result<(), ClientError> {
         let time_ms = read_time_ms();
-        let head = client.with_timeout(POLL_INTERVAL).get_log_head().await?;
+        let head = client
+            .with_timeout(POLL_INTERVAL)
+            .get_replicated_log_head()
+            .await?;
         if self.sequence != Some(head.sequence) {
             let (sites, gateway_directory) =
                 tokio::try_join!(client.list_sites(), client.get_gateway_directory())?;

@@ -252,3 +252,30 @@ async fn a_timeout_of_a_read_of_receipts_is_no_unknown_outcome() {
         "{result:?}"
     );
 }
+
+#[tokio::test]
+async fn no_record_is_older_than_a_replicated_log_head() {
+    let cluster = MockCluster::start().await;
+    cluster.enrol_robot("a").await;
+    cluster.revoke_robot("a").await;
+    let (client, robot_id) = (&cluster.client, "a".parse().unwrap());
+
+    // Replica 0 is Byzantine: it confirms the new head, and then the record of the lagging replicas.
+    cluster.lock_state().behaviours[3..].fill(Lagging);
+    let head = client.get_log_head().await.unwrap();
+    assert_eq!(head.sequence, 2);
+    let result = (client.with_timeout(SHORT_TIMEOUT))
+        .get_replicated_log_head()
+        .await;
+    assert!(
+        matches!(result, Err(ClientError::NoQuorum(_))),
+        "{result:?}"
+    );
+    cluster.lock_state().behaviours[0] = Lagging;
+    assert_eq!(client.get_robot(&robot_id).await.unwrap().version, 0);
+
+    cluster.lock_state().behaviours[..5].fill(Correct);
+    assert_eq!(client.get_replicated_log_head().await.unwrap(), head);
+    cluster.lock_state().behaviours[..2].fill(Lagging);
+    assert_eq!(client.get_robot(&robot_id).await.unwrap().version, 2);
+}

@@ -25,7 +25,7 @@ pub async fn watch_robots(
     site: &str,
     arguments: &SessionArguments,
 ) -> anyhow::Result<()> {
-    let mut sequence = client.get_log_head().await?.sequence;
+    let mut sequence = client.get_replicated_log_head().await?.sequence;
     print_line(&NO_CHANGES)?;
     let site_id = SiteId::from_name(site);
     let mut sites = SiteDirectory::default();
@@ -39,7 +39,7 @@ pub async fn watch_robots(
             cluster_id == client.get_trust_bundle().cluster,
             "the configuration has changed to another cluster ID"
         );
-        let head = client.get_log_head().await?;
+        let head = client.get_replicated_log_head().await?;
         let mut robots = NO_CHANGES;
         if head.sequence > sequence {
             print_line(&())?;
@@ -64,7 +64,7 @@ async fn report_revoked_robots(client: &Client, site: &str) -> anyhow::Result<In
     let mut listed_sequence = 0;
     loop {
         sleep(POLL_INTERVAL).await;
-        let sequence = client.get_log_head().await?.sequence;
+        let sequence = client.get_replicated_log_head().await?.sequence;
         if sequence > listed_sequence {
             let records = client.list_robots(&filter).await?;
             let robots = Vec::from_iter(records.iter().map(|(id, record)| RobotView {
