@@ -21,6 +21,8 @@ pub struct Removal {
     pub is_retirement: bool,
     /// The decision's digest.
     pub digest: DecisionDigest,
+    /// The decision's request ID.
+    pub request_id: [u8; 16],
     /// The author's clock reading.
     pub created_at: WallTime,
     /// The author's name.
@@ -105,6 +107,8 @@ impl RemovalHistory {
                 sequence: entry.record.sequence,
                 is_retirement,
                 digest: entry.record.digest,
+                request_id: entry.signed.decision.request_id,
+
                 created_at: entry.signed.decision.created_at,
                 author: entry.get_author_name().into(),
                 reason: entry.signed.decision.reason.clone(),

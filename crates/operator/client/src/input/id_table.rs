@@ -175,8 +175,7 @@ impl Header {
                     words.push(format_ambiguous_row(row));
                 }
                 self.ignore_cells(row, enrolled, list);
-            } else if id.is_empty() && self.has_retired_status(row) {
-                // `robot export` writes such a row for each retired key.
+            } else if id.is_empty() && self.is_retired_key_row(row) {
                 self.ignore_cells(row, enrolled, list);
             } else if id.is_empty() || !self.has_expected_width(row, id_index) {
                 words.push(format_ambiguous_row(row));
@@ -219,11 +218,17 @@ impl Header {
         })
     }
 
-    fn has_retired_status(&self, row: &StringRecord) -> bool {
+    /// Returns whether `row`, which has no ID, is a retired key of `robot export` and so names no robot.
+    fn is_retired_key_row(&self, row: &StringRecord) -> bool {
+        let get_cell = |column: &str| {
+            let mut cells = self.names.iter().zip(row);
+            let cell = cells.find(|(name, _)| name.eq_ignore_ascii_case(column));
+            cell.map_or("", |(_, cell)| cell)
+        };
         row.len() == self.names.len()
-            && self.names.iter().zip(row).any(|(name, cell)| {
-                name.eq_ignore_ascii_case("status") && cell.eq_ignore_ascii_case("retired")
-            })
+            && get_cell("status").eq_ignore_ascii_case("retired")
+            && get_cell("site").is_empty()
+            && get_cell("key_hash").parse::<Digest>().is_ok()
     }
 
     fn has_expected_width(&self, row: &StringRecord, id_index: usize) -> bool {

@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qlease_core::{Digest, RobotId, SiteId};
+use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
 use qlease_registry::{Command, ConfigurationChange, LogEntry, Operator, RobotAction, Role};
 
 use super::detection::{format_reason_prefix, parse_source_cluster};
-use super::{COMPLETION_REASON_SUFFIX, REMOVAL_REASON_MARKER, RequestId};
+use super::{COMPLETION_REASON_SUFFIX, REMOVAL_REASON_MARKER, RequestId, compute_request_id};
 use crate::archive::VerifiedArchive;
 use crate::log::LogReader;
 use crate::{Client, ClientError};
@@ -22,7 +22,8 @@ pub struct RestoreHistory {
     /// The fingerprints of the current and former administrators.
     administrator_keys: BTreeSet<Digest>,
     has_restore: bool,
-    /// The IDs of the clusters whose backups were restored, except the archive's cluster.
+    /// The IDs of the clusters whose backups were restored, except the archive's cluster and those
+    /// that had no conflict with it when its restore started.
     source_cluster_ids: BTreeSet<String>,
     /// The last log sequence of the longest backup whose restore has started.
     pub(super) started_sequence: u64,
@@ -46,6 +47,9 @@ pub(super) struct RobotHistory {
     /// the removals after it.
     pub(super) unskipped_sequence_max: Option<u64>,
     site_id: Option<SiteId>,
+    /// The site and zones of the ID's last enrolment, if a restore made it.
+    pub(super) restored_grant: Option<(SiteId, ZoneSet)>,
+
     /// The ID's keys since its last release.
     pub(super) key_hashes: Vec<Digest>,
     /// The request IDs of the decisions that blocked the ID, which include each restored removal.
@@ -70,7 +74,7 @@ impl Client {
         let mut log = LogReader::new(self, history.read_sequence + 1, head.sequence);
         while let Some(entries) = log.read_page().await? {
             for entry in &entries {
-                history.add_entry(entry, &reason_prefix);
+                history.add_entry(entry, archive, &reason_prefix);
             }
         }
         Ok(())
@@ -103,7 +107,7 @@ impl RestoreHistory {
         }
     }
 
-    fn add_entry(&mut self, entry: &LogEntry, reason_prefix: &str) {
+    fn add_entry(&mut self, entry: &LogEntry, archive: &VerifiedArchive, reason_prefix: &str) {
         self.read_sequence = entry.record.sequence;
         let (decision, outcomes) = (&entry.signed.decision, &entry.record.outcomes);
         if !outcomes.iter().any(|outcome| outcome.is_applied()) {
@@ -119,9 +123,26 @@ impl RestoreHistory {
             || is_by_administrator && decision.reason.contains(REMOVAL_REASON_MARKER);
         self.has_restore |= is_restore;
         self.started_sequence = self.started_sequence.max(backup_sequence);
-        if is_by_administrator && backup_sequence == 0 {
-            self.source_cluster_ids
-                .extend(parse_source_cluster(&decision.reason));
+        let is_removal_of_archive = || {
+            let first_change = decision.command.get_robot_changes().first();
+            first_change.is_some_and(|change| {
+                (archive.removals.get_removals(&change.robot_id).iter())
+                    .any(|removal| compute_request_id(removal) == decision.request_id)
+            })
+        };
+        // The robots that a restore of `archive` adds are not shared with an earlier source.
+        if is_restore
+            && !self.source_cluster_ids.is_empty()
+            && (backup_sequence > 0 || is_removal_of_archive())
+            && self.find_conflicting_source(archive).is_none()
+        {
+            self.source_cluster_ids.clear();
+        }
+        let source_cluster_id =
+            parse_source_cluster(&decision.reason).filter(|_| is_by_administrator);
+        let is_restore_of_any_source = is_restore || source_cluster_id.is_some();
+        if backup_sequence == 0 {
+            self.source_cluster_ids.extend(source_cluster_id);
         }
         if decision.reason.ends_with(COMPLETION_REASON_SUFFIX) {
             self.restored_sequence = self.restored_sequence.max(backup_sequence);
@@ -152,6 +173,12 @@ impl RestoreHistory {
                     .extend(site_id.into_iter().chain(robot.site_id));
             }
             robot.site_id = site_id;
+            if let RobotAction::Enrol { site_id, zones, .. }
+            | RobotAction::EnrolRevoked { site_id, zones, .. } = &change.action
+            {
+                robot.restored_grant = is_restore_of_any_source.then(|| (*site_id, zones.clone()));
+            }
+
             match change.action {
                 RobotAction::Enrol { key_hash, .. }
                 | RobotAction::EnrolRevoked { key_hash, .. }

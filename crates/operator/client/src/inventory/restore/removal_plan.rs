@@ -12,8 +12,8 @@ use std::fmt;
 use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
 use qlease_registry::{Enrolment, RobotAction, RobotChange, RobotRecord, RobotStatus};
 
-use super::compute_request_id;
 use super::history::{RestoreHistory, RobotHistory};
+use super::{REMOVAL_REASON_MARKER, compute_request_id};
 use crate::archive::{Removal, VerifiedArchive};
 use crate::inventory::create_changes;
 
@@ -120,7 +120,9 @@ impl RemovalPlanner<'_, '_> {
             (robot.unskipped_sequence_max).unwrap_or(self.history.restored_sequence);
         for removal in self.archive.removals.get_removals(robot_id) {
             let is_restored = current.version > 0 && removal.sequence <= restored_sequence
-                || (robot.block_request_ids).contains(&compute_request_id(removal));
+                || (robot.block_request_ids).contains(&compute_request_id(removal))
+                // The backup's cluster restored this removal from the same source.
+                || removal.reason.contains(REMOVAL_REASON_MARKER) && (robot.block_request_ids).contains(&removal.request_id);
             if is_restored {
                 continue;
             }
@@ -165,7 +167,11 @@ impl RemovalPlanner<'_, '_> {
                 let (key_conflict, action) = self.plan_key_removal(robot_id, version + 1);
                 (conflict, actions) = (Some(key_conflict), vec![RobotAction::Revoke, action]);
             } else if let Some(cause) = self.find_enrolment_conflict(robot_id, enrolment, robot) {
-                (conflict, actions) = (conflict.or(Some(cause)), vec![RobotAction::Revoke]);
+                let unresolved_conflict = conflict.filter(|conflict| conflict.is_unresolved());
+                (conflict, actions) = (
+                    unresolved_conflict.or(Some(cause)),
+                    vec![RobotAction::Revoke],
+                );
             }
             (self.plan.enrolment_changes).extend(create_changes(robot_id, actions));
         }
@@ -269,13 +275,18 @@ impl RemovalPlanner<'_, '_> {
             return Some(Conflict::RetirementSkipped);
         }
         let granted = self.get_backup_enrolment(robot_id)?;
-        // An enrolment before the first restore can come from an outdated inventory.
-        let is_whole_grant_new = restored_sequence == 0;
+        // An enrolment before the first restore can come from an outdated inventory or backup. A move or
+        // an admission after a restored enrolment is a decision of this cluster.
+        let (initial_site_id, initial_zones) = (robot.restored_grant.clone())
+            .unwrap_or_else(|| (current.site_id, current.zones.clone()));
+        let is_whole_grant_new = restored_sequence == 0 && initial_site_id == current.site_id;
+
         let exceeds_grant = if current.site_id == granted.site_id {
             current.zones.iter().any(|zone_id| {
                 let removal_sequence = last.zone_removal_sequences.get(&(current.site_id, zone_id));
                 !granted.zones.contains(zone_id)
-                    && (is_whole_grant_new || removal_sequence > Some(&restored_sequence))
+                    && (is_whole_grant_new && initial_zones.contains(zone_id)
+                        || removal_sequence > Some(&restored_sequence))
             })
         } else {
             is_whole_grant_new
