@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Steps the wall clock of all processes back by 1 s, and counts the packets on an idle uplink.
 
 The control has no step.

@@ -21,6 +21,9 @@ const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(8);
 /// stall puts the probes of all gateways in phase.
 const PROBE_JITTER_STEP: Duration = Duration::from_millis(16);
 
+/// A ticket does not name its probe, so it gives no round trip if two probes are closer than this.
+const TIMED_PROBE_SPACING_MIN: Duration = Duration::from_secs(4);
+
 /// How long after a lost datagram attestations come with parity. At 0.1%, a loss occurs every 25 s.
 pub(super) const PARITY_DURATION: Duration = Duration::from_secs(300);
 
@@ -51,6 +54,8 @@ pub(super) struct DatagramPath {
     probes: Backoff,
     early_probes: TokenBucket,
     unanswered_probe_time: Option<MonotonicTime>,
+    /// The times of the last two probes, oldest first.
+    probe_times: [Option<MonotonicTime>; 2],
     /// Whether some probe was answered within [`PARITY_ROUND_TRIP_MIN`].
     has_short_round_trip: bool,
     last_sequence: u16,
@@ -94,6 +99,7 @@ impl DatagramPath {
             return None;
         }
         self.unanswered_probe_time = Some(now);
+        self.probe_times = [self.probe_times[1], Some(now)];
         Some(FeedDatagram {
             body: DatagramBody::Probe([0; PROBE_PADDING_SIZE]),
             token: self.token,
@@ -106,6 +112,13 @@ impl DatagramPath {
         self.has_short_round_trip |=
             probe_time.is_some_and(|time| now < time + PARITY_ROUND_TRIP_MIN);
         probe_time.is_some()
+    }
+
+    /// Returns the round trip of a ticket that arrives at `now`, unless its probe is ambiguous.
+    pub(super) fn measure_round_trip(&self, now: MonotonicTime) -> Option<Duration> {
+        let (previous_time, probe_time) = (self.probe_times[0]?, self.probe_times[1]?);
+        (probe_time >= previous_time + TIMED_PROBE_SPACING_MIN)
+            .then(|| now.saturating_duration_since(probe_time))
     }
 
     pub(super) fn record_sequence(&mut self, now: MonotonicTime, sequence: u16) {

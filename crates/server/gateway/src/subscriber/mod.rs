@@ -23,8 +23,8 @@ use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal, FeedRequest, NO_EPOCH_CHANGES};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
-    Digest, MonotonicTime, ReplicaId, SiteId, SiteVersion, TimeNonce, TrustBundle, VerifyError,
-    codec,
+    Digest, MonotonicTime, ReplicaId, SignedTime, SiteId, SiteVersion, TimeNonce, TrustBundle,
+    VerifyError, codec,
 };
 
 use self::attestations::AttestationLog;
@@ -45,6 +45,9 @@ use crate::catalog::Publication;
 /// intervals if they are longer.
 const IDLE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 const IDLE_INTERVAL_COUNT: u16 = 4;
+
+/// After this long without a quorum of chain values, leases of the default duration have expired.
+const OUTAGE_DURATION_MIN: Duration = Duration::from_secs(3);
 
 /// The most time requests to a replica that has sent nothing since. Without this limit, a replica
 /// that resumes from a long pause would first sign a backlog of useless batches.
@@ -116,6 +119,8 @@ struct Connection {
     filter: FeedFilter,
     /// When the replica is asked to sign the open time batch, if that still lacks a quorum.
     time_request_at: Option<MonotonicTime>,
+    /// The root of the last time request, and when it was sent.
+    last_time_request: Option<(Digest, MonotonicTime)>,
     /// The time requests since the replica's last message.
     unanswered_count: u8,
 }
@@ -331,12 +336,7 @@ impl Subscriber {
                 return self.advance_site();
             }
             FeedMessage::Time { nonce_root, time } => {
-                check_signer(replica, time.replica)?;
-                let batch = self
-                    .time_batcher
-                    .insert_time(now, &self.bundle, nonce_root, time)?;
-                self.publications.extend(batch.map(Publication::Time));
-                return Ok(());
+                return self.handle_time(now, replica, nonce_root, time);
             }
             FeedMessage::EpochChange(change) => {
                 return self.handle_epoch_change(now, replica, &change);
@@ -354,6 +354,29 @@ impl Subscriber {
             FeedMessage::Refused(refusal) => return Err(refusal.into()),
         };
         self.handle_attested_header(attested_hash)
+    }
+
+    fn handle_time(
+        &mut self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+        nonce_root: Digest,
+        time: SignedTime,
+    ) -> Result<(), FeedError> {
+        let feed = &mut self.feeds[usize::from(replica.0)];
+        check_signer(replica, time.replica)?;
+        let request = &mut feed.connection.last_time_request;
+        if let Some((_, send_time)) = request.take_if(|(root, _)| *root == nonce_root)
+            && feed.state == FeedState::Tcp
+        {
+            feed.delays
+                .record_round_trip(now.saturating_duration_since(send_time));
+        }
+        let batch = self
+            .time_batcher
+            .insert_time(now, &self.bundle, nonce_root, time)?;
+        self.publications.extend(batch.map(Publication::Time));
+        Ok(())
     }
 
     fn handle_attested_header(&mut self, attested_hash: Digest) -> Result<(), FeedError> {
@@ -375,6 +398,9 @@ impl Subscriber {
     pub(crate) fn handle_timeout(&mut self, now: MonotonicTime) {
         self.publication_deadline.take_if(|time| *time <= now);
         self.handle_transport_timeout(now);
+        if self.site_sync.is_first_request_due() && self.is_certificate_stale(now) {
+            self.site_sync.record_outage();
+        }
         let snapshot_source = self.site_sync.choose_snapshot_source(
             now,
             self.bundle.get_fault_count_max(),
@@ -405,6 +431,7 @@ impl Subscriber {
             {
                 connection.unanswered_count += 1;
                 connection.expected.time_count += 1;
+                connection.last_time_request = Some((nonce_root, now));
                 self.requests
                     .push_back((replica, FeedRequest::GetTime { nonce_root }));
             }
@@ -439,6 +466,16 @@ impl Subscriber {
             return None;
         }
         self.publications.pop_front()
+    }
+
+    fn is_certificate_stale(&self, now: MonotonicTime) -> bool {
+        let header_hash = self.site_sync.get_header_hash();
+        let arrival_times = self
+            .feeds
+            .each_ref()
+            .map(|feed| Some(feed.attestations.find_candidate(header_hash)?.arrival_time));
+        select_largest(arrival_times, self.bundle.get_quorum_size())
+            .is_none_or(|time| now >= time + OUTAGE_DURATION_MIN)
     }
 
     fn advance_site(&mut self) -> Result<(), FeedError> {

@@ -73,6 +73,11 @@ impl Subscriber {
         }
         let result = match FeedDatagram::decode(bytes).map(|datagram| datagram.body) {
             Ok(DatagramBody::Ticket(ticket)) if path.record_ticket(now) => {
+                if feed.state.get_ticket().is_some()
+                    && let Some(round_trip) = path.measure_round_trip(now)
+                {
+                    feed.delays.record_round_trip(round_trip);
+                }
                 feed.state
                     .apply_event(FeedEvent::ProbeAnswered(now + self.idle_timeout, ticket));
                 Ok(())
