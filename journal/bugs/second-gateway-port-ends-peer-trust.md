@@ -1,6 +1,6 @@
 # A second port of one gateway ends the trust between all robots
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** Every admitted robot stays trusted by its neighbours (B9), also while [the gateways' addresses change](../../docs/add-robots.md#change-the-gateways).
 - **Symptom:** A gateway's host forwards two ports to its `listen_address`. After `site set-gateways` from one to the other, all four robots
@@ -8,4 +8,6 @@
   7b64c3d2 are not slowed.
 - **Cause:** When two ports of one IP address give the same session, `detect_shared_session` adds the port to the destination hash of both links.
   Neither hash is then the gateway's own. It rejects every session datagram as `Forwarded` until `addressed_directly_until`, 15 s later.
-- **Test:** `testing/regressions/gateway/second-gateway-port-ends-peer-trust.py`, expected to fail.
+- **Fix:** The port is no longer hashed. This bug needs only an ordinary change, and the [one that it replaced](gateway-takes-over-session-behind-nat.md) needs a lying gateway.
+- **Cost:** That bug remains for gateways behind one IP address.
+- **Test:** `testing/regressions/gateway/second-gateway-port-ends-peer-trust.py`.

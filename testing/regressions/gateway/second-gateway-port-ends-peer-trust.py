@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# expected-failure
+
 """Replaces the published port of a gateway. Its host forwards both ports to `listen_address`.
 
 The control replaces the published port with that of a second gateway.

@@ -31,8 +31,6 @@ pub(crate) struct SessionClient {
 #[derive(Debug, Default)]
 pub(crate) struct LinkSession {
     key: Option<Box<SessionKey>>,
-    /// Whether another port of the gateway's IP address gave the same `key`, so that one of them forwards.
-    needs_port_hash: bool,
     /// It never decreases, so a delayed welcome cannot make the robot repeat a number that it has sent.
     last_sent_sequence: u64,
     /// The number that the welcome gave, or a later one that the robot has sent.
@@ -135,7 +133,6 @@ impl SessionClient {
                 session.last_sequence = welcome.last_sequence.max(session.last_sent_sequence);
                 (session.unconfirmed_keep_alive_count, session.due_time) = (0, now);
                 session.unanswered_request_count = 0;
-                channel.detect_shared_session(index);
             }
             HandshakeReply::Welcome { .. } => {}
             HandshakeReply::UnknownSession { .. } => channel.begin_close(now, index),
@@ -271,25 +268,6 @@ impl LinkSession {
 }
 
 impl Channel {
-    /// Sets [`LinkSession::needs_port_hash`] after the link to `gateway` has received a key.
-    fn detect_shared_session(&mut self, gateway: usize) {
-        let get_route = |link: &GatewayLink| {
-            let session_id = link.session.key.as_ref().map(|key| key.get_id());
-            (
-                session_id,
-                SessionHeader::hash_destination(link.address.ip()),
-            )
-        };
-        let link = &self.links[gateway];
-        let (route, port, mut is_shared) = (get_route(link), link.address.port(), false);
-        for other in &mut self.links {
-            if other.address.port() != port && get_route(other) == route {
-                (other.session.needs_port_hash, is_shared) = (true, true);
-            }
-        }
-        self.links[gateway].session.needs_port_hash = is_shared;
-    }
-
     /// Starts a [`PendingClose`] for `gateway`, or discards a key that is already known to fail. After a
     /// restart the whole site does that at once, so a robot that has another gateway delays its hello.
     fn begin_close(&mut self, now: MonotonicTime, gateway: usize) {
@@ -332,11 +310,7 @@ impl GatewayLink {
             instance_id: self.instance_id,
             sequence: self.session.last_sequence,
             cookie: self.cookie,
-            destination_hash: if self.session.needs_port_hash {
-                SessionHeader::hash_destination_with_port(self.address)
-            } else {
-                SessionHeader::hash_destination(self.address.ip())
-            },
+            destination_hash: SessionHeader::hash_destination(self.address.ip()),
         };
         let datagram = key.encode_request(header, request);
         outbox.push_transmit(self.address, datagram, class);

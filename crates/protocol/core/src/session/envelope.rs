@@ -1,7 +1,7 @@
 //! The header and the tag around a session message.
 
 use alloc::vec::Vec;
-use core::net::{IpAddr, SocketAddr};
+use core::net::IpAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hmac::{Hmac, KeyInit, Mac};
@@ -74,8 +74,7 @@ pub struct SessionHeader {
     pub sequence: u64,
     /// Valid for one source address, so that a replay from another one is ignored.
     pub cookie: Cookie,
-    /// The result of [`Self::hash_destination`] for the IP address to which the robot sent the datagram,
-    /// or of [`Self::hash_destination_with_port`].
+    /// The result of [`Self::hash_destination`] for the IP address to which the robot sent the datagram.
     pub destination_hash: u16,
 }
 
@@ -90,18 +89,6 @@ impl SessionHeader {
         ip.segments()
             .iter()
             .fold(0, |hash: u16, segment| hash.rotate_left(5) ^ segment)
-    }
-
-    /// Hashes a gateway's IP address and port, for a robot that has one session at two addresses with
-    /// the same [`Self::hash_destination`].
-    pub fn hash_destination_with_port(address: SocketAddr) -> u16 {
-        Self::hash_destination(address.ip()) ^ address.port().reverse_bits()
-    }
-
-    /// Returns whether `destination_hash` is either hash of `address`.
-    pub fn has_destination(&self, address: SocketAddr) -> bool {
-        self.destination_hash == Self::hash_destination(address.ip())
-            || self.destination_hash == Self::hash_destination_with_port(address)
     }
 }
 

@@ -361,33 +361,6 @@ fn gateway_that_forwards_a_session_captures_no_delivery_behind_destination_nat()
 }
 
 #[test]
-fn session_at_two_ports_of_one_ip_address_has_two_destination_hashes() {
-    let mut fleet = Fleet::boot(1);
-    let (faulty_address, forwarding_address) = (get_gateway_address(1), get_robot_address(99));
-    fleet.filter = Box::new(move |datagram| {
-        if datagram.destination == faulty_address {
-            (datagram.source, datagram.destination) = (forwarding_address, get_gateway_address(0));
-        } else if datagram.destination == forwarding_address {
-            (datagram.source, datagram.destination) = (faulty_address, get_robot_address(0));
-        }
-        true
-    });
-    let mut destinations = BTreeMap::new();
-    fleet.run_steps(3000, |fleet| {
-        for datagram in &fleet.in_flight {
-            if let Ok((header, _)) = decode_unverified_request(&datagram.payload) {
-                let destination = destinations.entry(header.destination_hash);
-                assert_eq!(
-                    *destination.or_insert(datagram.destination),
-                    datagram.destination
-                );
-            }
-        }
-    });
-    assert_eq!(destinations.len(), 2);
-}
-
-#[test]
 fn gateway_that_forwards_a_session_after_a_failover_gets_no_session_reply() {
     let (mut fleet, faulty_address, forwarding_address) = boot_with_forwarding_gateway();
     fleet.filter = Box::new(move |datagram| {

@@ -180,7 +180,7 @@ impl Server {
         let (site, seed) = (SiteId::from_name(&config.site), generate_random_bytes());
         let mut registry = Registry::default();
         let status_table = StatusTable::new(seed);
-        status_table.get_sessions().lock().listen_address = Some(local_address);
+        status_table.get_sessions().lock().listen_ip = Some(local_address.ip());
         let shared = Arc::new(Shared {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
             epoch: watch::Sender::new(bundle.epoch),

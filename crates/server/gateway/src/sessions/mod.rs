@@ -10,7 +10,7 @@ mod routes;
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -108,8 +108,8 @@ impl Session {
 
 #[derive(Debug)]
 pub(crate) struct SessionTable {
-    /// The destination of all datagrams, unless [`AddressPair::local_ip`] gives another IP address.
-    pub(crate) listen_address: Option<SocketAddr>,
+    /// The destination of the datagrams without an [`AddressPair::local_ip`].
+    pub(crate) listen_ip: Option<IpAddr>,
     sessions: Slab<Session>,
     /// The keys of `sessions`. Small entries keep these maps in the CPU cache.
     slots_by_id: HashMap<SessionId, usize>,
@@ -124,7 +124,7 @@ pub(crate) struct SessionTable {
 impl SessionTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
-            listen_address: None,
+            listen_ip: None,
             sessions: Slab::new(),
             slots_by_id: HashMap::new(),
             slots_by_robot: HashMap::new(),
@@ -195,11 +195,9 @@ impl SessionTable {
         }
         // A faulty gateway can pass a robot's hello on, and would then be its address here. Its
         // datagrams are refused first, so that they evict no replay window.
-        let local_ip = address
-            .local_ip
-            .or(self.listen_address.map(|local| local.ip()));
-        let local_port = self.listen_address.map_or(0, |local| local.port());
-        let is_direct = local_ip.is_some_and(|ip| header.has_destination((ip, local_port).into()));
+        let local_ip = address.local_ip.or(self.listen_ip);
+        let is_direct =
+            local_ip.map(SessionHeader::hash_destination) == Some(header.destination_hash);
         if !is_direct && now < session.addressed_directly_until {
             return Err(AuthenticationError::Forwarded);
         }

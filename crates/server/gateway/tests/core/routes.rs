@@ -57,6 +57,16 @@ fn forwarded_request_redirects_no_delivery_with_or_without_destination_nat() {
 }
 
 #[test]
+#[should_panic(expected = "known bug gateway-takes-over-session-behind-nat")]
+fn forwarded_request_redirects_no_delivery_behind_a_shared_ip_address() {
+    let ports = list_delivery_ports(&[TRANSLATED, (FORWARDED.0, TRANSLATED.1)]);
+    assert!(
+        ports.contains(&0),
+        "known bug gateway-takes-over-session-behind-nat: the proof went to ports {ports:?}"
+    );
+}
+
+#[test]
 fn forwarding_from_many_ports_evicts_no_route() {
     let mut routes = vec![TRANSLATED];
     routes.extend((10..=30).map(|port| (port, FORWARDED.1)));
