@@ -1,11 +1,30 @@
 # An import of thousands of robots ends the leases of their site's running robots
 
-- **Status:** open
+- **Status:** fixed up to 5,000 robots at 2 Mbit/s, and shortened beyond that
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a site's uplink needs "2 Mbit/s in an incident, whatever its number of robots" (`docs/deployment.md`).
 - **Symptom:** with one gateway behind 2 Mbit/s and no fault, a running robot has no lease for 2 s after an import of 2,000 robots into
   its site. That takes 4 s for 3,400 robots, and 12 to 17 s for 10,000. An import of 1,000, or into another site, ends no lease.
   Release 0.3.0 has the bug too.
-- **Cause:** every feed sends the whole update before its next attestation, so the uplink carries about 450 B for each robot before
-  leases can resume. This follows from the [protocol](../../docs/protocol/gateway.md) and the byte counts, and was not traced.
-- **Test:** `testing/regressions/transport/large-import-ends-site-leases.py`, expected to fail.
+- **Cause:** all seven feeds sent the whole update at once. For 10,000 robots, the sockets' counters showed about 0.6 MB on each, and
+  leases resumed when the fifth copy was complete.
+- **Fix:** each replica sends one [Reed-Solomon shard](../../docs/protocol/feed.md#shards) of a large update, and any five restore it.
+  The correct replicas' shards need no request or timeout. An update with a removal is still sent whole, and a later revocation's
+  notices do not wait for the shards.
+- **Rejected:** one source for the update, which could trickle it. Three sources need 7 s for 10,000 robots, by their bytes.
+- **Cost:** two messages and a filter field in `qlease-feed/2`, and the library `reed-solomon-simd`. If over two feeds fail during such
+  an update, the gateway needs a snapshot, which a lying replica can then delay by up to 2 s more. `qlease-chaos` turns shards off, because its
+  checker reads whole updates, and the simulator does not request them.
+- **Tests:** `testing/regressions/transport/large-import-crosses-uplink-seven-times.py` and `crates/server/gateway/tests/core/shards.rs`.
+  `testing/regressions/transport/large-import-ends-site-leases.py` now allows no gap instead of 3 s, and is still expected to fail.
+
+| Imported robots | Without a lease before | With shards |
+|--:|--:|--:|
+| 3,400 | 4 s | 0 s |
+| 5,000 | not measured | 0 s |
+| 10,000 | 12 to 17 s | 0.8 to 2.3 s, also with one or two replicas killed |
+
+## What remains
+
+One copy of 10,000 grants already takes most of a lease at 2 Mbit/s. A block that also removes a grant of the site still costs seven copies.
+Replicas of 0.3.0 send whole updates: with two of them the gap was 8 s.

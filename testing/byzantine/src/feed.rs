@@ -145,7 +145,11 @@ impl Feed {
                 self.epoch = *epoch;
                 None
             }
-            FeedMessage::Time { .. } | FeedMessage::UnknownSite | FeedMessage::Refused(_) => None,
+            FeedMessage::Time { .. }
+            | FeedMessage::UnknownSite
+            | FeedMessage::Refused(_)
+            | FeedMessage::UpdateManifest(_)
+            | FeedMessage::UpdateShard(_) => None,
         }
     }
 

@@ -15,7 +15,6 @@ from transport_harness import GATEWAY_PORT, Cluster, require_condition, run_repr
 ROBOT_COUNT = int(os.environ.get("ROBOT_COUNT", 10000))
 SAMPLE_INTERVAL_S = 0.1
 OBSERVATION_DURATION_S = 20
-TIME_WITHOUT_LEASE_MAX_S = 3
 
 
 def has_lease() -> bool:
@@ -65,7 +64,7 @@ def check_bug(cluster: Cluster) -> tuple[bool, str]:
     initial_size = cluster.read_received_size()
     duration_s = measure_time_without_lease(OBSERVATION_DURATION_S)
     return (
-        duration_s > TIME_WITHOUT_LEASE_MAX_S,
+        duration_s > 0,
         f"the robot had no lease for {duration_s:.1f} s of {OBSERVATION_DURATION_S} s, and the "
         f"site received {(cluster.read_received_size() - initial_size) / 1e6:.1f} MB",
     )

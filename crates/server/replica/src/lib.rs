@@ -21,6 +21,7 @@ mod metrics;
 mod options;
 mod replica;
 mod runtime;
+pub mod sharded_update;
 pub mod storage;
 
 pub use attester::AttestationSchedule;
