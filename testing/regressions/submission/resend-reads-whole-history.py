@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Counts the bytes of the resend of one revocation, after eight label changes of 2,000 robots.
 
 The label changes are signed an hour earlier. --control makes only one.

@@ -22,6 +22,10 @@ const UNKNOWN_ORDER_DURATION: Duration = Duration::from_secs(300);
 /// An older one would hold a revocation back for entries that long precede its signature.
 const POSITION_AGE_MAX: Duration = Duration::from_secs(300);
 
+/// The most entries of one robot, signed before a removal, that are searched for one that it reversed.
+/// Each can be a change of the whole fleet, and further saved removals wait for the search.
+const EARLIER_ENTRY_COUNT_MAX: usize = 3;
+
 /// The part of the log that certainly precedes the signature of a change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baseline {
@@ -378,7 +382,8 @@ impl Client {
             .map(|(&robot_id, removal)| (robot_id, removal.previous_sequence))
             .collect();
         let author = self.compute_key_fingerprint();
-        let mut descriptions = Vec::new();
+        let (mut descriptions, mut read_counts) = (Vec::new(), BTreeMap::new());
+
         self.walk_histories::<()>(cursors, usize::MAX, |entry, change, is_first| {
             let (robot_id, decision) = (&change.robot_id, &entry.signed.decision);
             let Some(expected_version) = change.action.get_expected_version() else {
@@ -392,7 +397,17 @@ impl Client {
             }
             let is_reversed = is_reversed_by(&change.action, &removals[robot_id].change.action);
             descriptions.extend(is_reversed.then(|| describe_entry(entry, change)));
-            ControlFlow::Continue(!is_reversed && expected_version > 1)
+            let needs_older_entry = !is_reversed && expected_version > 1;
+            let read_count = read_counts.entry(robot_id.clone()).or_insert(0);
+            *read_count += usize::from(decision.created_at <= created_at);
+            if needs_older_entry && *read_count == EARLIER_ENTRY_COUNT_MAX {
+                descriptions.push(format!(
+                    "possibly one of {robot_id} before log sequence {}, which was not read",
+                    entry.record.sequence
+                ));
+                return ControlFlow::Continue(false);
+            }
+            ControlFlow::Continue(needs_older_entry)
         })
         .await?;
         Ok(descriptions)
