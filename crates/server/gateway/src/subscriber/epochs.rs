@@ -15,9 +15,6 @@ use crate::catalog::Publication;
 /// attestations take 600 ms without a loss, and further copies would only lengthen that.
 const FIRST_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Replaces [`FIRST_CHANGE_TIMEOUT`] on an uplink that has capacity for further copies.
-const FAST_UPLINK_CHANGE_TIMEOUT: Duration = Duration::from_millis(200);
-
 /// What each change adds to the source's time, and what TCP's slow start adds for several.
 const CHANGE_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -102,21 +99,9 @@ impl Subscriber {
         }
         self.ensure_epoch_source();
         let missing_count = self.count_missing_changes();
-        let timeout = match missing_count {
-            0 => None,
-            1 if self.is_uplink_fast(now) => Some(FAST_UPLINK_CHANGE_TIMEOUT),
-            1 => Some(FIRST_CHANGE_TIMEOUT),
-            _ => Some(FIRST_CHANGE_TIMEOUT + CHANGE_TIMEOUT),
-        };
-        self.epoch_deadline = timeout.map(|timeout| self.epoch_deadline.unwrap_or(now + timeout));
-    }
-
-    /// Only verified chain values in datagrams measure the uplink, so without them this returns false.
-    fn is_uplink_fast(&self, now: MonotonicTime) -> bool {
-        let measured_feeds = self.feeds.iter().filter(|feed| {
-            feed.state.get_ticket().is_some() && feed.attestations.get_latest_hash().is_some()
-        });
-        measured_feeds.count() >= self.bundle.get_quorum_size() && !self.is_uplink_thin(now)
+        let timeout = FIRST_CHANGE_TIMEOUT + CHANGE_TIMEOUT * u32::from(missing_count > 1);
+        let deadline = self.epoch_deadline.unwrap_or(now + timeout);
+        self.epoch_deadline = (missing_count > 0).then_some(deadline);
     }
 
     /// The first replica that connects becomes the source, and is usually the nearest.

@@ -170,8 +170,8 @@ fn first_attestations_of_an_epoch_follow_the_change_one_by_one_only_on_a_thin_up
 }
 
 #[test]
-fn source_that_withholds_an_epoch_change_is_replaced_sooner_on_a_fast_uplink() {
-    for (queue_delay_ms, expected_ms) in [(0, 200), (100, 1000)] {
+fn source_of_an_epoch_change_has_1_s_because_an_idle_thin_uplink_shows_no_queue() {
+    for queue_delay_ms in [0, 100] {
         let mut uplink = Uplink::open(queue_delay_ms);
         uplink.announce_epoch();
         let harness = &mut uplink.harness;
@@ -181,7 +181,7 @@ fn source_that_withholds_an_epoch_change_is_replaced_sooner_on_a_fast_uplink() {
                 matches!(request, (1.., FeedRequest::Subscribe { epoch, .. }) if *epoch != NO_EPOCH_CHANGES)
             })
         });
-        assert_eq!(delay_ms, Some(expected_ms));
+        assert_eq!(delay_ms, Some(1000));
     }
 }
 
