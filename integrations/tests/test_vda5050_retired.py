@@ -209,3 +209,48 @@ def test_bulk_retirement_is_listed_only_if_it_has_a_robot_of_the_site(
         assert robots.apply_changes(Changes(bulk_robot_ids={robot_id}, may_remove_robots=True))
         assert robot_id in poll_vehicles()
     assert not robots.apply_changes(Changes(bulk_robot_ids={"east-1"}, may_remove_robots=True))
+
+
+@pytest.mark.parametrize(
+    ("actions", "former_sites", "has_successor", "is_pause_expected"),
+    [
+        (["revoke", "move"], ["south", "north"], False, True),
+        (["set_labels", "move"], ["south", "north"], False, True),
+        (["set_labels"], ["south", "north"], False, True),
+        (["set_labels"], ["south", "north"], True, False),
+        (["revoke", "move"], ["south", "east"], False, False),
+        (["move", "reinstate", "revoke"], ["south", "north"], False, False),
+    ],
+)
+def test_start_reads_former_sites_for_truncated_history(
+    monkeypatch: pytest.MonkeyPatch,
+    actions: list[str],
+    former_sites: list[str],
+    has_successor: bool,
+    is_pause_expected: bool,
+) -> None:
+    labels = {"vda5050.manufacturer": "acme", "vda5050.serial_number": "A1"}
+    history = [
+        {"version": version, "action": action, "details": "site south; zones dock"}
+        for version, action in reversed(list(enumerate(actions, start=300)))
+    ]
+    version = history[0]["version"]
+    robot = {"id": "a", "version": version, "status": "revoked", "site": "south", "labels": labels}
+
+    def run_command(_program: str, subcommand: str, *arguments: str) -> str:
+        if subcommand == "explain":
+            return json.dumps({"robot": robot, "history": history})
+        if arguments[0].startswith("--label"):
+            successors = [{**robot, "id": "b", "status": "active"}] if has_successor else []
+            return json.dumps([robot, *successors])
+        return json.dumps([robot] if arguments == ("--status=revoked",) else [])
+
+    def stream_former_sites(*_arguments: object) -> Iterator[tuple[str, int, list[str]]]:
+        yield "a", version, former_sites
+
+    for module in (registry, retired):
+        monkeypatch.setattr(module, "run_robot_command", run_command)
+    monkeypatch.setattr(retired, "stream_former_sites", stream_former_sites)
+    robots = RetiredRobots("qlease", "north")
+    wait_until(lambda: robots.fetch_vehicles() is not None and not robots.apply_changes(Changes()))
+    assert robots.fetch_vehicles() == ({"a": Vehicle("acme", "A1")} if is_pause_expected else {})

@@ -1,11 +1,15 @@
-# Moving a revoked robot with a long history ends its vehicle's pause
+# A long history ends the pause of a moved revoked robot
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** a robot that is moved to another site while revoked stays paused until it is reinstated (`docs/integrations.md`).
-- **Symptom:** after 20 label changes of a fleet of 4,000, one robot was revoked and moved. Its vehicle resumed and got no `startPause`.
-- **Cause:** [an earlier fix](vda5050-move-ends-pause.md) is incomplete. `has_left_site_revoked` in
-  `integrations/vda5050/qlease_vda5050/history.py` needs the event that brought the robot to the site. The history of `robot explain` ends
-  after 200 events or 8 MiB of log entries.
-- **Runs:** 2 of 2, and 0 of 2 with `--control` (one label change).
-- **Test:** `testing/regressions/clients/vda5050-long-history-ends-moved-pause.py`, expected to fail.
+- **Promise:** the bridge pauses revoked robots, and sends a new action if the vehicle resumes (CL24, CL25).
+- **Symptom:** after 20 label changes of 4,000 robots, a revoked robot was moved to south. Its vehicle resumed and got no `startPause`.
+- **Cause:** [the earlier fix](vda5050-move-ends-pause.md) needed the enrolment in the history of `robot explain`, which ends after
+  200 events or 8 MiB of log entries. It also did not count `enrol_revoked` as a revocation.
+- **Fix:** if the result depends on omitted events, the bridge pauses the vehicle provided that the robot has been in its site. It knows
+  that from its own lists, or after a start from `robot former-sites`, which has no limit. The check of a moved successor also falls back on those lists.
+- **Cost:** with a truncated history, the former site also pauses a robot that was revoked or retired only after its move. An active
+  robot of any site with the same labels ends such a pause. A start reads the whole history of another site's revoked vehicle if it is
+  truncated, which it did before only for more than four robots.
+- **Test:** `testing/regressions/clients/vda5050-long-history-ends-moved-pause.py`, and
+  `test_start_reads_former_sites_for_truncated_history` in `integrations/tests/test_vda5050_retired.py`.

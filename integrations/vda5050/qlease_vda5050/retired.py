@@ -79,6 +79,10 @@ class RetiredRobots:
         self._gap_count = 0
         self._vehicles: dict[Retirement, Vehicle | None] = {}
         self._enrolled_again: set[Vehicle] = set()
+        # The retirements whose truncated history can omit a move from the site while revoked.
+        self._ambiguous: set[Retirement] = set()
+        # The IDs whose former sites did not include the site. `_site_robot_ids` takes precedence.
+        self._other_site_robot_ids: set[str] = set()
         self._logged_messages: dict[Retirement, str | None] = {}
         self._workers = [
             threading.Thread(target=self._run_checks, daemon=True) for _ in range(WORKER_COUNT)
@@ -223,7 +227,7 @@ class RetiredRobots:
             self._listed.update(due)
             self._pending_count += len(due)
             unattributed = {item for item in due if item[0] not in self._site_robot_ids}
-            if len(unattributed) > WORKER_COUNT:
+            if len(unattributed) > WORKER_COUNT or unattributed & self._ambiguous:
                 due = [item for item in due if item not in unattributed]
                 threading.Thread(
                     target=self._schedule_site_checks,
@@ -245,10 +249,14 @@ class RetiredRobots:
                     if (item := (robot_id, version)) not in retirements:
                         continue
                     retirements.remove(item)
+                    if self._site in sites:
+                        with self._condition:
+                            self._site_robot_ids.add(robot_id)
                     if self._site in sites or not sites:
                         self._queue.put((True, -poll_number, index if sites else math.inf, item))
                     else:
                         with self._condition:
+                            self._other_site_robot_ids.add(robot_id)
                             self._pending_count -= 1
                             self._condition.notify()
                     if not retirements:
@@ -323,11 +331,21 @@ class RetiredRobots:
             if (robot := explanation.get("robot")) and robot["site"] is not None:
                 if not explanation["history"]:
                     return None
-                if not has_left_site_revoked(explanation["history"], self._site):
+                site, labels = robot["site"], robot["labels"]
+                if robot["status"] == "active":
                     return set()
-                site, labels = self._site, robot["labels"]
-            elif has_left_site_revoked(explanation["history"], self._site):
+            has_left = has_left_site_revoked(explanation["history"], self._site)
+            if has_left is None and site not in (None, self._site):
+                with self._condition:
+                    self._ambiguous.add(retirement)
+                    has_left = retirement[0] in self._site_robot_ids
+                    if not has_left and retirement[0] not in self._other_site_robot_ids:
+                        # `_schedule_checks` reads the former sites before it repeats the check.
+                        return None
+            if has_left:
                 site = self._site
+            elif robot and robot["site"] is not None:
+                return set()
             if site not in (None, self._site) or is_only_blocked(explanation["history"]):
                 return set()
             if site is None or labels is None:
@@ -336,11 +354,13 @@ class RetiredRobots:
                 return set() if has_only_actions(explanation["history"], *actions) else None
             vehicle = parse_vehicle(labels)
         robots = self._list_vehicle_robots(vehicle) if vehicle else []
+        # An ambiguous history must not pause the vehicle of any site's active robot.
+        is_ambiguous = retirement in self._ambiguous
         successor_ids = [
             robot["id"]
             for robot in robots
             if robot["status"] == "active"
-            and (robot["site"] == self._site or self._was_in_site(robot["id"]))
+            and (is_ambiguous or robot["site"] == self._site or self._was_in_site(robot["id"]))
         ]
         message = f"is not paused: the active robot {', '.join(successor_ids)} has its labels"
         self._log_state(retirement, message if successor_ids else None)
@@ -371,8 +391,9 @@ class RetiredRobots:
                 if event["details"].startswith(f"site {self._site};"):
                     return True
                 if event["action"] != "move":
-                    break
-        return False
+                    return False
+        # The history is truncated.
+        return robot_id in self._site_robot_ids
 
     def _log_state(self, retirement: Retirement, message: str | None) -> None:
         with self._condition:
