@@ -1,11 +1,9 @@
-# After one long stall, short stalls keep the ROS 2 adapter at zero
+# Short stalls after a long one keep the ROS 2 adapter at zero
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** the adapter forwards each command, and sends zero only after 0.5 s without one (CL21).
-- **Symptom:** the adapter was paused once for 0.7 s, and then for 0.25 s in every 0.35 s, as on an overloaded host. For all 10 s of
-  that, it replaced each new command by zero. This is a regression of [an earlier fix](ros2-forwards-expired-command.md).
-- **Cause:** each short stall extends the drain period of `StallTracker` in `integrations/ros2/qlease_ros2/stall.py`, which keeps the
-  duration of the longest stall.
-- **Runs:** 3 of 3, 0 of 2 with `--control` (no long pause), and 0 of 1 before that fix.
-- **Test:** `testing/regressions/clients/ros2-short-stalls-keep-zero.py`, expected to fail.
+- **Symptom:** after one stall of 0.7 s, 28 of 28 new commands became zero while stalls of 0.25 s recurred. No release has this bug.
+- **Cause:** `StallTracker`, from [an earlier fix](ros2-forwards-expired-command.md), kept the longest stall until the latest one had drained.
+- **Fix:** each stall expires after its own 0.2 s of running time. A stalled poll counts as 0.05 s, so a stall also expires if every poll stalls.
+- **Cost:** none.
+- **Test:** `testing/regressions/clients/ros2-short-stalls-keep-zero.py` and `integrations/tests/test_ros2_stall.py`.

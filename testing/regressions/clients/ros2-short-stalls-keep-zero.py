@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Pauses the adapter for 0.7 s, and then repeatedly for 0.25 s, while a planner commands 0.2 m/s.
 
 The control omits the long pause. Only the second half of the short pauses counts.
