@@ -5,9 +5,10 @@
 - **Promise:** the bridge pauses revoked robots, and sends a new action if the vehicle resumes (CL24, CL25).
 - **Symptom:** after 20 label changes of 4,000 robots, a revoked robot was moved to south. Its vehicle resumed and got no `startPause`.
 - **Cause:** [the earlier fix](vda5050-move-ends-pause.md) needed the enrolment in the history of `robot explain`, which ends after
-  200 events or 8 MiB of log entries. It also did not count `enrol_revoked` as a revocation.
+  200 events or 8 MiB of log entries.
 - **Fix:** if the result depends on omitted events, the bridge pauses the vehicle provided that the robot has been in its site. It knows
-  that from its own lists, or after a start from `robot former-sites`, which has no limit. The check of a moved successor also falls back on those lists.
+  that from its own lists, or after a start from `robot former-sites`, which has no limit. The check of a moved successor falls back only on the lists,
+  so by reading, a restarted bridge still pauses the vehicle of a moved successor with a truncated history.
 - **Cost:** with a truncated history, the former site also pauses a robot that was revoked or retired only after its move. An active
   robot of any site with the same labels ends such a pause. A start reads the whole history of another site's revoked vehicle if it is
   truncated, which it did before only for more than four robots.

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Moves a revoked robot to south after 20 label changes of its fleet, and resumes its vehicle.
+"""Moves a revoked robot to south after 13 label changes of its fleet, and resumes its vehicle.
 
 The control makes one label change.
 """
@@ -9,7 +9,9 @@ import time
 from client_fixture import Cluster, Vda5050Site, format_vehicle_labels, run_reproduction, wait_until
 from vda5050_fixture import is_paused_after_resume
 
-ROBOT_COUNT, CHANGE_COUNT = 4000, 20
+ROBOT_COUNT, CHANGE_COUNT = 3000, 13
+# With these labels, the changes exceed HISTORY_READ_SIZE_MAX.
+LABEL_OPTIONS = [f"--set={name}={0:064}" for name in ("image_digest", "map_digest")]
 
 
 def reproduce_bug(cluster: Cluster) -> tuple[bool, str]:
@@ -18,7 +20,7 @@ def reproduce_bug(cluster: Cluster) -> tuple[bool, str]:
         {f"amr-{index}": format_vehicle_labels(f"A{index}") for index in range(ROBOT_COUNT)},
     )
     for index in range(1 if cluster.is_control else CHANGE_COUNT):
-        options = [f"--set=firmware=4.{index}.0", "--timeout=60", "--yes"]
+        options = [f"--set=firmware=4.{index}.0", *LABEL_OPTIONS, "--timeout=60", "--yes"]
         cluster.run_qlease("robot", "label", "--site=north", *options)
     cluster.run_qlease("robot", "revoke", "amr-1", "--reason=compromised", "--yes")
     site = Vda5050Site(cluster)
