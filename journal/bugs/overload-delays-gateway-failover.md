@@ -1,0 +1,17 @@
+# One gateway's crash ends leases after a period of long round trips
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** Robots leave a silent gateway, and a slow one cannot make them wait (RA15).
+- **Symptom:** The radio's round trip was 300 ms for 6 to 8 s, and then one of two gateways was killed. Leases expired, and all four robots
+  were slowed:
+
+  | Round trip at and after the crash | Longest slowdown, s | Before a3adc32b |
+  |---|--:|--:|
+  | 300 ms | 7.6 | 0.5 |
+  | 120 ms, from 18 s before it | 4.6 | 0 |
+  | No added delay | 3.8 | 0 |
+
+- **Cause:** While `is_overloaded` holds, a renewal asks a second gateway only after `OVERLOAD_BACKUP_DELAY`, 4 s, which is longer than a
+  lease. No batch leaves during that renewal, and retransmissions stay with the preferred gateway.
+- **Test:** `testing/regressions/gateway/overload-delays-gateway-failover.py`, expected to fail.
