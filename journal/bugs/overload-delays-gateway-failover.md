@@ -12,6 +12,7 @@
   | 120 ms, from 18 s before it | 4.6 | 0 |
   | No added delay | 3.8 | 0 |
 
+  The test counts expired leases. Before a3adc32b, one of its runs slowed robots for 3 s, but ended no lease.
 - **Cause:** While `is_overloaded` holds, a renewal asks a second gateway only after `OVERLOAD_BACKUP_DELAY`, 4 s, which is longer than a
   lease. No batch leaves during that renewal, and retransmissions stay with the preferred gateway.
 - **Test:** `testing/regressions/gateway/overload-delays-gateway-failover.py`, expected to fail.

@@ -12,7 +12,7 @@ from radio_proxy import RadioProxy
 
 # Samples are counted instead of seconds, so that a stall of the host adds none.
 SAMPLE_INTERVAL_S = 0.05
-LIMITED_SAMPLE_COUNT_MAX = 40
+EXPIRED_SAMPLE_COUNT_MAX = 15
 SAMPLE_COUNT = 160
 ATTEMPT_COUNT_MAX = 2
 
@@ -35,12 +35,12 @@ def reproduce_bug(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
             reasons = [agent.get_limit_reason(agents) for agent in agents]
             limited_count += any(reasons)
             expired_count += not all(agent.has_lease() for agent in agents)
-        if limited_count > LIMITED_SAMPLE_COUNT_MAX:
+        if expired_count > EXPIRED_SAMPLE_COUNT_MAX:
             break
         proxy.round_trip_s = 0.0
         cluster.start_gateway(gateway_index)
         wait_for_full_speed(agents)
-    return limited_count > LIMITED_SAMPLE_COUNT_MAX, (
+    return expired_count > EXPIRED_SAMPLE_COUNT_MAX, (
         f"of {SAMPLE_COUNT} samples, {limited_count} had a limited robot "
         f"and {expired_count} one without a lease"
     )
