@@ -1,6 +1,6 @@
 # A sibling cluster's backup leaves a robot in a removed zone
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A restore [revokes](../../docs/backups.md#apply-a-longer-backup) a robot that was enrolled before the first restore, with a
   zone that the backup does not grant.
@@ -9,4 +9,6 @@
   robot active in that zone. It only warned that the robot differs. Before 16de32b2, it revoked the robot.
 - **Cause:** `find_enrolment_conflict` compares only the zones of `restored_grant` with the backup's whole grant. Any other zone needs a
   removal in the backup's log, and B's log has only the resulting enrolment.
-- **Test:** `testing/regressions/recovery/sibling-backup-keeps-removed-zone.py`, expected to fail.
+- **Fix:** The whole grant is compared again at the first restore of each source.
+- **Cost:** That restore also [revokes a robot that was rightly admitted](successor-backup-repeats-removals.md), and says so.
+- **Test:** `testing/regressions/recovery/sibling-backup-keeps-removed-zone.py`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# expected-failure
+
 """Usage: sibling-backup-keeps-removed-zone.py PATH_TO_QLEASE [--control].
 
 The first cluster admits a robot to a zone and removes it again. The second is recovered from all of

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# expected-failure
+
 """Deletes the column `key_hash` of a full export, and passes the file to `--ids-from`.
 
 --control omits the key rotation, so the export has no row for a retired key.

@@ -228,7 +228,8 @@ impl Header {
         row.len() == self.names.len()
             && get_cell("status").eq_ignore_ascii_case("retired")
             && get_cell("site").is_empty()
-            && get_cell("key_hash").parse::<Digest>().is_ok()
+            && (get_cell("key_hash").parse::<Digest>().is_ok()
+                || row.iter().filter(|cell| !cell.is_empty()).count() == 1)
     }
 
     fn has_expected_width(&self, row: &StringRecord, id_index: usize) -> bool {

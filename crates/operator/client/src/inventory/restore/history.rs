@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
+use qlease_core::{Digest, RobotId, SiteId};
 use qlease_registry::{Command, ConfigurationChange, LogEntry, Operator, RobotAction, Role};
 
 use super::detection::{format_reason_prefix, parse_source_cluster};
@@ -47,9 +47,6 @@ pub(super) struct RobotHistory {
     /// the removals after it.
     pub(super) unskipped_sequence_max: Option<u64>,
     site_id: Option<SiteId>,
-    /// The site and zones of the ID's last enrolment, if a restore made it.
-    pub(super) restored_grant: Option<(SiteId, ZoneSet)>,
-
     /// The ID's keys since its last release.
     pub(super) key_hashes: Vec<Digest>,
     /// The request IDs of the decisions that blocked the ID, which include each restored removal.
@@ -138,11 +135,9 @@ impl RestoreHistory {
         {
             self.source_cluster_ids.clear();
         }
-        let source_cluster_id =
-            parse_source_cluster(&decision.reason).filter(|_| is_by_administrator);
-        let is_restore_of_any_source = is_restore || source_cluster_id.is_some();
-        if backup_sequence == 0 {
-            self.source_cluster_ids.extend(source_cluster_id);
+        if is_by_administrator && backup_sequence == 0 {
+            self.source_cluster_ids
+                .extend(parse_source_cluster(&decision.reason));
         }
         if decision.reason.ends_with(COMPLETION_REASON_SUFFIX) {
             self.restored_sequence = self.restored_sequence.max(backup_sequence);
@@ -173,12 +168,6 @@ impl RestoreHistory {
                     .extend(site_id.into_iter().chain(robot.site_id));
             }
             robot.site_id = site_id;
-            if let RobotAction::Enrol { site_id, zones, .. }
-            | RobotAction::EnrolRevoked { site_id, zones, .. } = &change.action
-            {
-                robot.restored_grant = is_restore_of_any_source.then(|| (*site_id, zones.clone()));
-            }
-
             match change.action {
                 RobotAction::Enrol { key_hash, .. }
                 | RobotAction::EnrolRevoked { key_hash, .. }

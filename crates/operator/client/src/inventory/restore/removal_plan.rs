@@ -275,18 +275,13 @@ impl RemovalPlanner<'_, '_> {
             return Some(Conflict::RetirementSkipped);
         }
         let granted = self.get_backup_enrolment(robot_id)?;
-        // An enrolment before the first restore can come from an outdated inventory or backup. A move or
-        // an admission after a restored enrolment is a decision of this cluster.
-        let (initial_site_id, initial_zones) = (robot.restored_grant.clone())
-            .unwrap_or_else(|| (current.site_id, current.zones.clone()));
-        let is_whole_grant_new = restored_sequence == 0 && initial_site_id == current.site_id;
-
+        // A grant from before the first restore can come from an outdated inventory or backup.
+        let is_whole_grant_new = restored_sequence == 0;
         let exceeds_grant = if current.site_id == granted.site_id {
             current.zones.iter().any(|zone_id| {
                 let removal_sequence = last.zone_removal_sequences.get(&(current.site_id, zone_id));
                 !granted.zones.contains(zone_id)
-                    && (is_whole_grant_new && initial_zones.contains(zone_id)
-                        || removal_sequence > Some(&restored_sequence))
+                    && (is_whole_grant_new || removal_sequence > Some(&restored_sequence))
             })
         } else {
             is_whole_grant_new
