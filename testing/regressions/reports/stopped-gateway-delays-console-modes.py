@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Pauses one of two gateways behind one host name, and reads the robots' modes in the console.
 
 --control gives each gateway its own name.

@@ -214,7 +214,7 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
         if site_status
             .gateways
             .iter()
-            .all(|gateway| gateway.error.is_some())
+            .all(|gateway| !gateway.has_reports)
         {
             return Some(Finding::new(
                 "no_gateway",
@@ -354,6 +354,7 @@ mod tests {
         let gateways = [None, second_gateway_error].map(|error| GatewayStatus {
             address: "127.0.0.1:1".parse().unwrap(),
             site_version: None,
+            has_reports: error.is_none(),
             error: error.map(String::from),
         });
         let site = SiteStatus {

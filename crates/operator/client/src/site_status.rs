@@ -39,7 +39,9 @@ pub struct GatewayStatus {
     pub address: HostAddress,
     /// The version that it serves, or `None` if it has no fresh certificate or did not answer.
     pub site_version: Option<SiteVersion>,
-    /// Why it gave no reports.
+    /// Whether any host behind `address` answered with its list of reports.
+    pub has_reports: bool,
+    /// Why a host behind `address` gave no reports.
     pub error: Option<String>,
 }
 
@@ -102,7 +104,8 @@ impl SiteStatus {
             .filter(|report| report.is_current(self.is_complete()))
     }
 
-    fn is_complete(&self) -> bool {
+    /// Returns whether the site has gateways and all of them gave their reports.
+    pub fn is_complete(&self) -> bool {
         !self.gateways.is_empty() && self.gateways.iter().all(|gateway| gateway.error.is_none())
     }
 }
@@ -124,12 +127,13 @@ impl Client {
             .await;
         let mut status = SiteStatus::default();
         for (address, results) in gateways.iter().zip(results) {
-            let (mut versions, mut error) = (Vec::new(), None);
+            let (mut versions, mut has_reports, mut error) = (Vec::new(), false, None);
             for result in results {
                 let robots = result.and_then(|response| {
                     versions.push(response.site_version);
                     response.robots.ok_or(UNCONFIRMED_KEY_MESSAGE.into())
                 });
+                has_reports |= robots.is_ok();
                 match robots {
                     Ok(robots) => merge_reports(&mut status.robots, robots),
                     Err(message) => error = Some(message),
@@ -138,6 +142,7 @@ impl Client {
             status.gateways.push(GatewayStatus {
                 address: address.clone(),
                 site_version: versions.into_iter().max().flatten(),
+                has_reports,
                 error,
             });
         }

@@ -19,7 +19,7 @@ const GATEWAY_PROBLEMS = [
   [
     "error",
     "No gateway answers with reports. Motion modes are unknown, and robots that reach no gateway are slowed",
-    (gateways) => gateways.every((gateway) => gateway.error),
+    (gateways) => gateways.every((gateway) => !gateway.has_reports),
   ],
   [
     "error",

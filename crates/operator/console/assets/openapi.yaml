@@ -380,8 +380,12 @@ components:
           type: array
           items:
             type: object
-            required: [address, site_version, error]
-            properties: { address: { type: string }, site_version: { type: [integer, "null"] }, error: { type: [string, "null"] } }
+            required: [address, site_version, has_reports, error]
+            properties:
+              address: { type: string }
+              site_version: { type: [integer, "null"] }
+              has_reports: { type: boolean, description: Whether any host behind the address answered with its list of reports }
+              error: { type: [string, "null"], description: Why a host behind the address gave no reports }
     Health:
       type: object
       required: [cluster_id, epoch, height, ready_count, quorum_size, has_quorum, tolerable_failure_count, replicas]

@@ -25,7 +25,7 @@ export function createVerdict(site, isKeyRefused) {
  */
 function listFindings({ modes, gateways, active_count: activeCount, revoked_count: revokedCount }) {
   if (activeCount + revokedCount === 0) return [["neutral", "No robots"]];
-  if (gateways.every((gateway) => gateway.error)) return [["error", "Unknown: no gateway answers"]];
+  if (gateways.every((gateway) => !gateway.has_reports)) return [["error", "Unknown: no gateway answers"]];
   if (gateways.every((gateway) => gateway.site_version === null))
     return [["error", "Robots slow down: no fresh leases"]];
   const counts = /** @type {const} */ ([

@@ -1,11 +1,14 @@
 //! Fetches a site's reports, and lets a slow response outlast the poll that requested it.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::join_all;
 use qlease_client::{GatewayStatus, SiteStatus};
 use qlease_config::HostAddress;
 use qlease_core::status::merge_reports;
+use qlease_net::join_by_ip_version;
+use qlease_resolver::{ResolveError, resolve_host};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
@@ -18,10 +21,16 @@ const FETCH_DURATION_RATIO_MAX: u32 = 4;
 
 /// The fetches from the gateways of one site.
 #[derive(Default)]
-pub(crate) struct ReportPoller(Vec<GatewayPoller>);
+pub(crate) struct ReportPoller(Vec<NamePoller>);
+
+/// Each IP address of a name has its own fetch, so that an unresponsive one delays no other.
+struct NamePoller {
+    address: HostAddress,
+    gateways: Vec<GatewayPoller>,
+}
 
 struct GatewayPoller {
-    address: HostAddress,
+    address: SocketAddr,
     /// The running fetch and its start time.
     pending: Option<(Instant, JoinHandle<FetchResult>)>,
     last_result: Option<FetchResult>,
@@ -45,15 +54,14 @@ impl ReportPoller {
             let existing = previous
                 .extract_if(.., |poller| poller.address == address)
                 .next();
-            self.0.push(existing.unwrap_or(GatewayPoller {
+            self.0.push(existing.unwrap_or(NamePoller {
                 address,
-                pending: None,
-                last_result: None,
+                gateways: Vec::new(),
             }));
         }
         let mut polls = Vec::new();
         for poller in &mut self.0 {
-            polls.push(poller.poll_gateway(fetch_status(poller.address.clone())));
+            polls.push(poller.poll_name(&fetch_status));
         }
         let mut site = SiteStatus::default();
         for status in join_all(polls).await {
@@ -64,13 +72,79 @@ impl ReportPoller {
     }
 }
 
+impl NamePoller {
+    /// Returns the reports of all IP addresses of the name, with one entry in `gateways`.
+    async fn poll_name<F: Future<Output = SiteStatus> + Send + 'static>(
+        &mut self,
+        fetch_status: &impl Fn(HostAddress) -> F,
+    ) -> SiteStatus {
+        let poll_time = Instant::now();
+        let lookup = timeout_at(
+            poll_time + POLL_INTERVAL,
+            resolve_host(self.address.as_str()),
+        );
+        let addresses = match lookup
+            .await
+            .unwrap_or(Err(ResolveError::Timeout(POLL_INTERVAL)))
+        {
+            Ok(addresses) => addresses,
+            Err(error) => {
+                return create_error_status(
+                    self.address.clone(),
+                    format!("{}: {error}", self.address),
+                );
+            }
+        };
+        let mut previous = std::mem::take(&mut self.gateways);
+        for address in addresses {
+            let existing = previous
+                .extract_if(.., |poller| poller.address == address)
+                .next();
+            self.gateways.push(existing.unwrap_or(GatewayPoller {
+                address,
+                pending: None,
+                last_result: None,
+            }));
+        }
+        let mut polls = Vec::new();
+        for poller in &mut self.gateways {
+            let fetch = fetch_status(poller.address.into());
+            polls.push((poller.address, poller.poll_gateway(poll_time, fetch)));
+        }
+        let (mut site, mut hosts) = (SiteStatus::default(), Vec::new());
+        for status in join_by_ip_version(polls, SiteStatus::is_complete).await {
+            hosts.extend(status.gateways);
+            merge_reports(&mut site.robots, Vec::from_iter(status.robots));
+        }
+        site.gateways.push(GatewayStatus {
+            address: self.address.clone(),
+            site_version: hosts.iter().filter_map(|host| host.site_version).max(),
+            has_reports: hosts.iter().any(|host| host.has_reports),
+            error: hosts.into_iter().rev().find_map(|host| host.error),
+        });
+        site
+    }
+}
+
+fn create_error_status(address: HostAddress, error: String) -> SiteStatus {
+    SiteStatus {
+        gateways: vec![GatewayStatus {
+            address,
+            site_version: None,
+            has_reports: false,
+            error: Some(error),
+        }],
+        ..SiteStatus::default()
+    }
+}
+
 impl GatewayPoller {
     /// Starts `fetch`, unless the previous one is still running.
     async fn poll_gateway(
         &mut self,
+        poll_time: Instant,
         fetch: impl Future<Output = SiteStatus> + Send + 'static,
     ) -> SiteStatus {
-        let poll_time = Instant::now();
         if let Some((_, task)) = self.pending.take_if(|(_, task)| task.is_finished()) {
             self.last_result = task.await.ok();
         }
@@ -93,15 +167,8 @@ impl GatewayPoller {
             });
         }
         let Some(result) = &self.last_result else {
-            let gateway = GatewayStatus {
-                address: self.address.clone(),
-                site_version: None,
-                error: Some(format!("no response within {POLL_INTERVAL:?}")),
-            };
-            return SiteStatus {
-                gateways: vec![gateway],
-                ..SiteStatus::default()
-            };
+            let error = format!("no response within {POLL_INTERVAL:?}");
+            return create_error_status(self.address.into(), error);
         };
         let age_ms = (poll_time - result.start_time).as_millis() as u64;
         let mut status = result.status.clone();
@@ -116,19 +183,22 @@ impl GatewayPoller {
 mod tests {
     use super::*;
 
+    async fn respond_after_delay(address: HostAddress, delay_ms: u64) -> SiteStatus {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        SiteStatus {
+            gateways: vec![GatewayStatus {
+                address,
+                site_version: None,
+                has_reports: true,
+                error: None,
+            }],
+            ..SiteStatus::default()
+        }
+    }
+
     /// Polls a gateway that responds after `delay_ms`, and returns whether it counts as answering.
     async fn poll_with_delay(poller: &mut ReportPoller, delay_ms: u64) -> bool {
-        let fetch_status = |address| async move {
-            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            SiteStatus {
-                gateways: vec![GatewayStatus {
-                    address,
-                    site_version: None,
-                    error: None,
-                }],
-                ..SiteStatus::default()
-            }
-        };
+        let fetch_status = |address| respond_after_delay(address, delay_ms);
         let (addresses, start_time) = (vec!["127.0.0.1:1".parse().unwrap()], Instant::now());
         let status = poller.poll_gateways(addresses, fetch_status).await;
         assert!(start_time.elapsed() <= POLL_INTERVAL);

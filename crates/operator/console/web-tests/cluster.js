@@ -10,8 +10,9 @@ import { createInterface } from "node:readline";
 const PROGRAM = process.env.QLEASE_PROGRAM ?? "../../../target/release/qlease";
 
 /** Starts the program, and resolves when it has printed a console's URL and a line with `lastText`. */
-async function startProcess(args, lastText) {
-  const child = spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] });
+async function startProcess(args, lastText, commandPrefix = []) {
+  const [command, ...commandArgs] = [...commandPrefix, PROGRAM, ...args];
+  const child = spawn(command, commandArgs, { stdio: ["ignore", "pipe", "inherit"] });
   let output = "";
   for await (const line of createInterface(child.stdout)) {
     output += `${line}\n`;
@@ -86,6 +87,15 @@ export async function startCluster(robotCount, neighbourCount) {
     },
     async startConsole(config = configFile, ...args) {
       const server = await startProcess(["console", "--config", config, "--port", "0", ...args], "Console");
+      children.push(server.child);
+      return server;
+    },
+    /** Starts a console in its own mount namespace, in which `hostsFile` replaces /etc/hosts. */
+    async startConsoleWithHosts(config, hostsFile) {
+      const script = 'mount --bind "$0" /etc/hosts && RESOLV_MULTI=on exec "$@"';
+      const options = process.getuid() === 0 ? [] : ["--map-root-user"];
+      const prefix = ["unshare", ...options, "--mount", "bash", "-c", script, hostsFile];
+      const server = await startProcess(["console", "--config", config, "--port", "0"], "Console", prefix);
       children.push(server.child);
       return server;
     },

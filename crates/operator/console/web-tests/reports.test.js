@@ -1,6 +1,7 @@
 // Pages state the true cause, or that they do not know, while a robot, a gateway or the console has a fault.
 
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -102,6 +103,24 @@ test("a key that cannot be approved has no button, and a paused gateway moves no
   assert.equal(await tab.locator("main").getByText("Out of date").count(), 0);
   await tab.clock.runFor(3000);
   await tab.locator("main").getByText("Out of date").waitFor();
+});
+
+test("a gateway name with one dead address still counts as answering", async () => {
+  const [configFile, hostsFile] = [getPath("shared-name.toml"), getPath("hosts")];
+  // The gateways listen only on 127.0.0.1.
+  writeFileSync(hostsFile, "127.0.0.1 north.test\n127.0.0.2 north.test\n");
+  const config = readFileSync(cluster.configFile, "utf8");
+  writeFileSync(
+    configFile,
+    config.replace(/^north = \[[^\]]*\]/m, (entry) => entry.replaceAll("127.0.0.1", "north.test")),
+  );
+  const server = await cluster.startConsoleWithHosts(configFile, hostsFile);
+  await page.goto(server.url);
+  await waitForText("A gateway does not answer with reports: site north.");
+  const row = page.getByRole("row").filter({ has: page.getByRole("link", { name: "north", exact: true }) });
+  await row.filter({ hasText: "2 of 2", hasNotText: "no gateway answers" }).waitFor();
+  await page.goto(`${server.origin}/#/fleet/north`);
+  await waitForText("partly reachable");
 });
 
 test("a responder is told to revoke a robot whose key is cloned", async (context) => {

@@ -35,16 +35,30 @@ pub async fn call_all_addresses(
             .map_err(|_| timeout_message.clone())?
             .map_err(|error| error.to_string())
     };
-    let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses.into_iter().partition(SocketAddr::is_ipv4);
+    let calls = addresses
+        .into_iter()
+        .map(|address| (address, call_with_timeout(address)));
+    join_by_ip_version(calls.collect(), Result::is_ok).await
+}
+
+/// Runs one call for each address of a name. As soon as all results of one IP version satisfy
+/// `is_success`, it returns those. Otherwise it returns all results.
+pub async fn join_by_ip_version<T>(
+    calls: Vec<(SocketAddr, impl Future<Output = T>)>,
+    is_success: fn(&T) -> bool,
+) -> Vec<T> {
+    let (ipv4, ipv6): (Vec<_>, Vec<_>) = calls
+        .into_iter()
+        .partition(|(address, _)| address.is_ipv4());
     let mut calls = FuturesUnordered::new();
     for group in [ipv4, ipv6] {
         if !group.is_empty() {
-            calls.push(join_all(group.into_iter().map(&call_with_timeout)));
+            calls.push(join_all(group.into_iter().map(|(_, call)| call)));
         }
     }
     let mut all_results = Vec::new();
     while let Some(results) = calls.next().await {
-        if results.iter().all(Result::is_ok) {
+        if results.iter().all(is_success) {
             return results;
         }
         all_results.extend(results);

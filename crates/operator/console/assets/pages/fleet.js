@@ -84,10 +84,7 @@ export const createSitePage = ({ key: site }) => ({
       overview.sites.find(({ name }) => name === site)?.gateways ?? [],
       {
         Address: (gateway) => gateway.address,
-        State: (gateway) =>
-          overview.is_key_refused
-            ? createBadge("unknown")
-            : createBadge(gateway.error ? "unreachable" : "reachable", gateway.error ? "error" : "success"),
+        State: (gateway) => (overview.is_key_refused ? createBadge("unknown") : createGatewayBadge(gateway)),
         "Site version": (gateway) => gateway.site_version,
         Problem: (gateway) => gateway.error,
       },
@@ -104,6 +101,12 @@ export const createSitePage = ({ key: site }) => ({
     ];
   },
 });
+
+/** @param {Schemas["Site"]["gateways"][number]} gateway */
+function createGatewayBadge({ has_reports: hasReports, error }) {
+  if (!hasReports) return createBadge("unreachable", "error");
+  return error ? createBadge("partly reachable", "warning") : createBadge("reachable", "success");
+}
 
 /** @type {(site: string) => Promise<Schemas["Sample"][]>} */
 const getHistory = (site) => callApi(`/history?${formatQuery({ site })}`);
@@ -144,7 +147,7 @@ function createSiteTable({ sites, is_key_refused: isKeyRefused }, isStale) {
       "Gateways reachable": ({ gateways }) =>
         isKeyRefused
           ? "unknown"
-          : `${gateways.filter((gateway) => !gateway.error).length} of ${gateways.length}`,
+          : `${gateways.filter((gateway) => gateway.has_reports).length} of ${gateways.length}`,
     },
     "There are no sites. Create one with `qlease site create`.",
   );
