@@ -178,11 +178,15 @@ test("the audit log has pages, and a refresh keeps focus and scroll position", a
   await openRoute("decisions?reason=batch");
   const link = page.getByRole("link", { name: "Next page" });
   await tabTo(link);
-  const scrollY = await page.evaluate("scrollY");
-  assert.ok(scrollY > 0);
+  assert.ok((await page.evaluate("scrollY")) > 0);
+  // If a banner appears, scroll anchoring changes `scrollY` and keeps the content's viewport offset.
+  const getContentOffset = async () => (await page.locator("main").boundingBox()).y;
+  const expectedOffset = await getContentOffset();
   revokeRobot("south-0001", "batch 26.");
   await waitForText("batch 26.");
-  assert.deepEqual([await isFocused(link), await page.evaluate("scrollY")], [true, scrollY]);
+  // Scrolling is in whole pixels, but a banner's height is fractional.
+  const scrollDistance = Math.floor(Math.abs((await getContentOffset()) - expectedOffset));
+  assert.deepEqual([await isFocused(link), scrollDistance], [true, 0]);
   await page.keyboard.press("Enter");
   await waitForText("batch 0.");
   assert.equal(await page.locator("tbody tr").count(), 2);
