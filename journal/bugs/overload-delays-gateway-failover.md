@@ -1,6 +1,6 @@
 # One gateway's crash ends leases after a period of long round trips
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** Robots leave a silent gateway, and a slow one cannot make them wait (RA15).
 - **Symptom:** The radio's round trip was 300 ms for 6 to 8 s, and then one of two gateways was killed. Leases expired, and all four robots
@@ -13,6 +13,8 @@
   | No added delay | 3.8 | 0 |
 
   The test counts expired leases. Before a3adc32b, one of its runs slowed robots for 3 s, but ended no lease.
-- **Cause:** While `is_overloaded` holds, a renewal asks a second gateway only after `OVERLOAD_BACKUP_DELAY`, 4 s, which is longer than a
-  lease. No batch leaves during that renewal, and retransmissions stay with the preferred gateway.
-- **Test:** `testing/regressions/gateway/overload-delays-gateway-failover.py`, expected to fail.
+- **Cause:** While `is_overloaded` held, a renewal asked a second gateway only after `OVERLOAD_BACKUP_DELAY`, 4 s, which is longer than a
+  lease. No batch left during that renewal, and retransmissions stayed with the preferred gateway.
+- **Fix:** The overload state is removed. No release had it.
+- **Cost:** [An overloaded radio](radio-overload-ends-leases.md) leaves robots without a lease for half of the time again, instead of a quarter.
+- **Test:** `testing/regressions/gateway/overload-delays-gateway-failover.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Gives four robots a radio with a round trip of 300 ms and no loss. The control has 50 ms."""
 
 import time

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Kills one of two gateways while the radio's round trip is 120 ms, after 9 s with 300 ms.
 
 The control has 120 ms throughout.

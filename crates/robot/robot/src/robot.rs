@@ -228,7 +228,7 @@ impl Robot {
     pub fn poll_timeout(&self) -> MonotonicTime {
         self.renewal
             .poll_timeout()
-            .min(self.poll_batch_timeout())
+            .min(self.peers.poll_timeout())
             .min(self.sessions.poll_timeout())
             .min(self.reporter.poll_timeout(&self.view))
     }

@@ -6,7 +6,6 @@
 
 mod choice;
 mod estimator;
-mod overload;
 pub(crate) mod policy;
 
 use core::time::Duration;
@@ -16,11 +15,9 @@ use qlease_core::rate_limit::TokenBucket;
 use smallvec::SmallVec;
 
 use self::estimator::GatewayEstimate;
-use self::overload::OverloadState;
 use self::policy::{
-    BACKUP_DELAY, BATCH_SPACING, CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION,
-    IDLE_REORDERING_DELAY_MAX, IDLE_ROUND_TRIP_MAX, OVERLOAD_BACKUP_DELAY, OVERLOAD_BATCH_SPACING,
-    OVERLOAD_RENEWAL_TIMEOUT, QUEUE_SHARE_GAIN, REFRESH_AGE, RENEWAL_TIMEOUT, REORDER_TIMEOUT,
+    BATCH_SPACING, CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION, IDLE_REORDERING_DELAY_MAX,
+    IDLE_ROUND_TRIP_MAX, QUEUE_SHARE_GAIN, REFRESH_AGE, RENEWAL_TIMEOUT, REORDER_TIMEOUT,
     REORDERING_SMOOTHING, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
 };
 use crate::transfer::GatewayMapping;
@@ -55,8 +52,6 @@ pub(crate) struct TrafficControl {
     queue_share: f32,
     /// The smoothed time by which a summary has overtaken a fragment of its reply.
     reordering_delay: Duration,
-    overload: OverloadState,
-    batch_sent_at: MonotonicTime,
 }
 
 impl TrafficControl {
@@ -69,8 +64,6 @@ impl TrafficControl {
             first_answer_at: None,
             queue_share: 0.0,
             reordering_delay: Duration::ZERO,
-            overload: OverloadState::Absent,
-            batch_sent_at: MonotonicTime::ZERO,
         }
     }
 
@@ -102,9 +95,6 @@ impl TrafficControl {
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.
     pub(crate) fn compute_renewal_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
         let mut round_trip = self.get_round_trip(gateway);
-        if self.is_overloaded() {
-            return OVERLOAD_RENEWAL_TIMEOUT.compute_duration(round_trip, timeout_count);
-        }
         // The timeout grows to keep probes out of a queue, and a queue reorders nothing. So the jitter of
         // both hops does not count, down to a timeout of one round trip.
         if self.reordering_delay > IDLE_REORDERING_DELAY_MAX {
@@ -113,47 +103,6 @@ impl TrafficControl {
                 .max(round_trip / RENEWAL_TIMEOUT.round_trip_count);
         }
         RENEWAL_TIMEOUT.compute_duration(round_trip, timeout_count)
-    }
-
-    /// Returns how long a transfer runs before it probes `gateway` as a backup.
-    pub(crate) fn compute_backup_delay(&self, gateway: usize) -> Duration {
-        if self.is_overloaded() {
-            OVERLOAD_BACKUP_DELAY
-        } else {
-            BACKUP_DELAY.max(self.compute_renewal_timeout(gateway, 0))
-        }
-    }
-
-    /// Returns whether the radio is overloaded. Every open gateway must show it, because a faulty one
-    /// can report any round trip.
-    pub(crate) fn is_overloaded(&self) -> bool {
-        let shows_overload = |&gateway: &usize| self.estimates[gateway].shows_overload;
-        self.overload == OverloadState::Confirmed
-            && !self.open_gateways.is_empty()
-            && self.open_gateways.iter().all(shows_overload)
-    }
-
-    /// Returns the spacing that a batch asks `gateway` to keep between its deliveries.
-    pub(crate) fn compute_delivery_spacing(&self, gateway: usize) -> Duration {
-        if self.is_overloaded() {
-            OVERLOAD_BATCH_SPACING.compute_duration(self.get_round_trip(gateway), 0)
-        } else {
-            self.compute_batch_spacing(gateway)
-        }
-    }
-
-    /// Returns the earliest time at which an overload lets batches leave. None does during a renewal.
-    #[inline]
-    pub(crate) fn compute_earliest_batch_time(&self, is_renewing: bool) -> MonotonicTime {
-        match self.open_gateways.first().filter(|_| self.is_overloaded()) {
-            None => MonotonicTime::ZERO,
-            Some(_) if is_renewing => MonotonicTime::MAX,
-            Some(&gateway) => self.batch_sent_at + self.compute_delivery_spacing(gateway),
-        }
-    }
-
-    pub(crate) fn record_batch(&mut self, now: MonotonicTime) {
-        self.batch_sent_at = now;
     }
 
     /// Returns whether the round trip to `gateway` is longer than on an idle radio.
@@ -184,20 +133,8 @@ impl TrafficControl {
         self.exchanges.charge_cost(now, spacing);
     }
 
-    pub(crate) fn record_round_trip(
-        &mut self,
-        now: MonotonicTime,
-        gateway: usize,
-        sample: Duration,
-    ) {
+    pub(crate) fn record_round_trip(&mut self, gateway: usize, sample: Duration) {
         self.estimates[gateway].record_round_trip(sample);
-        self.overload.record_round_trip(now, sample);
-        self.estimates[gateway].shows_overload = true;
-        if self.overload == OverloadState::Absent {
-            for estimate in &mut self.estimates {
-                estimate.shows_overload = false;
-            }
-        }
     }
 
     /// Records that a fragment arrived `delay` after the summary that was sent behind it.
@@ -236,7 +173,7 @@ mod tests {
             [(30, 4, 90), (30, 15, 30), (90, 15, 180)]
         {
             let mut traffic = TrafficControl::new(1);
-            traffic.record_round_trip(MonotonicTime::ZERO, 0, Duration::from_millis(round_trip_ms));
+            traffic.record_round_trip(0, Duration::from_millis(round_trip_ms));
             (0..100).for_each(|_| traffic.record_reordering(Duration::from_millis(reordering_ms)));
             assert_eq!(
                 traffic.compute_renewal_timeout(0, 0).as_millis(),

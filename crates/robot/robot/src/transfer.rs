@@ -3,8 +3,7 @@
 //! A transfer has an independent [`Exchange`] with each gateway, so that a dead, slow or Byzantine
 //! gateway cannot disturb the download from another. It asks the primary gateway at once, and probes
 //! the backups when the primary times out, refuses, sends an invalid object or takes
-//! [`BACKUP_DELAY`]. On an overloaded radio, timeouts do not count and that delay is longer. The
-//! transfer retries until its owner drops it.
+//! [`BACKUP_DELAY`]. It retries until its owner drops it.
 
 mod assembly;
 mod channel;
@@ -66,7 +65,7 @@ impl Transfer {
                 Exchange::new(
                     index,
                     State::Standby,
-                    now + channel.traffic.compute_backup_delay(index),
+                    now + BACKUP_DELAY.max(channel.traffic.compute_renewal_timeout(index, 0)),
                 )
             }
         });
@@ -146,9 +145,7 @@ impl Transfer {
             let second_download_at = self.compute_second_download_time(index);
             let is_probe = match (self.exchanges[index].state, second_download_at) {
                 (State::AwaitingReply, _) => {
-                    if !channel.traffic.is_overloaded() {
-                        self.activate_backups(now);
-                    }
+                    self.activate_backups(now);
                     true
                 }
                 (State::Standby, _) | (State::Ready, Some(_)) => true,

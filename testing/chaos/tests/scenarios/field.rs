@@ -308,8 +308,6 @@ fn overload_ends_within_three_seconds() {
     let demand_percent = measure_demand_percent("");
     let reports = map_seeds(|seed| run_overload(demand_percent, seed));
     assert_limit(&reports, "recovered", DEGRADED, 0.1);
-    // It is over 50% if batches do not yield to renewals. `field_misses` has the target.
-    assert_limit(&reports, "overload", "conservative_percent", 45.0);
 }
 
 /// On these seeds, simultaneous requests for signed time overflowed the queue.

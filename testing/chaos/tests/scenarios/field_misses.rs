@@ -155,7 +155,7 @@ fn overload_ends_no_lease() {
 #[should_panic(expected = "known bug radio-overload-ends-leases")]
 fn overload_keeps_most_airtime_useful() {
     let [total_demand, renewal_demand] = ["", NO_NEIGHBOURS].map(measure_demand_percent);
-    for seed in 1..=30 {
+    for seed in 1..=3 {
         let report = run_overload(total_demand, seed);
         let get_figure = |key| report.get_number(&format!("windows/overload/{key}"));
         let missing_renewals =

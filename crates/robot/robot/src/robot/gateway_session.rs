@@ -32,17 +32,7 @@ impl Robot {
         }
     }
 
-    /// Returns when [`Self::send_batches`] is next due.
-    pub(super) fn poll_batch_timeout(&self) -> MonotonicTime {
-        let traffic = &self.renewal.channel.traffic;
-        let earliest = traffic.compute_earliest_batch_time(self.renewal.is_renewing());
-        self.peers.poll_timeout().max(earliest)
-    }
-
     pub(super) fn send_batches(&mut self, now: MonotonicTime) {
-        if now < self.poll_batch_timeout() {
-            return;
-        }
         while self.peers.poll_timeout() <= now
             && let (peers, mut context) = self.borrow_peers(now)
             && let Some(mut outbound) = peers.pop_batch(&mut context)
@@ -52,8 +42,7 @@ impl Robot {
                 .reporter
                 .take_early_report(now, &self.view, &mut self.renewal);
             let channel = &mut self.renewal.channel;
-            channel.traffic.record_batch(now);
-            let spacing = channel.traffic.compute_delivery_spacing(outbound.gateway);
+            let spacing = channel.traffic.compute_batch_spacing(outbound.gateway);
             let has_kind = |kind| outbound.items.iter().any(|item| get_kind(item) == kind);
             if has_kind(ProofKind::Retransmission) {
                 self.sessions.retransmitted_at = now;
@@ -110,7 +99,7 @@ impl Robot {
         let now = clocks.monotonic;
         let traffic = &mut self.renewal.channel.traffic;
         if let Some(round_trip) = delivery.echo.and_then(|echo| echo.compute_age(now)) {
-            traffic.record_round_trip(now, gateway, round_trip);
+            traffic.record_round_trip(gateway, round_trip);
         }
         for item in delivery.items {
             let DeliveryItem::ChainValues {

@@ -11,13 +11,12 @@ use super::{GatewayIndexes, TrafficControl};
 
 impl TrafficControl {
     /// Returns the first open gateway that `is_usable` accepts. The search starts after `previous`, or
-    /// else at the preferred gateway. An overload causes timeouts at every gateway, and ignores `previous`.
+    /// else at the preferred gateway.
     pub(crate) fn select_gateway(
         &self,
         previous: Option<usize>,
         is_usable: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        let previous = previous.filter(|_| !self.is_overloaded());
         let gateways = &self.open_gateways;
         let position = gateways.iter().position(|&open| Some(open) == previous);
         let (before, after) = gateways.split_at(position.map_or(0, |position| position + 1));
@@ -33,10 +32,8 @@ impl TrafficControl {
     }
 
     /// Returns `primary` as the first gateway of a renewal, unless key proofs have shown a better one.
-    /// In an overload `primary` alternates, so that one slow gateway cannot prolong that state.
     pub(crate) fn select_renewal_gateway(&self, primary: usize) -> usize {
-        let is_usable = self.open_gateways.contains(&primary)
-            && (self.is_overloaded() || !self.is_suspected(primary));
+        let is_usable = self.open_gateways.contains(&primary) && !self.is_suspected(primary);
         *self
             .open_gateways
             .first()
@@ -70,7 +67,7 @@ impl TrafficControl {
             *credit_end = *credit_end - ANSWER_CREDIT;
             return;
         }
-        if is_starting || self.is_overloaded() {
+        if is_starting {
             return;
         }
         // The way back takes two misses, because a failover itself causes timeouts.
@@ -150,8 +147,8 @@ mod tests {
     #[test]
     fn recent_answers_excuse_no_miss_of_a_much_slower_gateway() {
         let mut traffic = create_traffic_control();
-        traffic.record_round_trip(AFTER_STARTUP, 0, Duration::from_millis(200));
-        traffic.record_round_trip(AFTER_STARTUP, 1, Duration::from_millis(10));
+        traffic.record_round_trip(0, Duration::from_millis(200));
+        traffic.record_round_trip(1, Duration::from_millis(10));
         (0..2).for_each(|_| traffic.record_answer(AFTER_STARTUP, 0, None));
         traffic.record_answer(AFTER_STARTUP, 1, Some(0));
         assert_eq!(get_preferred(&traffic), 1);
@@ -182,8 +179,8 @@ mod tests {
     #[test]
     fn peer_retransmission_causes_no_failover_to_a_much_slower_gateway() {
         let mut traffic = create_traffic_control();
-        traffic.record_round_trip(AFTER_STARTUP, 0, Duration::from_millis(10));
-        traffic.record_round_trip(AFTER_STARTUP, 1, Duration::from_millis(200));
+        traffic.record_round_trip(0, Duration::from_millis(10));
+        traffic.record_round_trip(1, Duration::from_millis(200));
         traffic.record_peer_retransmission(AFTER_STARTUP, 1);
         assert_eq!(get_preferred(&traffic), 0);
     }
@@ -204,7 +201,7 @@ mod tests {
             [(0, 3, false), (0, 7, true), (1, 100, false)]
         {
             let mut traffic = create_traffic_control();
-            traffic.record_round_trip(AFTER_STARTUP, slow_gateway, Duration::from_millis(30));
+            traffic.record_round_trip(slow_gateway, Duration::from_millis(30));
             (0..delivery_count).for_each(|_| traffic.record_delivery());
             assert_eq!(traffic.is_congested(), expected);
         }
@@ -213,8 +210,8 @@ mod tests {
     #[test]
     fn only_an_open_gateway_limits_the_round_trip_of_another() {
         let mut traffic = create_traffic_control();
-        traffic.record_round_trip(AFTER_STARTUP, 0, Duration::from_millis(10));
-        traffic.record_round_trip(AFTER_STARTUP, 1, Duration::from_millis(200));
+        traffic.record_round_trip(0, Duration::from_millis(10));
+        traffic.record_round_trip(1, Duration::from_millis(200));
         assert_eq!(traffic.get_round_trip(1), Duration::from_millis(40));
         traffic.set_open_gateways([1].as_slice().into());
         assert_eq!(traffic.get_round_trip(1), Duration::from_millis(200));

@@ -14,8 +14,6 @@ pub(super) struct GatewayEstimate {
     pub(super) proof_share: f32,
     /// Until then, recent answers excuse a miss.
     pub(super) credit_end: MonotonicTime,
-    /// Whether the current series of slow samples includes one of this gateway.
-    pub(super) shows_overload: bool,
 }
 
 impl GatewayEstimate {

@@ -45,30 +45,6 @@ pub(super) const REORDERING_SMOOTHING: u32 = 8;
 /// A longer reordering delay shows jitter. That of healthy Wi-Fi is about 4 ms.
 pub(super) const IDLE_REORDERING_DELAY_MAX: Duration = Duration::from_millis(6);
 
-// Overload.
-
-/// A round trip through an access point whose queue is half full.
-pub(super) const OVERLOAD_START_ROUND_TRIP: Duration = Duration::from_millis(250);
-/// An overload starts with a slow sample whose request left this long after the first slow sample. The
-/// downloads after one site change end sooner, and delaying key proofs for them would only end trust.
-pub(super) const OVERLOAD_DETECTION_DELAY: Duration = Duration::from_secs(2);
-/// One sample of at most this, from any gateway, ends an overload.
-pub(super) const OVERLOAD_END_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// The least time between batches, and between deliveries, in an overload.
-pub(super) const OVERLOAD_BATCH_SPACING: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 8,
-    maximum: Duration::from_millis(1500),
-    ..BATCH_SPACING
-};
-/// Replaces [`RENEWAL_TIMEOUT`], whose maximum is half of a round trip through a full queue.
-pub(super) const OVERLOAD_RENEWAL_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
-    maximum: Duration::from_secs(1),
-    ..RENEWAL_TIMEOUT
-};
-/// Replaces [`BACKUP_DELAY`]. A full queue drops most fragments of each reply, so a download needs
-/// several round trips, and a second one would compete with it.
-pub(super) const OVERLOAD_BACKUP_DELAY: Duration = Duration::from_secs(4);
-
 // Key proofs.
 
 /// A queue lengthens the round trip, so that more proofs share each frame. Key exchanges cannot share

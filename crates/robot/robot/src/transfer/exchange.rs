@@ -245,7 +245,7 @@ impl Exchange {
                 .min(2 * RENEWAL_TIMEOUT.maximum);
             channel
                 .traffic
-                .record_round_trip(now, self.gateway_index, self.latest_round_trip);
+                .record_round_trip(self.gateway_index, self.latest_round_trip);
         }
         channel.links[self.gateway_index].session.record_reply();
         self.timeout_count = 0;

@@ -10,11 +10,8 @@ use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 use crate::catalog::Catalog;
 
-/// The longest wait of any item, unless the recipient's batch spacing is longer. With a refresh every
-/// 1.1 s it leaves a robot time for a repair.
+/// The longest wait of any item. With a refresh every 1.1 s it leaves a robot time for a repair.
 const HOLD_DURATION_MAX: Duration = Duration::from_millis(500);
-/// The limit on `Batch::spacing_ms`. Only a robot on an overloaded radio exceeds [`HOLD_DURATION_MAX`].
-const SPACING_MAX: Duration = Duration::from_millis(1500);
 /// How long a key proof gives trust (R9). After that, its recipient needs no notice.
 pub(super) const KEY_PROOF_LIFETIME: Duration = Duration::from_secs(3);
 /// The delay of a notice's repetition: longer than a 50 ms roaming gap.
@@ -30,7 +27,7 @@ pub(super) enum Urgency {
     Immediate,
     /// The recipient's batch spacing after its previous delivery.
     Spaced,
-    /// After [`HOLD_DURATION_MAX`], or the recipient's batch spacing if that is longer.
+    /// After [`HOLD_DURATION_MAX`].
     Held,
 }
 
@@ -71,7 +68,7 @@ impl Mailbox {
     /// Applies the fields of the robot's own `batch` that concern its deliveries.
     pub(super) fn record_batch(&mut self, now: MonotonicTime, batch: &Batch) {
         self.last_batch = Some((now, batch.timestamp));
-        self.spacing = Duration::from_millis(batch.spacing_ms.into()).min(SPACING_MAX);
+        self.spacing = Duration::from_millis(batch.spacing_ms.into()).min(HOLD_DURATION_MAX);
         if self.site_version != batch.site_version {
             self.in_transit
                 .retain(|(item, _)| !matches!(item, LargeItem::Grant(_)));
@@ -207,7 +204,7 @@ impl Mailbox {
         let deadline = match urgency {
             Urgency::Immediate => now,
             Urgency::Spaced => now.max(self.last_send_time + self.spacing),
-            Urgency::Held => now + HOLD_DURATION_MAX.max(self.spacing),
+            Urgency::Held => now + HOLD_DURATION_MAX,
         };
         self.item_deadline = Some(
             self.item_deadline

@@ -27,21 +27,6 @@ fn refreshes_wait_for_an_urgent_item_or_for_500_ms() {
 }
 
 #[test]
-fn refreshes_wait_for_a_longer_spacing_of_up_to_1500_ms() {
-    for (spacing_ms, expected_ms) in [(400, 500), (900, 900), (u16::MAX, 1500)] {
-        let mut fleet = ScriptedFleet::new(2);
-        let batch = Batch {
-            spacing_ms,
-            ..Batch::default()
-        };
-        fleet.send_batch(0, batch);
-        fleet.send_proof(1, 0, Refresh);
-        fleet.assert_deliveries(expected_ms - 1, &[]);
-        fleet.assert_deliveries(1, &["0: Refresh 1"]);
-    }
-}
-
-#[test]
 fn answers_keep_the_recipients_spacing_and_key_exchanges_do_not() {
     let mut fleet = ScriptedFleet::new(3);
     fleet.send_batch(

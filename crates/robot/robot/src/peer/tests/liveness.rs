@@ -57,7 +57,7 @@ fn request_timeout_shrinks_when_the_queue_has_drained() {
     site.advance_ms(4000);
     let traffic = &mut site.robots[0].renewal.channel.traffic;
     for gateway in [0, 1].repeat(20) {
-        traffic.record_round_trip(site.now.monotonic, gateway, Duration::from_millis(120));
+        traffic.record_round_trip(gateway, Duration::from_millis(120));
     }
     site.filter = Box::new(|_| false);
     site.begin_contact(0, 1);

@@ -286,7 +286,7 @@ impl Site {
             peers.discard_expired(context.now);
             context
                 .traffic
-                .record_round_trip(context.now, message.gateway, self.link_delay);
+                .record_round_trip(message.gateway, self.link_delay);
             peers.handle_item(&mut context, message.gateway, message.item);
             peers.reschedule_requests(&context);
         }
@@ -428,7 +428,7 @@ pub(super) fn create_robot(index: usize, key: RobotKey, now: ClockReading) -> Ro
         renewal
             .channel
             .traffic
-            .record_round_trip(now.monotonic, gateway, LINK_DELAY)
+            .record_round_trip(gateway, LINK_DELAY)
     });
     renewal.channel.traffic.set_open_gateways(vec![0, 1].into());
     robot
