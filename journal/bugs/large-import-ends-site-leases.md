@@ -1,6 +1,6 @@
 # An import of thousands of robots ends the leases of their site's running robots
 
-- **Status:** fixed up to 5,000 robots at 2 Mbit/s, and shortened beyond that
+- **Status:** open
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a site's uplink needs "2 Mbit/s in an incident, whatever its number of robots" (`docs/deployment.md`).
 - **Symptom:** with one gateway behind 2 Mbit/s and no fault, a running robot has no lease for 2 s after an import of 2,000 robots into
@@ -8,15 +8,10 @@
   Release 0.3.0 has the bug too.
 - **Cause:** all seven feeds sent the whole update at once. For 10,000 robots, the sockets' counters showed about 0.6 MB on each, and
   leases resumed when the fifth copy was complete.
-- **Fix:** each replica sends one [Reed-Solomon shard](../../docs/protocol/feed.md#shards) of a large update, and any five restore it.
-  The correct replicas' shards need no request or timeout. An update with a removal is still sent whole, and a later revocation's
-  notices do not wait for the shards.
+- **Attempt:** each replica sent one [Reed-Solomon shard](../../experiments/sharded-updates/README.md) of a large update, and any five restored it. The
+  table shows the gain. It was undone, because [one late shard started a loop of snapshots](late-shard-starts-snapshot-loop.md), even for small imports.
 - **Rejected:** one source for the update, which could trickle it. Three sources need 7 s for 10,000 robots, by their bytes.
-- **Cost:** two messages and a filter field in `qlease-feed/2`, and the library `reed-solomon-simd`. If over two feeds fail during such
-  an update, the gateway needs a snapshot, which a lying replica can then delay by up to 2 s more. `qlease-chaos` turns shards off, because its
-  checker reads whole updates, and the simulator does not request them.
-- **Tests:** `testing/regressions/transport/large-import-crosses-uplink-seven-times.py` and `crates/server/gateway/tests/core/shards.rs`.
-  `testing/regressions/transport/large-import-ends-site-leases.py` now allows no gap instead of 3 s, and is still expected to fail.
+- **Test:** `testing/regressions/transport/large-import-ends-site-leases.py`, expected to fail.
 
 | Imported robots | Without a lease before | With shards |
 |--:|--:|--:|
@@ -24,7 +19,7 @@
 | 5,000 | not measured | 0 s |
 | 10,000 | 12 to 17 s | 0.8 to 2.3 s, also with one or two replicas killed |
 
-## What remains
 
-One copy of 10,000 grants already takes most of a lease at 2 Mbit/s. A block that also removes a grant of the site still costs seven copies.
+
+One copy of 10,000 grants already takes most of a lease at 2 Mbit/s. With shards, a block that also removed a grant of the site still cost seven copies.
 Replicas of 0.3.0 send whole updates: with two of them the gap was 8 s.

@@ -145,11 +145,7 @@ impl Feed {
                 self.epoch = *epoch;
                 None
             }
-            FeedMessage::Time { .. }
-            | FeedMessage::UnknownSite
-            | FeedMessage::Refused(_)
-            | FeedMessage::UpdateManifest(_)
-            | FeedMessage::UpdateShard(_) => None,
+            FeedMessage::Time { .. } | FeedMessage::UnknownSite | FeedMessage::Refused(_) => None,
         }
     }
 

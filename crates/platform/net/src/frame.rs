@@ -154,10 +154,6 @@ impl FrameWriter {
             length: frame.len(),
             limit: u32::MAX as usize,
         })?;
-        // The peer cannot read earlier frames before their whole TLS record has arrived.
-        if frame.len() >= BUFFER_BYTES && !self.stream.buffer().is_empty() {
-            self.stream.flush().await?;
-        }
         self.stream.write_u32_le(length).await?;
         if frame.len() < self.paced_size_min {
             return Ok(self.stream.write_all(frame).await?);

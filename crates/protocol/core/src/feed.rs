@@ -13,7 +13,6 @@ use core::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
 use self::datagram::{ChainTag, DatagramRoute};
-use crate::bundle::REPLICA_COUNT_MAX;
 use crate::codec::{create_data_error, read_bounded_vec, read_element_count};
 use crate::merkle::LEAF_COUNT_MAX;
 use crate::{
@@ -35,9 +34,6 @@ pub const SNAPSHOT_REMOVAL_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
 
 /// The most changes in a [`SiteUpdate`]: one for each grant index.
 const CHANGE_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
-
-/// The largest encoded [`SiteUpdate`] in bytes that is sent as shards.
-pub const SHARDED_UPDATE_SIZE_MAX: usize = 16 << 20;
 
 /// How many epoch changes a subscription gets beyond its epoch: half of a replica's send queue.
 pub const EPOCH_WINDOW: u32 = 72;
@@ -86,8 +82,6 @@ pub struct FeedFilter {
     pub is_throttled: bool,
     /// Defers the attestations of a datagram route for this long after [`FeedMessage::CurrentEpoch`].
     pub epoch_delay_ms: u16,
-    /// Replaces a large update without removals by its manifest and the replica's shard.
-    pub accepts_shards: bool,
 }
 
 /// A message from a replica to a gateway.
@@ -123,10 +117,6 @@ pub enum FeedMessage {
     OverlapExtension(ChainTag, ChainExtension),
     /// The epoch of the replica's later attestations.
     CurrentEpoch(Epoch),
-    /// Replaces a [`FeedMessage::Update`], together with the next [`FeedMessage::UpdateShard`].
-    UpdateManifest(UpdateManifest),
-    /// The sender's shard of the last manifest on this connection.
-    UpdateShard(Vec<u8>),
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.
@@ -151,29 +141,6 @@ pub struct SiteUpdate {
     /// The new content of each changed index, applied in order. `None` deletes the grant.
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, CHANGE_COUNT_MAX>")]
     pub changes: Vec<(GrantIndex, Option<Grant>)>,
-}
-
-/// Describes an encoded [`SiteUpdate`] that is split into one Reed-Solomon shard for each replica.
-/// The shards of any quorum restore it. Those of the first quorum are the encoding, padded with zeros.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct UpdateManifest {
-    /// The header of the new version. It has no removals.
-    pub header: SiteHeader,
-    /// The size of the encoded update in bytes.
-    pub update_size: u32,
-    /// The result of [`compute_shard_hash`] for each replica's shard.
-    #[borsh(deserialize_with = "read_bounded_vec::<_, _, REPLICA_COUNT_MAX>")]
-    pub shard_hashes: Vec<Digest>,
-}
-
-/// Returns the size in bytes of each shard of an update. The code has symbols of two bytes.
-pub fn compute_shard_size(update_size: usize, quorum_size: usize) -> usize {
-    update_size.div_ceil(quorum_size).next_multiple_of(2)
-}
-
-/// Computes the hash by which an [`UpdateManifest`] names `shard`.
-pub fn compute_shard_hash(shard: &[u8]) -> Digest {
-    Digest::compute("qlease/update-shard", shard)
 }
 
 /// One whole version of a site.

@@ -11,7 +11,6 @@ use qlease_core::{
 use qlease_registry::{ClientResponse, DecisionRecord, GatewayKeys, ReplicaStatus, Response};
 
 use crate::link::{ClientId, LinkId, Transmit};
-use crate::sharded_update::ShardedUpdate;
 
 /// R8: how long a revocation may stay uncommitted before the replica stops attesting its site.
 pub(crate) const REVOCATION_DEADLINE: Duration = Duration::from_secs(3);
@@ -58,8 +57,6 @@ pub(crate) struct CommittedHeader {
     pub(crate) header_hash: Digest,
     /// The encoded update for gateways, or `None` for a version that was loaded from storage.
     pub(crate) update_frame: Option<Bytes>,
-    /// Replaces `update_frame` for the gateways that accept shards.
-    pub(crate) sharded_update: Option<Box<ShardedUpdate>>,
 }
 
 #[derive(Debug, Default)]

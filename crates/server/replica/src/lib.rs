@@ -21,7 +21,6 @@ mod metrics;
 mod options;
 mod replica;
 mod runtime;
-pub mod sharded_update;
 pub mod storage;
 
 pub use attester::AttestationSchedule;

@@ -118,7 +118,7 @@ impl Environment for FaultyEnvironment {
                 .get()?
                 .send_frames(link, None, frames, &behaviours);
         }
-        Some(rewriter::disable_shards(link, frame))
+        Some(frame)
     }
 
     fn filter_outbound(&self, link: LinkId, frame: Bytes) -> Option<Bytes> {

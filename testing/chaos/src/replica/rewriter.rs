@@ -184,17 +184,6 @@ impl FrameRewriter {
     }
 }
 
-/// Clears `accepts_shards` if `frame` sets a filter, because the checker needs the grants of each update.
-pub(crate) fn disable_shards(link: LinkId, frame: Bytes) -> Bytes {
-    if let LinkId::Gateway(_) = link
-        && let Some(FeedRequest::SetFilter(mut filter)) = decode_frame(&frame)
-    {
-        filter.accepts_shards = false;
-        return codec::encode(&FeedRequest::SetFilter(filter)).into();
-    }
-    frame
-}
-
 fn decode_frame<T: BorshDeserialize>(frame: &[u8]) -> Option<T> {
     codec::decode(frame, frame.len()).ok()
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use qlease_clock::read_monotonic_time;
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::datagram::FEED_DATAGRAM_SIZE_MAX;
-use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedFilter, FeedMessage, FeedRequest};
+use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, PublicKey, ReplicaId};
 use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError, Protocol};
@@ -116,15 +116,9 @@ impl FeedLink {
     }
 
     pub(super) fn send_request(&mut self, now: MonotonicTime, request: &FeedRequest) {
-        let request = match *request {
-            FeedRequest::SetFilter(_) if !self.supports_filters => return,
-            // The protocol that has filters also has shards, and the subscriber always accepts them.
-            FeedRequest::SetFilter(filter) => &FeedRequest::SetFilter(FeedFilter {
-                accepts_shards: true,
-                ..filter
-            }),
-            _ => request,
-        };
+        if matches!(request, FeedRequest::SetFilter(_)) && !self.supports_filters {
+            return;
+        }
         self.last_request_time = now;
         // A failure closes the connection, and the next one starts with a subscription.
         let _ = self.link.try_send(codec::encode(request).into());
@@ -152,7 +146,6 @@ impl FeedLink {
         match event {
             FeedInput::Connected(socket, peer_key, protocol) => {
                 self.supports_filters = *protocol == Protocol::Feed;
-                self.send_request(now, &FeedRequest::SetFilter(FeedFilter::default()));
                 self.peer = Some((peer_key.clone(), now));
                 (self.socket, self.unanswered_probe_count) = (socket.clone(), 0)
             }

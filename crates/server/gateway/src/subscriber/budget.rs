@@ -139,23 +139,13 @@ impl Subscriber {
         else {
             return;
         };
-        self.credit_update_size(last.version, headers.len(), size);
-    }
-
-    /// Credits `version_count` versions up to `last_version`, whose merged update has `size` bytes.
-    pub(super) fn credit_update_size(
-        &mut self,
-        last_version: SiteVersion,
-        version_count: usize,
-        size: usize,
-    ) {
-        self.credited_version = last_version;
+        self.credited_version = last.version;
         let overlap_credit = self.compute_tick_credit(OVERLAP_CREDIT).unwrap_or(0);
-        let credit = version_count * (self.get_signature_credit() + overlap_credit);
+        let credit = headers.len() * (self.get_signature_credit() + overlap_credit);
         for feed in &mut self.feeds {
             feed.budget.add_credit(credit);
             feed.budget
-                .credit_updates(last_version, size * version_count.min(MERGED_COUNT_MAX));
+                .credit_updates(last.version, size * headers.len().min(MERGED_COUNT_MAX));
         }
     }
 

@@ -53,7 +53,6 @@ impl Subscriber {
             version_min: self.site_sync.get_version(),
             is_throttled: self.throttle_deadline.is_some(),
             epoch_delay_ms: epoch_delay_ms * u16::from(self.has_epoch_delays),
-            ..FeedFilter::default()
         };
         let feed = &mut self.feeds[usize::from(replica.0)];
         let connection = &mut feed.connection;

@@ -8,7 +8,6 @@ mod budget;
 mod datagrams;
 mod epochs;
 mod filters;
-mod shards;
 mod site_sync;
 mod standby;
 mod state;
@@ -21,9 +20,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::feed::{
-    FeedFilter, FeedMessage, FeedRefusal, FeedRequest, NO_EPOCH_CHANGES, SiteUpdate, UpdateManifest,
-};
+use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal, FeedRequest, NO_EPOCH_CHANGES};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
     Digest, MonotonicTime, ReplicaId, SignedTime, SiteId, SiteVersion, TimeNonce, TrustBundle,
@@ -34,7 +31,6 @@ use self::attestations::AttestationLog;
 use self::budget::Budget;
 use self::datagrams::DatagramPath;
 use self::epochs::FeedEpoch;
-use self::shards::ShardQueue;
 use self::site_sync::SiteSync;
 use self::standby::FeedDelays;
 use self::state::FeedEvent;
@@ -106,7 +102,6 @@ struct Feed {
     state: FeedState,
     connection: Connection,
     attestations: AttestationLog,
-    shards: ShardQueue,
     delays: FeedDelays,
     suspensions: SuspensionBackoff,
     budget: Budget,
@@ -120,8 +115,6 @@ struct Connection {
     path: DatagramPath,
     epoch: FeedEpoch,
     expected: ExpectedMessages,
-    /// The manifest whose shard is still arriving.
-    manifest: Option<UpdateManifest>,
     /// The last filter that was requested.
     filter: FeedFilter,
     /// When the replica is asked to sign the open time batch, if that still lacks a quorum.
@@ -144,8 +137,6 @@ pub(crate) struct Subscriber {
     publication_deadline: Option<MonotonicTime>,
     feeds: [Feed; REPLICA_COUNT_MAX],
     site_sync: SiteSync,
-    /// The period in which shards arrive. No snapshot competes with them for the uplink.
-    shard_transfer: Option<std::ops::Range<MonotonicTime>>,
     time_batcher: TimeBatcher,
     credited_version: SiteVersion,
     tick_credit_time: Option<MonotonicTime>,
@@ -187,7 +178,6 @@ impl Subscriber {
             bundle,
             feeds: Default::default(),
             site_sync: SiteSync::new(site),
-            shard_transfer: None,
             time_batcher: TimeBatcher::default(),
             requests: VecDeque::new(),
             publications: VecDeque::new(),
@@ -327,12 +317,20 @@ impl Subscriber {
                 Err(FeedError::UnexpectedExtension) => return Ok(()),
                 result => result?,
             },
-            FeedMessage::Update(update) => return self.handle_update(replica, update),
-            FeedMessage::UpdateManifest(manifest) => {
-                self.handle_manifest(replica, manifest);
-                return Ok(());
+            FeedMessage::Update(update) => {
+                if self.site_sync.count_other_senders(replica, &update)
+                    == self.bundle.get_fault_count_max()
+                {
+                    // Faulty replicas can confirm a later version first. The certificate then credits both.
+                    if update.header.version == self.credited_version.next() {
+                        self.credit_versions(std::slice::from_ref(&update.header), &update.changes);
+                    }
+                    self.publications
+                        .push_back(Publication::Committed(update.clone()));
+                }
+                self.site_sync.insert_update(replica, update);
+                return self.advance_site();
             }
-            FeedMessage::UpdateShard(shard) => return self.handle_shard(replica, shard),
             FeedMessage::Snapshot(snapshot) => {
                 self.site_sync.insert_snapshot(replica, snapshot)?;
                 return self.advance_site();
@@ -381,20 +379,6 @@ impl Subscriber {
         Ok(())
     }
 
-    fn handle_update(&mut self, replica: ReplicaId, update: SiteUpdate) -> Result<(), FeedError> {
-        if self.site_sync.count_other_senders(replica, &update) == self.bundle.get_fault_count_max()
-        {
-            // Faulty replicas can confirm a later version first. The certificate then credits both.
-            if update.header.version == self.credited_version.next() {
-                self.credit_versions(std::slice::from_ref(&update.header), &update.changes);
-            }
-            self.publications
-                .push_back(Publication::Committed(update.clone()));
-        }
-        self.site_sync.insert_update(replica, update);
-        self.advance_site()
-    }
-
     fn handle_attested_header(&mut self, attested_hash: Digest) -> Result<(), FeedError> {
         if attested_hash == self.site_sync.get_header_hash() {
             self.publish_attestations();
@@ -414,10 +398,25 @@ impl Subscriber {
     pub(crate) fn handle_timeout(&mut self, now: MonotonicTime) {
         self.publication_deadline.take_if(|time| *time <= now);
         self.handle_transport_timeout(now);
-        self.update_shard_transfer(now);
-        if self.shard_transfer.is_none() {
-            self.request_due_snapshot(now);
+        if self.site_sync.is_first_request_due() && self.is_certificate_stale(now) {
+            self.site_sync.record_outage();
         }
+        let snapshot_source = self.site_sync.choose_snapshot_source(
+            now,
+            self.bundle.get_fault_count_max(),
+            |replica, header_hash| {
+                let feed = &self.feeds[usize::from(replica.0)];
+                feed.state.is_connected() && feed.attestations.find_candidate(header_hash).is_some()
+            },
+        );
+        if let Some(replica) = snapshot_source {
+            self.feeds[usize::from(replica.0)]
+                .connection
+                .expected
+                .snapshot_count += 1;
+            self.requests.push_back((replica, FeedRequest::GetSnapshot));
+        }
+
         if self.time_batcher.close_batch(now).is_some() {
             self.schedule_time_requests(now);
         }
@@ -439,30 +438,9 @@ impl Subscriber {
         }
     }
 
-    fn request_due_snapshot(&mut self, now: MonotonicTime) {
-        if self.site_sync.is_first_request_due() && self.is_certificate_stale(now) {
-            self.site_sync.record_outage();
-        }
-        let snapshot_source = self.site_sync.choose_snapshot_source(
-            now,
-            self.bundle.get_fault_count_max(),
-            |replica, header_hash| {
-                let feed = &self.feeds[usize::from(replica.0)];
-                feed.state.is_connected() && feed.attestations.find_candidate(header_hash).is_some()
-            },
-        );
-        if let Some(replica) = snapshot_source {
-            self.feeds[usize::from(replica.0)]
-                .connection
-                .expected
-                .snapshot_count += 1;
-            self.requests.push_back((replica, FeedRequest::GetSnapshot));
-        }
-    }
-
     pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
         [
-            self.poll_snapshot_timeout(),
+            self.site_sync.poll_timeout(),
             self.time_batcher.poll_timeout(),
             self.poll_quorum_timeout(),
             self.publication_deadline,
@@ -511,7 +489,6 @@ impl Subscriber {
                     for feed in &mut self.feeds {
                         feed.attestations
                             .remove_before(self.site_sync.get_header_hash());
-                        feed.shards.remove_versions(self.site_sync.get_version());
                     }
                     // This drops older headers that reached their quorum after the new one.
                     self.site_sync.retain_certified_hashes(|&hash| {

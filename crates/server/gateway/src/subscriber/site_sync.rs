@@ -42,7 +42,7 @@ const SINGLE_SOURCE_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default)]
 struct Source {
-    /// In order of version, each with the hash of its header.
+    /// In order of arrival, each with the hash of its header.
     updates: VecDeque<(Digest, SiteUpdate)>,
     /// With the hash of its last header.
     snapshot: Option<(Digest, SiteSnapshot)>,
@@ -160,10 +160,7 @@ impl SiteSync {
             return;
         }
         let updates = &mut self.sources[usize::from(replica.0)].updates;
-        // An update that was restored from shards can follow later ones.
-        let index =
-            updates.partition_point(|(_, queued)| queued.header.version <= update.header.version);
-        updates.insert(index, (update.header.compute_hash(), update));
+        updates.push_back((update.header.compute_hash(), update));
         let mut change_count = 0;
         let retained = updates
             .iter()

@@ -83,15 +83,7 @@ impl ExpectedMessages {
                 self.version = Some(update.header.version);
                 return Charge::Update(update.header.version);
             }
-            FeedMessage::UpdateManifest(manifest)
-                if Some(manifest.header.version) > self.version =>
-            {
-                self.version = Some(manifest.header.version);
-            }
-            FeedMessage::UpdateShard(_) => return Charge::Update(self.version.unwrap_or_default()),
-            FeedMessage::Update(_) | FeedMessage::UpdateManifest(_) => {
-                self.violation = Some(Violation::RepeatedUpdate)
-            }
+            FeedMessage::Update(_) => self.violation = Some(Violation::RepeatedUpdate),
             _ => {}
         }
         Charge::Normal

@@ -13,7 +13,6 @@ mod renewal;
 mod routes;
 mod scripted_fleet;
 mod sessions;
-mod shards;
 mod signers;
 mod standby;
 mod synchronization;

@@ -8,7 +8,6 @@ use qlease_core::{Grant, GrantIndex, SiteVersion};
 
 use crate::harness::{ALL, TestRobot};
 use crate::scripted_fleet::{ScriptedFleet, create_keyed_grant};
-use crate::shards::create_shard_messages;
 
 #[test]
 fn notice_goes_twice_to_the_robot_and_the_holders_of_its_proofs_even_if_revoked() {
@@ -108,22 +107,6 @@ fn notice_needs_equal_updates_of_three_replicas_but_no_certificate() {
     fleet.assert_deliveries(0, &["0: Removed 0 v2, Removed 0 v2"]);
     fleet.harness.send_attestations(2..7);
     fleet.assert_deliveries(1000, &[]);
-}
-
-#[test]
-fn notice_does_not_wait_for_the_shards_of_an_earlier_version() {
-    let mut fleet = ScriptedFleet::new(2);
-    let import = fleet
-        .harness
-        .commit_version(0..0, (40..1000).map(qlease_fixtures::create_grant));
-    let revocation = FeedMessage::Update(fleet.harness.commit_version(0..1, []));
-    for replica in 0..3 {
-        let [manifest, shard] = create_shard_messages(&fleet.harness, replica, &import);
-        for message in [manifest, shard, revocation.clone()] {
-            fleet.harness.send_feed_message(replica, message).unwrap();
-        }
-    }
-    fleet.assert_deliveries(0, &["0: Removed 0 v3"]);
 }
 
 #[test]

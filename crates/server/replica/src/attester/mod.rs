@@ -390,9 +390,7 @@ impl Attester {
             self.stored_block.height,
         );
         if let Some(frame) = &version.update_frame {
-            let shard_messages =
-                (version.sharded_update).map(|update| update.create_messages(self.replica));
-            site.broadcast_update(frame, shard_messages, &mut self.outbox);
+            site.broadcast_frame(frame, &mut self.outbox);
         }
         // R1: attesting every version leaves replicas at different heights one version in common.
         self.attest_sites(now, id..=id);

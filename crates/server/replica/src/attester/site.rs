@@ -267,26 +267,7 @@ impl SiteAttester {
         }
     }
 
-    /// Sends `shard_messages`, if any, to the subscribers that accept them, and `frame` to the others.
-    pub(super) fn broadcast_update(
-        &self,
-        frame: &Bytes,
-        shard_messages: Option<[FeedMessage; 2]>,
-        outbox: &mut Outbox,
-    ) {
-        let Some(messages) = shard_messages else {
-            return self.broadcast_frame(frame, outbox);
-        };
-        let (shard_links, other_links): (Vec<_>, Vec<_>) =
-            select_receivers(&self.subscribers, self.version, false)
-                .partition(|link| self.subscribers[link].accepts_shards);
-        outbox.send_frame(other_links, frame);
-        for message in &messages {
-            outbox.send_frame(shard_links.iter().copied(), &encode_frame(message));
-        }
-    }
-
-    fn broadcast_frame(&self, frame: &Bytes, outbox: &mut Outbox) {
+    pub(super) fn broadcast_frame(&self, frame: &Bytes, outbox: &mut Outbox) {
         outbox.send_frame(
             select_receivers(&self.subscribers, self.version, false),
             frame,

@@ -19,7 +19,6 @@ use crate::ReplicaError;
 use crate::event::CommittedHeader;
 use crate::link::encode_frame;
 use crate::message::Payload;
-use crate::sharded_update::ShardedUpdate;
 use crate::storage::{Storage, StorageError, Table, View, Write};
 
 /// Headers kept per site for restarting gateways: 6.5 s of a site that changes in 40
@@ -245,7 +244,6 @@ impl State {
                 version: site.get_header().version,
                 header_hash: site.get_header().compute_hash(),
                 update_frame: None,
-                sharded_update: None,
             })
             .collect()
     }
@@ -282,8 +280,6 @@ impl State {
             site: header.site,
             version: header.version,
             header_hash: header.compute_hash(),
-            sharded_update: ShardedUpdate::from_update(&update, self.registry.get_trust_bundle())
-                .map(Box::new),
             update_frame: Some(encode_frame(&FeedMessage::Update(update))),
         }
     }
