@@ -41,7 +41,6 @@ impl Subscriber {
         // A starting gateway underestimates a queue, because it has not seen the idle uplink.
         if self.compute_queue_delay() >= CONGESTION_DELAY_MIN
             || self.site_sync.is_first_snapshot_slow()
-            || self.site_sync.has_outage()
         {
             self.throttle_deadline = Some(now + THROTTLE_DURATION);
         }

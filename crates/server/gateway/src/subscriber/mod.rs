@@ -46,9 +46,6 @@ use crate::catalog::Publication;
 const IDLE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 const IDLE_INTERVAL_COUNT: u16 = 4;
 
-/// After this long without a quorum of chain values, leases of the default duration have expired.
-const OUTAGE_DURATION_MIN: Duration = Duration::from_secs(3);
-
 /// The most time requests to a replica that has sent nothing since. Without this limit, a replica
 /// that resumes from a long pause would first sign a backlog of useless batches.
 const UNANSWERED_COUNT_MAX: u8 = 4;
@@ -398,9 +395,6 @@ impl Subscriber {
     pub(crate) fn handle_timeout(&mut self, now: MonotonicTime) {
         self.publication_deadline.take_if(|time| *time <= now);
         self.handle_transport_timeout(now);
-        if self.site_sync.is_first_request_due() && self.is_certificate_stale(now) {
-            self.site_sync.record_outage();
-        }
         let snapshot_source = self.site_sync.choose_snapshot_source(
             now,
             self.bundle.get_fault_count_max(),
@@ -466,16 +460,6 @@ impl Subscriber {
             return None;
         }
         self.publications.pop_front()
-    }
-
-    fn is_certificate_stale(&self, now: MonotonicTime) -> bool {
-        let header_hash = self.site_sync.get_header_hash();
-        let arrival_times = self
-            .feeds
-            .each_ref()
-            .map(|feed| Some(feed.attestations.find_candidate(header_hash)?.arrival_time));
-        select_largest(arrival_times, self.bundle.get_quorum_size())
-            .is_none_or(|time| now >= time + OUTAGE_DURATION_MIN)
     }
 
     fn advance_site(&mut self) -> Result<(), FeedError> {

@@ -4,8 +4,6 @@
 //! that links it to the current version, or to a snapshot, is applied to a copy of the tree and
 //! checked against the header's root. If no queue does, one attester after another is asked for a
 //! snapshot. A faulty replica can therefore neither change the grants nor block a version.
-//!
-//! A gateway counts as starting until its first version, and again after an outage of its feeds.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -73,10 +71,8 @@ pub(super) struct SiteSync {
     certified_hashes: VecDeque<Digest>,
     next_snapshot_time: MonotonicTime,
     snapshot_timeout: Duration,
-    /// The end of [`SINGLE_SOURCE_DURATION`], from the first request at the current version.
+    /// The end of [`SINGLE_SOURCE_DURATION`], from the first request.
     single_source_deadline: Option<MonotonicTime>,
-    /// Whether the current version's leases had expired before that request.
-    has_outage: bool,
     /// Rotates the snapshot source. It starts at the site ID to spread sites over the replicas.
     snapshot_counter: usize,
 }
@@ -93,7 +89,6 @@ impl SiteSync {
             next_snapshot_time: MonotonicTime::ZERO,
             snapshot_timeout: FIRST_SNAPSHOT_TIMEOUT,
             single_source_deadline: None,
-            has_outage: false,
             snapshot_counter: site.0 as usize,
         }
     }
@@ -105,27 +100,7 @@ impl SiteSync {
     /// Returns whether the first snapshot arrives so slowly that progress was reported.
     pub(super) fn is_first_snapshot_slow(&self) -> bool {
         let has_progress = |source: &Source| source.progress_deadline > MonotonicTime::ZERO;
-        self.is_starting() && self.sources.iter().any(has_progress)
-    }
-
-    fn is_starting(&self) -> bool {
-        self.version == SiteVersion::default() || self.has_outage
-    }
-
-    /// Returns whether a snapshot is needed, and none was requested at the current version.
-    pub(super) fn is_first_request_due(&self) -> bool {
-        !self.certified_hashes.is_empty() && self.single_source_deadline.is_none()
-    }
-
-    /// Makes the gateway count as starting until the next version.
-    pub(super) fn record_outage(&mut self) {
-        self.has_outage = true;
-        // All feeds reconnect at once, so the first bytes wait behind a full queue.
-        self.snapshot_timeout = SNAPSHOT_TIMEOUT_MAX;
-    }
-
-    pub(super) fn has_outage(&self) -> bool {
-        self.has_outage
+        self.version == SiteVersion::default() && self.sources.iter().any(has_progress)
     }
 
     pub(super) fn get_header_hash(&self) -> Digest {
@@ -223,7 +198,6 @@ impl SiteSync {
         self.tree = transition.tree.clone();
         self.certified_hashes.remove(target_index);
         self.snapshot_timeout = SNAPSHOT_TIMEOUT_MIN;
-        (self.single_source_deadline, self.has_outage) = (None, false);
         self.next_snapshot_time = MonotonicTime::ZERO;
         let is_newer = |header: &SiteHeader| header.version > self.version;
         for source in &mut self.sources {
@@ -276,7 +250,7 @@ impl SiteSync {
         let is_sending =
             |replica: &ReplicaId| now < self.sources[usize::from(replica.0)].progress_deadline;
         let deadline = *(self.single_source_deadline).get_or_insert(now + SINGLE_SOURCE_DURATION);
-        let is_starting = self.is_starting() && now < deadline;
+        let is_starting = self.version == SiteVersion::default() && now < deadline;
         let sender_count_max = if is_starting { 0 } else { fault_count_max };
         if replicas.clone().filter(is_sending).count() > sender_count_max {
             return None;
