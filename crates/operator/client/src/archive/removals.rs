@@ -42,6 +42,8 @@ pub struct LastEnrolment {
     pub site_id: SiteId,
     pub labels: Labels,
     pub zones: ZoneSet,
+    /// The keys that rotations have replaced since the enrolment.
+    pub replaced_key_hashes: Vec<Digest>,
     /// The log sequence of the last move out of each site.
     pub site_removal_sequences: BTreeMap<SiteId, u64>,
     /// The log sequence of the last removal or move out of each zone.
@@ -165,6 +167,7 @@ impl RemovalHistory {
                     site_id: *site_id,
                     labels: labels.clone(),
                     zones: zones.clone(),
+                    replaced_key_hashes: Vec::new(),
                     site_removal_sequences: BTreeMap::new(),
                     zone_removal_sequences: BTreeMap::new(),
                     released_retirement_sequence: previous
@@ -172,7 +175,11 @@ impl RemovalHistory {
                 };
                 self.enrolments.insert(robot_id.clone(), enrolment);
             }
-            (RobotAction::RotateKey { key_hash, .. }, Some(last)) => last.key_hash = *key_hash,
+            (RobotAction::RotateKey { key_hash, .. }, Some(last)) => {
+                last.replaced_key_hashes.reserve_exact(1);
+                last.replaced_key_hashes.push(last.key_hash);
+                last.key_hash = *key_hash;
+            }
             (RobotAction::Move { site_id, zones, .. }, Some(last)) => {
                 let is_other_site = last.site_id != *site_id;
                 if is_other_site {

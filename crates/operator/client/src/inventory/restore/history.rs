@@ -41,7 +41,8 @@ pub struct RestoreHistory {
 #[derive(Debug, Default)]
 pub(super) struct RobotHistory {
     pub(super) is_changed_by_operator: bool,
-    pub(super) is_last_changed_by_restore: bool,
+    /// Whether a restore changed the ID, and no operator has reinstated or released it since.
+    pub(super) is_unreviewed: bool,
     pub(super) is_released: bool,
     /// The restored log sequence at the ID's first retirement or release. A restore can have skipped
     /// the removals after it.
@@ -148,7 +149,10 @@ impl RestoreHistory {
             let robot = self.robots.entry(change.robot_id.clone()).or_default();
             robot.is_changed_by_operator |= !is_restore;
             robot.restored_sequence = robot.restored_sequence.max(backup_sequence);
-            robot.is_last_changed_by_restore = is_restore;
+            robot.is_unreviewed = match change.action {
+                RobotAction::Reinstate { .. } | RobotAction::Release { .. } => false,
+                _ => robot.is_unreviewed || is_restore,
+            };
             if let RobotAction::Retire
             | RobotAction::RetireInactive { .. }
             | RobotAction::Release { .. } = change.action

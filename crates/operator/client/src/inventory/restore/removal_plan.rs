@@ -177,7 +177,7 @@ impl RemovalPlanner<'_, '_> {
         }
         // An earlier restore only revoked the robot, and no operator has decided since.
         if conflict.is_none()
-            && robot.is_last_changed_by_restore
+            && robot.is_unreviewed
             && current.status == RobotStatus::Revoked
             && current.enrolment.is_some()
             && (self.has_released_retirement(robot_id, robot, 0)
@@ -196,11 +196,16 @@ impl RemovalPlanner<'_, '_> {
         robot: &RobotHistory,
         start_sequence: u64,
     ) -> bool {
-        (self.archive.removals.get_last_enrolment(robot_id))
-            .is_some_and(|last| last.released_retirement_sequence > start_sequence)
+        let Some(last) = self.archive.removals.get_last_enrolment(robot_id) else {
+            return false;
+        };
+        let has_successor_key = self.get_backup_enrolment(robot_id).is_some()
+            && (robot.key_hashes.iter()).any(|key_hash| {
+                *key_hash == last.key_hash || last.replaced_key_hashes.contains(key_hash)
+            });
+        last.released_retirement_sequence > start_sequence
             && (robot.key_hashes.iter()).any(|key_hash| self.retired_keys.contains(key_hash))
-            && (self.get_backup_enrolment(robot_id))
-                .is_none_or(|granted| !robot.key_hashes.contains(&granted.key_hash))
+            && !has_successor_key
     }
 
     /// Returns whether the new cluster has released `robot_id`, and given it no key of the backup since.

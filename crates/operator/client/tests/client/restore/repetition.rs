@@ -468,3 +468,81 @@ async fn a_site_operator_cannot_suppress_a_revocation_by_imitating_a_restore() {
     restore_backup(&backup, &target, ActiveRobots::Active).await;
     assert_eq!(get_status(), Revoked);
 }
+
+/// Applies to robot `a` the action that `create_action` returns for its current version.
+fn apply_action(cluster: &MockCluster, create_action: impl FnOnce(u64) -> RobotAction) {
+    let version = get_record(&cluster.lock_state().registry, &"a".parse().unwrap()).version;
+    let command = create_robot_command("a", create_action(version));
+    assert!(apply_command(cluster, command, "")[0].is_applied());
+}
+
+fn rotate_key(cluster: &MockCluster, key_name: &str) {
+    apply_action(cluster, |expected_version| RobotAction::RotateKey {
+        expected_version,
+        key_hash: hash_key(key_name),
+    });
+}
+
+async fn restore_and_list_conflicts(source: &MockCluster, target: &MockCluster) -> Vec<Conflict> {
+    let backup = create_backup(source).await;
+    let (conflicts, _) = restore_with_client(&backup, &target.client, ActiveRobots::Active).await;
+    conflicts.into_values().collect()
+}
+
+#[tokio::test]
+async fn a_skipped_retirement_is_listed_until_the_robot_is_reinstated() {
+    let (source, target) = (MockCluster::start().await, start_target(2).await);
+    source.enrol_robot("a").await;
+    restore_and_list_conflicts(&source, &target).await;
+    apply_action(&source, |_| RobotAction::Retire);
+    rotate_key(&target, "target");
+    let expected = [Conflict::RetirementSkipped];
+    assert_eq!(restore_and_list_conflicts(&source, &target).await, expected);
+
+    apply_action(&target, |expected_version| RobotAction::SetLabels {
+        expected_version,
+        labels: Labels::from_pairs([("firmware", "2")]).unwrap(),
+    });
+    assert_eq!(restore_and_list_conflicts(&source, &target).await, expected);
+    target.revoke_robot("a").await;
+    assert_eq!(restore_and_list_conflicts(&source, &target).await, expected);
+
+    apply_action(&target, |expected_version| RobotAction::Reinstate {
+        expected_version,
+    });
+    target.revoke_robot("a").await;
+    assert_eq!(restore_and_list_conflicts(&source, &target).await, []);
+}
+
+#[tokio::test]
+async fn a_retirement_is_not_listed_as_skipped_for_the_successor() {
+    for (is_successor_restored, expected) in
+        [(true, None), (false, Some(Conflict::RetirementSkipped))]
+    {
+        let (source, target) = (MockCluster::start().await, start_target(2).await);
+        source.enrol_robot("a").await;
+        let mut first_backup = create_backup(&source).await;
+        apply_action(&source, |_| RobotAction::Retire);
+        apply_action(&source, |expected_version| RobotAction::Release {
+            expected_version,
+        });
+        apply_action(&source, |expected_version| RobotAction::Enrol {
+            expected_version,
+            key_hash: hash_key("successor"),
+            site_id: SiteId::from_name("north"),
+            zones: create_zones(&[0]),
+            labels: Labels::default(),
+        });
+        if is_successor_restored {
+            first_backup = create_backup(&source).await;
+        }
+        restore_backup(&first_backup, &target, ActiveRobots::Active).await;
+        rotate_key(&source, "source");
+        source.revoke_robot("a").await;
+        rotate_key(&target, "target");
+        let conflicts = restore_and_list_conflicts(&source, &target).await;
+        assert_eq!(conflicts, [expected.unwrap_or(Conflict::Revoked)]);
+        let conflicts = restore_and_list_conflicts(&source, &target).await;
+        assert_eq!(conflicts, expected.as_slice());
+    }
+}
