@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qlease_core::Digest;
 use qlease_registry::{Enrolment, RobotAction, RobotChange, RobotRecord, RobotStatus};
 use serde::Serialize;
+use unicode_normalization::UnicodeNormalization;
 
 use super::{
     Inventory, InventoryRow, NamedEnrolment, RowError, create_changes, get_removal_action,
@@ -234,11 +235,14 @@ fn plan_update(
             zones,
         });
     }
-    if let Some(labels) = target
-        .labels
-        .clone()
-        .filter(|labels| *labels != current.labels)
-    {
+    // `decode_text` composes the file's text, but a stored label can be in any normalization form.
+    if let Some(labels) = target.labels.clone().filter(|labels| {
+        *labels != current.labels
+            && labels
+                .to_string()
+                .nfc()
+                .ne(current.labels.to_string().nfc())
+    }) {
         actions.push(RobotAction::SetLabels {
             expected_version: version + actions.len() as u64,
             labels,

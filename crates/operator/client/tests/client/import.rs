@@ -1,8 +1,8 @@
 //! Importing an inventory into a cluster that already has robots.
 
-use qlease_client::Selector;
 use qlease_client::inventory::{ExistingRobots, ImportPlan, plan_import};
-use qlease_registry::{RobotStatus, RulesVersion};
+use qlease_client::{Selector, parse_labels};
+use qlease_registry::{RobotAction, RobotChange, RobotStatus, RulesVersion};
 
 use crate::csv::parse_text;
 use crate::mock_cluster::{MockCluster, apply_changes};
@@ -185,5 +185,29 @@ async fn a_retired_row_does_not_retire_a_robot_that_was_enrolled_since_the_plan(
             .await
             .unwrap();
         assert_eq!(record.status, RobotStatus::Revoked, "{row}");
+    }
+}
+
+#[tokio::test]
+async fn a_label_in_decomposed_unicode_matches_its_own_row() {
+    let cluster = MockCluster::start().await;
+    cluster.enrol_robot("a").await;
+    let change = RobotChange {
+        robot_id: "a".parse().unwrap(),
+        action: RobotAction::SetLabels {
+            expected_version: 1,
+            labels: parse_labels("n=e\u{301}").unwrap(),
+        },
+    };
+    apply_changes(&cluster.client, vec![change]).await;
+    for (labels, expected_counts) in [
+        ("n=e\u{301}", (1, 0)),
+        ("n=\u{e9}", (1, 0)),
+        ("n=e", (0, 1)),
+    ] {
+        let row = format!("a,north,dock,KEY_A,{labels}");
+        let plan = import_rows(&cluster, &row, ExistingRobots::Reject).await;
+        let counts = (plan.unchanged_count, plan.errors.len());
+        assert_eq!(counts, expected_counts, "{labels:?}");
     }
 }
