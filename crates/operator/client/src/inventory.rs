@@ -15,7 +15,7 @@ use serde::Serialize;
 
 pub use self::csv_reader::{CSV_SIZE_MAX, CsvError, decode_text, parse_inventory};
 pub(crate) use self::csv_reader::{
-    DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name, read_records,
+    DELIMITERS, PREAMBLE_ROW_COUNT_MAX, is_inventory_column, normalize_column_name, read_records,
 };
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};

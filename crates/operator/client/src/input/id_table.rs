@@ -8,7 +8,9 @@ use qlease_core::{Digest, RobotId};
 use super::accounting::IdList;
 use super::comments::{is_comment, is_numbered_reference};
 use super::words::{EnrolledWords, format_ambiguous_text, has_digit, is_number, split_words};
-use crate::inventory::{DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name, read_records};
+use crate::inventory::{
+    DELIMITERS, PREAMBLE_ROW_COUNT_MAX, is_inventory_column, normalize_column_name, read_records,
+};
 
 /// Replaces the padding of a table that is aligned with spaces.
 const PADDING_DELIMITER: u8 = 0x1f;
@@ -92,17 +94,30 @@ pub(super) fn classify_column_name(name: &str) -> Option<ColumnEvidence> {
     }
 }
 
+/// Returns whether some, but not all, of the inventory column names in `row` are also robot IDs.
+fn is_header_with_enrolled_name(row: &StringRecord, enrolled: &EnrolledWords) -> bool {
+    let iter_names = || row.iter().filter(|cell| is_inventory_column(cell));
+    iter_names().any(|name| enrolled.contains_spelling(name))
+        && !iter_names().all(|name| enrolled.contains_spelling(name))
+}
+
 fn find_header(rows: &[StringRecord], delimiter: u8, enrolled: &EnrolledWords) -> Option<Header> {
     let has_id = |row: &StringRecord| {
-        row.iter().any(|cell| {
-            enrolled.resembles_id(cell) || is_number(cell) || enrolled.contains_spelling(cell)
-        })
+        let is_header = is_header_with_enrolled_name(row, enrolled);
+        row.iter()
+            .filter(|cell| !(is_header && is_inventory_column(cell)))
+            .any(|cell| {
+                enrolled.resembles_id(cell) || is_number(cell) || enrolled.contains_spelling(cell)
+            })
     };
     let first_id_row = rows.iter().position(has_id);
     let headers = rows.iter().enumerate().filter_map(|(row_index, names)| {
+        let precedes_ids = first_id_row == Some(row_index + 1)
+            || first_id_row.is_none_or(|index| index > row_index)
+                && is_header_with_enrolled_name(names, enrolled);
         let evidence = match names.iter().filter_map(classify_column_name).min() {
             Some(evidence) if row_index + 1 < rows.len() || !has_id(names) => evidence,
-            None if first_id_row == Some(row_index + 1)
+            None if precedes_ids
                 && rows[row_index + 1..]
                     .iter()
                     .any(|row| row.len() >= names.len())

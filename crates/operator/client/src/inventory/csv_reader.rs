@@ -142,6 +142,10 @@ pub(crate) fn normalize_column_name(name: &str) -> String {
         .to_lowercase()
 }
 
+pub(crate) fn is_inventory_column(name: &str) -> bool {
+    Column::from_name(name).is_some()
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Column {
     Id,

@@ -318,3 +318,34 @@ fn oversized_labels_and_tables_are_rejected_before_they_are_scanned() {
     let text = format!("id{}\n{}", ",c".repeat(300), "n-1,c\n".repeat(10));
     assert!(split_robot_ids(&text).iter().all(|item| item.contains(' ')));
 }
+
+#[tokio::test]
+async fn a_header_without_an_id_column_selects_no_robot_with_a_column_name() {
+    let cluster = start_fleet().await;
+    for id in ["site", "status"] {
+        cluster.enrol_robot(id).await;
+    }
+    let export = format!(
+        "\"site\",\"zones\",\"key_hash\",\"labels\",\"status\"\n\"north\",\"dock\",\"{}\",\"\",\"active\"\n",
+        "a1".repeat(32)
+    );
+    for (text, expected_ids) in [
+        (export.as_str(), ""),
+        ("Site,Zones\nnorth,dock\n", ""),
+        ("site\nn-1\n", "n-1 site"),
+        ("site,status\nn-1,n-2\n", "n-1 n-2 site status"),
+        ("n-1,site,zones\nn-2,n-3,n-4\n", "n-1 n-2 n-3 n-4 site"),
+        ("site,zones\nn-1\n", "n-1 site"),
+        ("site,zones", "site"),
+    ] {
+        let plan = plan_text(&cluster, text, &RobotOperation::Revoke)
+            .await
+            .unwrap();
+        assert_eq!(list_signed_ids(&plan).join(" "), expected_ids, "{text:?}");
+        assert!(
+            expected_ids.contains("site")
+                || ["site", "Site"].iter().any(|id| is_reported(&plan, id)),
+            "{text:?}"
+        );
+    }
+}
