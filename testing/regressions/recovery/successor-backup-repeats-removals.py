@@ -45,7 +45,7 @@ def reproduce_bug() -> tuple[bool, str]:
     print(result.stdout, result.stderr)
     assert result.returncode not in (4, 5), result.stderr
     revoked_ids = [robot["id"] for robot in cluster.read_json("robot", "list", "--status=revoked")]
-        # The admission cannot be told from the outdated import of sibling-backup-keeps-removed-zone.py.
+    # The first cluster may have removed that zone, as in sibling-backup-keeps-removed-zone.py.
     expected_ids = [] if IS_CONTROL else ["amr-2"]
     return revoked_ids != expected_ids, (
         f"the restore exited with {result.returncode}; "
