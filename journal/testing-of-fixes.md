@@ -59,13 +59,57 @@ bridge's traffic had a further tester.
 
 A slowdown of 1.1 s after IPv4 fails at a site's only dual-stack gateway did not repeat: 1 of 13 rounds had 0.2 s, and 0 of 10 with 0.3.0.
 
+## Commit ea72222
+
+All 95 reproductions of the bugs of 0.3.0 were absent.
+
+| Part | Runs without a find |
+|---|---|
+| Core and client | Six recorded histories with 349 faults and 2,046 decisions ([the promises checked](promise-check.md)) |
+| Operator tools | Three upgrades from 0.3.0 under load lost none of 755 decisions. 150 variants of users' files. |
+| Robots and connectors | 364 random steps with 250,000 verdicts, and models of the bridge and the console's API |
+
+These three testers found 19 bugs.
+
+## The fixes after ea72222
+
+Four more testers found 13 bugs, and 12 of them were caused by a fix. Every change to how a gateway or robot shares a scarce link
+passed its own tests, and five of them were undone after a tester's run:
+
+| Undone | Because |
+|---|---|
+| Shards of large updates | [A late shard started a loop of snapshots](bugs/late-shard-starts-snapshot-loop.md). |
+| The radio's overload state | [A gateway's crash ended leases](bugs/overload-delays-gateway-failover.md). |
+| One snapshot source after an outage | [A slow replica prolonged the outage](bugs/slow-replica-prolongs-uplink-outage.md). |
+| The port in a session's destination hash | [A change of port slowed the site](bugs/second-gateway-port-ends-peer-trust.md). |
+| A shorter timeout for epoch changes | [It applied to thin uplinks too](bugs/quiet-thin-uplink-counts-as-fast.md). |
+
+These tests became weaker and stayed so:
+
+- `vda5050-reads-other-sites-changes.py` no longer counts the 0.25 MB of the bridge's start.
+- `shared.test.js` polls for the refusal of a disabled account, instead of checking once after 2.5 s.
+- Behind NAT, a forwarding gateway may get a copy of a delivery.
+- `successor-backup-repeats-removals.py` accepts that an admitted robot is revoked.
+
+No tester has seen 321b006, c929638, 7b96761, dea0063, ef9c128, 56b6487, the bound on a resend's search, or the undoing commits.
+
 ## Leads that nobody has run
+
+- Ten robots that are switched off together keep `QleaseRobotsSilent` firing, which may hide a later outage.
+- A restarted bridge may pause the vehicle of an active successor that was moved away and has a truncated history.
+- A revocation without a quorum once signed a further decision whose digest was printed only after its submission.
+- During a large read at 2 Mbit/s, single revocations in the console took 21 s, without the documented 504 after 10 s.
+- Two publishers on one `--limit-input` topic may overwrite each other.
+- `find_exposure` does not count `enrol_revoked` as a robot's entry into its site.
+- Alternating forged cookies may cause session probes without a backoff.
+- The scenario `overload` now leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%.
+
 
 - The zone table needs four signers with a connected feed. Two lying replicas and two suspended feeds might withhold it.
 - A replaced replica's key might store a huge progress mark that hides its successor's rollbacks.
 - An offline backup counts a directory whose `progress.marks` is lost.
 - The disk forecast may be wrong for a week after a move to another file system.
-- The web test of the audit page's scroll position failed once under load (870 against 747), for an unknown cause.
+
 - A peer's response budget has no floor, so a replica that crashes repeatedly may catch up slowly.
 - With two hung replicas a gateway has one handshake permit left, which may delay its fetch of removed keys.
 - A replica that floods only by UDP is no longer suspended. With `flood_messages`, `testing/links/run flood` gave 1.52 to 1.58 times the traffic on loaded cores, against a limit of 1.5 and 1.36 for 0.3.0.
