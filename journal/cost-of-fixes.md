@@ -24,3 +24,20 @@ qlease-chaos run scenarios/incident.toml --set duration_s=40 --set 'network="war
 Robot CPU rose by 11%, server CPU by 15% and radio traffic by 2%. No fix was timed alone. An earlier comparison, of 73c1917, had the same rise for
 robots and only 3% for servers. So the likely causes are the correction for slewed clocks, and the later changes to feeds and renewal margins.
 The 10 s match a starting gateway's wait for its robots before it reports readiness, which the simulator awaits before it starts any robot.
+
+## The later fixes
+
+The same comparison with 81485e9. In the starred runs, the host withheld processor time for 138 to 438 core-seconds.
+
+| Figure | 0.3.0 | With the fixes |
+|---|---|---|
+| Renewal p99, ms | 80.9, 80.9, 164\* | 78.3, 156\*, 80.9\* |
+| The worst site's, ms | 88.1, 88.1, 198\* | 83.5, 199\*, 85.5\* |
+| Acknowledgement p99, ms | 1,073; 1,073; 1,098\* | 1,073; 1,393\*; 1,081\* |
+| Radio, bytes per robot-second | 5,540; 5,652; 5,578\* | 5,777; 5,691\*; 5,776\* |
+| Robot CPU, µs/s | 210, 203, 248\* | 229, 245\*, 272\* |
+| Server CPU, µs per renewal | 689, 656, 922\* | 777, 956\*, 898\* |
+| Degraded time, % | 0, 0, 0.023\* | 0, 0.015\*, 0\* |
+| Violations | 0 | 0 |
+
+The one undisturbed run of 81485e9 shows no cost beyond that of 6f661e6.
