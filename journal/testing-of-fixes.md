@@ -96,7 +96,6 @@ No tester has seen 321b006, c929638, 7b96761, dea0063, ef9c128, 56b6487, the bou
 ## Leads that nobody has run
 
 - Ten robots that are switched off together keep `QleaseRobotsSilent` firing, which may hide a later outage.
-- A restarted bridge may pause the vehicle of an active successor that was moved away and has a truncated history.
 - A revocation without a quorum once signed a further decision whose digest was printed only after its submission.
 - During a large read at 2 Mbit/s, single revocations in the console took 21 s, without the documented 504 after 10 s.
 - Two publishers on one `--limit-input` topic may overwrite each other.
