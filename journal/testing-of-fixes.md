@@ -91,7 +91,12 @@ These tests became weaker and stayed so:
 - Behind NAT, a forwarding gateway may get a copy of a delivery.
 - `successor-backup-repeats-removals.py` accepts that an admitted robot is revoked.
 
-No tester has seen 321b006, c929638, 7b96761, dea0063, ef9c128, 56b6487, the bound on a resend's search, or the undoing commits.
+A last tester ran the final fixes briefly on a debug build: 16 pasted tables, six Unicode labels, eight restores, four resends, the bridge,
+the adapter, and the console with stopped gateways or with two replicas down and one slow. It found three open bugs, in
+[the bridge](bugs/vda5050-restart-pauses-moved-successor.md), [a repeated restore](bugs/restore-relists-decided-retirement.md) and
+[an import](bugs/import-normalizes-label-syntax.md). The undoing commits got only the three reproductions for the radio and the port, which passed,
+and one history with 30 faults and 193 decisions, whose checker objected only to two exit codes of `decision status` (one was the documented 3, and
+the other was not inspected).
 
 ## Leads that nobody has run
 
