@@ -20,7 +20,8 @@
   | Deferred by 175 ms | 561 | 1,513 |
   | Deferred by 250 ms (chosen) | 616 | 884 |
 
-- **What remains:** 300 ms is below the transmission time. The new keys and attestations would have to arrive before the old epoch closes, which
+- **What remains:** In 12 runs of the release build with four rotations each, no robot slowed, but the slowest renewal took 663 to 1,266 ms.
+  300 ms is below the transmission time. The new keys and attestations would have to arrive before the old epoch closes, which
   R11 does not allow. A retransmission timeout on top can still slow robots briefly, and so can a replica of 0.3.0, which ignores the request.
 - **Cost:** Two bytes in `SetFilter`. A gateway that mistakes a pause of its host for a thin uplink gets the new epoch's leases 0.4 s later for a minute.
 - **Tests:** `first_attestations_of_an_epoch_follow_the_change_one_by_one_only_on_a_thin_uplink` in `crates/server/gateway/tests/core/standby.rs`.
