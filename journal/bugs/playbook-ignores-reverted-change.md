@@ -1,0 +1,11 @@
+# The playbook does not undo a failed change after the deployment file is reverted
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** [After any change](../../docs/deployment.md#create-the-cluster) of the deployment file, `deploy.yml` does what is missing.
+- **Symptom:** A firewall blocked a gateway's new port, so the run failed while it waited for readiness. With the former file, the next run
+  exited with 0. The gateway kept the blocked port and served no robot. By the code, a former `package_file` is ignored likewise, also on a replica.
+- **Cause:** `deploy/ansible/tasks/update_service.yml` records the revision last, and does not clear the former one first. After a failure
+  or interruption, the host has the new files and the former revision, so `qlease_is_outdated` is false for the reverted file.
+- **Runs:** 3 of 3, and 0 of 2 with `--control` (no firewall).
+- **Test:** `testing/regressions/recovery/playbook-ignores-reverted-change.py`, expected to fail.
