@@ -1,0 +1,14 @@
+# The contact list does not say that a revoked robot's reports are missing
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
+  (OP31, `docs/exposure.md`).
+  That holds whether or not either robot was trusted.
+- **Symptom:** A revoked robot's agent started, and its planner named a suspect. The robot was neither among the suspect's contacts nor
+  in `uncovered_robots`.
+- **Cause:** A revoked robot can open no session, so it cannot report after it or its gateways have restarted. `list_witnesses` in
+  `crates/server/gateway/src/contact_history.rs` returns only robots with a grant or a stored report, and `find_exposure` in
+  `crates/operator/client/src/exposure.rs` does not add the site's revoked robots.
+- **Runs:** 2 of 2, and 0 of 1 with `--control` (no revocation).
+- **Test:** `testing/regressions/clients/contacts-hide-revoked-witness.py`, expected to fail.

@@ -1,0 +1,13 @@
+# One malformed ID hides a check's other neighbours from the contact list
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
+  (OP31, `docs/exposure.md`).
+- **Symptom:** A planner named the neighbours `suspect` and `amr 7` for 4 s. Its robot was neither among the suspect's contacts nor in
+  `uncovered_robots`.
+- **Cause:** `encode_request` in `crates/robot/agent/src/client/sensed_robots.rs` replaces the whole check with an empty one. The agent
+  records no contact, and does not mark the interval as truncated. By reading, the same holds for a malformed request on the socket
+  (`parse_request`), for text that is not UTF-8 in C, and for more than 1,024 robots.
+- **Runs:** 2 of 2, and 0 of 2 with `--control` (null instead of the malformed ID).
+- **Test:** `testing/regressions/clients/malformed-id-hides-other-contacts.py`, expected to fail.

@@ -1,0 +1,13 @@
+# A reinstated robot never leaves a stale source port, and says that it has no grant
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** Without a lease, the agent tries another source port, so a stale NAT entry does not strand it (RA19). Its reason
+  names the cause (RA6).
+- **Symptom:** A robot with a neighbour was revoked. A firewall rule then dropped the datagrams from its present ports, and it was
+  reinstated. After 35 s it still had no lease, and its reason was `no_grant`. Without the revocation it changed its port and recovered.
+- **Cause:** `get_motion_mode` in `crates/robot/robot/src/robot.rs` returns `NoGrant` while `is_lease_withdrawn` holds, even if no gateway
+  answers. Only a new lease discards the removal notices. `SourcePort` in `crates/robot/agent/src/source_port.rs` never changes the port
+  for that reason. By reading, the notices also hide `key_mismatch` and `no_quorum` after a reinstatement.
+- **Runs:** 3 of 3, also 1 of 1 with 0.3.0, and 0 of 2 with `--control`.
+- **Test:** `testing/regressions/clients/reinstated-robot-keeps-stale-port.py`, expected to fail.

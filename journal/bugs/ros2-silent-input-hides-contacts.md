@@ -1,0 +1,13 @@
+# One silent ROS 2 input hides the other inputs' neighbours from the contact list
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
+  (OP31, `docs/exposure.md`).
+- **Symptom:** The adapter's input `front` named a suspect at 10 Hz for over 45 s, while its input `rear` was silent. The robot was neither
+  among the suspect's contacts nor in `uncovered_robots`.
+- **Cause:** At any missing or invalid input, `SurroundingsChecker` in `integrations/ros2/qlease_ros2/surroundings.py` sends a check
+  without neighbours. By reading, that includes the zone and the limit inputs. The agent reports
+  [an interval with failed checks](malformed-id-hides-other-contacts.md) as complete.
+- **Runs:** 2 of 2, and 0 of 2 with `--control` (both inputs publish).
+- **Test:** `testing/regressions/clients/ros2-silent-input-hides-contacts.py`, expected to fail.
