@@ -20,7 +20,7 @@ use qlease_replica::{ReplicaError, StoredLog};
 use super::client::archive::verify_files;
 use crate::terminal::{print_message, print_note};
 
-/// Sixteen replicas, several hundred administrators and 10,000 gateway keys fit.
+/// Sixteen replicas, several hundred administrators and 10,000 gateway keys fit. It must also fit a response.
 const GENESIS_SIZE_MAX: usize = 2 << 20;
 
 #[derive(clap::Subcommand)]
@@ -94,6 +94,18 @@ fn create_cluster_files(arguments: &ClusterArguments) -> anyhow::Result<()> {
         let archive = verify_files(&arguments.backup_files, &read_trust_bundle(path)?)?;
         copy_configuration(&archive.registry, &mut genesis);
     }
+    if codec::encode(&genesis).len() > GENESIS_SIZE_MAX {
+        // `backup restore` adds the other zones, in order.
+        for site in &mut genesis.sites {
+            site.zone_names.truncate(1);
+        }
+    }
+    let size = codec::encode(&genesis).len();
+    ensure!(
+        size <= GENESIS_SIZE_MAX,
+        "the operators, sites and gateway keys take {size} bytes, expected at most {GENESIS_SIZE_MAX}"
+    );
+
     Registry::create(&genesis)?;
     let bundle_file = arguments.output_directory.join("trust-bundle.toml");
     let genesis_file = arguments.output_directory.join("genesis.bin");
