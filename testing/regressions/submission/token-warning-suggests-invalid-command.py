@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Runs the command that `operator remove` suggests for a token. The control passes --token-file."""
 
 import re

@@ -30,7 +30,7 @@ pub async fn list_token_warnings(
     let tokens = client.list_token_authors().await?.into_iter();
     let warnings = tokens.filter(|(_, fingerprint, _)| is_removed(fingerprint)).map(|(token, _, author)| {
         format!(
-            "join token {0} of site {1} stays usable without its creator {author}; end it with `qlease robot join-token revoke {0}`",
+            "join token {0} of site {1} stays usable without its creator {author}; end it with `qlease robot join-token revoke --token {0}`",
             token.id, token.site
         )
     });
