@@ -1,6 +1,6 @@
 # IDs and `--ids-from` together select the robots of either
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A change [selects the robots that meet all conditions](../../docs/cli.md#selecting-robots). The help describes IDs as
   "Only these robots", and `--ids-from` as "Only the robots in FILE".
@@ -8,4 +8,6 @@
   Without `--yes`, the preview lists them.
 - **Cause:** `into_selector` in `crates/qlease/src/commands/client/robot/selector.rs` appends the file to the arguments. Every other option narrows the selection.
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (`--search amr-1`).
-- **Test:** `testing/regressions/submission/id-file-widens-id-arguments.py`, expected to fail.
+- **Fix:** Every change but `revoke` and `remove-zones` refuses the combination. Those two keep applying to every named robot.
+- **Cost:** A script that relied on the union needs two commands.
+- **Test:** `testing/regressions/submission/id-file-widens-id-arguments.py`.

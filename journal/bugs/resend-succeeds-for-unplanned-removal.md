@@ -1,6 +1,6 @@
 # A removal whose preview has no quorum is not saved, and the resend succeeds
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** After exit code 4 or 5, ["the revocation is kept on disk"](../../docs/runbook.md#a-robot-is-compromised), and exit code 0 of
   `decision resend` means success. A removal that [is not saved](../../docs/cli.md#changes-that-are-not-acknowledged) exits with 1.
@@ -10,4 +10,7 @@
 - **Cause:** `change_robots` in `crates/qlease/src/commands/client/robot/change.rs` returns the preview's `NoQuorum` before anything is
   signed. Its exit code is that of a saved, unsent revocation. The [earlier fix](resend-succeeds-for-unsaved-revocation.md) covers only storage errors.
 - **Runs:** 3 of 3, and 0 of 2 with `--control` (a revocation by ID alone).
-- **Test:** `testing/regressions/submission/resend-succeeds-for-unplanned-removal.py`, expected to fail.
+- **Fix:** The command says that it must be repeated, and leaves a record in the pending directory. `decision resend` names it once and exits with 3.
+  A repetition with a quorum deletes the record. Exit code 1 would be simpler, but a script that repeats the command on 5 would then stop revoking.
+- **Cost:** One small file. After a repetition with other conditions, a resend exits with 3 once.
+- **Test:** `testing/regressions/submission/resend-succeeds-for-unplanned-removal.py`.

@@ -31,6 +31,11 @@ const REJECTED: u8 = 3;
 const OUTCOME_UNKNOWN: u8 = 4;
 const NO_QUORUM: u8 = 5;
 
+/// Returns whether `error` has an exit code after which the manual prescribes a resend.
+pub fn is_unacknowledged(error: &anyhow::Error) -> bool {
+    matches!(get_exit_code(error), OUTCOME_UNKNOWN | NO_QUORUM)
+}
+
 pub fn get_exit_code(error: &anyhow::Error) -> u8 {
     let client_error = match (error.downcast_ref(), error.downcast_ref()) {
         (Some(ArchiveError::Client(client_error)), _)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Reinstates one ID of a file that lists two. The control narrows the file with --search."""
 
 import subprocess

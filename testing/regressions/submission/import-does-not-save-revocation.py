@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """The link fails while `robot import --update` asks to revoke one robot and to label another.
 
 The control's file only revokes.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Removes trust while no replica is reachable, and resends afterwards, as the runbook says.
 
 The control revokes by ID alone.
@@ -28,6 +27,12 @@ def check_scenario(replicas: list[subprocess.Popen[str]]) -> tuple[bool, str]:
         is_unchanged = robot["status"] == "active" and robot["zones"] == ["dock"]
         if change_code in (4, 5) and resend_code == 0 and is_unchanged:
             lost_changes.append(change)
+        run_qlease("decision resend --timeout 60")
+    # A repetition with a quorum leaves nothing to report.
+    arguments = "robot revoke --site north --reason stolen --yes"
+    run_qlease(f"{arguments} --timeout 1", "admin/offline.toml", check=False)
+    run_qlease(f"{arguments} --timeout 60")
+    run_qlease("decision resend --timeout 60")
     return bool(lost_changes), f"unapplied after exit code 4 or 5 and then 0: {lost_changes}"
 
 

@@ -3,9 +3,10 @@
 //! `DIGEST.decision` holds a signed decision that only removes trust, from before its first send until
 //! its change is final. `DIGEST.failure` holds the cause for which a decision was refused or not sent.
 //! `HASH.context` holds the [`ChangeContext`] that the saved decisions of one change share, and
-//! `CLUSTER_ID.sequence` the newest [`LogPosition`] that the operator has seen.
+//! `CLUSTER_ID.sequence` the newest [`LogPosition`] that the operator has seen. `HASH.unsaved` describes
+//! a removal that is neither acknowledged nor saved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
@@ -26,6 +27,7 @@ const DECISION_EXTENSION: &str = "decision";
 const FAILURE_EXTENSION: &str = "failure";
 const CONTEXT_EXTENSION: &str = "context";
 const SEQUENCE_EXTENSION: &str = "sequence";
+const UNSAVED_EXTENSION: &str = "unsaved";
 /// Most failure records. The oldest ones are deleted.
 const FAILURE_COUNT_MAX: usize = 1000;
 /// Shortest interval between two writes of an unchanged log sequence.
@@ -235,6 +237,28 @@ impl PendingStore {
 
     pub(crate) fn find_failure(&self, digest: DecisionDigest) -> Option<DecisionFailure> {
         read_record(&self.get_path(digest, FAILURE_EXTENSION))
+    }
+
+    pub(crate) fn record_unsaved_removal(
+        &self,
+        request_hash: Digest,
+        description: &str,
+    ) -> Result<(), ConfigError> {
+        let path = self.get_path(request_hash, UNSAVED_EXTENSION);
+        write_file(&path, &codec::encode(&description), FileAccess::Private)
+    }
+
+    pub(crate) fn delete_unsaved_removal(&self, request_hash: Digest) {
+        remove_record(&self.get_path(request_hash, UNSAVED_EXTENSION));
+    }
+
+    pub(crate) fn list_unsaved_removals(&self) -> Result<BTreeMap<Digest, String>, ConfigError> {
+        let paths = list_files(&self.directory, UNSAVED_EXTENSION)?;
+        Ok(BTreeMap::from_iter(paths.iter().filter_map(|path| {
+            let request_hash = path.file_stem()?.to_str()?.parse().ok()?;
+            let description = read_record(path).unwrap_or_else(|| path.display().to_string());
+            Some((request_hash, description))
+        })))
     }
 
     fn iter_directories(&self) -> impl Iterator<Item = &PathBuf> {

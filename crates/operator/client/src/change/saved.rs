@@ -3,9 +3,12 @@
 //! A saved change leaves the directory when it is applied in full, when its result has been shown
 //! to an operator, or when an operator discards or repeats it.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use qlease_config::ConfigError;
+use qlease_core::Digest;
+
 use qlease_registry::{DecisionDigest, SignedDecision};
 
 use super::SignedChange;
@@ -76,6 +79,31 @@ impl Client {
             state.record_file_deletion(state.is_pending());
         }
         Ok(())
+    }
+
+    /// Records the `description` of a removal that is neither acknowledged nor saved.
+    pub fn record_unsaved_removal(
+        &self,
+        request_hash: Digest,
+        description: &str,
+    ) -> Result<(), ConfigError> {
+        let store = self.pending_store.as_ref();
+        store.map_or(Ok(()), |store| {
+            store.record_unsaved_removal(request_hash, description)
+        })
+    }
+
+    /// Deletes the record of the unsaved removal with `request_hash`, if there is one.
+    pub fn delete_unsaved_removal(&self, request_hash: Digest) {
+        if let Some(store) = &self.pending_store {
+            store.delete_unsaved_removal(request_hash);
+        }
+    }
+
+    /// Returns the description of each unsaved removal by its request hash.
+    pub fn list_unsaved_removals(&self) -> Result<BTreeMap<Digest, String>, ConfigError> {
+        let store = self.pending_store.as_ref();
+        store.map_or(Ok(BTreeMap::new()), |store| store.list_unsaved_removals())
     }
 
     /// Returns this operator's record of why the decision with `digest` was refused or not sent.

@@ -17,6 +17,7 @@ mod rules;
 mod session;
 mod site;
 mod status;
+mod unsaved;
 
 use self::session::SessionArguments;
 

@@ -7,6 +7,7 @@ use serde_json::json;
 
 use super::report::{check_report, format_report};
 use super::session::OperatorSession;
+use super::unsaved::print_unsaved_removals;
 use crate::exit_code::CommandError;
 use crate::terminal::{Confirmation, escape_text, format_count, format_table, print_note};
 
@@ -40,6 +41,7 @@ pub fn list_pending_decisions(session: &OperatorSession) -> anyhow::Result<()> {
     session.output.print_result(&values, || {
         format_table(["DIGEST", "TIME", "ACTION", "TARGET", "REASON"], rows)
     })?;
+    print_unsaved_removals(session)?;
     load_result
 }
 
@@ -97,13 +99,30 @@ pub async fn resend_pending_decisions(
         }
     }
     // The caller repeats the command while any outcome is unknown.
-    if let Some(error) = errors
-        .into_iter()
-        .max_by_key(|error| matches!(error, CommandError::OutcomeUnknown(_)))
-    {
+    let is_unknown = |error: &CommandError| matches!(error, CommandError::OutcomeUnknown(_));
+    let unsaved_result = if digests.is_empty() && !errors.iter().any(is_unknown) {
+        check_unsaved_removals(session)
+    } else {
+        Ok(())
+    };
+    if let Some(error) = errors.into_iter().max_by_key(is_unknown) {
         return Err(error.into());
     }
-    load_result
+    load_result.and(unsaved_result)
+}
+
+/// Fails if a removal cannot be resent. Like a rejected change, it is deleted once it is shown.
+fn check_unsaved_removals(session: &OperatorSession) -> anyhow::Result<()> {
+    let request_hashes = print_unsaved_removals(session)?;
+    for request_hash in &request_hashes {
+        session.client.delete_unsaved_removal(*request_hash);
+    }
+    let message = format!(
+        "{} cannot be resent",
+        format_count(request_hashes.len(), "change")
+    );
+    anyhow::ensure!(request_hashes.is_empty(), CommandError::Rejected(message));
+    Ok(())
 }
 
 pub fn discard_pending_decisions(

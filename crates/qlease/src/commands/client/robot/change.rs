@@ -10,6 +10,7 @@ use crate::commands::client::report::{
     describe_unchanged_robots, print_selection_notes, print_still_revoked,
 };
 use crate::commands::client::session::{DecisionArguments, OperatorSession};
+use crate::commands::client::unsaved::record_unsaved_removal;
 use crate::exit_code::CommandError;
 use crate::terminal::{format_count, format_preview, print_note, print_notes};
 
@@ -130,13 +131,31 @@ pub async fn change_robots(
 ) -> anyhow::Result<()> {
     let mut options = PlanOptions::default();
     let (operation, targets) = command.into_parts(&mut options)?;
+    let is_revocation = matches!(
+        operation,
+        RobotOperation::Revoke | RobotOperation::RemoveZones { .. }
+    );
+    if !is_revocation && !targets.selector.ids.is_empty() && targets.selector.id_file.is_some() {
+        return Err(CommandError::Usage(
+            "IDs and --ids-from together would select the robots of either; pass only one of them"
+                .into(),
+        )
+        .into());
+    }
     let (decision, selector) = (targets.decision, targets.selector.into_selector()?);
     let client = &session.client;
     if targets.dry_run {
         let plan = client.plan_verified_change(&selector, &operation, options);
         return print_plan(&plan.await?, session);
     }
-    let plan = client.plan_change(&selector, &operation, options).await?;
+    let result = client.plan_change(&selector, &operation, options).await;
+    let plan = record_unsaved_removal(
+        result.map_err(Into::into),
+        is_revocation || operation == RobotOperation::Retire,
+        &serde_json::to_string(&(&operation, &selector))?,
+        session,
+    )?;
+
     print_plan_notes(&plan);
     if let RobotOperation::Move { site, .. } = &operation
         && !client

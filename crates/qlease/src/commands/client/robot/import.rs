@@ -5,15 +5,16 @@ use std::path::PathBuf;
 use anyhow::Context;
 use qlease_client::ChangeReport;
 use qlease_client::inventory::{
-    CSV_SIZE_MAX, ExistingRobots, ImportPlan, parse_inventory, plan_import,
+    CSV_SIZE_MAX, ExistingRobots, ImportPlan, Inventory, parse_inventory, plan_import,
 };
 use qlease_config::read_file;
 use qlease_core::Digest;
-use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX};
+use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX, RobotStatus};
 use serde::Serialize;
 
 use crate::commands::client::report::{check_report, format_report};
 use crate::commands::client::session::{DecisionArguments, OperatorSession};
+use crate::commands::client::unsaved::record_unsaved_removal;
 use crate::terminal::{format_count, print_note, print_notes};
 
 #[derive(clap::Args)]
@@ -43,7 +44,33 @@ pub async fn import_robots(
     arguments: &ImportArguments,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    let mut plan = create_plan(arguments, session).await?;
+    let path = &arguments.file;
+    let inventory = parse_inventory(&read_file(path, CSV_SIZE_MAX)?)
+        .with_context(|| path.display().to_string())?;
+    let mut has_unsaved_removal =
+        arguments.update && (inventory.rows.iter()).any(|row| row.status == RobotStatus::Revoked);
+    let result = import_inventory(inventory, &mut has_unsaved_removal, arguments, session).await;
+    if arguments.dry_run || !arguments.update {
+        return result;
+    }
+    record_unsaved_removal(
+        result,
+        has_unsaved_removal,
+        &path.to_string_lossy(),
+        session,
+    )
+}
+
+/// Clears `has_unsaved_removal` once it is known that the import revokes nothing, or that all of it is saved.
+async fn import_inventory(
+    inventory: Inventory,
+    has_unsaved_removal: &mut bool,
+    arguments: &ImportArguments,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
+    let mut plan = create_plan(inventory, arguments, session).await?;
+    *has_unsaved_removal &= (plan.changes.iter()).any(|change| change.action.only_removes_trust());
+
     print_notes("warning: ignored column", &plan.ignored_columns);
     print_notes("warning", &plan.skipped);
     print_notes("invalid row", &plan.errors);
@@ -79,6 +106,10 @@ pub async fn import_robots(
                 )
                 .await,
         );
+    }
+    if let Some(report) = &report {
+        *has_unsaved_removal &=
+            (report.decisions.iter()).any(|decision| decision.pending_file.is_none());
     }
     let result = ImportResult {
         plan,
@@ -125,12 +156,10 @@ async fn retire_keys(
 }
 
 async fn create_plan(
+    inventory: Inventory,
     arguments: &ImportArguments,
     session: &OperatorSession,
 ) -> anyhow::Result<ImportPlan> {
-    let path = &arguments.file;
-    let inventory = parse_inventory(&read_file(path, CSV_SIZE_MAX)?)
-        .with_context(|| path.display().to_string())?;
     let robot_ids: Vec<_> = inventory.rows.iter().map(|row| row.id.clone()).collect();
     let records = session.client.get_robots(&robot_ids).await?;
     let existing_robots = if arguments.update {
