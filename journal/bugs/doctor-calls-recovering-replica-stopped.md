@@ -1,8 +1,12 @@
-# Lead: the doctor calls a recovering replica stopped
+# The doctor calls a recovering replica stopped
 
-Status: refuted. Suspected, from reading the code, by a model that wrote none of it.
-
-**Suspicion.** `qlease doctor` reads `/readyz` only if the replica answers a probe, which one without state might not do.
-
-**Runs.** A replica started with an empty data directory while its six peers were killed, and again while they were paused. The doctor
-said "the replica answers" and "recovering" each time, also at 2bd63fb. A replica answers the probe before it has any state.
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** `doctor` [works without a quorum](../../docs/runbook.md), and checks a replica's host and connections.
+- **Symptom:** A replica restarted with its disk while only three peers ran. `doctor replica.toml` said that it "does not run or does not answer",
+  failed both ports as "already in use", and advised choosing others. So it did for a replica that waited for its recovery nonce.
+  It is right for a replica without any state, which is why earlier runs with an empty disk and no peers had refuted this.
+- **Cause:** `check_replica` in `crates/qlease/src/commands/doctor/replica.rs` requires a status or a rejection of its temporary key.
+  A recovering replica with state answers `Unavailable`, which `probe_replica` ignores.
+- **Runs:** 3 of 3, and 0 of 2 with four peers, as in `--control`.
+- **Test:** `testing/regressions/submission/doctor-calls-recovering-replica-stopped.py`, expected to fail.
