@@ -1,0 +1,13 @@
+# `status` says that robots slow down during a partition, but they keep their leases
+
+- **Status:** open
+- **Found by:** a model that wrote none of the code.
+- **Promise:** "With fewer than five replicas that attest and reach each other, every lease expires within 3 s. Robots slow down and trust no peer",
+  and reads fail (`docs/runbook.md`, AG11).
+- **Symptom:** the replicas are partitioned into four and three, and gateways and operators still reach all. `status` exits with 5 and prints
+  "0 of 7 replicas are known to be ready, 5 needed; robots slow down". After 10 s, four agents still trust each other at full speed, and reads succeed.
+  An operator can therefore believe that a suspect robot is already distrusted. No lease is wrong, and R8 still stops the site of a submitted revocation.
+- **Cause:** readiness needs four connected peers, but attesting does not (`docs/protocol/replica.md`). The message in `commands/doctor/health.rs` and the
+  runbook take one for the other.
+- **Proposed fix:** if five replicas attest, report that leases continue and that only decisions are blocked.
+- **Test:** `testing/regressions/storage/partition-reported-as-slowing-robots.py`, expected to fail.
