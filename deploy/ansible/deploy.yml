@@ -68,6 +68,9 @@
       become: false
       run_once: true
 
+    - name: Keep an address that the robots know
+      ansible.builtin.import_tasks: tasks/check_gateway_addresses.yml
+
     - name: Start the gateway
       ansible.builtin.include_tasks: tasks/update_service.yml
       when: qlease_service not in qlease_running_services

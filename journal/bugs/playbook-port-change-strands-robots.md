@@ -1,6 +1,6 @@
 # Changing the port of a site's only gateway leaves its robots without leases
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** [After any change](../../docs/deployment.md#create-the-cluster) of the deployment file, repeating the playbook applies it.
   Robots [follow the published gateways](../../docs/add-robots.md#change-the-gateways).
@@ -9,4 +9,7 @@
 - **Cause:** `deploy/ansible/deploy.yml` restarts the gateway on the new port, and publishes that address only in its last play.
   A robot learns addresses only from a gateway that it knows.
 - **Runs:** 3 of 3, and 0 of 2 with `--control` (a new `key_generation`). The cluster had one site.
-- **Test:** `testing/regressions/recovery/playbook-port-change-strands-robots.py`, expected to fail.
+- **Fix:** The playbook refuses to take away every address that a site's robots know, and prints the command that publishes both. Only the operator
+  knows when every robot has been running.
+- **Cost:** Such a change takes two runs.
+- **Test:** `testing/regressions/recovery/playbook-port-change-strands-robots.py`.

@@ -17,6 +17,7 @@
 - name: Install the package and record its checksum
   ansible.builtin.shell: |
     set -e
+    echo '{}' >/etc/ansible/facts.d/qlease_package.fact
     dpkg --force-confold --install /var/cache/qlease/qlease.deb
     echo '{"checksum": "{{ qlease_package.stat.checksum }}"}' >/etc/ansible/facts.d/qlease_package.fact
   changed_when: true

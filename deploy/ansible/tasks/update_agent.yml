@@ -23,6 +23,11 @@
 - name: Restart the agent
   when: qlease_recorded.qlease_agent.checksum | default('') != qlease_package.stat.checksum
   block:
+    - name: Clear the recorded checksum
+      ansible.builtin.file:
+        path: /etc/ansible/facts.d/qlease_agent.fact
+        state: absent
+
     - name: Schedule the restart
       ansible.builtin.command:
         argv: [systemd-run, "--on-calendar=@{{ qlease_restart_time }}", --timer-property=AccuracySec=10ms, systemctl, try-restart, qlease-agent]

@@ -1,4 +1,15 @@
 ---
+# After a failure below, the host must count as outdated for the former deployment file too.
+- name: Clear the recorded revision
+  ansible.builtin.copy:
+    content: "{{ qlease_record | combine({'revision': '', 'time_servers': qlease_time_servers if qlease_has_time_servers else []}) | to_json }}"
+    dest: /etc/ansible/facts.d/qlease_{{ qlease_service }}.fact
+    mode: "644"
+  vars:
+    qlease_record: "{{ qlease_recorded['qlease_' + qlease_service] | default({}) }}"
+    qlease_has_time_servers: "{{ qlease_record.time_servers | default([]) == qlease_time_servers }}"
+  when: qlease_record != {}
+
 - name: Install the package
   ansible.builtin.include_tasks: install_package.yml
   when: qlease_needs_package

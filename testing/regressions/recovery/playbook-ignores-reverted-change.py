@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """deploy.yml fails because a firewall blocks a gateway's new port, and the change is reverted.
 
 The control has no firewall, so the change succeeds before it is reverted.
@@ -22,6 +21,8 @@ def reproduce_bug() -> tuple[bool, str]:
         deployment.replace(f'"{NETWORK}.1" }}', f'"{NETWORK}.1", port = 7600 }}')
     )
     run_qlease("config", "generate", "deployment.toml", "--out-dir", "fleet")
+    addresses = [f"{NETWORK}.1:{port}" for port in (7500, 7600)]
+    fleet.read_json("site", "set-gateways", "north", *addresses, "--skip-check")
     if IS_CONTROL:
         assert fleet.run_playbook("deploy.yml") == 0
     else:
