@@ -9,5 +9,7 @@
   backup, and the robot is stolen after the recovery. The operator finds it revoked, and signs nothing. Both logs then equal those of a
   history without the theft, so a restore that reinstates the robot in one history does so in both. The same holds for a zone, an operator
   or a gateway key that the cluster lacks. Only a person can tell, so the restore names each.
-- **Not attempted:** labels grant nothing, so those of a robot that no operator has changed could be copied.
+- **Labels are no exception:** the [VDA 5050 bridge](../../docs/integrations.md) finds a vehicle by two labels. Copying those of a revoked
+  robot would end the pause of its present vehicle, and copying those of an active robot can end a retired vehicle's. An operator who
+  sees the right vehicle paused signs nothing, so the logs again cannot show whether a copy is safe.
 - **Test:** `testing/regressions/recovery/longer-backup-omits-added-trust.py`, expected to fail.

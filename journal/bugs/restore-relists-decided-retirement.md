@@ -1,6 +1,6 @@
 # A repeated restore lists a retirement that an operator has decided
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A reinstatement [ends the listing](label-hides-skipped-retirement.md) of a skipped retirement.
 - **Symptom:** A backup had retired a robot and reused its ID. The restore skipped that retirement, and an operator reinstated the robot.
@@ -9,4 +9,8 @@
 - **Cause:** In `crates/operator/client/src/inventory/restore/history.rs`, any change by a restore sets `is_unreviewed`, and not only one
   that skips a retirement.
 - **Runs:** 3 of 3, and 0 of 1 with `--control` (no revocation of the successor).
-- **Test:** `testing/regressions/recovery/restore-relists-decided-retirement.py`, expected to fail.
+- **Fix:** A reinstatement records which removals were restored before it. Only a retirement after those is listed. That also covers
+  a retirement in force, when a later backup revokes the robot's key under another ID.
+- **Cost:** None in speed or format.
+- **Test:** `testing/regressions/recovery/restore-relists-decided-retirement.py`, and
+  `a_decided_retirement_is_not_listed_after_a_restored_key_revocation` in `crates/operator/client/tests/client/restore/repetition.rs`.

@@ -9,6 +9,6 @@
   robot active in that zone. It only warned that the robot differs. Before 16de32b2, it revoked the robot.
 - **Cause:** `find_enrolment_conflict` compares only the zones of `restored_grant` with the backup's whole grant. Any other zone needs a
   removal in the backup's log, and B's log has only the resulting enrolment.
-- **Fix:** The whole grant is compared again at the first restore of each source.
+- **Fix:** The whole grant is compared again at the first restore of each source, unless the cluster has restored every backup that the source did.
 - **Cost:** That restore also [revokes a robot that was rightly admitted](successor-backup-repeats-removals.md), and says so.
 - **Test:** `testing/regressions/recovery/sibling-backup-keeps-removed-zone.py`.

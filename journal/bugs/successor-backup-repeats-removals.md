@@ -1,11 +1,14 @@
 # A backup of a sibling cluster undoes a reinstatement and an admission
 
-- **Status:** fixed for reinstatements, and unavoidable for admissions
+- **Status:** fixed, except for admissions if the sibling restored a longer backup
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** Two clusters were recovered from one backup. One reinstated a robot, admitted another to a zone, and restored a backup of its sibling, which had no new removal. Both robots were revoked.
 - **Cause:** The sibling's copy of a removal has another digest, so it counted as new. And the first restore of each source compared the whole grant of every robot.
-- **Fix:** A copied removal is also recognized by its request ID, which names the original.  The admitted robot is still revoked and named, as the manual says.
-  Exempting its new zone [left another robot in a removed one](sibling-backup-keeps-removed-zone.md): the sibling's log does not show whether
-  the first cluster removed that zone or never granted it. So the finder's script now expects that revocation.
-- **Cost:** None in speed or format. An operator must reinstate the admitted robot.
-- **Test:** `testing/regressions/recovery/successor-backup-repeats-removals.py`.
+- **Fix:** A copied removal is also recognized by its request ID, which names the original. Both logs name the backups that they restored.
+  If the cluster has restored each of the sibling's, or a longer one, only the sibling's own removals apply to a robot that both have from a restore.
+- **Failed attempt:** Exempting every admission [left a robot in a removed zone](sibling-backup-keeps-removed-zone.md).
+- **No fix is possible** if the sibling restored a longer backup. Its log has only the resulting grant, and is the same whether the first
+  cluster removed the zone or never granted it. The restore then revokes and names the robot. Restoring that longer backup first avoids it.
+- **Cost:** None in speed or format.
+- **Test:** `testing/regressions/recovery/successor-backup-repeats-removals.py`, and `a_sibling_backup_*` in
+  `crates/operator/client/tests/client/restore/repetition.rs`. Of those, `a_sibling_backup_with_a_longer_source_keeps_an_admission` is expected to fail.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Reinstates a robot after a skipped retirement, and restores a still longer backup twice.
 
 That backup revokes the successor of the ID. The control's backup has no such revocation.

@@ -45,11 +45,9 @@ def reproduce_bug() -> tuple[bool, str]:
     print(result.stdout, result.stderr)
     assert result.returncode not in (4, 5), result.stderr
     revoked_ids = [robot["id"] for robot in cluster.read_json("robot", "list", "--status=revoked")]
-    # The first cluster may have removed that zone, as in sibling-backup-keeps-removed-zone.py.
-    expected_ids = [] if IS_CONTROL else ["amr-2"]
-    return revoked_ids != expected_ids, (
+    return bool(revoked_ids), (
         f"the restore exited with {result.returncode}; "
-        f"the revoked robots are {revoked_ids}, expected {expected_ids}"
+        f"the revoked robots are {revoked_ids}, expected none"
     )
 
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Imports a cluster's own export, in which a label has a Greek question mark.
 
 --control uses the ASCII question mark.

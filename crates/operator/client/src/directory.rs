@@ -85,7 +85,7 @@ impl SiteDirectory {
     }
 
     /// Finds the zone called `name` in a site.
-    fn find_zone(&self, site_id: SiteId, name: &str) -> Result<ZoneId, InputError> {
+    pub(crate) fn find_zone(&self, site_id: SiteId, name: &str) -> Result<ZoneId, InputError> {
         let site = self.0.get(&site_id);
         let index =
             site.and_then(|site| site.zone_names.iter().position(|zone| zone == name.trim()));

@@ -5,6 +5,7 @@ mod comments;
 mod id_table;
 mod labels;
 mod robot_ids;
+mod syntax_variants;
 mod words;
 
 use qlease_registry::is_invisible_character;

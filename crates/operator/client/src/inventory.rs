@@ -9,9 +9,10 @@ mod retired_keys;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use qlease_core::{Digest, RobotId};
+use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
 use qlease_registry::{Labels, RobotAction, RobotChange, RobotStatus};
 use serde::Serialize;
+use unicode_normalization::UnicodeNormalization;
 
 pub use self::csv_reader::{CSV_SIZE_MAX, CsvError, decode_text, parse_inventory};
 pub(crate) use self::csv_reader::{
@@ -20,11 +21,11 @@ pub(crate) use self::csv_reader::{
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
 pub(crate) use self::restore::UNCONFIRMED_REASON_SUFFIX;
-pub(crate) use self::restore::parse_source_cluster;
 pub use self::restore::{
     ActiveRobots, Conflict, Omission, RemovalPlan, RestoreDetector, RestoreError, RestoreHistory,
     RestorePlan, copy_configuration, format_restore_reason, is_restore_reason,
 };
+pub(crate) use self::restore::{parse_source_cluster, parse_source_position};
 use crate::{InputError, SiteDirectory};
 
 /// The content of a CSV file.
@@ -66,6 +67,28 @@ pub struct NamedEnrolment {
     pub labels: Option<Labels>,
 }
 
+impl NamedEnrolment {
+    /// Finds each name as written, or else in composed form. A stored name can be in any form.
+    fn find_grant(&self, sites: &SiteDirectory) -> Result<(SiteId, ZoneSet), InputError> {
+        let site = (sites.find_site(&self.site))
+            .or_else(|_| sites.find_site(&compose_text(&self.site)))?;
+        let zone_ids = self.zones.iter().map(|name| {
+            (sites.find_zone(site.id, name))
+                .or_else(|_| sites.find_zone(site.id, &compose_text(name)))
+        });
+        Ok((site.id, zone_ids.collect::<Result<_, _>>()?))
+    }
+}
+
+/// Returns `text` in Unicode form NFC. That can add or remove separators, so parse the text first.
+fn compose_text(text: &str) -> String {
+    text.nfc().collect()
+}
+
+fn iter_composed_pairs(labels: &Labels) -> impl Iterator<Item = (&str, String)> {
+    labels.iter().map(|(key, value)| (key, compose_text(value)))
+}
+
 /// Why one row cannot be imported.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct RowError {
@@ -92,12 +115,12 @@ fn plan_creation(
 ) -> Result<Vec<RobotChange>, InputError> {
     let mut actions = Vec::new();
     if let Some(enrolment) = enrolment {
-        let site_id = sites.find_site(&enrolment.site)?.id;
+        let (site_id, zones) = enrolment.find_grant(sites)?;
         actions.push(RobotAction::Enrol {
             expected_version,
             key_hash: enrolment.key_hash,
             site_id,
-            zones: sites.find_zones(site_id, &enrolment.zones)?,
+            zones,
             labels: enrolment.labels.clone().unwrap_or_default(),
         });
         actions.extend(get_removal_action(status));

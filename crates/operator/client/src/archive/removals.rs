@@ -10,7 +10,7 @@ use qlease_registry::{
     Command, ConfigurationChange, DecisionDigest, Genesis, Labels, LogEntry, RobotAction,
 };
 
-use crate::inventory::parse_source_cluster;
+use crate::inventory::{parse_source_cluster, parse_source_position};
 
 /// A decision that revoked, blocked or retired robots.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +50,8 @@ pub struct LastEnrolment {
     pub zone_removal_sequences: BTreeMap<(SiteId, ZoneId), u64>,
     /// The log sequence of the ID's last retirement that a release has followed, or 0.
     pub released_retirement_sequence: u64,
+    /// Whether a restore made the enrolment.
+    pub is_restored: bool,
 }
 
 impl LastEnrolment {
@@ -72,6 +74,8 @@ pub struct RemovalHistory {
     replaced_replica_keys: BTreeSet<Digest>,
     /// The IDs of the clusters whose backups the log restores.
     pub(crate) source_cluster_ids: BTreeSet<String>,
+    /// The last log sequence of the longest backup that the log restores directly, by cluster ID.
+    pub(crate) source_sequences: BTreeMap<String, u64>,
 }
 
 impl RemovalHistory {
@@ -86,6 +90,7 @@ impl RemovalHistory {
                 .collect(),
             replaced_replica_keys: BTreeSet::new(),
             source_cluster_ids: BTreeSet::new(),
+            source_sequences: BTreeMap::new(),
         }
     }
 
@@ -104,6 +109,12 @@ impl RemovalHistory {
         }
         self.source_cluster_ids
             .extend(parse_source_cluster(&entry.signed.decision.reason));
+        let source = parse_source_position(&entry.signed.decision.reason);
+        let is_restore = source.is_some();
+        if let Some((cluster_id, sequence)) = source {
+            let known = self.source_sequences.entry(cluster_id).or_default();
+            *known = (*known).max(sequence);
+        }
         let [revocation, retirement] = [false, true].map(|is_retirement| {
             Arc::new(Removal {
                 sequence: entry.record.sequence,
@@ -118,7 +129,12 @@ impl RemovalHistory {
         });
         let changes = command.get_robot_changes().iter().zip(outcomes);
         for (change, _) in changes.filter(|(_, outcome)| outcome.is_applied()) {
-            self.update_enrolment(&change.robot_id, &change.action, entry.record.sequence);
+            self.update_enrolment(
+                &change.robot_id,
+                &change.action,
+                entry.record.sequence,
+                is_restore,
+            );
             let mut removals = self.robots.remove(&change.robot_id).unwrap_or_default();
             let is_retired = removals.first().is_some_and(|first| first.is_retirement);
             match change.action {
@@ -143,7 +159,13 @@ impl RemovalHistory {
         }
     }
 
-    fn update_enrolment(&mut self, robot_id: &RobotId, action: &RobotAction, sequence: u64) {
+    fn update_enrolment(
+        &mut self,
+        robot_id: &RobotId,
+        action: &RobotAction,
+        sequence: u64,
+        is_restore: bool,
+    ) {
         match (action, self.enrolments.get_mut(robot_id)) {
             (
                 RobotAction::Enrol {
@@ -172,6 +194,7 @@ impl RemovalHistory {
                     zone_removal_sequences: BTreeMap::new(),
                     released_retirement_sequence: previous
                         .map_or(0, |last| last.released_retirement_sequence),
+                    is_restored: is_restore,
                 };
                 self.enrolments.insert(robot_id.clone(), enrolment);
             }

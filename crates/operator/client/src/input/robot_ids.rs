@@ -7,6 +7,7 @@ use serde_json::Value;
 use super::accounting::IdList;
 use super::comments::{is_comment, is_numbered_reference, remove_block_comments, split_comment};
 use super::id_table::{classify_column_name, read_id_column};
+use super::syntax_variants::list_syntax_variants;
 use super::words::{
     EnrolledWords, format_ambiguous_text, has_digit, is_number, normalize_text, split_words,
 };
@@ -55,7 +56,8 @@ pub(crate) fn read_id_list(
         list.items.push(text.into());
         return list;
     }
-    let text = normalize_text(text);
+    let document = remove_code_fence(text).unwrap_or(text);
+    let text = normalize_text(&text.replace(&list_syntax_variants(document)[..], " "));
     let content = remove_code_fence(&text).unwrap_or(&text);
     list.items = read_json_ids(content, &mut list).unwrap_or_else(|| {
         let content = remove_block_comments(content, &mut list);

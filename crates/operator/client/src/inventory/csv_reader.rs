@@ -4,10 +4,9 @@ use std::collections::HashMap;
 
 use csv::StringRecord;
 use qlease_core::{Digest, RobotId};
-use qlease_registry::RobotStatus;
-use unicode_normalization::UnicodeNormalization;
+use qlease_registry::{Labels, RobotStatus};
 
-use super::{Inventory, InventoryRow, NamedEnrolment, RowError};
+use super::{Inventory, InventoryRow, NamedEnrolment, RowError, compose_text, iter_composed_pairs};
 use crate::input::{is_comment, is_numbered_reference, parse_labels, remove_invisible_characters};
 
 /// Largest file in bytes: 1,000,000 rows of about 250 bytes.
@@ -85,17 +84,20 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
     Ok(inventory)
 }
 
-/// Returns the text in composed Unicode form, with line feeds as the only line ending.
+/// Returns the text with line feeds as the only line ending.
 pub fn decode_text(bytes: &[u8]) -> Result<String, CsvError> {
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
     if is_malformed {
         return Err(CsvError::UnknownEncoding);
     }
-    Ok(text
-        .replace("\r\n", "\n")
-        .replace('\r', "\n")
-        .nfc()
-        .collect())
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
+}
+
+/// Returns `labels` with composed values, or unchanged if those are invalid: composition turns U+037E
+/// into a semicolon, and lengthens some letters.
+fn compose_labels(labels: Labels) -> Labels {
+    let pairs = Vec::from_iter(iter_composed_pairs(&labels));
+    Labels::from_pairs(pairs.iter().map(|(key, value)| (*key, value.as_str()))).unwrap_or(labels)
 }
 
 /// A record with the line on which it starts.
@@ -138,7 +140,8 @@ pub(crate) fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = Nu
 
 /// Removes letter case, spaces and punctuation.
 pub(crate) fn normalize_column_name(name: &str) -> String {
-    name.replace(|character: char| !character.is_alphanumeric(), "")
+    compose_text(name)
+        .replace(|character: char| !character.is_alphanumeric(), "")
         .to_lowercase()
 }
 
@@ -309,6 +312,7 @@ impl Header {
             labels: has_labels
                 .then(|| {
                     parse_labels(self.get_cell(record, Column::Labels))
+                        .map(compose_labels)
                         .map_err(|error| format!("column labels: {error}"))
                 })
                 .transpose()?,

@@ -8,11 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use qlease_core::Digest;
 use qlease_registry::{Enrolment, RobotAction, RobotChange, RobotRecord, RobotStatus};
 use serde::Serialize;
-use unicode_normalization::UnicodeNormalization;
 
 use super::{
     Inventory, InventoryRow, NamedEnrolment, RowError, create_changes, get_removal_action,
-    plan_creation,
+    iter_composed_pairs, plan_creation,
 };
 use crate::{InputError, RobotView, SiteDirectory};
 
@@ -225,8 +224,7 @@ fn plan_update(
     if current.key_hash != target.key_hash {
         return Err(Conflict::KeyDiffers);
     }
-    let site_id = sites.find_site(&target.site)?.id;
-    let zones = sites.find_zones(site_id, &target.zones)?;
+    let (site_id, zones) = target.find_grant(sites)?;
     let mut actions = Vec::new();
     if site_id != current.site_id || zones != current.zones {
         actions.push(RobotAction::Move {
@@ -235,13 +233,10 @@ fn plan_update(
             zones,
         });
     }
-    // `decode_text` composes the file's text, but a stored label can be in any normalization form.
+    // A stored label can be in any normalization form.
     if let Some(labels) = target.labels.clone().filter(|labels| {
         *labels != current.labels
-            && labels
-                .to_string()
-                .nfc()
-                .ne(current.labels.to_string().nfc())
+            && iter_composed_pairs(labels).ne(iter_composed_pairs(&current.labels))
     }) {
         actions.push(RobotAction::SetLabels {
             expected_version: version + actions.len() as u64,

@@ -27,8 +27,8 @@ use qlease_registry::{
 };
 
 pub use self::configuration::copy_configuration;
-pub(crate) use self::detection::parse_source_cluster;
 pub use self::detection::{RestoreDetector, format_restore_reason, is_restore_reason};
+pub(crate) use self::detection::{parse_source_cluster, parse_source_position};
 pub use self::history::RestoreHistory;
 pub use self::plan::{Omission, RestorePlan};
 pub use self::removal_plan::{Conflict, RemovalPlan};

@@ -1,8 +1,11 @@
 //! CSV as spreadsheets save it, and exports that spreadsheets open.
 
 use qlease_client::inventory::*;
-use qlease_client::{DecisionResult, DecisionSummary, EntryResult, EntrySummary, RobotView};
-use qlease_registry::RobotStatus;
+use qlease_client::{
+    DecisionResult, DecisionSummary, EntryResult, EntrySummary, RobotView, split_robot_ids,
+};
+use qlease_registry::{Labels, RobotStatus, is_invisible_character};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::mock_cluster::hash_key;
 
@@ -21,7 +24,7 @@ fn spreadsheet_variants_give_the_same_robot() {
     let utf16 = expand_keys("\u{feff}id\tsite\tzones\tkey_hash\r\na\tSüd\tdock,lift\tKEY_A\r\n");
     let utf16: Vec<_> = utf16.encode_utf16().flat_map(u16::to_le_bytes).collect();
     let variants = [
-        "id,site,zones,key_hash\na,Su\u{308}d,dock;lift,KEY_A",
+        "id,site,zones,key_hash\na,Süd,dock;lift,KEY_A",
         "\u{feff}sep=;\r\nRobot ID;Site;Zones;Key Hash;\r\na;Süd;\"dock; lift\";KEY_A;\r\n;;;;\r\n",
         "Fleet list\r\rkey_hash,vendor,zone,site,id\r KEY_A ,Acme,\"dock\nlift\", Süd ,'a\r",
     ];
@@ -145,4 +148,67 @@ fn an_exported_reason_is_not_a_formula() {
             .unwrap()
             .contains(",\"'\t=HYPERLINK(\"\"x\"\")\",")
     );
+}
+
+#[test]
+fn an_export_with_any_label_imports_and_selects_its_own_robots() {
+    let can_be_syntax = |character: &char| {
+        character.is_whitespace()
+            || is_invisible_character(*character)
+            || (character.nfkc()).any(|folded| folded.is_ascii_punctuation())
+    };
+    let values = (('\0'..='\u{ffff}').filter(can_be_syntax))
+        .chain(['\u{338}', '“', '”'])
+        .flat_map(|character| {
+            [
+                format!("{character}x"),
+                format!("x{character}y=z"),
+                format!("x{character}"),
+            ]
+        })
+        .chain(["\u{958}".repeat(80), "x＂\u{2028}amr-9\u{2028}＂".into()]);
+    for value in values {
+        let Ok(labels) = Labels::from_pairs([("note", value.as_str())]) else {
+            continue;
+        };
+        let robots = ["amr-1", "amr-2"].map(|id| RobotView {
+            id: id.parse().unwrap(),
+            status: RobotStatus::Active,
+            version: 1,
+            site: Some("north".into()),
+            zones: vec!["dock".into()],
+            labels: labels.clone(),
+            key_hash: Some(hash_key(id)),
+        });
+        let mut bytes = Vec::new();
+        write_inventory_csv(&mut bytes, &robots, &[]).unwrap();
+        let Inventory { rows, errors, .. } = parse_inventory(&bytes).unwrap();
+        assert_eq!((rows.len(), errors), (2, vec![]), "{value:?}");
+        let imported = rows[0].enrolment.clone().unwrap().labels.unwrap();
+        let [actual, expected] = [&imported, &labels].map(|labels| {
+            Vec::from_iter(
+                labels
+                    .iter()
+                    .map(|(key, value)| (key, String::from_iter(value.nfd()))),
+            )
+        });
+        assert_eq!(actual, expected);
+        for text in [
+            decode_text(&bytes).unwrap(),
+            serde_json::to_string(&robots).unwrap(),
+        ] {
+            assert_eq!(split_robot_ids(&text), ["amr-1", "amr-2"], "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_fullwidth_comma_separates_cells_only_if_the_table_needs_it() {
+    for text in [
+        "note,id,key_hash\nnear，amr-9,amr-1,KEY_A\n",
+        "note，id，key_hash\nnear，amr-1，KEY_A\n",
+        "note,id,key_hash\nnear，amr-1,KEY_A\n",
+    ] {
+        assert_eq!(split_robot_ids(&expand_keys(text)), ["amr-1"], "{text}");
+    }
 }

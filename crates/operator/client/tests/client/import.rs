@@ -2,10 +2,11 @@
 
 use qlease_client::inventory::{ExistingRobots, ImportPlan, plan_import};
 use qlease_client::{Selector, parse_labels};
-use qlease_registry::{RobotAction, RobotChange, RobotStatus, RulesVersion};
+use qlease_fixtures::create_site;
+use qlease_registry::{Command, RobotAction, RobotChange, RobotStatus, RulesVersion};
 
 use crate::csv::parse_text;
-use crate::mock_cluster::{MockCluster, apply_changes};
+use crate::mock_cluster::{MockCluster, apply_changes, hash_key};
 
 /// Plans and applies `rows`.
 async fn import_rows(
@@ -209,5 +210,33 @@ async fn a_label_in_decomposed_unicode_matches_its_own_row() {
         let plan = import_rows(&cluster, &row, ExistingRobots::Reject).await;
         let counts = (plan.unchanged_count, plan.errors.len());
         assert_eq!(counts, expected_counts, "{labels:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_site_or_zone_name_matches_as_written_or_else_in_composed_form() {
+    let cluster = MockCluster::start().await;
+    // U+1F71 composes to U+03AC, so those two sites differ only in their normalization form.
+    let cases = [
+        ("Su\u{308}d", "Süd"),
+        ("\u{30c8}\u{3099}", "\u{30c9}"),
+        ("\u{3ac}", "\u{3ac}"),
+        ("\u{1f71}", "\u{1f71}"),
+        ("\u{95b}", "\u{95b}"),
+        ("a\u{37e}b", "a\u{37e}b"),
+    ];
+    for (index, (written, stored)) in cases.into_iter().enumerate() {
+        let command = Command::CreateSite(create_site(stored, [stored]));
+        cluster.client.submit_command(command, "").await.unwrap();
+        let id = format!("amr-{index}");
+        let row = format!("{id},{written},{written},{},", hash_key(&id));
+        let plan = import_rows(&cluster, &row, ExistingRobots::Reject).await;
+        assert_eq!(plan.errors, [], "{written:?}");
+        let robot_id = id.parse().unwrap();
+        let sites = cluster.client.get_site_directory().await.unwrap();
+        let record = cluster.lock_state().registry.get_robot(&robot_id).cloned();
+        let robot = sites.describe_robot(&robot_id, &record.unwrap());
+        assert_eq!(robot.site.as_deref(), Some(stored));
+        assert_eq!(robot.zones, [stored]);
     }
 }

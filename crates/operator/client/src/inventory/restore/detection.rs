@@ -2,6 +2,7 @@
 
 use qlease_registry::RulesVersion;
 
+use super::REMOVAL_REASON_MARKER;
 use crate::archive::VerifiedArchive;
 use crate::{AuditFilter, Client, ClientError, format_time};
 
@@ -37,6 +38,15 @@ pub(crate) fn parse_source_cluster(reason: &str) -> Option<String> {
         .strip_prefix(REASON_PREFIX)?
         .split_once(REASON_INFIX)?;
     Some(cluster_id.trim().into())
+}
+
+/// Returns the cluster ID and the last log sequence of the backup whose restore wrote `reason`.
+/// The result is `None` for a copied removal, whose reason can be that of an earlier recovery.
+pub(crate) fn parse_source_position(reason: &str) -> Option<(String, u64)> {
+    let cluster_id = parse_source_cluster(reason)?;
+    let (_, suffix) = reason.split_once(REASON_INFIX)?;
+    let sequence = suffix.split_whitespace().next()?.parse().ok()?;
+    (!reason.contains(REMOVAL_REASON_MARKER)).then_some((cluster_id, sequence))
 }
 
 /// Returns whether `reason` contains a result of [`format_restore_reason`].

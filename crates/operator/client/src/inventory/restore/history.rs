@@ -6,9 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::{Digest, RobotId, SiteId};
-use qlease_registry::{Command, ConfigurationChange, LogEntry, Operator, RobotAction, Role};
+use qlease_registry::{
+    Command, ConfigurationChange, LogEntry, Operator, RobotAction, RobotChange, Role,
+};
 
-use super::detection::{format_reason_prefix, parse_source_cluster};
+use super::detection::{format_reason_prefix, parse_source_cluster, parse_source_position};
 use super::{COMPLETION_REASON_SUFFIX, REMOVAL_REASON_MARKER, RequestId, compute_request_id};
 use crate::archive::VerifiedArchive;
 use crate::log::LogReader;
@@ -29,6 +31,8 @@ pub struct RestoreHistory {
     pub(super) started_sequence: u64,
     /// That of the longest backup whose removals are all restored or skipped. A restore's enrolment implies that.
     pub(super) restored_sequence: u64,
+    /// The equivalent of `restored_sequence` for each restored cluster, by its ID.
+    source_sequences: BTreeMap<String, u64>,
     pub(super) robots: BTreeMap<RobotId, RobotHistory>,
     /// The keys that no robot can be given.
     pub(super) used_robot_keys: BTreeSet<Digest>,
@@ -43,6 +47,12 @@ pub(super) struct RobotHistory {
     pub(super) is_changed_by_operator: bool,
     /// Whether a restore changed the ID, and no operator has reinstated or released it since.
     pub(super) is_unreviewed: bool,
+    /// The restored log sequence at the ID's last reinstatement or release.
+    pub(super) reviewed_sequence: u64,
+    /// The length of `block_request_ids` at that time.
+    pub(super) reviewed_block_count: usize,
+    /// Whether a restore from any cluster made the ID's last enrolment.
+    pub(super) has_restored_enrolment: bool,
     pub(super) is_released: bool,
     /// The restored log sequence at the ID's first retirement or release. A restore can have skipped
     /// the removals after it.
@@ -98,6 +108,13 @@ impl RestoreHistory {
         has_common_robot.then_some(cluster_id)
     }
 
+    /// Returns whether this cluster has restored each backup that the cluster of `archive` restored,
+    /// or a longer one.
+    pub(super) fn includes_sources_of(&self, archive: &VerifiedArchive) -> bool {
+        (archive.removals.source_sequences.iter())
+            .all(|(cluster_id, sequence)| self.source_sequences.get(cluster_id) >= Some(sequence))
+    }
+
     fn add_operator(&mut self, operator: &Operator) {
         if operator.role == Role::Administrator {
             self.administrator_keys
@@ -143,16 +160,29 @@ impl RestoreHistory {
         if decision.reason.ends_with(COMPLETION_REASON_SUFFIX) {
             self.restored_sequence = self.restored_sequence.max(backup_sequence);
         }
+        let source = parse_source_position(&decision.reason).filter(|_| is_by_administrator);
+        if let Some((cluster_id, sequence)) = &source
+            && (decision.reason.ends_with(COMPLETION_REASON_SUFFIX)
+                || (decision.command.get_robot_changes().iter()).any(is_enrolment))
+        {
+            let known = self.source_sequences.entry(cluster_id.clone()).or_default();
+            *known = (*known).max(*sequence);
+        }
         self.add_command(&decision.command, is_restore);
         let changes = decision.command.get_robot_changes().iter().zip(outcomes);
         for (change, _) in changes.filter(|(_, outcome)| outcome.is_applied()) {
             let robot = self.robots.entry(change.robot_id.clone()).or_default();
             robot.is_changed_by_operator |= !is_restore;
             robot.restored_sequence = robot.restored_sequence.max(backup_sequence);
-            robot.is_unreviewed = match change.action {
-                RobotAction::Reinstate { .. } | RobotAction::Release { .. } => false,
-                _ => robot.is_unreviewed || is_restore,
-            };
+            robot.is_unreviewed |= is_restore;
+            if let RobotAction::Reinstate { .. } | RobotAction::Release { .. } = change.action {
+                robot.is_unreviewed = false;
+                robot.reviewed_sequence = self.restored_sequence.max(robot.restored_sequence);
+                robot.reviewed_block_count = robot.block_request_ids.len();
+            }
+            if is_enrolment(change) {
+                robot.has_restored_enrolment = source.is_some();
+            }
             if let RobotAction::Retire
             | RobotAction::RetireInactive { .. }
             | RobotAction::Release { .. } = change.action
@@ -215,4 +245,11 @@ impl RestoreHistory {
             self.operator_site_ids.insert(site_id);
         }
     }
+}
+
+fn is_enrolment(change: &RobotChange) -> bool {
+    matches!(
+        change.action,
+        RobotAction::Enrol { .. } | RobotAction::EnrolRevoked { .. }
+    )
 }

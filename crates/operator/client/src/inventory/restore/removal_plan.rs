@@ -13,7 +13,7 @@ use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
 use qlease_registry::{Enrolment, RobotAction, RobotChange, RobotRecord, RobotStatus};
 
 use super::history::{RestoreHistory, RobotHistory};
-use super::{REMOVAL_REASON_MARKER, compute_request_id};
+use super::{REMOVAL_REASON_MARKER, RequestId, compute_request_id};
 use crate::archive::{Removal, VerifiedArchive};
 use crate::inventory::create_changes;
 
@@ -120,9 +120,7 @@ impl RemovalPlanner<'_, '_> {
             (robot.unskipped_sequence_max).unwrap_or(self.history.restored_sequence);
         for removal in self.archive.removals.get_removals(robot_id) {
             let is_restored = current.version > 0 && removal.sequence <= restored_sequence
-                || (robot.block_request_ids).contains(&compute_request_id(removal))
-                // The backup's cluster restored this removal from the same source.
-                || removal.reason.contains(REMOVAL_REASON_MARKER) && (robot.block_request_ids).contains(&removal.request_id);
+                || contains_removal(&robot.block_request_ids, removal);
             if is_restored {
                 continue;
             }
@@ -175,14 +173,16 @@ impl RemovalPlanner<'_, '_> {
             }
             (self.plan.enrolment_changes).extend(create_changes(robot_id, actions));
         }
+        let reviewed_ids = &robot.block_request_ids[..robot.reviewed_block_count];
         // An earlier restore only revoked the robot, and no operator has decided since.
         if conflict.is_none()
             && robot.is_unreviewed
             && current.status == RobotStatus::Revoked
             && current.enrolment.is_some()
-            && (self.has_released_retirement(robot_id, robot, 0)
-                || (self.archive.removals.get_removals(robot_id).iter())
-                    .any(|removal| removal.is_retirement))
+            && (self.has_released_retirement(robot_id, robot, robot.reviewed_sequence)
+                || (self.archive.removals.get_removals(robot_id).iter()).any(|removal| {
+                    removal.is_retirement && !contains_removal(reviewed_ids, removal)
+                }))
         {
             conflict = Some(Conflict::RetirementSkipped);
         }
@@ -280,8 +280,12 @@ impl RemovalPlanner<'_, '_> {
             return Some(Conflict::RetirementSkipped);
         }
         let granted = self.get_backup_enrolment(robot_id)?;
-        // A grant from before the first restore can come from an outdated inventory or backup.
-        let is_whole_grant_new = restored_sequence == 0;
+        // This cluster has then restored every removal that precedes the backup's enrolment.
+        let has_common_source = last.is_restored
+            && robot.has_restored_enrolment
+            && self.history.includes_sources_of(self.archive);
+        // Any other grant from before the first restore can come from an outdated inventory or backup.
+        let is_whole_grant_new = restored_sequence == 0 && !has_common_source;
         let exceeds_grant = if current.site_id == granted.site_id {
             current.zones.iter().any(|zone_id| {
                 let removal_sequence = last.zone_removal_sequences.get(&(current.site_id, zone_id));
@@ -302,4 +306,11 @@ impl RemovalPlanner<'_, '_> {
             .enrolment
             .as_ref()
     }
+}
+
+/// Returns whether one of the decisions with `request_ids` is a restored copy of `removal`.
+fn contains_removal(request_ids: &[RequestId], removal: &Removal) -> bool {
+    request_ids.contains(&compute_request_id(removal))
+        // The backup's cluster restored this removal from the same source.
+        || removal.reason.contains(REMOVAL_REASON_MARKER) && request_ids.contains(&removal.request_id)
 }

@@ -546,3 +546,86 @@ async fn a_retirement_is_not_listed_as_skipped_for_the_successor() {
         assert_eq!(conflicts, expected.as_slice());
     }
 }
+
+fn admit_to_lift(cluster: &MockCluster) {
+    apply_action(cluster, |expected_version| RobotAction::Admit {
+        expected_version,
+        site_id: SiteId::from_name("north"),
+        zones: create_zones(&[1]),
+    });
+}
+
+fn admit_and_remove_from_lift(cluster: &MockCluster) {
+    admit_to_lift(cluster);
+    apply_action(cluster, |_| RobotAction::RemoveZones {
+        site_id: SiteId::from_name("north"),
+        zones: create_zones(&[1]),
+    });
+}
+
+/// Returns a source and two clusters that restored its backup. The last has admitted `a` since.
+async fn start_siblings() -> [MockCluster; 3] {
+    let source = MockCluster::start().await;
+    source.enrol_robot("a").await;
+    let (sibling, target) = (start_target(2).await, start_target(3).await);
+    for cluster in [&sibling, &target] {
+        restore_and_list_conflicts(&source, cluster).await;
+    }
+    admit_to_lift(&target);
+    [source, sibling, target]
+}
+
+#[tokio::test]
+async fn a_sibling_backup_revokes_an_admitted_robot_only_after_a_removal() {
+    for remover in ["none", "sibling", "source"] {
+        let [source, sibling, target] = start_siblings().await;
+        match remover {
+            "sibling" => admit_and_remove_from_lift(&sibling),
+            "source" => admit_and_remove_from_lift(&source),
+            _ => {}
+        }
+        restore_and_list_conflicts(&source, &sibling).await;
+        let expected = (remover != "none").then_some(Conflict::Revoked);
+        let conflicts = restore_and_list_conflicts(&sibling, &target).await;
+        assert_eq!(conflicts, expected.as_slice(), "remover: {remover}");
+    }
+}
+
+#[tokio::test]
+async fn a_sibling_backup_keeps_an_admission_after_the_restore_of_its_longer_source() {
+    let [source, sibling, target] = start_siblings().await;
+    source.enrol_robot("b").await;
+    for cluster in [&sibling, &target] {
+        restore_and_list_conflicts(&source, cluster).await;
+    }
+    assert_eq!(restore_and_list_conflicts(&sibling, &target).await, []);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug successor-backup-repeats-removals")]
+async fn a_sibling_backup_with_a_longer_source_keeps_an_admission() {
+    let [source, sibling, target] = start_siblings().await;
+    source.enrol_robot("b").await;
+    restore_and_list_conflicts(&source, &sibling).await;
+    let conflicts = restore_and_list_conflicts(&sibling, &target).await;
+    assert_eq!(conflicts, [], "known bug successor-backup-repeats-removals");
+}
+
+#[tokio::test]
+async fn a_decided_retirement_is_not_listed_after_a_restored_key_revocation() {
+    let (source, target) = (MockCluster::start().await, start_target(2).await);
+    source.enrol_robot("a").await;
+    restore_and_list_conflicts(&source, &target).await;
+    apply_action(&source, |_| RobotAction::Retire);
+    rotate_key(&target, "b");
+    let conflicts = restore_and_list_conflicts(&source, &target).await;
+    assert_eq!(conflicts, [Conflict::RetirementSkipped]);
+    apply_action(&target, |expected_version| RobotAction::Reinstate {
+        expected_version,
+    });
+    source.enrol_robot("b").await;
+    source.revoke_robot("b").await;
+    let conflicts = restore_and_list_conflicts(&source, &target).await;
+    assert_eq!(conflicts, [Conflict::Revoked]);
+    assert_eq!(restore_and_list_conflicts(&source, &target).await, []);
+}
