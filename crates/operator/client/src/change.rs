@@ -128,12 +128,16 @@ impl Client {
             && !change.states.is_empty()
             && change.states.iter().all(is_acknowledged)
         {
+            let original_count = change.decisions.len();
             if let Err(error @ ClientError::NoQuorum(_)) = self.verify_revoked_ids(change).await
                 && change
                     .list_entries()
                     .any(|(_, result)| is_unknown_id(&result))
             {
                 return Err(AttemptError::NoQuorum(error));
+            }
+            for correction in &change.decisions[original_count..] {
+                on_progress(correction, Progress::Signed);
             }
             self.check_and_submit(change, on_progress).await?;
         }

@@ -95,7 +95,8 @@ impl Client {
         let (now, since) = (read_wall_time(), format_time(period.since));
         // The history has a limited length, and is empty if its read failed.
         let sole_site = subject.robot.site.as_ref().filter(|_| {
-            let is_entry = |event: &HistoryEvent| matches!(event.action, "move" | "enrol");
+            let is_entry =
+                |event: &HistoryEvent| matches!(event.action, "move" | "enrol" | "enrol_revoked");
             let mut events = subject.history.iter();
             events
                 .find(|event| is_entry(event) || event.created_at < since)

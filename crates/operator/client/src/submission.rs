@@ -26,6 +26,9 @@ const PROBE_DELAY: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Progress {
+    /// The client has signed it during a submission and not yet sent it. Only a decision that corrects
+    /// the IDs of a revocation has this step.
+    Signed,
     /// At least one correct replica has received it and has not refused it.
     Submitted,
     /// At least one correct replica has it on disk.

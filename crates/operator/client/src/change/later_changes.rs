@@ -26,6 +26,9 @@ const POSITION_AGE_MAX: Duration = Duration::from_secs(300);
 /// Each can be a change of the whole fleet, and further saved removals wait for the search.
 const EARLIER_ENTRY_COUNT_MAX: usize = 3;
 
+/// The fewest changes with which a decision's removal counts towards [`EARLIER_ENTRY_COUNT_MAX`].
+const BULK_CHANGE_COUNT_MIN: usize = 100;
+
 /// The part of the log that certainly precedes the signature of a change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baseline {
@@ -386,18 +389,24 @@ impl Client {
 
         self.walk_histories::<()>(cursors, usize::MAX, |entry, change, is_first| {
             let (robot_id, decision) = (&change.robot_id, &entry.signed.decision);
-            let Some(expected_version) = change.action.get_expected_version() else {
+            let expected_version = change.action.get_expected_version();
+            let is_same_change = decision.author == author && decision.created_at == created_at;
+            let is_bulk = decision.command.get_robot_changes().len() >= BULK_CHANGE_COUNT_MIN;
+            if expected_version.is_none() && (is_same_change || !is_bulk) {
                 return ControlFlow::Continue(true);
-            };
+            }
             if is_first
-                || baseline.includes_entry(robot_id, expected_version + 1, entry.record.sequence)
-                || decision.author == author && decision.created_at == created_at
+                || expected_version.is_some_and(|version| {
+                    baseline.includes_entry(robot_id, version + 1, entry.record.sequence)
+                })
+                || is_same_change
             {
                 return ControlFlow::Continue(false);
             }
             let is_reversed = is_reversed_by(&change.action, &removals[robot_id].change.action);
             descriptions.extend(is_reversed.then(|| describe_entry(entry, change)));
-            let needs_older_entry = !is_reversed && expected_version > 1;
+            let needs_older_entry =
+                !is_reversed && expected_version.is_none_or(|version| version > 1);
             let read_count = read_counts.entry(robot_id.clone()).or_insert(0);
             *read_count += usize::from(decision.created_at <= created_at);
             if needs_older_entry && *read_count == EARLIER_ENTRY_COUNT_MAX {

@@ -6,7 +6,7 @@ use std::path::Path;
 use qlease_client::*;
 use qlease_fixtures::create_site;
 use qlease_registry::limits::RECORDED_REVOCATION_COUNT_MAX;
-use qlease_registry::{Command, RobotStatus, RulesVersion};
+use qlease_registry::{Command, RobotAction, RobotChange, RobotStatus, RulesVersion};
 
 use crate::mock_cluster::Behaviour::*;
 use crate::mock_cluster::*;
@@ -206,6 +206,36 @@ async fn an_admission_with_an_earlier_timestamp_holds_a_previewed_removal_and_an
         let report = resend_change(&cluster, directory.path()).await;
         assert_eq!(report.state, expected);
         assert_eq!(report.reversed_entries.len(), report.applied_count);
+    }
+}
+
+#[tokio::test]
+async fn the_search_for_a_reversed_entry_ends_after_three_bulk_removals() {
+    for (other_count, removal_count, expected) in [
+        (0, 4, "`reinstate` to twin"),
+        (100, 2, "`reinstate` to twin"),
+        (100, 3, "which was not read"),
+    ] {
+        let cluster = start_fleet(RulesVersion::LATEST).await;
+        let (client, directory) = (&cluster.client, tempfile::tempdir().unwrap());
+        for operation in [RobotOperation::Revoke, RobotOperation::Reinstate] {
+            apply_operation(client, select_ids("twin"), operation)
+                .await
+                .unwrap();
+        }
+        let ids = (0..other_count).map(|index| format!("other-{index}"));
+        let changes = Vec::from_iter(ids.chain(["twin".into()]).map(|id| RobotChange {
+            robot_id: id.parse().unwrap(),
+            action: RobotAction::Block,
+        }));
+        for _ in 0..removal_count {
+            client.change_robots(changes.clone(), "").await.unwrap();
+        }
+        let plan = plan_without_quorum(&cluster, "twin, north-01", PlanOptions::default()).await;
+        connect_with_pending_directory(&cluster, directory.path()).sign_change(plan, "stolen");
+        let report = resend_change(&cluster, directory.path()).await;
+        let [entry] = report.reversed_entries.try_into().unwrap();
+        assert!(entry.contains(expected), "{entry}");
     }
 }
 

@@ -172,6 +172,9 @@ async fn submit_until_final(
         .all(|signed| signed.decision.command.removes_trust());
     let steps = Mutex::new(BTreeMap::new());
     let record_progress = |signed: &SignedDecision, progress: Progress| {
+        if progress == Progress::Signed {
+            return;
+        }
         let mut steps = steps.lock().unwrap_or_else(PoisonError::into_inner);
         let step = steps.entry(signed.decision.request_id).or_insert(progress);
         *step = progress.max(*step);

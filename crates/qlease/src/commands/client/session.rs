@@ -83,7 +83,7 @@ pub struct OperatorSession {
 impl OperatorSession {
     /// Submits `signed` and prints its result. Fails unless every entry is acknowledged (R3).
     pub async fn submit_decision(&self, signed: &SignedDecision) -> anyhow::Result<()> {
-        print_note(format_args!("Sending decision {}", signed.compute_digest()));
+        print_digest(signed);
         let record = self.client.submit_decision(signed).await?.record;
         let results: Vec<_> = record.outcomes.iter().map(EntryResult::from).collect();
         let summary = json!({ "digest": record.digest, "sequence": record.sequence, "epoch": record.epoch, "results": results });
@@ -117,11 +117,12 @@ impl OperatorSession {
         for signed in
             decisions.filter(|signed| self.client.describe_cluster_mismatch(signed).is_none())
         {
-            print_note(format_args!("Sending decision {}", signed.compute_digest()));
+            print_digest(signed);
         }
         let progress_bar =
             create_progress_bar(change.decisions.iter().map(count_entries).sum(), "changes");
         let show_progress = |signed: &SignedDecision, progress| match progress {
+            Progress::Signed => progress_bar.suspend(|| print_digest(signed)),
             Progress::Submitted => progress_bar.suspend(|| {
                 print_note(format_args!(
                     "Submitted decision {}",
@@ -139,6 +140,10 @@ impl OperatorSession {
         self.output.print_outcome(report, || format_report(report));
         Ok(check_report(report)?)
     }
+}
+
+fn print_digest(signed: &SignedDecision) {
+    print_note(format_args!("Sending decision {}", signed.compute_digest()));
 }
 
 fn parse_reason(text: &str) -> Result<String, String> {
