@@ -1,6 +1,6 @@
 # A backup from data directories does not record when it ends
 
-- **Status:** open
+- **Status:** fixed for five or more directories, and open for fewer and for 0.3.0
 - **Found by:** a model, by reading during a related fix.
 - **Symptom:** Its restore cannot say from which time on revocations are missing. The same holds for a backup of 0.3.0.
 - **Cause:** No block records a time, and [an author's clock can be wrong](backup-time-hides-later-revocation.md).
@@ -11,6 +11,9 @@
   neither can show whether the replicas ran again meanwhile. So both times can be too late.
 - **No fix is possible** for a file of 0.3.0, which has no such time. Nor do the commit times of one or two directories give one: the
   other five replicas can acknowledge a revocation before those two commit an earlier block.
-- **Not attempted:** Replicas could store their clock in each progress record. The earliest of three directories would be a valid time,
-  but only for a backup that already reports itself complete.
-- **Test:** `testing/regressions/recovery/offline-backup-lacks-end-time.py`, expected to fail.
+  With three or four, every directory that acknowledged a revocation can be faulty or rolled back, and still have a recent time.
+- **Fix:** A replica stores its clock in `disk-usage` every hour. If five directories count, the backup records the earliest of their
+  last times. A correct one of them holds each decision that was acknowledged before it.
+- **Cost:** The time can be an hour too early, which lengthens the review. None in speed or format.
+- **Test:** `testing/regressions/recovery/offline-backup-lacks-end-time.py`, expected to fail for three directories after it has
+  checked seven, and `the_end_time_is_the_earliest_of_at_least_five_directories` in `crates/operator/client/tests/client/offline_backup.rs`.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # expected-failure
-"""Restores a backup from data directories. The control makes it from the running cluster."""
+"""Restores a backup from three data directories. The control makes it from the running cluster."""
 
 from recovery_harness import IS_CONTROL, Cluster, run_reproduction
 
@@ -12,7 +12,12 @@ def reproduce_bug() -> tuple[bool, str]:
     options = []
     if not IS_CONTROL:
         old_cluster.stop_servers()
-        options = ["--data-dir", *map(old_cluster.get_data_directory, range(7))]
+        directories = [old_cluster.get_data_directory(index) for index in range(7)]
+        report = old_cluster.read_json(
+            "backup", "create", "--out=seven.archive", "--data-dir", *directories
+        )
+        assert report["exported_at"], "the backup from seven directories has no time"
+        options = ["--data-dir", *directories[:3]]
     old_cluster.run_client("backup", "create", "--out=backup.archive", *options)
     old_cluster.stop_servers()
     result = Cluster("new").restore_backup(old_cluster, "--unconfirmed-out=unconfirmed.txt")

@@ -32,5 +32,5 @@ pub use options::ReplicaOptions;
 pub use replica::Replica;
 pub use runtime::{
     Environment, Router, StartupReport, SystemEnvironment, check_startup, create_data_directory,
-    read_disk_usage, run, run_until, run_with,
+    read_disk_usage, read_last_sample_time, run, run_until, run_with,
 };

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::iter::once;
 
 use qlease_consensus::CommittedBlock;
-use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, TrustBundle};
+use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, TrustBundle, WallTime};
 use qlease_registry::{Command, ConfigurationChange, Genesis, LogEntry, LogHead};
 use serde::Serialize;
 
@@ -33,6 +33,10 @@ pub struct SurvivingLog {
     pub owner: Option<Digest>,
     /// Whether a commit after `head` is torn or damaged.
     pub has_dropped_commit: bool,
+    /// Whether the record that would show a truncation of the log is damaged or missing.
+    pub has_lost_progress_record: bool,
+    /// The last recorded time at which its replica was running, by that replica's clock.
+    pub last_running_time: Option<WallTime>,
     /// Reads the entry with a sequence.
     pub read_entry: Box<dyn Fn(u64) -> Result<LogEntry, String>>,
 }
@@ -50,7 +54,7 @@ pub struct OfflineBackup {
 }
 
 /// What one directory contributes.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct DirectoryReport {
     /// The replica that it names as its owner.
     pub replica_id: Option<ReplicaId>,
@@ -95,7 +99,14 @@ pub fn create_offline_backup(
     }
     candidates.sort_by_key(|candidate| Reverse(candidate.get_position()));
     for (rank, source) in candidates.iter().enumerate() {
-        match source.write_part(&candidates, previous_end.clone(), options) {
+        let mut reports = backup.directories.clone();
+        // A directory with a damaged log can still prove that a later block was committed.
+        let fault_count = count_tolerated_faults(&candidates[rank..], &mut reports)
+            .filter(|_| source.get_position() == candidates[0].get_position());
+        // The file cannot state an assumption, so its time must hold despite f faulty directories.
+        let end_time = find_end_time(&candidates[rank..], &reports)
+            .filter(|_| fault_count == Some(trusted_bundle.get_fault_count_max()));
+        match source.write_part(&candidates, previous_end.clone(), end_time, options) {
             Ok(part) => backup.part = Some(part),
             Err(error @ ArchiveError::Io(_)) => return Err(error),
             Err(error) => {
@@ -103,13 +114,18 @@ pub fn create_offline_backup(
                 continue;
             }
         }
-        let fault_count = count_tolerated_faults(&candidates[rank..], &mut backup.directories);
-        // A directory with a damaged log can still prove that a later block was committed.
-        backup.tolerated_fault_count =
-            fault_count.filter(|_| source.get_position() == candidates[0].get_position());
+        (backup.directories, backup.tolerated_fault_count) = (reports, fault_count);
         break;
     }
     Ok(backup)
+}
+
+/// Returns the earliest `last_running_time` of the counted `candidates`, or `None` if one has none.
+fn find_end_time(candidates: &[Candidate], reports: &[DirectoryReport]) -> Option<WallTime> {
+    (candidates.iter())
+        .filter(|candidate| reports[candidate.index].problem.is_none())
+        .map(|candidate| candidate.log.last_running_time)
+        .min()?
 }
 
 /// Completes the reports of `candidates`, of which the first is the backup's source.
@@ -130,6 +146,9 @@ fn count_tolerated_faults(
             (_, None) => Some("its replica was still rejoining, or had been replaced".into()),
             _ if candidate.log.has_dropped_commit => {
                 Some("its last commit is torn or damaged".into())
+            }
+            _ if candidate.log.has_lost_progress_record => {
+                Some("its progress.marks is damaged or missing, so its log may be truncated".into())
             }
             (_, Some(id)) => (!replica_ids.insert(id))
                 .then(|| format!("another directory also belongs to replica {id}")),
@@ -231,6 +250,7 @@ impl Candidate {
         &self,
         candidates: &[Self],
         previous_end: Option<Start>,
+        end_time: Option<WallTime>,
         options: &ExportOptions,
     ) -> Result<ExportedPart, ArchiveError> {
         let log = &self.log;
@@ -260,7 +280,8 @@ impl Candidate {
             Ok((entry, needs_signatures))
         });
         replay.add_entries(entries, Some(block.clone()))?;
-        let archive = replay.into_archive()?;
+        let mut archive = replay.into_archive()?;
+        archive.export_time = end_time;
         if archive.registry.log_head() != log.head {
             return Err(ArchiveError::CheckpointMismatch);
         }
@@ -277,7 +298,7 @@ impl Candidate {
             let is_in_final_block = entry.record.height == self.block.block.height;
             writer.write_entry(entry, options.keeps_signatures || is_in_final_block)?;
         }
-        writer.finish_part(None, |part| part.verify_hash_chain())?;
+        writer.finish_part(end_time, |part| part.verify_hash_chain())?;
         Ok(ExportedPart {
             decision_count,
             head: log.head,

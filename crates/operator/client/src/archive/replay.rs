@@ -22,7 +22,8 @@ pub struct VerifiedArchive {
     /// The clock reading of the last operator who made a decision. No replica checks it.
     pub last_decision_time: WallTime,
     /// The replicas' time when the last part was exported. Every decision that was acknowledged before
-    /// is in the archive. A part from data directories or from a release before 0.4 has none.
+    /// is in the archive. A part from fewer than five data directories or from a release before 0.4
+    /// has none.
     pub export_time: Option<WallTime>,
     /// The number of decisions that only the replicas' signatures authenticate.
     pub unsigned_decision_count: u64,

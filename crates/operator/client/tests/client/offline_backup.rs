@@ -66,6 +66,8 @@ fn create_directory(log: &TestLog, replica_index: usize) -> SurvivingLog {
         last_blocks: log.blocks[log.blocks.len().saturating_sub(2)..].into(),
         head: log.registry.log_head(),
         has_dropped_commit: false,
+        has_lost_progress_record: false,
+        last_running_time: None,
         read_entry: Box::new(move |sequence| {
             find_log_entry(&records, sequence)
                 .unwrap()
@@ -134,6 +136,36 @@ fn a_directory_with_a_dropped_commit_supplies_its_log_but_is_not_counted() {
         assert_eq!(backup.tolerated_fault_count, expected_count);
         assert!(backup.directories[0].problem.is_some());
         assert_eq!(backup.part.unwrap().head, log.registry.log_head());
+    }
+}
+
+#[test]
+fn a_directory_without_its_progress_record_supplies_its_log_but_is_not_counted() {
+    let (lagging_log, log) = (create_log(&[&[0]]), create_log(&[&[0], &[1]]));
+    let damaged = SurvivingLog {
+        has_lost_progress_record: true,
+        ..create_directory(&log, 0)
+    };
+    let [second, third] = [1, 2].map(|index| create_directory(&lagging_log, index));
+    let backup = create_backup([damaged, second, third]);
+    assert_eq!(backup.tolerated_fault_count, None);
+    assert_eq!(backup.part.unwrap().head, log.registry.log_head());
+}
+
+#[test]
+fn the_end_time_is_the_earliest_of_at_least_five_directories() {
+    let log = create_log(&[&[0], &[1]]);
+    for (times, expected) in [
+        (&[Some(9), Some(7), Some(8), Some(9), Some(9)][..], Some(7)),
+        (&[Some(9), Some(7), Some(8), Some(9)], None),
+        (&[Some(9), None, Some(8), Some(9), Some(9)], None),
+    ] {
+        let directories = times.iter().enumerate().map(|(index, time)| SurvivingLog {
+            last_running_time: time.map(WallTime),
+            ..create_directory(&log, index)
+        });
+        let archive = create_backup(directories).part.unwrap().archive.unwrap();
+        assert_eq!(archive.export_time, expected.map(WallTime), "{times:?}");
     }
 }
 

@@ -21,8 +21,7 @@ pub struct StoredLog {
     view: Box<dyn View>,
     status: DiskStatus,
     state: State,
-    /// The height of the last block that was once durable.
-    durable_height: Height,
+    progress_record: ProgressRecord,
     storage: DiskStorage,
 }
 
@@ -33,12 +32,12 @@ impl StoredLog {
         let view = storage.open_view()?;
         let status: DiskStatus = DISK_STATUS.read_value(&*view)?.unwrap_or_default();
         let state = status.has_state.then(|| State::load(&*view)).transpose()?;
-        let durable_height = ProgressRecord::load(&storage)?.get_durable_height();
+        let progress_record = ProgressRecord::load(&storage)?;
         Ok(state.map(|state| Self {
             view,
             status,
             state,
-            durable_height,
+            progress_record,
             storage,
         }))
     }
@@ -61,7 +60,13 @@ impl StoredLog {
 
     /// Returns whether the last commit is unreadable or cut off, so that the log may lack an acknowledged decision.
     pub fn has_dropped_commit(&self) -> bool {
-        self.storage.has_dropped_commit() || self.state.tip.height < self.durable_height
+        self.storage.has_dropped_commit()
+            || self.state.tip.height < self.progress_record.get_durable_height()
+    }
+
+    /// Returns whether `progress.marks` is damaged or missing, so that a truncated log is undetectable.
+    pub fn has_lost_progress_record(&self) -> bool {
+        self.progress_record.is_lost()
     }
 
     /// Lists the certified epoch changes, oldest first.

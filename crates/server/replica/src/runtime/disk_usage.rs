@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use qlease_core::WallTime;
 use qlease_registry::DiskUsage;
 
 use crate::metrics::Metrics;
@@ -31,6 +32,14 @@ pub fn read_disk_usage(path: &Path) -> std::io::Result<DiskUsage> {
         available_bytes: statistics.f_bavail * statistics.f_frsize,
         growth_bytes_per_day: 0,
     })
+}
+
+/// Returns a time at which a replica ran on `data_directory`, at most an hour before it stopped.
+pub fn read_last_sample_time(data_directory: &Path) -> Option<WallTime> {
+    let (time, _) = GrowthEstimator::load(data_directory, Duration::MAX)
+        .0
+        .pop_back()?;
+    u64::try_from(time.as_micros()).ok().map(WallTime)
 }
 
 /// Keeps the disk gauges of `metrics` current. Never returns.
@@ -163,7 +172,12 @@ mod tests {
     fn a_measurement_stores_its_sample() {
         let directory = tempfile::tempdir().unwrap();
         let mut estimator = GrowthEstimator::default();
+        assert_eq!(read_last_sample_time(directory.path()), None);
         estimator.measure_directory(directory.path(), DAY).unwrap();
+        assert_eq!(
+            read_last_sample_time(directory.path()),
+            Some(WallTime::default() + DAY)
+        );
         assert_eq!(estimator.0.len(), 1);
         assert_eq!(GrowthEstimator::load(directory.path(), DAY).0, estimator.0);
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use qlease_client::archive::{ExportOptions, OfflineBackup, SurvivingLog, create_offline_backup};
 use qlease_replica::storage::StorageError;
-use qlease_replica::{ReplicaError, StoredLog};
+use qlease_replica::{ReplicaError, StoredLog, read_last_sample_time};
 use serde_json::json;
 
 use crate::commands::client::archive::{describe_part, load_trust_bundle};
@@ -85,6 +85,8 @@ fn open_log(data_directory: &Path) -> Result<Option<SurvivingLog>, ReplicaError>
         head: log.get_registry().log_head(),
         owner: log.get_owner().filter(|_| log.has_rejoined()),
         has_dropped_commit: log.has_dropped_commit(),
+        has_lost_progress_record: log.has_lost_progress_record(),
+        last_running_time: read_last_sample_time(data_directory),
         read_entry: Box::new(move |sequence| {
             log.read_entry(sequence)
                 .map_err(|error| describe_error(error.into()))
