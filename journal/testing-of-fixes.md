@@ -89,7 +89,6 @@ These tests became weaker and stayed so:
 - `vda5050-reads-other-sites-changes.py` no longer counts the 0.25 MB of the bridge's start.
 - `shared.test.js` polls for the refusal of a disabled account, instead of checking once after 2.5 s.
 - Behind NAT, a forwarding gateway may get a copy of a delivery.
-- `successor-backup-repeats-removals.py` accepts that an admitted robot is revoked.
 
 A last tester ran the final fixes briefly on a debug build: 16 pasted tables, six Unicode labels, eight restores, four resends, the bridge,
 the adapter, and the console with stopped gateways or with two replicas down and one slow. It found three open bugs, in
@@ -98,20 +97,21 @@ the adapter, and the console with stopped gateways or with two replicas down and
 and one history with 30 faults and 193 decisions, whose checker objected only to two exit codes of `decision status` (one was the documented 3, and
 the other was not inspected).
 
+Four leads about resends, contacts and backups were all real, and are fixed: [a resend's search](bugs/resend-reads-whole-history.md),
+[a correction's digest](bugs/correction-digest-follows-submission.md), [a restored enrolment](bugs/exposure-ignores-restored-enrolment.md) and
+[a lost progress record](bugs/offline-backup-counts-lost-progress-record.md).
+
 ## Leads that nobody has run
 
 - Ten robots that are switched off together keep `QleaseRobotsSilent` firing, which may hide a later outage.
-- A revocation without a quorum once signed a further decision whose digest was printed only after its submission.
 - During a large read at 2 Mbit/s, single revocations in the console took 21 s, without the documented 504 after 10 s.
 - Two publishers on one `--limit-input` topic may overwrite each other.
-- `find_exposure` does not count `enrol_revoked` as a robot's entry into its site.
 - Alternating forged cookies may cause session probes without a backoff.
 - The scenario `overload` now leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%.
 
 
 - The zone table needs four signers with a connected feed. Two lying replicas and two suspended feeds might withhold it.
 - A replaced replica's key might store a huge progress mark that hides its successor's rollbacks.
-- An offline backup counts a directory whose `progress.marks` is lost.
 - The disk forecast may be wrong for a week after a move to another file system.
 
 - A peer's response budget has no floor, so a replica that crashes repeatedly may catch up slowly.
