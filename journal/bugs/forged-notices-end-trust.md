@@ -20,6 +20,6 @@
   | Signed welcomes | Replicas would have to certify the gateways' keys to robots. A robot must still accept unsigned welcomes from gateways of 0.3.0 and those without a key file. Forged refusals would slow it all the same. |
 
 - **Cost:** After a gateway's restart, each robot sends it three more small datagrams. One without another gateway opens its session
-  90 ms later, or up to 750 ms on a congested radio. A robot whose address changes now needs no hello. No format changes.
+  90 ms later, or up to 520 ms on a congested radio. A robot whose address changes now needs no hello. No format changes.
 - **Test:** `crates/robot/robot/tests/renewal/forged_sessions.rs`. `host_that_only_injects_datagrams_cannot_withdraw_a_lease` now passes.
   `host_that_answers_hellos_after_a_gateway_restart_cannot_withdraw_a_lease` is expected to fail.

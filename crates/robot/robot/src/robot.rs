@@ -212,8 +212,14 @@ impl Robot {
 
     /// Does the work that is due at `now`. An early call does nothing.
     pub fn handle_timeout(&mut self, now: ClockReading) {
-        self.sessions
-            .handle_timeout(now.monotonic, &mut self.renewal.channel, &mut self.outbox);
+        let has_closed_session = self.sessions.handle_timeout(
+            now.monotonic,
+            &mut self.renewal.channel,
+            &mut self.outbox,
+        );
+        if has_closed_session {
+            self.update_open_gateways();
+        }
         if self.renewal.poll_timeout() <= now.monotonic {
             self.peers.discard_expired(now.monotonic);
             self.update_renewal_options();

@@ -5,6 +5,7 @@
 
 use alloc::boxed::Box;
 use core::net::SocketAddr;
+use core::time::Duration;
 
 use qlease_core::radio::{Cookie, CookieReply};
 use qlease_core::session::{HandshakeReply, Hello, SessionHeader, SessionKey, SessionRequest};
@@ -12,7 +13,10 @@ use qlease_core::{MonotonicTime, RobotId};
 
 use crate::event::Outbox;
 use crate::traffic::compute_backoff;
-use crate::traffic::policy::{HANDSHAKE_TIMEOUT, KEEP_ALIVE_INTERVAL, SESSION_SILENCE_COUNT};
+use crate::traffic::policy::{
+    HANDSHAKE_TIMEOUT, KEEP_ALIVE_INTERVAL, SESSION_PROBE_DURATION_MIN, SESSION_PROBE_INTERVAL_MIN,
+    SESSION_SILENCE_COUNT,
+};
 use crate::transfer::{Channel, GatewayLink};
 use crate::{RobotKey, TrafficClass};
 
@@ -80,22 +84,24 @@ impl SessionClient {
         self.timeout = due_times.fold(MonotonicTime::MAX, Ord::min);
     }
 
-    /// Sends the hellos and keep-alives that are due.
+    /// Sends the hellos and keep-alives that are due. Returns whether it has discarded a session key.
     pub(crate) fn handle_timeout(
         &mut self,
         now: MonotonicTime,
         channel: &mut Channel,
         outbox: &mut Outbox,
-    ) {
+    ) -> bool {
         if now < self.timeout {
-            return;
+            return false;
         }
+        let mut has_closed_session = false;
         for (index, link) in channel.links.iter_mut().enumerate() {
             match (link.session.due_time <= now, link.session.is_confirmed) {
                 (false, _) => {}
                 (true, _) if link.session.pending_close.is_some() => {
-                    let timeout = channel.traffic.compute_renewal_timeout(index, 0);
-                    link.probe_session(now + timeout, outbox);
+                    let timeout = channel.traffic.compute_session_probe_timeout(index);
+                    link.probe_session(now, timeout, outbox);
+                    has_closed_session |= !link.session.is_open();
                     if link.session.due_time <= now {
                         self.continue_handshake(now, link, outbox);
                     }
@@ -105,6 +111,7 @@ impl SessionClient {
             }
         }
         self.update_timeout(channel);
+        has_closed_session
     }
 
     /// Handles a welcome, or the notice that a gateway lacks the session.
@@ -318,8 +325,8 @@ impl GatewayLink {
         self.session.last_sent_sequence = header.sequence;
     }
 
-    /// Sends the next probe of the [`PendingClose`], which times out at `deadline`, or discards the key.
-    fn probe_session(&mut self, deadline: MonotonicTime, outbox: &mut Outbox) {
+    /// Sends the next probe of the [`PendingClose`], or discards the key `timeout` after the last one.
+    fn probe_session(&mut self, now: MonotonicTime, timeout: Duration, outbox: &mut Outbox) {
         let session = &mut self.session;
         let Some(pending_close) = &mut session.pending_close else {
             return;
@@ -330,7 +337,14 @@ impl GatewayLink {
             return;
         }
         pending_close.probe_count += 1;
-        session.due_time = deadline;
+        session.due_time = match pending_close.probe_count {
+            SESSION_SILENCE_COUNT => now + timeout,
+            _ => {
+                let interval = SESSION_PROBE_DURATION_MIN.saturating_sub(timeout)
+                    / (SESSION_SILENCE_COUNT - 1);
+                now + interval.max(SESSION_PROBE_INTERVAL_MIN)
+            }
+        };
         let request = SessionRequest::KeepAlive {
             needs_confirmation: true,
         };

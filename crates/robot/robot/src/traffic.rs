@@ -18,7 +18,7 @@ use self::estimator::GatewayEstimate;
 use self::policy::{
     BATCH_SPACING, CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION, IDLE_REORDERING_DELAY_MAX,
     IDLE_ROUND_TRIP_MAX, QUEUE_SHARE_GAIN, REFRESH_AGE, RENEWAL_TIMEOUT, REORDER_TIMEOUT,
-    REORDERING_SMOOTHING, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
+    REORDERING_SMOOTHING, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SESSION_PROBE_TIMEOUT,
 };
 use crate::transfer::GatewayMapping;
 
@@ -103,6 +103,11 @@ impl TrafficControl {
                 .max(round_trip / RENEWAL_TIMEOUT.round_trip_count);
         }
         RENEWAL_TIMEOUT.compute_duration(round_trip, timeout_count)
+    }
+
+    /// Returns the timeout of the last probe of the session with `gateway`.
+    pub(crate) fn compute_session_probe_timeout(&self, gateway: usize) -> Duration {
+        SESSION_PROBE_TIMEOUT.compute_duration(self.get_round_trip(gateway), 0)
     }
 
     /// Returns whether the round trip to `gateway` is longer than on an idle radio.

@@ -187,6 +187,18 @@ impl Neighbour {
         }
     }
 
+    /// Ends the timeout of a pending request. Key exchanges and requests after a notice keep their backoff.
+    pub(super) fn expire_request(&mut self, cache: &PeerCache) {
+        if self.get_pair_key(cache).is_some()
+            && !self.has_notice()
+            && let RequestState::Pending {
+                sent_at, timeout, ..
+            } = &mut self.request
+        {
+            *timeout = *sent_at;
+        }
+    }
+
     /// Gives an exchange that has just advanced until `time`. Each state waits at most twice, so that
     /// a faulty gateway cannot defer a request for long.
     pub(super) fn defer_request(&mut self, time: MonotonicTime) {

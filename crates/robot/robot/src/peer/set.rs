@@ -152,6 +152,13 @@ impl PeerSet {
         }
     }
 
+    /// Makes the outstanding proof requests due, because no session remains to deliver their answers.
+    pub(crate) fn expire_requests(&mut self) {
+        for neighbour in self.neighbours.iter_mut() {
+            neighbour.expire_request(&self.cache);
+        }
+    }
+
     /// Advances the deadline of every key proof by `loss`, which the monotonic clock has lost (R9).
     pub(crate) fn shorten_proofs(&mut self, loss: Duration) {
         for neighbour in self.neighbours.iter_mut() {

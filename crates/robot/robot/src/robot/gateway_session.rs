@@ -27,7 +27,11 @@ impl Robot {
                 && !self.peers.has_own_notice(index)
         }));
         gateways.sort_unstable_by_key(|&index| links[index].address);
+        let has_no_gateway = gateways.is_empty();
         if traffic.set_open_gateways(gateways) {
+            if has_no_gateway {
+                self.peers.expire_requests();
+            }
             self.peers.restart_timers();
         }
     }

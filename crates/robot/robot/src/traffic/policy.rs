@@ -128,6 +128,17 @@ pub(super) const QUEUE_SHARE_GAIN: f32 = 1.0 / 24.0;
 pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
 /// The first timeout of the handshake. It doubles with each attempt, up to half a keep-alive interval.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(150);
+/// The least time from the first probe of a session to its closure. Key proofs expire meanwhile, so the
+/// probes overlap if the round trip is long.
+pub(crate) const SESSION_PROBE_DURATION_MIN: Duration = Duration::from_millis(90);
+pub(crate) const SESSION_PROBE_INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// The wait after the last probe.
+pub(crate) const SESSION_PROBE_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
+    round_trip_count: 2,
+    minimum: Duration::from_millis(30),
+    maximum: Duration::from_millis(500),
+    backoff_threshold: 0,
+};
 /// After this many unanswered requests the robot doubts its session. It sends a plain request, or a hello.
 pub(crate) const SESSION_SILENCE_COUNT: u32 = 3;
 /// A change of motion mode is reported after one to two of these delays, so that a fleet that recovers

@@ -152,3 +152,42 @@ fn host_that_answers_hellos_after_a_gateway_restart_cannot_withdraw_a_lease() {
         "known bug forged-notices-end-trust: the robot gave up its lease"
     );
 }
+
+#[test]
+fn each_forged_cookie_causes_at_most_two_probes() {
+    const FORGED_COUNT: usize = 200;
+    /// More than the requests of an undisturbed robot in the same time.
+    const RENEWAL_COUNT_MAX: usize = 20;
+    for interval_ms in [2, 20] {
+        let mut fleet = Fleet::boot(1);
+        let mut last_request = None;
+        fleet.run_steps(3000, |fleet| {
+            for request in &fleet.in_flight {
+                if let Some(session_id) = SessionId::from_request(&request.payload) {
+                    last_request = Some((request.clone(), session_id.to_request_id()));
+                }
+            }
+        });
+        let ((request, request_id), mut request_count) = (last_request.unwrap(), 0);
+        let mut count_requests = |fleet: &mut Fleet| {
+            for datagram in &fleet.in_flight {
+                assert!(Hello::decode(&datagram.payload).is_err());
+                request_count += usize::from(SessionId::from_request(&datagram.payload).is_some());
+            }
+        };
+        for index in 0..FORGED_COUNT {
+            let payload = codec::encode(&GatewayMessage::Cookie(CookieReply {
+                request_id,
+                cookie: Cookie([1 + index as u8 % 2; 8]),
+                is_request_served: false,
+            }));
+            fleet.in_flight.push_back(create_reply(&request, payload));
+            fleet.run_steps(interval_ms, &mut count_requests);
+        }
+        fleet.run_steps(5000, &mut count_requests);
+        assert!(
+            (FORGED_COUNT..=2 * FORGED_COUNT + RENEWAL_COUNT_MAX).contains(&request_count),
+            "{request_count} session requests with interval_ms {interval_ms}"
+        );
+    }
+}

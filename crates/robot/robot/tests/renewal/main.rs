@@ -6,6 +6,7 @@ mod exposure;
 mod faulty_gateway;
 mod fleet;
 mod forged_sessions;
+mod gateway_restart;
 mod harness;
 mod liveness;
 mod memory;
