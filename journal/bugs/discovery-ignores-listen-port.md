@@ -11,7 +11,10 @@
 - **Fix:** with a fixed port, the agent sends discovery requests through its own socket, and repeats the unanswered ones from a free
   port, which avoids a stale NAT entry. It fetches another site's lease through both. `join` binds the fixed port unless an agent has
   it, so a starting agent waits up to 4 s for that port.
-- **Limit:** `qlease-agent doctor`, and `join` beside a running agent, still use free ports, so such a firewall makes them report
-  unreachable gateways. The running agent sends the join request itself.
-- **Cost:** with a fixed port, a lookup waits 1.8 s instead of 0.9 s for a silent gateway.
-- **Test:** `testing/regressions/clients/discovery-ignores-listen-port.py` and `join-ignores-listen-port.py`.
+- **Second fix:** `qlease-agent doctor`, and `join` beside a running agent, still called the gateways unreachable. Both now repeat
+  unanswered requests from the fixed port. If an agent holds it, they use its new method `relay_datagram`, which sends only to the agent's
+  own gateways. They verify the replies themselves. An agent of 0.3.0 refuses the method, and the false report remains until it restarts.
+- **Cost:** with a fixed port, a lookup waits 1.8 s instead of 0.9 s for a silent gateway, `join` up to 2.7 s, and `doctor` 3 s longer.
+  A client of the agent's socket can read the datagrams that the agent receives, which are not encrypted.
+- **Test:** `discovery-ignores-listen-port.py`, `join-ignores-listen-port.py` and `doctor-ignores-listen-port.py` in
+  `testing/regressions/clients`.

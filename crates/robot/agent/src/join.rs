@@ -15,8 +15,7 @@ use qlease_core::{Digest, RobotId};
 use serde::{Deserialize, Serialize};
 
 use crate::discovery::DiscoveryClient;
-use crate::gateways::open_socket;
-use crate::request_socket::RequestSocket;
+use crate::fixed_port::run_on_fixed_port;
 use crate::site_state::SiteState;
 use crate::{AgentConfig, GatewayResolver, StateDirectory};
 
@@ -116,18 +115,21 @@ pub async fn send_join_request(config: &AgentConfig, request: JoinRequest) -> Jo
         let addresses = GatewayResolver::new(gateways, config.listen_address)
             .resolve_within(LOOKUP_TIMEOUT)
             .await;
-        // A running agent holds a fixed port, and then sends the stored request from it.
-        let fixed_socket = match config.listen_address.port() {
-            0 => None,
-            _ => open_socket(config.listen_address)
+        let look_up_robot =
+            async |fixed_socket| match DiscoveryClient::open(config.listen_address, fixed_socket)
                 .await
-                .ok()
-                .map(RequestSocket::Bound),
-        };
-        match DiscoveryClient::open(config.listen_address, fixed_socket).await {
-            Ok(mut client) => client.look_up_robot(&addresses, &query).await,
-            Err(_) => Vec::new(),
+            {
+                Ok(mut client) => client.look_up_robot(&addresses, &query).await,
+                Err(_) => Vec::new(),
+            };
+        // A running agent relays only to its own gateways, and reloads them during this attempt.
+        let results = look_up_robot(None).await;
+        if !results.is_empty() {
+            return results;
         }
+        run_on_fixed_port(config, |relay| look_up_robot(Some(relay.open_socket())))
+            .await
+            .unwrap_or_default()
     };
     let key_hash = request.claim.key_hash;
     let results = query_gateways(&config.gateways, DiscoveryQuery::Join(request)).await;

@@ -18,6 +18,7 @@ mod client;
 mod config;
 mod daemon;
 mod discovery;
+mod fixed_port;
 mod gateways;
 mod join;
 mod probe;

@@ -7,14 +7,18 @@ use futures::future::join_all;
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
 use qlease_core::{Digest, Lease};
-use qlease_robot::RobotConfig;
 use qlease_robot::udp::{FetchError, LeaseFetch};
+use qlease_robot::{ConservativeReason, RobotConfig};
 
-use crate::request_socket::RequestSocket;
+use crate::fixed_port::run_on_fixed_port;
+use crate::request_socket::{RequestSocket, SocketRelay};
 use crate::store::generate_seed;
 use crate::{
     AgentConfig, AgentError, GatewayAddressError, GatewayResolver, StartupReport, check_startup,
 };
+
+/// Less than the time that a starting agent waits for its port.
+const FIXED_PORT_TIMEOUT_MAX: Duration = Duration::from_secs(3);
 
 /// The answer from one address of a gateway.
 #[derive(Debug)]
@@ -42,7 +46,9 @@ pub enum ProbeError {
 }
 
 /// Asks all addresses of all gateways concurrently, each for at most `timeout` after its name has
-/// resolved. It uses free ports and sends no status report, so the agent may be running.
+/// resolved. It sends no status report, so the agent may be running.
+///
+/// An address that does not answer a free port is asked again from a fixed port of `listen_address`.
 pub async fn probe_gateways(
     config: &AgentConfig,
     timeout: Duration,
@@ -53,7 +59,31 @@ pub async fn probe_gateways(
         .gateways
         .iter()
         .map(|gateway| probe_gateway(config, &report, gateway, timeout));
-    Ok(join_all(probes).await.into_iter().flatten().collect())
+    let mut probes = Vec::from_iter(join_all(probes).await.into_iter().flatten());
+    let unanswered = Vec::from_iter(probes.iter_mut().filter(|probe| {
+        matches!(
+            probe.result,
+            Err(ProbeError::Fetch(FetchError::Unavailable(
+                ConservativeReason::GatewayUnreachable
+            )))
+        )
+    }));
+    if !unanswered.is_empty() {
+        let repeat_probes = |relay: SocketRelay| {
+            join_all(unanswered.into_iter().map(|probe| {
+                let fetch = fetch_own_lease(
+                    report.create_robot_config(config, Vec::from_iter(probe.address)),
+                    Some(relay.open_socket()),
+                    config.listen_address,
+                    report.key_hash,
+                    timeout.min(FIXED_PORT_TIMEOUT_MAX),
+                );
+                async { probe.result = fetch.await }
+            }))
+        };
+        run_on_fixed_port(config, repeat_probes).await;
+    }
+    Ok(probes)
 }
 
 async fn probe_gateway(

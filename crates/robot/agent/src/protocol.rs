@@ -81,6 +81,13 @@ pub enum Request {
     },
     /// Asks for one [`Response::Update`] with the whole state, and then one after each change.
     Subscribe {},
+    /// Sends `payload` from the agent's UDP port to `address`, which must be one of its gateways. From
+    /// then on the connection also gets a [`Response::Datagram`] for each datagram that the agent receives.
+    RelayDatagram {
+        address: SocketAddr,
+        #[serde(with = "hex")]
+        payload: Vec<u8>,
+    },
 }
 
 /// A line from the agent.
@@ -116,6 +123,11 @@ pub enum Response {
     },
     /// The changes since the previous update of this connection.
     Update(Update),
+    /// A datagram that arrived at the agent's UDP port.
+    Datagram {
+        #[serde(with = "hex")]
+        payload: Vec<u8>,
+    },
     /// The request failed and changed nothing.
     Error(RequestError),
 }

@@ -18,7 +18,7 @@ const QUEUE_LENGTH_MAX: usize = 256;
 /// A payload and its destination.
 pub(crate) type OutgoingDatagram = (Vec<u8>, SocketAddr);
 
-/// Gives access to the socket that the daemon's UDP task owns.
+/// Gives access to a socket that another task owns.
 #[derive(Clone)]
 pub(crate) struct SocketRelay {
     outgoing: mpsc::Sender<OutgoingDatagram>,
@@ -38,6 +38,11 @@ impl SocketRelay {
         if self.incoming.receiver_count() > 0 {
             self.incoming.send(datagram.to_vec()).ok();
         }
+    }
+
+    /// Queues `payload` for the socket's owner.
+    pub(crate) fn send_datagram(&self, payload: Vec<u8>, destination: SocketAddr) {
+        self.outgoing.try_send((payload, destination)).ok();
     }
 
     pub(crate) fn open_socket(&self) -> RequestSocket {
@@ -62,9 +67,7 @@ impl RequestSocket {
     pub(crate) fn send_datagram(&self, payload: &[u8], destination: SocketAddr) {
         match self {
             Self::Bound(socket) => drop(socket.try_send_to(payload, destination)),
-            Self::Relayed(relay, _) => {
-                drop(relay.outgoing.try_send((payload.to_vec(), destination)))
-            }
+            Self::Relayed(relay, _) => relay.send_datagram(payload.to_vec(), destination),
         }
     }
 

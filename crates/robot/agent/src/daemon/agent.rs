@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use qlease_core::radio::DATAGRAM_SIZE_MAX;
 use qlease_core::zone_names::ZoneDatagram;
 use qlease_core::{ClockReading, MonotonicTime, RobotId, ZoneId};
 use qlease_robot::peer::{ContactError, MessageAuthenticator, MessageError};
@@ -18,6 +19,7 @@ use crate::protocol::{
     ErrorCode, Greeting, Motion, PROTOCOL_VERSION, Request, RequestError, Response, SetupStatus,
     Status, Update, check_payload_size,
 };
+use crate::request_socket::SocketRelay;
 use crate::store::generate_seed;
 use crate::surroundings::{CheckContext, Surroundings, ZoneState, validate_arguments};
 
@@ -28,11 +30,12 @@ pub(super) struct SharedAgent {
     pub(super) contacts_changed: Notify,
     /// Wakes the storage task.
     pub(super) epoch_changed: Notify,
+    pub(super) relay: SocketRelay,
     agent: Mutex<Agent>,
 }
 
 impl SharedAgent {
-    pub(super) fn new(mut robot: Robot, config: &AgentConfig) -> Self {
+    pub(super) fn new(mut robot: Robot, config: &AgentConfig, relay: SocketRelay) -> Self {
         robot.enable_challenges();
         let now = qlease_clock::read_monotonic_time();
         let reporter = MotionReporter::new(config.observe_only);
@@ -53,6 +56,7 @@ impl SharedAgent {
             },
             contacts_changed: Notify::new(),
             epoch_changed: Notify::new(),
+            relay,
             agent: Mutex::new(Agent {
                 storage_error: None,
                 site_storage_error: None,
@@ -88,6 +92,19 @@ impl SharedAgent {
             Request::GetMotion {} => Ok(Response::Motion(agent.get_motion(now))),
             Request::GetStatus {} => Ok(Response::Status(agent.build_status(now))),
             Request::Subscribe {} => Ok(Response::Update(agent.build_state(now))),
+            Request::RelayDatagram { address, payload } => {
+                if payload.len() > DATAGRAM_SIZE_MAX
+                    || !robot.iter_gateways().any(|gateway| gateway == address)
+                {
+                    let message = format!(
+                        "cannot relay {} bytes to address {address}, expected at most {DATAGRAM_SIZE_MAX} and a gateway of the agent",
+                        payload.len()
+                    );
+                    return Err(RequestError::new(ErrorCode::InvalidRequest, message));
+                }
+                self.relay.send_datagram(payload, address);
+                Ok(Response::Ok)
+            }
             Request::GetLease {} => {
                 let lease = robot
                     .export_lease()

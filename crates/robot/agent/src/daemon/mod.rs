@@ -38,7 +38,8 @@ use crate::{AgentConfig, GatewayResolver, SourcePort, StateDirectory, check_star
 /// after resuming.
 const SLEEP_DURATION_MAX: Duration = Duration::from_millis(500);
 
-/// How long the agent waits at its start for a port that is in use. `join` holds it twice for 1.8 s at most.
+/// How long the agent waits at its start for a port that is in use. `join` holds it twice for 1.8 s at most,
+/// and `doctor` once for 3 s.
 const BIND_TIMEOUT: Duration = Duration::from_secs(4);
 const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -94,10 +95,10 @@ async fn run_daemon(
     // Starting with all addresses spreads the fleet over them. `drive_robot` adds any late ones.
     let gateways = resolver.resolve_within(REMAINING_LOOKUP_TIMEOUT).await;
     let robot = create_robot(report.create_robot_config(&config, gateways), &state)?;
-    let agent = Arc::new(SharedAgent::new(robot, &config));
+    let (relay, relayed_datagrams) = SocketRelay::new();
+    let agent = Arc::new(SharedAgent::new(robot, &config, relay.clone()));
     agent.lock().apply_config(&config);
     let (resolvers, resolver_updates) = mpsc::unbounded_channel();
-    let (relay, relayed_datagrams) = SocketRelay::new();
     let setup_relay = (address.port() != 0).then(|| relay.clone());
     let setup = SetupTask {
         agent: &agent,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use qlease_clock::read_monotonic_time;
 use qlease_robot::DistrustReason;
 use tokio::io::AsyncWriteExt;
@@ -19,6 +20,7 @@ use tokio_util::codec::{FramedRead, LinesCodec};
 use super::agent::SharedAgent;
 use super::contacts::ConnectionId;
 use crate::protocol::{ErrorCode, REQUEST_SIZE_MAX, Request, RequestError, Response, Update};
+use crate::request_socket::RequestSocket;
 
 /// Simultaneous connections. A library client uses two, and each can buffer one request.
 const CONNECTION_COUNT_MAX: usize = 64;
@@ -152,7 +154,11 @@ async fn serve_connection(
     let mut states = agent.lock().state.subscribe();
     // The state that the client holds, once it has subscribed.
     let mut sent_state: Option<Arc<Update>> = None;
+    // Open from the client's first `relay_datagram`.
+    let mut relayed_socket: Option<RequestSocket> = None;
     loop {
+        let datagram =
+            OptionFuture::from(relayed_socket.as_mut().map(RequestSocket::receive_datagram));
         let response = tokio::select! {
             line = lines.next() => {
                 // After a decoding error, the stream of lines ends.
@@ -161,6 +167,9 @@ async fn serve_connection(
                     .map_err(|error| format!("expected a UTF-8 line of at most {REQUEST_SIZE_MAX} bytes: {error}"))
                     .and_then(|line| parse_request(agent, &line))
                     .map_err(|message| RequestError::new(ErrorCode::InvalidRequest, message))
+                    .inspect(|request| if matches!(request, Request::RelayDatagram { .. }) {
+                        relayed_socket.get_or_insert_with(|| agent.relay.open_socket());
+                    })
                     .and_then(|request| agent.handle_request(read_monotonic_time(), connection, request))
                     .unwrap_or_else(Response::Error);
                 if let Response::Update(state) = &response {
@@ -168,6 +177,7 @@ async fn serve_connection(
                 }
                 response
             }
+            Some(Ok(payload)) = datagram => Response::Datagram { payload },
             Ok(()) = states.changed(), if sent_state.is_some() => {
                 let state = Arc::clone(&states.borrow_and_update());
                 let previous = sent_state.replace(Arc::clone(&state)).expect("the branch requires a subscription");

@@ -47,6 +47,10 @@ fn invalid_requests_get_errors_that_name_the_cause() {
             "no contact",
         ),
         (r#"{"method":"get_lease"}"#, "no unexpired lease"),
+        (
+            r#"{"method":"relay_datagram","address":"127.0.0.77:9","payload":"00"}"#,
+            "a gateway of the agent",
+        ),
         (&" ".repeat(132_100), "at most 132096 bytes"),
     ] {
         stream.write_all(format!("{request}\n").as_bytes()).unwrap();
