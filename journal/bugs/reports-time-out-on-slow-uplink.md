@@ -13,7 +13,12 @@
 - **Fix:** a gateway allows 128 µs more for each byte of a response. The console gives each gateway's fetch 10 s, across polls. Meanwhile
   it shows the previous response with its true age, until the fetch has taken four times as long as that one. With 2,667 robots at
   0.5 Mbit/s, all modes were known from the third sample after the link slowed, 12 s later. Before, none was in 5 of 5.
-- **Limit:** a site whose reports take over 10 s is still shown as unknown. By calculation, that is about 6,000 robots at 0.5 Mbit/s.
+- **Second fix:** a site whose reports took over 10 s was still unknown. The 10 s now count from the last part of the response
+  (`CallTimeout`). A report counts as current if it was so in the oldest response in use, or the transfer time would make running robots silent.
+  With 2,400 robots at 125 kbit/s, which equals 9,600 at 0.5 Mbit/s, all modes were known in 12 of 12 samples from 16 s after the link slowed.
+  Before, none was known after a minute.
+- **Limit:** a fetch ends after 35 s, when all its reports are stale. By calculation, 10,000 robots with the longest IDs need 30 s at 0.5 Mbit/s.
 - **Cost:** on a slow link the console notices a dead gateway after up to 10 s instead of 2 s. After packet loss, its next connection
-  can start up to 10 s later.
-- **Test:** `testing/regressions/gateway/reports-time-out-on-slow-uplink.py`, and those in `crates/operator/console/src/report_poller.rs`.
+  can start up to 10 s later. Modes lag by up to twice the time of a fetch.
+- **Test:** `testing/regressions/gateway/reports-time-out-on-slow-uplink.py`, and those in `crates/operator/console/src/report_poller.rs`
+  and `crates/platform/net/tests/slow_response.rs`.

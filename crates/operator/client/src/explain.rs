@@ -358,6 +358,7 @@ mod tests {
             error: error.map(String::from),
         });
         let site = SiteStatus {
+            response_age_ms: 0,
             gateways: gateways.into(),
             robots: [(robot.id.clone(), report)].into(),
         };

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::iter::Sum;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::HostAddress;
@@ -15,7 +14,7 @@ use qlease_core::status::{
     SiteStatusResponse, merge_reports,
 };
 use qlease_core::{RobotId, SiteVersion, codec};
-use qlease_net::{Endpoint, Protocol, ServerKey, call_all_addresses};
+use qlease_net::{CallTimeout, Endpoint, Protocol, ServerKey, call_all_addresses};
 use qlease_registry::RobotStatus;
 use serde::Serialize;
 
@@ -30,6 +29,10 @@ pub struct SiteStatus {
     pub gateways: Vec<GatewayStatus>,
     /// The newest report of each robot on any gateway.
     pub robots: BTreeMap<RobotId, ReportedStatus>,
+    /// The age of the oldest response, which the ages in `robots` include. No later report can be known,
+    /// so a robot is not silent for lack of one.
+    #[serde(skip)]
+    pub response_age_ms: u64,
 }
 
 /// The state of one gateway.
@@ -93,15 +96,27 @@ impl SiteStatus {
     /// Returns the mode of `robot`, whose status in the registry is `status`.
     pub fn get_mode(&self, robot: &RobotId, status: RobotStatus) -> ReportedMode {
         let has_grant = status == RobotStatus::Active;
-        ReportedMode::from_report(self.robots.get(robot), has_grant, self.is_complete())
+        let report = self
+            .robots
+            .get(robot)
+            .map(|report| self.subtract_response_age(report));
+        ReportedMode::from_report(report.as_ref(), has_grant, self.is_complete())
     }
 
     /// Returns the report of `robot`, unless it is stale or its successor is overdue and may be on a
     /// gateway that does not answer.
     pub(crate) fn get_current_report(&self, robot: &RobotId) -> Option<&ReportedStatus> {
-        self.robots
-            .get(robot)
-            .filter(|report| report.is_current(self.is_complete()))
+        self.robots.get(robot).filter(|report| {
+            self.subtract_response_age(report)
+                .is_current(self.is_complete())
+        })
+    }
+
+    fn subtract_response_age(&self, report: &ReportedStatus) -> ReportedStatus {
+        ReportedStatus {
+            age_ms: report.age_ms.saturating_sub(self.response_age_ms),
+            ..*report
+        }
     }
 
     /// Returns whether the site has gateways and all of them gave their reports.
@@ -117,7 +132,7 @@ impl Client {
         &self,
         gateways: &[HostAddress],
         robot: Option<&RobotId>,
-        timeout: Duration,
+        timeout: impl Into<CallTimeout>,
     ) -> SiteStatus {
         let request = SiteStatusRequest {
             robot: robot.cloned(),
@@ -171,9 +186,9 @@ impl Client {
         &self,
         gateways: &[HostAddress],
         request: &impl BorshSerialize,
-        timeout: Duration,
+        timeout: impl Into<CallTimeout>,
     ) -> Vec<Vec<Result<T, String>>> {
-        let request = &codec::encode(request);
+        let (request, timeout) = (&codec::encode(request), timeout.into());
         let calls = gateways.iter().map(|address| async move {
             let endpoint = Endpoint {
                 address: address.to_string(),

@@ -6,16 +6,19 @@ use std::time::Duration;
 use futures::future::join_all;
 use qlease_client::{GatewayStatus, SiteStatus};
 use qlease_config::HostAddress;
-use qlease_core::status::merge_reports;
-use qlease_net::join_by_ip_version;
+use qlease_core::status::{REPORT_AGE_MAX, merge_reports};
+use qlease_net::{CallTimeout, join_by_ip_version};
 use qlease_resolver::{ResolveError, resolve_host};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::monitor::POLL_INTERVAL;
 
-/// The timeout of one fetch. Two of them and a report interval are within `REPORT_AGE_MAX`.
-pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of one fetch. A response that takes longer than `total` has only stale reports.
+pub(crate) const FETCH_TIMEOUT: CallTimeout = CallTimeout {
+    idle: Duration::from_secs(10),
+    total: REPORT_AGE_MAX,
+};
 /// A response stays in use until the next fetch has taken this many times as long as its own.
 const FETCH_DURATION_RATIO_MAX: u32 = 4;
 
@@ -66,6 +69,7 @@ impl ReportPoller {
         let mut site = SiteStatus::default();
         for status in join_all(polls).await {
             site.gateways.extend(status.gateways);
+            site.response_age_ms = site.response_age_ms.max(status.response_age_ms);
             merge_reports(&mut site.robots, Vec::from_iter(status.robots));
         }
         site
@@ -114,6 +118,7 @@ impl NamePoller {
         let (mut site, mut hosts) = (SiteStatus::default(), Vec::new());
         for status in join_by_ip_version(polls, SiteStatus::is_complete).await {
             hosts.extend(status.gateways);
+            site.response_age_ms = site.response_age_ms.max(status.response_age_ms);
             merge_reports(&mut site.robots, Vec::from_iter(status.robots));
         }
         site.gateways.push(GatewayStatus {
@@ -172,6 +177,7 @@ impl GatewayPoller {
         };
         let age_ms = (poll_time - result.start_time).as_millis() as u64;
         let mut status = result.status.clone();
+        status.response_age_ms = age_ms;
         for report in status.robots.values_mut() {
             report.age_ms = report.age_ms.saturating_add(age_ms);
         }
@@ -181,6 +187,9 @@ impl GatewayPoller {
 
 #[cfg(test)]
 mod tests {
+    use qlease_core::RobotId;
+    use qlease_core::status::{ReportedMode, ReportedStatus, RobotStatus};
+
     use super::*;
 
     async fn respond_after_delay(address: HostAddress, delay_ms: u64) -> SiteStatus {
@@ -210,6 +219,46 @@ mod tests {
         let mut poller = ReportPoller::default();
         for index in 0..20 {
             assert_eq!(poll_with_delay(&mut poller, 5000).await, index >= 2);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_time_makes_no_robot_silent() {
+        let robot_id: RobotId = "a".parse().unwrap();
+        for (age_ms, expected_mode) in
+            [(9000, ReportedMode::Normal), (36_000, ReportedMode::Silent)]
+        {
+            let report = ReportedStatus {
+                age_ms,
+                status: RobotStatus {
+                    conservative_reason: None,
+                    mode_duration_ms: 0,
+                    site_version: None,
+                },
+                is_observe_only: false,
+                is_key_cloned: false,
+            };
+            let fetch_status = |address| {
+                let robots = [(robot_id.clone(), report)].into();
+                async {
+                    SiteStatus {
+                        robots,
+                        ..respond_after_delay(address, 19_000).await
+                    }
+                }
+            };
+            let mut poller = ReportPoller::default();
+            for index in 0..40 {
+                let addresses = vec!["127.0.0.1:1".parse().unwrap()];
+                let status = poller.poll_gateways(addresses, fetch_status).await;
+                let mode = status.get_mode(&robot_id, qlease_registry::RobotStatus::Active);
+                if index < 9 {
+                    assert_eq!(mode, ReportedMode::Unknown);
+                } else {
+                    assert_eq!(mode, expected_mode, "poll {index}");
+                    assert!(status.robots[&robot_id].age_ms >= age_ms + 18_000);
+                }
+            }
         }
     }
 

@@ -6,9 +6,48 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{Endpoint, NetError, connect};
+
+/// The time limits of [`call_all_addresses`]. A [`Duration`] sets both.
+#[derive(Clone, Copy, Debug)]
+pub struct CallTimeout {
+    /// The longest time before the first part of a response, and between two parts.
+    pub idle: Duration,
+    /// The longest time of a call whose response keeps arriving.
+    pub total: Duration,
+}
+
+impl From<Duration> for CallTimeout {
+    fn from(total: Duration) -> Self {
+        Self { idle: total, total }
+    }
+}
+
+impl CallTimeout {
+    /// Returns the error message once a limit has passed. `progress_time` is that of the latest part.
+    async fn wait_for_expiry(
+        self,
+        start_time: Instant,
+        progress_time: watch::Receiver<Instant>,
+    ) -> String {
+        loop {
+            let idle_deadline = *progress_time.borrow() + self.idle;
+            let (deadline, limit) =
+                (idle_deadline, self.idle).min((start_time + self.total, self.total));
+            if Instant::now() >= deadline {
+                return format_timeout_error(limit);
+            }
+            sleep_until(deadline).await;
+        }
+    }
+}
+
+fn format_timeout_error(timeout: Duration) -> String {
+    format!("no response within {timeout:?}")
+}
 
 /// Sends `request` to each IP address of `endpoint`, and returns at least one response or error.
 ///
@@ -18,22 +57,23 @@ pub async fn call_all_addresses(
     endpoint: &Endpoint,
     request: &[u8],
     response_size_max: usize,
-    timeout: Duration,
+    timeout: CallTimeout,
 ) -> Vec<Result<Bytes, String>> {
-    let deadline = Instant::now() + timeout;
-    let timeout_message = format!("no response within {timeout:?}");
+    let start_time = Instant::now();
     let resolution = qlease_resolver::resolve_host(&endpoint.address);
-    let addresses = match timeout_at(deadline, resolution).await {
+    let addresses = match timeout_at(start_time + timeout.idle, resolution).await {
         Ok(Ok(addresses)) => addresses,
         Ok(Err(error)) => return vec![Err(format!("{}: {error}", endpoint.address))],
-        Err(_) => return vec![Err(timeout_message)],
+        Err(_) => return vec![Err(format_timeout_error(timeout.idle))],
     };
     let call_with_timeout = async |address| {
-        let call = call_address(endpoint, address, request, response_size_max);
-        let result = timeout_at(deadline, call).await;
-        result
-            .map_err(|_| timeout_message.clone())?
-            .map_err(|error| error.to_string())
+        let (sender, progress_time) = watch::channel(start_time);
+        let call = call_address(endpoint, address, request, response_size_max, sender);
+        tokio::select! {
+            biased;
+            result = call => result.map_err(|error| error.to_string()),
+            message = timeout.wait_for_expiry(start_time, progress_time) => Err(message),
+        }
     };
     let calls = addresses
         .into_iter()
@@ -71,6 +111,7 @@ async fn call_address(
     address: SocketAddr,
     request: &[u8],
     response_size_max: usize,
+    progress_time: watch::Sender<Instant>,
 ) -> Result<Bytes, NetError> {
     let endpoint = Endpoint {
         address: address.to_string(),
@@ -78,5 +119,10 @@ async fn call_address(
     };
     let (mut reader, mut writer) = connect(&endpoint).await?.split(response_size_max);
     writer.write_frame(request).await?;
-    reader.read_frame().await
+    let record_progress = |received_size| {
+        if received_size > 0 {
+            progress_time.send_replace(Instant::now());
+        }
+    };
+    reader.read_frame_with_progress(record_progress).await
 }

@@ -25,7 +25,7 @@ mod tls;
 pub use accept::{ConnectionTasks, accept_sockets};
 pub use connection::{Connection, Endpoint, Protocol, ServerKey, connect};
 pub use error::{NetError, SendError};
-pub use fan_out::{call_all_addresses, join_by_ip_version};
+pub use fan_out::{CallTimeout, call_all_addresses, join_by_ip_version};
 pub use frame::{BULK_FRAME_SIZE_MIN, FrameReader, FrameWriter};
 pub use link::{Link, LinkConfig, LinkEvent};
 pub use listener::Listener;

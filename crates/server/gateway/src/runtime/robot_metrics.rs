@@ -134,7 +134,7 @@ async fn fetch_reports(address: &str, identity: &Identity) -> Vec<Option<Reports
     };
     let size_max = SITE_STATUS_RESPONSE_SIZE_MAX;
     let request = codec::encode(&SiteStatusRequest { robot: None });
-    let results = call_all_addresses(&endpoint, &request, size_max, POLL_TIMEOUT).await;
+    let results = call_all_addresses(&endpoint, &request, size_max, POLL_TIMEOUT.into()).await;
     Vec::from_iter(results.into_iter().map(|result| {
         result
             .and_then(|frame| {
