@@ -15,7 +15,7 @@ from cyclonedds.pub import DataWriter
 from cyclonedds.qos import Qos
 from cyclonedds.sub import DataReader
 
-from qlease_ros2.messages import QOS, Message, create_topic, format_topic_name
+from qlease_ros2.messages import HISTORY_DEPTH_MAX, QOS, Message, create_topic, format_topic_name
 
 # The writer can discover a subscriber before that subscriber accepts its messages.
 NEW_SUBSCRIBER_REPEAT_DELAY_S = 0.5
@@ -38,6 +38,12 @@ class UndecodableMessage:
     error: str
 
 
+def get_publication_handle(message: object) -> int:
+    """Return the handle of the writer of `message`, a result of `Subscription.take_messages`."""
+    # Cyclone DDS returns a sample's handle unsigned, and the matched handles signed.
+    return c_int64(vars(message)["sample_info"].publication_handle).value
+
+
 class Subscription(Generic[Message]):
     """Reads one topic with each of `qos_profiles`."""
 
@@ -56,16 +62,18 @@ class Subscription(Generic[Message]):
     def take_messages(self) -> list[Message | UndecodableMessage]:
         messages: list[Message | UndecodableMessage] = []
         for reader in self.readers:
-            try:
-                messages += [item for item in reader.take() if isinstance(item, self._message_type)]
-            except (ValueError, struct.error) as error:
-                messages.append(UndecodableMessage(f"{self._topic}: cannot decode: {error}"))
+            for _ in range(HISTORY_DEPTH_MAX):
+                try:
+                    if not (samples := reader.take()):
+                        break
+                    messages += [item for item in samples if isinstance(item, self._message_type)]
+                except (ValueError, struct.error) as error:
+                    messages.append(UndecodableMessage(f"{self._topic}: cannot decode: {error}"))
         return messages
 
     def has_publisher(self, message: Message) -> bool:
         """Return whether the writer of `message`, a result of `take_messages`, still exists."""
-        # Cyclone DDS returns a sample's handle unsigned, and the matched handles signed.
-        publication_handle = c_int64(vars(message)["sample_info"].publication_handle).value
+        publication_handle = get_publication_handle(message)
         return any(
             publication_handle in list_matched_handles(reader.get_matched_publications)
             for reader in self.readers

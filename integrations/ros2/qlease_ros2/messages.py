@@ -31,6 +31,12 @@ LATCHED_INPUT_QOS_PROFILES = (
     Qos(Policy.Durability.TransientLocal, base=QOS),
 )
 
+# The writers of a topic share a reader's history, and one must not displace another's limit.
+HISTORY_DEPTH_MAX = 16
+LIMIT_INPUT_QOS_PROFILES = tuple(
+    Qos(Policy.History.KeepLast(HISTORY_DEPTH_MAX), base=qos) for qos in LATCHED_INPUT_QOS_PROFILES
+)
+
 
 @dataclass
 class Time(IdlStruct, typename="builtin_interfaces::msg::dds_::Time_"):

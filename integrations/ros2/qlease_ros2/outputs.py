@@ -13,9 +13,14 @@ from qlease_ros2.diagnostic_messages import (
     DiagnosticStatus,
     KeyValue,
 )
-from qlease_ros2.endpoints import StatePublisher, Subscription, UndecodableMessage
+from qlease_ros2.endpoints import (
+    StatePublisher,
+    Subscription,
+    UndecodableMessage,
+    get_publication_handle,
+)
 from qlease_ros2.limits import decode_limit, encode_limit
-from qlease_ros2.messages import LATCHED_INPUT_QOS_PROFILES, SpeedLimit, String, create_header
+from qlease_ros2.messages import LIMIT_INPUT_QOS_PROFILES, SpeedLimit, String, create_header
 from qlease_ros2.state import InputLimits
 from qlease_ros2.surroundings import Verdicts
 
@@ -46,15 +51,20 @@ class SpeedLimitOutput:
             participant, output_topic, SpeedLimit, SPEED_LIMIT_REPEAT_INTERVAL_S
         )
         self._subscriptions = {
-            topic: Subscription(participant, topic, SpeedLimit, LATCHED_INPUT_QOS_PROFILES)
+            topic: Subscription(participant, topic, SpeedLimit, LIMIT_INPUT_QOS_PROFILES)
             for topic in inputs.topics
         }
         self._inputs = inputs
+        # Each publisher's last valid message and limit, by topic and handle. The newest is last.
+        self._sources: dict[str, dict[int, tuple[SpeedLimit, float]]] = {
+            topic: {} for topic in inputs.topics
+        }
         self._errors_by_topic: dict[str, str] = {}
 
     def receive_limits(self) -> list[str]:
         """Return an error for each input whose last message is malformed. Its old limit stays."""
         for topic, subscription in self._subscriptions.items():
+            sources = self._sources[topic]
             for message in subscription.take_messages():
                 if isinstance(message, UndecodableMessage):
                     self._errors_by_topic[topic] = message.error
@@ -64,7 +74,14 @@ class SpeedLimitOutput:
                     )
                 else:
                     self._errors_by_topic.pop(topic, None)
-                    self._inputs.set_limit(topic, limit)
+                    sources.pop(handle := get_publication_handle(message), None)
+                    sources[handle] = message, limit
+            # A restarted source has a new handle, and replaces its former limit.
+            for handle, (last_message, _) in list(sources.items())[:-1]:
+                if not subscription.has_publisher(last_message):
+                    del sources[handle]
+            if sources:
+                self._inputs.set_limit(topic, min(value for _, value in sources.values()))
         return list(self._errors_by_topic.values())
 
     def publish_limit(self, now: float, qlease_limit: float) -> None:
