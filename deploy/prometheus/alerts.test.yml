@@ -242,6 +242,21 @@ tests:
         exp_samples: [{ labels: '{site="north"}', value: 1 }, { labels: '{site="repaired"}', value: 1 }]
       - { expr: *silent, eval_time: 20m, exp_samples: *north }
 
+  - name: a large outage is a new alert while ten robots are switched off
+    interval: 1m
+    input_series:
+      - { series: 'up{job="qlease-gateway", instance="a", site="north"}', values: 1x50 }
+      - { series: 'qlease:robots{site="north", mode="normal"}', values: 1000x4 990x14 500x9 990x9 1000x9 }
+      - { series: 'qlease:robots{site="north", mode="silent"}', values: 0x4 10x14 500x9 10x9 0x9 }
+      - { series: 'qlease:robots{site="north", mode="unknown"}', values: 0x50 }
+    promql_expr_test:
+      - expr: &extents count by (site, extent) (ALERTS{alertname="QleaseRobotsSilent"})
+        eval_time: 19m
+        exp_samples: &small [{ labels: '{site="north", extent="small"}', value: 1 }]
+      - { expr: *extents, eval_time: 20m, exp_samples: *north }
+      - { expr: *extents, eval_time: 35m, exp_samples: *small }
+      - { expr: *extents, eval_time: 41m, exp_samples: [] }
+
   - name: robots that fall silent while their gateways are down alert until they return
     interval: 1m
     input_series:

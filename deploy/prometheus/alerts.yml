@@ -150,7 +150,6 @@ groups:
       # first operand keeps the previous value. Robots that are switched off are silent too, so an
       # outage starts at once with a tenth of a site in one minute, or half of its running robots in two.
       # The third operand applies the same conditions to the counts before and after a gateway outage.
-      # The last one starts a smaller outage two minutes late.
       - record: qlease:outage_threshold_robots
         expr: >-
           (qlease:outage_threshold_robots
@@ -169,10 +168,20 @@ groups:
             and (qlease:last_known_reporting_robots < qlease:last_known_reporting_robots offset 2m / 2 - 1
               or qlease:last_known_reporting_robots offset 1m - qlease:last_known_reporting_robots
                 >= (qlease:reporting_robots + qlease:unreported_robots) / 10)
+      # The same for a smaller outage, which starts two minutes late.
+      - record: qlease:small_outage_threshold_robots
+        expr: >-
+          (qlease:small_outage_threshold_robots
+            unless on (site) qlease:unreported_robots < qlease:small_outage_threshold_robots)
+            and on (site) (up{job="qlease-gateway"} or qlease:robots)
           or on (site)
           qlease:last_known_silent_robots offset 3m + qlease:abruptly_lost_robots / 2 <= qlease:silent_robots
+            unless on (site) qlease:outage_threshold_robots
+      # The label makes a large outage a new alert, even if robots that are switched off keep a small one firing.
       - alert: QleaseRobotsSilent
-        expr: qlease:outage_threshold_robots
+        expr: >-
+          qlease:outage_threshold_robots
+          or on (site) label_replace(qlease:small_outage_threshold_robots, "extent", "small", "", "")
         labels: { severity: warning }
         annotations:
           summary: Many robots of this site stopped reaching its gateways at once, and have not returned.
