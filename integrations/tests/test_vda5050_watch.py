@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness import QLEASE, SITE, Workspace, run_cluster, wait_until
+from qlease_vda5050.registry import SiteList
 from qlease_vda5050.revoked import RevokedRobots
 from qlease_vda5050.watch import LOG_READ_TIMEOUT_S, Changes, RegistryWatcher
 from test_vda5050 import Warehouse
@@ -120,3 +121,17 @@ def test_slow_log_read_reports_revocations_until_it_is_overdue(
         assert (list(changes.robots), changes.is_overdue) == (["amr-1"], now >= LOG_READ_TIMEOUT_S)
     watcher._publish_report([], has_gap=False)
     assert not watcher.take_changes("revoked").is_overdue
+
+
+def test_bulk_revocation_needs_a_list_only_if_it_can_affect_the_site() -> None:
+    revoked = RevokedRobots("qlease", SITE, lambda: SiteList(5, frozenset({"listed"})))
+    record = {"site": SITE, "status": "active"}
+    revoked.apply_changes(Changes({"enrolled": record}, bulk_site_robot_ids={"imported"}))
+
+    def needs_list(robot_id: str, gap_time: float = 4) -> bool:
+        changes = Changes(bulk_robot_ids={robot_id}, may_add_revoked=True, gap_time=gap_time)
+        return revoked.apply_changes(changes)
+
+    assert all(map(needs_list, ("listed", "enrolled", "imported")))
+    assert not needs_list("other")
+    assert needs_list("other", gap_time=6)

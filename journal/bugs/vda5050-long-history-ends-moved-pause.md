@@ -7,8 +7,8 @@
 - **Cause:** [the earlier fix](vda5050-move-ends-pause.md) needed the enrolment in the history of `robot explain`, which ends after
   200 events or 8 MiB of log entries.
 - **Fix:** if the result depends on omitted events, the bridge pauses the vehicle provided that the robot has been in its site. It knows
-  that from its own lists, or after a start from `robot former-sites`, which has no limit. The check of a moved successor falls back only on the lists,
-  so by reading, a restarted bridge still pauses the vehicle of a moved successor with a truncated history.
+  that from its own lists, or after a start from `robot former-sites`, which has no limit.
+  So does [the check of a moved successor](vda5050-restart-pauses-moved-successor.md).
 - **Cost:** with a truncated history, the former site also pauses a robot that was revoked or retired only after its move. An active
   robot of any site with the same labels ends such a pause. A start reads the whole history of another site's revoked vehicle if it is
   truncated, which it did before only for more than four robots.

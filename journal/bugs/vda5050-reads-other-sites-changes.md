@@ -28,5 +28,4 @@
 - **Test:** `testing/regressions/gateway/vda5050-reads-other-sites-changes.py` counts the bridge's bytes, now without about 0.25 MB of
   its start, which raced with the first change. `test_vda5050_watch.py` and
   `test_vda5050_retired.py` in `integrations/tests` cover the bulk reports.
-- **What remains:** With 500 revoked robots in the bridge's own site, another site's bulk revocation delayed a pause by 17 s at 0.5 Mbit/s, as before the
-  fix, and by 3.9 s at 2 Mbit/s, against 2.0 s. That is one run each, and has no test.
+- **Follow-up:** [a site with many revoked robots](vda5050-relists-revoked-robots.md) needed a further fix.

@@ -69,9 +69,10 @@ def main() -> None:
     threading.excepthook = failures.append
     client.connect_async(arguments.broker_host, arguments.broker_port, KEEPALIVE_S)
     client.loop_start()
+    retired = RetiredRobots(arguments.qlease, arguments.site)
     sources: dict[str, VehicleSource] = {
-        "revoked": RevokedRobots(arguments.qlease, arguments.site),
-        "retired, or moved while revoked": RetiredRobots(arguments.qlease, arguments.site),
+        "revoked": RevokedRobots(arguments.qlease, arguments.site, retired.get_site_list),
+        "retired, or moved while revoked": retired,
     }
     watcher = RegistryWatcher(arguments.qlease, arguments.site, list(sources))
     threading.Thread(target=watcher.run_forever, daemon=True).start()

@@ -25,6 +25,14 @@ class Vehicle:
     serial_number: str
 
 
+@dataclass(frozen=True)
+class SiteList:
+    """The IDs of a site's robots, from a command that started at the monotonic `start_time`."""
+
+    start_time: float
+    robot_ids: frozenset[str]
+
+
 def parse_vehicle(labels: dict[str, str]) -> Vehicle | None:
     """Return None unless both labels are present and each is valid as one MQTT topic level."""
     levels = [labels.get(MANUFACTURER_LABEL, ""), labels.get(SERIAL_NUMBER_LABEL, "")]
@@ -44,6 +52,12 @@ def fetch_revoked_robots(program: str, site: str) -> dict[str, Vehicle | None]:
 
 def list_robots(program: str, *filters: str) -> list[dict[str, Any]]:
     return list(json.loads(run_robot_command(program, "list", *filters)))
+
+
+def fetch_former_sites(program: str, robot_id: str) -> list[str]:
+    """Return the sites of `robot_id` since its last enrolment, however long its history is."""
+    _, _, sites = json.loads(run_robot_command(program, "former-sites", f"--robot={robot_id}"))
+    return list(sites)
 
 
 def stream_former_sites(

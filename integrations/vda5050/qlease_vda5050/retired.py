@@ -19,7 +19,9 @@ from qlease_vda5050.registry import (
     MANUFACTURER_LABEL,
     SERIAL_NUMBER_LABEL,
     RegistryError,
+    SiteList,
     Vehicle,
+    fetch_former_sites,
     list_robots,
     parse_vehicle,
     run_robot_command,
@@ -60,6 +62,7 @@ class RetiredRobots:
         self._site_robot_ids: set[str] = set()
         self._active_vehicles: set[Vehicle | None] = set()
         self._site_listed_at = -math.inf
+        self._site_list: SiteList | None = None
         self._is_site_list_stale = True
         self._is_result_complete = True
         self._can_reuse_lists = False
@@ -89,6 +92,10 @@ class RetiredRobots:
         ]
         for worker in self._workers:
             worker.start()
+
+    def get_site_list(self) -> SiteList | None:
+        """Return the latest list of the site's robots. Any thread may call this."""
+        return self._site_list
 
     def apply_changes(self, changes: Changes) -> bool:
         """Start rechecks, and return whether the last result of `fetch_vehicles` can be stale."""
@@ -271,7 +278,9 @@ class RetiredRobots:
         if is_required and time.monotonic() >= self._site_listed_at + SITE_LIST_INTERVAL_S:
             self._site_listed_at = time.monotonic()
             robots = list_robots(self._program, f"--site={self._site}")
-            self._site_robot_ids.update(robot["id"] for robot in robots)
+            robot_ids = frozenset(robot["id"] for robot in robots)
+            self._site_list = SiteList(self._site_listed_at, robot_ids)
+            self._site_robot_ids.update(robot_ids)
             active_vehicles = {
                 parse_vehicle(robot["labels"]) for robot in robots if robot["status"] == "active"
             }
@@ -393,7 +402,13 @@ class RetiredRobots:
                 if event["action"] != "move":
                     return False
         # The history is truncated.
-        return robot_id in self._site_robot_ids
+        if robot_id in self._site_robot_ids:
+            return True
+        if self._site not in fetch_former_sites(self._program, robot_id):
+            return False
+        with self._condition:
+            self._site_robot_ids.add(robot_id)
+        return True
 
     def _log_state(self, retirement: Retirement, message: str | None) -> None:
         with self._condition:

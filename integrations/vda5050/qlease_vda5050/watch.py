@@ -43,6 +43,8 @@ class Changes:
     has_gap: bool = False
     # Whether other robots may have changed, whose report is overdue.
     is_overdue: bool = False
+    # The monotonic time of the latest gap. Every later change is reported.
+    gap_time: float = math.inf
 
     def add_report(self, report: Report) -> None:
         """Add a list of records, or the summary of a bulk change."""
@@ -51,6 +53,7 @@ class Changes:
         elif "revoked" in report:
             self.add_report(report["revoked"])
         else:
+            self.add_report(report["records"])
             self.bulk_robot_ids.update(report["robot_ids"])
             self.bulk_site_robot_ids.update(report["site_robot_ids"])
             self.bulk_vehicles.update(filter(None, map(parse_vehicle, report["labels"])))
@@ -67,11 +70,13 @@ class RegistryWatcher:
         self._changes = {subscriber: Changes() for subscriber in subscribers}
         self._deadline = time.monotonic() + HEARTBEAT_TIMEOUT_S
         self._read_deadline = math.inf
+        self._gap_time = math.inf
 
     def take_changes(self, subscriber: str) -> Changes:
         with self._lock:
             changes, self._changes[subscriber] = self._changes[subscriber], Changes()
             changes.is_overdue = time.monotonic() >= min(self._deadline, self._read_deadline)
+            changes.gap_time = self._gap_time
             return changes
 
     def run_forever(self) -> None:
@@ -100,6 +105,8 @@ class RegistryWatcher:
         now = time.monotonic()
         with self._lock:
             self._deadline = now + timeout_s
+            if has_gap:
+                self._gap_time = now
             if report is None:
                 self._read_deadline = now + LOG_READ_TIMEOUT_S
             elif isinstance(report, list) or "robot_ids" in report:

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Enrols a retired vehicle under a new ID, moves it to south, and starts the bridge of north.
 
 South has 13 label changes before that start. The control makes one. Both sites use one broker.

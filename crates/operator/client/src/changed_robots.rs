@@ -28,6 +28,8 @@ pub enum ChangedRobots {
 /// An upper bound of what a range of decisions has changed.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct BulkChange {
+    /// The current state of the robots of the range's small decisions, which the other fields omit.
+    records: Vec<RobotView>,
     robot_ids: BTreeSet<RobotId>,
     /// The IDs that were enrolled in or moved to the site, or were created without any site.
     site_robot_ids: BTreeSet<RobotId>,
@@ -52,24 +54,45 @@ impl Client {
         let mut reader = LogReader::new(self, first_sequence, head.sequence)
             .with_verified_head(head)
             .with_single_source_duration(SINGLE_SOURCE_DURATION);
-        let mut bulk = BulkChange::default();
+        let (mut bulk, mut record_ids) = (BulkChange::default(), BTreeSet::new());
         while let Some(entries) = reader.read_page().await? {
             for entry in entries {
                 let changes = entry.signed.decision.command.get_robot_changes();
-                for (change, outcome) in changes.iter().zip(&entry.record.outcomes) {
-                    if let Outcome::Applied {
-                        previous_sequence, ..
-                    } = outcome
-                    {
-                        bulk.add_change(change, site_id, *previous_sequence == 0);
-                    }
+                let applied =
+                    Vec::from_iter(changes.iter().zip(&entry.record.outcomes).filter_map(
+                        |(change, outcome)| match outcome {
+                            Outcome::Applied {
+                                previous_sequence, ..
+                            } => Some((change, *previous_sequence == 0)),
+                            _ => None,
+                        },
+                    ));
+                let mut robot_ids = record_ids.clone();
+                robot_ids.extend(applied.iter().map(|(change, _)| change.robot_id.clone()));
+                if robot_ids.len() <= RECORD_COUNT_MAX {
+                    record_ids = robot_ids;
+                    continue;
+                }
+                for (change, is_new_id) in applied {
+                    bulk.add_change(change, site_id, is_new_id);
                 }
             }
         }
-        if bulk.robot_ids.len() > RECORD_COUNT_MAX {
-            return Ok(ChangedRobots::Bulk(bulk));
-        }
-        let robot_ids = Vec::from_iter(bulk.robot_ids);
+        let records = self
+            .read_robot_views(sites, Vec::from_iter(record_ids))
+            .await?;
+        Ok(if bulk.robot_ids.is_empty() {
+            ChangedRobots::Records(records)
+        } else {
+            ChangedRobots::Bulk(BulkChange { records, ..bulk })
+        })
+    }
+
+    async fn read_robot_views(
+        &self,
+        sites: &mut SiteDirectory,
+        robot_ids: Vec<RobotId>,
+    ) -> Result<Vec<RobotView>, ClientError> {
         let robots = self.get_robots_with_ids(robot_ids).await?;
         let mut enrolments = robots
             .iter()
@@ -80,7 +103,7 @@ impl Client {
         let views = robots
             .iter()
             .map(|(id, record)| sites.describe_robot(id, record));
-        Ok(ChangedRobots::Records(views.collect()))
+        Ok(views.collect())
     }
 }
 

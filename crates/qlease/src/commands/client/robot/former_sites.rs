@@ -7,18 +7,28 @@ use std::cmp::Reverse;
 use std::io::{self, Write};
 
 use qlease_client::Client;
+use qlease_core::RobotId;
 use qlease_registry::{RobotFilter, RobotStatus};
 
-pub async fn print_former_sites(client: &Client, include_revoked: bool) -> anyhow::Result<()> {
+pub async fn print_former_sites(
+    client: &Client,
+    include_revoked: bool,
+    robot_id: Option<RobotId>,
+) -> anyhow::Result<()> {
     let sites = client.get_full_site_directory().await?;
     let mut robots = Vec::new();
-    let statuses = [RobotStatus::Retired, RobotStatus::Unenrolled].into_iter();
-    for status in statuses.chain(include_revoked.then_some(RobotStatus::Revoked)) {
-        let filter = RobotFilter {
-            status: Some(status),
-            ..RobotFilter::default()
-        };
-        robots.extend(client.list_robots(&filter).await?);
+    if let Some(robot_id) = robot_id {
+        let record = client.get_robot(&robot_id).await?;
+        robots.push((robot_id, record));
+    } else {
+        let statuses = [RobotStatus::Retired, RobotStatus::Unenrolled].into_iter();
+        for status in statuses.chain(include_revoked.then_some(RobotStatus::Revoked)) {
+            let filter = RobotFilter {
+                status: Some(status),
+                ..RobotFilter::default()
+            };
+            robots.extend(client.list_robots(&filter).await?);
+        }
     }
     robots.sort_by_key(|(_, record)| Reverse(record.last_sequence));
     let mut decisions =

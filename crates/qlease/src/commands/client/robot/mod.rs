@@ -51,6 +51,9 @@ pub enum RobotCommand {
         /// Also print revoked robots and blocked IDs
         #[arg(long)]
         include_revoked: bool,
+        /// Print only this robot, whatever its status
+        #[arg(long = "robot", value_name = "ID", conflicts_with = "include_revoked")]
+        robot_id: Option<qlease_core::RobotId>,
     },
 }
 
@@ -63,9 +66,10 @@ pub async fn run_command(
         RobotCommand::Watch { site } => {
             watch::watch_robots(&session.client, &site, session_arguments).await
         }
-        RobotCommand::FormerSites { include_revoked } => {
-            former_sites::print_former_sites(&session.client, include_revoked).await
-        }
+        RobotCommand::FormerSites {
+            include_revoked,
+            robot_id,
+        } => former_sites::print_former_sites(&session.client, include_revoked, robot_id).await,
         RobotCommand::List(selector) => {
             inspect::list_robots(&selector.into_selector()?, session).await
         }

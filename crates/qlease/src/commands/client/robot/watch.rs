@@ -13,11 +13,16 @@ use qlease_client::{ChangedRobots, Client, RobotView, SiteDirectory};
 use qlease_core::SiteId;
 use qlease_registry::{RobotFilter, RobotStatus};
 use serde::Serialize;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::commands::client::session::SessionArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A page of this size from every replica takes [`FAST_PAGE_DURATION_MAX`] at about 2 Mbit/s.
+const FIRST_PAGE_ROBOT_COUNT: usize = 50;
+const FAST_PAGE_DURATION_MAX: Duration = Duration::from_millis(200);
+/// On a slower link, a longer list would starve the read of the log, which gets this long to finish.
+const LONG_LIST_DELAY: Duration = Duration::from_secs(8);
 const NO_CHANGES: ChangedRobots = ChangedRobots::Records(Vec::new());
 
 pub async fn watch_robots(
@@ -66,7 +71,17 @@ async fn report_revoked_robots(client: &Client, site: &str) -> anyhow::Result<In
         sleep(POLL_INTERVAL).await;
         let sequence = client.get_replicated_log_head().await?.sequence;
         if sequence > listed_sequence {
-            let records = client.list_robots(&filter).await?;
+            let start_time = Instant::now();
+            let page = client
+                .get_robot_page(&filter, None, FIRST_PAGE_ROBOT_COUNT)
+                .await?;
+            let mut records = page.robots;
+            if page.next_cursor.is_some() {
+                if start_time.elapsed() > FAST_PAGE_DURATION_MAX {
+                    sleep(LONG_LIST_DELAY).await;
+                }
+                records = client.list_robots(&filter).await?;
+            }
             let robots = Vec::from_iter(records.iter().map(|(id, record)| RobotView {
                 site: Some(site.into()),
                 ..SiteDirectory::default().describe_robot(id, record)
