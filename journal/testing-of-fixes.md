@@ -101,12 +101,17 @@ Four leads about resends, contacts and backups were all real, and are fixed: [a 
 [a correction's digest](bugs/correction-digest-follows-submission.md), [a restored enrolment](bugs/exposure-ignores-restored-enrolment.md) and
 [a lost progress record](bugs/offline-backup-counts-lost-progress-record.md).
 
+## Leads on robots and alerts
+
+| Lead | Result |
+|---|---|
+| Two publishers on one `--limit-input` topic | [A bug](bugs/ros2-shared-input-lifts-limit.md) |
+| Ten robots that keep `QleaseRobotsSilent` firing | [A bug](bugs/small-outage-hides-large-one.md) |
+| Alternating forged cookies | The probes have no backoff, but 200 forged cookies caused at most two each, and closed no session (`each_forged_cookie_causes_at_most_two_probes`). Left unchanged: a backoff would let the next forged cookie replace the true one before its probe leaves. |
+
 ## Leads that nobody has run
 
-- Ten robots that are switched off together keep `QleaseRobotsSilent` firing, which may hide a later outage.
 - During a large read at 2 Mbit/s, single revocations in the console took 21 s, without the documented 504 after 10 s.
-- Two publishers on one `--limit-input` topic may overwrite each other.
-- Alternating forged cookies may cause session probes without a backoff.
 - The scenario `overload` now leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%.
 
 
