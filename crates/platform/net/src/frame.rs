@@ -2,6 +2,8 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
@@ -33,7 +35,7 @@ pub(crate) fn split_stream(
         stream: read_half,
         socket,
         buffer: BytesMut::new(),
-        max_frame_bytes,
+        max_frame_bytes: Arc::new(max_frame_bytes.into()),
         aborted: aborted.clone(),
     };
     let writer = FrameWriter {
@@ -52,7 +54,8 @@ pub struct FrameReader {
     /// `stream` keeps it open.
     pub(crate) socket: RawFd,
     buffer: BytesMut,
-    max_frame_bytes: usize,
+    /// A [`crate::Link`] can change it while a frame is arriving.
+    pub(crate) max_frame_bytes: Arc<AtomicUsize>,
     aborted: CancellationToken,
 }
 
@@ -113,11 +116,9 @@ impl FrameReader {
         let Some(length) = self.get_frame_length() else {
             return Ok(None);
         };
-        if length > self.max_frame_bytes {
-            return Err(NetError::FrameTooLarge {
-                length,
-                limit: self.max_frame_bytes,
-            });
+        let limit = self.max_frame_bytes.load(Ordering::Relaxed);
+        if length > limit {
+            return Err(NetError::FrameTooLarge { length, limit });
         }
         if self.buffer.len() - PREFIX_BYTES < length {
             return Ok(None);

@@ -4,6 +4,8 @@
 //! queued when a connection ends are lost, so a protocol resynchronizes on `Connected`.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -58,6 +60,7 @@ pub enum LinkEvent {
 pub struct Link {
     sender: watch::Receiver<Option<FrameSender>>,
     progress: ProgressMonitor,
+    max_frame_bytes: Arc<AtomicUsize>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -71,6 +74,7 @@ impl Link {
     ) -> Self {
         let (current_sender, sender) = watch::channel(None);
         let task = LinkTask {
+            max_frame_bytes: Arc::new(config.max_frame_bytes.into()),
             config,
             tag,
             events,
@@ -80,6 +84,7 @@ impl Link {
         Self {
             sender,
             progress: task.progress.clone(),
+            max_frame_bytes: task.max_frame_bytes.clone(),
             _task: AbortOnDropHandle::new(tokio::spawn(task.run())),
         }
     }
@@ -87,6 +92,12 @@ impl Link {
     /// Returns the monitor of the frame that is arriving.
     pub fn get_progress_monitor(&self) -> &ProgressMonitor {
         &self.progress
+    }
+
+    /// Replaces [`LinkConfig::max_frame_bytes`]. A longer partial frame then ends the connection.
+    pub fn set_max_frame_bytes(&self, max_frame_bytes: usize) {
+        self.max_frame_bytes
+            .store(max_frame_bytes, Ordering::Relaxed);
     }
 
     /// Queues `frame` on the current connection; see [`FrameSender::try_send`].
@@ -105,6 +116,7 @@ struct LinkTask<T> {
     events: mpsc::Sender<(T, LinkEvent)>,
     current_sender: watch::Sender<Option<FrameSender>>,
     progress: ProgressMonitor,
+    max_frame_bytes: Arc<AtomicUsize>,
 }
 
 impl<T: Clone> LinkTask<T> {
@@ -140,7 +152,8 @@ impl<T: Clone> LinkTask<T> {
         };
         let peer_address = connection.get_peer_address();
         let protocol = connection.get_protocol();
-        let (reader, writer) = connection.split(self.config.max_frame_bytes);
+        let (mut reader, writer) = connection.split(self.config.max_frame_bytes);
+        reader.max_frame_bytes = self.max_frame_bytes.clone();
         let mut reader = self.progress.attach_reader(reader);
         let _close_guard = writer.aborted.clone().drop_guard();
         let sender = writer.spawn_queue(self.config.max_queue_bytes);

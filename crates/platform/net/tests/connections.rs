@@ -155,6 +155,35 @@ async fn link_reconnects_until_dropped() {
 }
 
 #[tokio::test]
+async fn link_applies_a_new_frame_limit_to_its_open_connection() {
+    let (mut listener, endpoint) = start_server().await;
+    let (sender, mut events) = mpsc::channel(8);
+    let config = LinkConfig {
+        endpoint,
+        max_frame_bytes: 16,
+        max_queue_bytes: 1024,
+    };
+    let link = Link::spawn(config, (), sender);
+    let (_reader, mut writer) = listener.accept().await.split(16);
+    assert!(matches!(
+        events.recv().await,
+        Some(((), LinkEvent::Connected { .. }))
+    ));
+    link.set_max_frame_bytes(17);
+    writer.write_frame(&[0; 17]).await.unwrap();
+    assert!(matches!(
+        events.recv().await,
+        Some(((), LinkEvent::Frame(_)))
+    ));
+    link.set_max_frame_bytes(16);
+    writer.write_frame(&[0; 17]).await.unwrap();
+    assert!(matches!(
+        events.recv().await,
+        Some(((), LinkEvent::Disconnected(NetError::FrameTooLarge { .. })))
+    ));
+}
+
+#[tokio::test]
 async fn connection_flood_does_not_abort_the_handshake_of_another_host() {
     let (listener, _) = start_server().await;
     let address = listener.get_local_address();

@@ -23,8 +23,8 @@ use crate::{
 /// The largest encoded [`FeedRequest`] in bytes.
 pub const FEED_REQUEST_SIZE_MAX: usize = 64;
 
-/// The largest encoded [`FeedMessage`] in bytes. A snapshot of 250,000 grants of maximal size fits.
-pub const FEED_MESSAGE_SIZE_MAX: usize = 64 << 20;
+/// The largest encoded [`FeedMessage`] in bytes. The snapshot of a full site fits.
+pub const FEED_MESSAGE_SIZE_MAX: usize = 256 << 20;
 
 /// The most headers in a [`SiteSnapshot`].
 pub const SNAPSHOT_HEADER_COUNT_MAX: usize = 512;
@@ -32,7 +32,7 @@ pub const SNAPSHOT_HEADER_COUNT_MAX: usize = 512;
 /// The most removals in all headers of a [`SiteSnapshot`]. Any one header fits.
 pub const SNAPSHOT_REMOVAL_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
 
-/// The most changes in a [`SiteUpdate`]: one for each grant index.
+/// The most changes in a [`SiteUpdate`], and grants in a [`SiteSnapshot`]: one for each grant index.
 const CHANGE_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
 
 /// How many epoch changes a subscription gets beyond its epoch: half of a replica's send queue.
@@ -151,6 +151,7 @@ pub struct SiteSnapshot {
     #[borsh(deserialize_with = "read_snapshot_headers")]
     pub headers: Vec<SiteHeader>,
     /// Every grant of the site.
+    #[borsh(deserialize_with = "read_bounded_vec::<_, _, CHANGE_COUNT_MAX>")]
     pub grants: Vec<Grant>,
 }
 

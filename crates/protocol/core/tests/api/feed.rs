@@ -63,7 +63,6 @@ fn epoch_change_has_at_most_one_closing_for_each_replica() {
 }
 
 #[test]
-#[should_panic(expected = "known bug largest-site-exceeds-feed-message")]
 fn snapshot_of_the_largest_site_fits_a_message() {
     let grant = Grant {
         robot: RobotId::new(&"a".repeat(64)).unwrap(),
@@ -71,9 +70,23 @@ fn snapshot_of_the_largest_site_fits_a_message() {
         ..create_grant(0)
     };
     let grant_size = codec::encode(&grant).len();
-    assert!(250_000 * grant_size <= FEED_MESSAGE_SIZE_MAX);
-    assert!(
-        LEAF_COUNT_MAX as usize * grant_size <= FEED_MESSAGE_SIZE_MAX,
-        "known bug largest-site-exceeds-feed-message: a grant has {grant_size} bytes"
-    );
+    // A sparse set is encoded as a list, which takes the most bytes for each removal.
+    let removals = (0..LEAF_COUNT_MAX).step_by(SNAPSHOT_HEADER_COUNT_MAX);
+    let header = SiteHeader {
+        removals: removals.map(GrantIndex).collect(),
+        ..create_header(0)
+    };
+    let header_size =
+        codec::encode(&create_snapshot(vec![header; SNAPSHOT_HEADER_COUNT_MAX])).len();
+    assert!(header_size + LEAF_COUNT_MAX as usize * grant_size <= FEED_MESSAGE_SIZE_MAX);
+}
+
+#[test]
+fn snapshot_has_at_most_one_grant_for_each_index() {
+    assert_count_limit(LEAF_COUNT_MAX as usize, |count| {
+        FeedMessage::Snapshot(SiteSnapshot {
+            headers: vec![create_header(0)],
+            grants: vec![create_grant(0); count],
+        })
+    });
 }

@@ -22,6 +22,10 @@ use crate::subscriber::FeedState;
 /// The capacity in bytes of the queue of requests to one replica: several hundred requests.
 const REQUEST_QUEUE_SIZE: usize = 64 << 10;
 
+/// The frame limit in bytes while no snapshot is awaited from the replica. It bounds how long one frame
+/// of a faulty replica occupies the uplink. A snapshot replaces a larger update.
+const UNREQUESTED_FRAME_SIZE_MAX: usize = 64 << 20;
+
 /// A larger frame is decoded on another thread, so that it delays only its own feed.
 const INLINE_DECODE_SIZE_MAX: usize = 64 << 10;
 
@@ -90,7 +94,7 @@ impl FeedLink {
     ) -> Self {
         let config = LinkConfig {
             endpoint,
-            max_frame_bytes: FEED_MESSAGE_SIZE_MAX,
+            max_frame_bytes: UNREQUESTED_FRAME_SIZE_MAX,
             max_queue_bytes: REQUEST_QUEUE_SIZE,
         };
         let (link_sender, link_events) = mpsc::channel(1);
@@ -122,6 +126,13 @@ impl FeedLink {
         self.last_request_time = now;
         // A failure closes the connection, and the next one starts with a subscription.
         let _ = self.link.try_send(codec::encode(request).into());
+    }
+
+    pub(super) fn update_frame_limit(&self, is_awaiting_snapshot: bool) {
+        self.link.set_max_frame_bytes(match is_awaiting_snapshot {
+            true => FEED_MESSAGE_SIZE_MAX,
+            false => UNREQUESTED_FRAME_SIZE_MAX,
+        });
     }
 
     /// Returns the time since a partial frame last advanced.
@@ -283,19 +294,44 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn socket_without_datagrams_changes_its_source_port() {
+    async fn spawn_link() -> (Listener, FeedLink, mpsc::Receiver<(ReplicaId, FeedInput)>) {
         let identity = Identity::new(&qlease_fixtures::create_key(1)).unwrap();
         let address = SocketAddr::from(([127, 0, 0, 1], 0));
-        let mut listener = Listener::bind(address, &identity).await.unwrap();
+        let listener = Listener::bind(address, &identity).await.unwrap();
         let endpoint = Endpoint {
             address: listener.get_local_address().to_string(),
             protocol: Protocol::Feed,
             server_key: ServerKey::Unverified,
             identity: None,
         };
-        let (sender, mut events) = mpsc::channel(8);
-        let _link = FeedLink::spawn(ReplicaId(0), endpoint, sender);
+        let (sender, events) = mpsc::channel(8);
+        let link = FeedLink::spawn(ReplicaId(0), endpoint, sender);
+        (listener, link, events)
+    }
+
+    #[tokio::test]
+    async fn frame_over_64_mib_is_read_only_while_a_snapshot_is_awaited() {
+        for is_awaiting_snapshot in [true, false] {
+            let (mut listener, link, mut events) = spawn_link().await;
+            let (_reader, mut writer) = listener.accept().await.split(16);
+            assert!(matches!(
+                events.recv().await,
+                Some((_, FeedInput::Connected(..)))
+            ));
+            link.update_frame_limit(is_awaiting_snapshot);
+            let frame = vec![0; UNREQUESTED_FRAME_SIZE_MAX + 1];
+            writer.write_frame(&frame).await.ok();
+            let is_refused = matches!(
+                events.recv().await,
+                Some((_, FeedInput::Disconnected(NetError::FrameTooLarge { .. })))
+            );
+            assert_eq!(is_refused, !is_awaiting_snapshot);
+        }
+    }
+
+    #[tokio::test]
+    async fn socket_without_datagrams_changes_its_source_port() {
+        let (mut listener, _link, mut events) = spawn_link().await;
         let (_reader, mut writer) = listener.accept().await.split(16);
         let Some((_, FeedInput::Connected(Some(first), ..))) = events.recv().await else {
             panic!("expected a connection with a socket");

@@ -164,6 +164,9 @@ impl FeedDriver {
                     self.event_sender.clone(),
                 ));
             }
+            if let Some(link) = &feed.link {
+                link.update_frame_limit(self.subscriber.is_awaiting_snapshot(replica));
+            }
             let previous = feed.reported_state.replace(state.get_label());
             if previous != feed.reported_state {
                 self.shared

@@ -12,6 +12,10 @@ use bytes::Bytes;
 /// The budget of one kind of connection: site snapshots of about 2,000,000 grants.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
 
+/// The largest charge for one frame. The snapshot of a full site exceeds the whole budget, so the next
+/// frame would otherwise close its connection, and those of all other hosts.
+const FRAME_CHARGE_MAX: usize = QUEUED_BYTES_MAX / 6;
+
 /// One host's share of a budget. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub(super) struct SendBudget {
@@ -43,13 +47,17 @@ impl SendBudget {
             return None;
         }
         for counter in [&self.total_bytes, &self.host_bytes] {
-            counter.fetch_add(frame.len() + FRAME_OVERHEAD_BYTES, Relaxed);
+            counter.fetch_add(compute_charge(&frame), Relaxed);
         }
         Some(Bytes::from_owner(ChargedFrame {
             frame,
             budget: self.clone(),
         }))
     }
+}
+
+fn compute_charge(frame: &Bytes) -> usize {
+    (frame.len() + FRAME_OVERHEAD_BYTES).min(FRAME_CHARGE_MAX)
 }
 
 impl AsRef<[u8]> for ChargedFrame {
@@ -61,14 +69,34 @@ impl AsRef<[u8]> for ChargedFrame {
 impl Drop for ChargedFrame {
     fn drop(&mut self) {
         for counter in [&self.budget.total_bytes, &self.budget.host_bytes] {
-            counter.fetch_sub(self.frame.len() + FRAME_OVERHEAD_BYTES, Relaxed);
+            counter.fetch_sub(compute_charge(&self.frame), Relaxed);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use qlease_core::feed::FEED_MESSAGE_SIZE_MAX;
+
     use super::*;
+
+    #[test]
+    fn feeds_continue_while_four_gateways_download_the_largest_snapshot() {
+        let (budget, snapshot) = (
+            SendBudget::default(),
+            Bytes::from(vec![0; FEED_MESSAGE_SIZE_MAX]),
+        );
+        let hosts = [(); 4].map(|()| budget.add_host());
+        let _snapshots = hosts
+            .each_ref()
+            .map(|host| host.charge_frame(snapshot.clone()).unwrap());
+        for host in hosts.iter().chain([&budget]) {
+            assert!(
+                host.charge_frame(Bytes::from_static(b"attestation"))
+                    .is_some()
+            );
+        }
+    }
 
     #[test]
     fn host_gets_half_of_the_free_budget_and_a_refund_for_dropped_frames() {
