@@ -13,6 +13,8 @@ use qlease_registry::limits::OPERATOR_COUNT_MAX;
 use qlease_registry::{ClientRequest, ClientResponse, Request, Response};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 /// The time for a response to begin, or to advance, on a congested intercontinental link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,7 +39,7 @@ pub(super) type FetchResult<T> = Result<T, Box<dyn std::error::Error + Send + Sy
 /// One lasting connection to each replica for small requests. The handshakes of new connections would
 /// fill a thin uplink's queue, which drops the feeds' datagrams.
 pub(super) struct ConnectionPool {
-    slots: [Mutex<Option<(PublicKey, ReplicaConnection)>>; REPLICA_COUNT_MAX],
+    slots: [Mutex<Option<(PublicKey, IdleConnection)>>; REPLICA_COUNT_MAX],
     handshakes: Semaphore,
 }
 
@@ -63,11 +65,14 @@ impl ConnectionPool {
         };
         let mut slot = self.slots[usize::from(replica.0)].lock().await;
         // The slot is empty during an exchange, so a cancelled one leaves no response behind.
-        let mut previous = slot.take().filter(|(previous_key, _)| previous_key == key);
+        let mut previous = match slot.take() {
+            Some((previous_key, idle)) if previous_key == *key => idle.take_connection().await,
+            _ => None,
+        };
         loop {
             let is_new = previous.is_none();
             let mut connection = match previous.take() {
-                Some((_, connection)) => connection,
+                Some(connection) => connection,
                 None => {
                     let _permit = self.handshakes.acquire().await?;
                     ReplicaConnection::open(endpoint, POOLED_RESPONSE_SIZE_MAX).await?
@@ -75,9 +80,43 @@ impl ConnectionPool {
             };
             match connection.send_request(request.clone()).await {
                 Err(_) if !is_new => {}
-                result => return result.inspect(|_| *slot = Some((key.clone(), connection))),
+                result => {
+                    return result.inspect(|_| {
+                        *slot = Some((key.clone(), IdleConnection::spawn(connection)))
+                    });
+                }
             }
         }
+    }
+}
+
+/// Closes a pooled connection at its first unrequested frame. A faulty replica could otherwise flood the
+/// uplink until the socket's receive buffer is full.
+struct IdleConnection {
+    cancellation: CancellationToken,
+    task: AbortOnDropHandle<Option<ReplicaConnection>>,
+}
+
+impl IdleConnection {
+    fn spawn(mut connection: ReplicaConnection) -> Self {
+        let cancellation = CancellationToken::new();
+        let token = cancellation.clone();
+        let task = tokio::spawn(async move {
+            let frame = token
+                .run_until_cancelled(connection.reader.read_frame())
+                .await;
+            frame.is_none().then_some(connection)
+        });
+        Self {
+            cancellation,
+            task: AbortOnDropHandle::new(task),
+        }
+    }
+
+    /// Returns `None` if the connection has been closed.
+    async fn take_connection(self) -> Option<ReplicaConnection> {
+        self.cancellation.cancel();
+        self.task.await.ok()?
     }
 }
 
@@ -157,5 +196,49 @@ pub(super) fn create_client_endpoint(
         protocol: Protocol::Client,
         server_key: ServerKey::Pinned(keys.identity_key.clone()),
         identity: Some(identity.clone()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_net::Listener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn pooled_connection_is_reused_until_an_unrequested_frame_closes_it() {
+        let key = qlease_fixtures::create_key(1);
+        let identity = Identity::new(&key).unwrap();
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &identity)
+            .await
+            .unwrap();
+        let endpoint = Endpoint {
+            address: listener.get_local_address().to_string(),
+            protocol: Protocol::Client,
+            server_key: ServerKey::Pinned(key.get_public_key().clone()),
+            identity: Some(identity),
+        };
+        let response = codec::encode(&ClientResponse {
+            id: 0,
+            response: Response::OperatorKeys(Default::default()),
+        });
+        let pool = ConnectionPool::default();
+        let client = async {
+            for _ in 0..2 {
+                let request = pool.send_request(ReplicaId(0), &endpoint, Request::GetOperatorKeys);
+                request.await.unwrap();
+            }
+        };
+        let server = async {
+            let (mut reader, mut writer) = listener.accept().await.split(1024);
+            for _ in 0..2 {
+                reader.read_frame().await.unwrap();
+                writer.write_frame(&response).await.unwrap();
+            }
+            writer.write_frame(&response).await.unwrap();
+            let result = timeout(TRANSFER_DURATION_MAX, reader.read_frame()).await;
+            result.expect("the pool closes the connection").unwrap_err();
+        };
+        tokio::join!(client, server);
     }
 }
