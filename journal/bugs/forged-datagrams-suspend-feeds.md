@@ -9,6 +9,4 @@
   that continues a flood there is suspended. One that keeps sending datagrams gains nothing, because it could always omit the token.
 - **Cost:** A flood of valid messages over UDP gets 12 KiB and a round trip more. Forged datagrams can keep a feed on TCP until 10 s after
   the attack; a host on the path can also cause that by dropping datagrams.
-  With 30 robots and one run each, `testing/links/run QLEASE flood --byzantine flood_messages` gave a traffic ratio just over its limit of 1.5,
-  and 1.44 with 0.3.0. Both faulty replicas were suspended for invalid frames on their connections.
 - **Test:** `datagrams_that_a_replica_did_not_send_do_not_suspend_it` and the two tests after it in `crates/server/gateway/tests/core/datagrams.rs`.
