@@ -12,13 +12,13 @@ use qlease_core::{MonotonicTime, ReplicaId, RobotId, SiteId, TrustBundle, codec}
 use crate::catalog::Catalog;
 use crate::responder::Responder;
 use crate::status_table::StatusTable;
-use crate::subscriber::Subscriber;
+use crate::subscriber::{FeedState, Subscriber};
 use crate::{AddressPair, FeedError, NotReady, Outbox, Outcome};
 
 /// A gateway without sockets or clocks. Equal seeds and inputs give equal outputs.
 ///
 /// After each `handle_*` call, drain [`Self::poll_feed_request`] and [`Self::poll_feed_datagram`],
-/// follow [`Self::is_feed_suspended`], and call [`Self::handle_timeout`]
+/// follow [`Self::must_close_feed`], and call [`Self::handle_timeout`]
 /// at the time that [`Self::poll_timeout`] returns, which may be in the past. `now` never decreases.
 #[derive(Debug)]
 pub struct Gateway {
@@ -142,6 +142,12 @@ impl Gateway {
     /// Returns whether `replica` is suspended, so that its connection must stay closed.
     pub fn is_feed_suspended(&self, replica: ReplicaId) -> bool {
         self.subscriber.get_state(replica).is_suspended()
+    }
+
+    /// Returns whether the connection to `replica` must be closed: during a suspension, or until
+    /// [`Self::handle_disconnected`] in order to discard a backlog.
+    pub fn must_close_feed(&self, replica: ReplicaId) -> bool {
+        self.is_feed_suspended(replica) || self.subscriber.get_state(replica) == FeedState::Closing
     }
 
     /// Returns the latest status report of every robot, in any order.

@@ -29,9 +29,13 @@ impl GatewayProcess {
         self.core.is_feed_suspended(replica)
     }
 
-    /// Removes and returns the open connections whose feeds are suspended.
+    pub(crate) fn must_close_feed(&self, replica: ReplicaId) -> bool {
+        self.core.must_close_feed(replica)
+    }
+
+    /// Removes and returns the open connections that the gateway closes.
     pub(crate) fn take_suspended_connections(&mut self) -> Vec<Peer> {
-        let is_suspended = |peer: &mut Peer| self.core.is_feed_suspended(peer.replica_id);
+        let is_suspended = |peer: &mut Peer| self.core.must_close_feed(peer.replica_id);
         self.replicas.extract_if(.., is_suspended).collect()
     }
 }

@@ -113,7 +113,7 @@ impl Simulation {
                 let are_running = self.event_loop.machines[&node].is_running
                     && self.event_loop.machines[&server.node].is_running;
                 let is_suspended = matches!(node, Node::Gateway(gateway)
-                    if self.gateways[usize::from(gateway)].is_feed_suspended(server.replica_id));
+                    if self.gateways[usize::from(gateway)].must_close_feed(server.replica_id));
                 let is_connected = is_authentic
                     && !is_suspended
                     && are_running
@@ -136,6 +136,10 @@ impl Simulation {
         for Peer { node, replica_id } in
             self.gateways[usize::from(gateway)].take_suspended_connections()
         {
+            self.update_connections();
+            if !self.gateways[usize::from(gateway)].is_feed_suspended(replica_id) {
+                continue;
+            }
             let is_byzantine = self.setup.byzantine_replicas.contains(&replica_id.0);
             ensure!(
                 is_byzantine || self.event_loop.now < self.event_loop.network.tampering_end_time,
@@ -143,7 +147,6 @@ impl Simulation {
                 self.event_loop.get_elapsed_time()
             );
             self.suspension_count += 1;
-            self.update_connections();
         }
         Ok(())
     }

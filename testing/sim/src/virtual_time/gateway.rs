@@ -73,7 +73,7 @@ impl Server for VirtualGateway {
         let suspended = self
             .bundle
             .iter_replica_ids()
-            .filter(|&replica| core.is_feed_suspended(replica));
+            .filter(|&replica| core.must_close_feed(replica));
         step.suspended_replicas
             .extend(suspended.map(|replica| Endpoint::Replica(replica.0)));
         for (destination, payload) in outbox.iter_datagrams() {

@@ -15,7 +15,7 @@ use super::replica_connection::HANDSHAKE_COUNT_MAX;
 use super::worker::WorkerHandle;
 use crate::FeedError;
 use crate::catalog::Publication;
-use crate::subscriber::Subscriber;
+use crate::subscriber::{FeedState, Subscriber};
 
 /// The capacity of the event channels. Waiting senders take turns, so a correct replica's message
 /// waits behind at most this many messages of a flooding replica.
@@ -154,6 +154,10 @@ impl FeedDriver {
         let mut handshake_count = self.iter_handshake_deadlines(now).count();
         for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let state = self.subscriber.get_state(replica);
+            if state == FeedState::Closing {
+                feed.link = None;
+                self.subscriber.handle_disconnected(replica);
+            }
             if state.is_suspended() {
                 feed.link = None;
             } else if feed.link.is_none() && handshake_count < HANDSHAKE_COUNT_MAX {

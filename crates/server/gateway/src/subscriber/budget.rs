@@ -1,7 +1,8 @@
 //! Counts the bytes of a feed that no version, request or tick explains (`journal/feed-violations.md`).
 //!
 //! Each of those is credited when it occurs and can be spent later, so a backlog causes no debt. The
-//! traffic of the other feeds does not matter.
+//! traffic of the other feeds does not matter. A large backlog would fill the uplink, so it is discarded
+//! with its connection.
 
 use std::time::Duration;
 
@@ -31,6 +32,9 @@ const DEBT_BYTES_MAX: i64 = 24 << 10;
 const TICK_SAVINGS_BYTES_MAX: i64 = 256 << 10;
 const CREDIT_BYTES_MAX: i64 = 16 << 20;
 
+/// The most savings that a feed may spend at once. With [`DEBT_BYTES_MAX`], that is 160 ms of 2 Mbit/s.
+const BURST_BYTES_MAX: i64 = 16 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Charge {
     /// The gateway has requested it.
@@ -47,11 +51,15 @@ pub(super) enum Overdraft {
     /// Only frames of the connection have caused it.
     Authenticated,
     Unauthenticated,
+    /// Only savings beyond [`BURST_BYTES_MAX`] have prevented it.
+    Backlog,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Budget {
     balance_bytes: i64,
+    /// The balance if savings were limited to [`BURST_BYTES_MAX`].
+    burst_balance_bytes: i64,
     /// Whether a datagram was charged since the last overdraft.
     has_datagram_charge: bool,
     /// Only updates spend this, because datagrams can precede them by any time.
@@ -85,11 +93,18 @@ impl Budget {
             }
             Charge::Update(_) => self.charge_update(size),
             Charge::Normal | Charge::Datagram => {
-                self.balance_bytes -= (size + MESSAGE_OVERHEAD_BYTES) as i64
+                let cost = (size + MESSAGE_OVERHEAD_BYTES) as i64;
+                self.balance_bytes -= cost;
+                self.burst_balance_bytes -= cost;
             }
         }
-        if self.balance_bytes >= -DEBT_BYTES_MAX {
+        if self.balance_bytes.min(self.burst_balance_bytes) >= -DEBT_BYTES_MAX {
             return None;
+        }
+        self.burst_balance_bytes = self.burst_balance_bytes.max(-DEBT_BYTES_MAX / 2);
+        if self.balance_bytes >= -DEBT_BYTES_MAX {
+            // Without savings, a new connection would permit no fewer bytes.
+            return (self.balance_bytes > 0).then_some(Overdraft::Backlog);
         }
         self.balance_bytes = -DEBT_BYTES_MAX / 2;
         Some(match std::mem::take(&mut self.has_datagram_charge) {
@@ -118,6 +133,17 @@ impl Budget {
 
     pub(super) fn add_credit(&mut self, size: usize) {
         self.balance_bytes = CREDIT_BYTES_MAX.min(self.balance_bytes + size as i64);
+        self.add_burst_credit(size);
+    }
+
+    fn add_burst_credit(&mut self, size: usize) {
+        self.burst_balance_bytes = BURST_BYTES_MAX.min(self.burst_balance_bytes + size as i64);
+    }
+
+    /// Cancels the credit of a backlog whose connection is closed.
+    pub(super) fn discard_savings(&mut self) {
+        self.balance_bytes = self.balance_bytes.min(0);
+        self.burst_balance_bytes = self.balance_bytes;
     }
 }
 
@@ -165,8 +191,9 @@ impl Subscriber {
             let has_backlog =
                 feed.state.is_connected() && (is_lagging || duration > 2 * CREDIT_INTERVAL);
             let room = TICK_SAVINGS_BYTES_MAX * i64::from(has_backlog) - feed.budget.balance_bytes;
-            feed.budget
-                .add_credit(size.min(room.try_into().unwrap_or(0)));
+            let credit = size.min(room.try_into().unwrap_or(0));
+            feed.budget.add_credit(credit);
+            feed.budget.add_burst_credit(size - credit);
         }
     }
 

@@ -8,6 +8,8 @@ pub(crate) enum FeedState {
     /// The driver opens a connection.
     #[default]
     Disconnected,
+    /// The driver closes the connection, and reports that.
+    Closing,
     /// The replica has violated the protocol, and the driver keeps its connection closed.
     Suspended { deadline: MonotonicTime },
     /// The connection carries every message.
@@ -27,6 +29,7 @@ pub(super) enum FeedEvent {
     Connected,
     Disconnected,
     RuleViolated(MonotonicTime),
+    BacklogExceeded,
     /// The feeds that are not suspended are no fresh quorum.
     QuorumLost,
     ProbeAnswered(MonotonicTime, AddressTicket),
@@ -52,6 +55,7 @@ impl FeedState {
             (_, Event::Connected)
             | (Self::Udp { .. } | Self::Standby { .. }, Event::DatagramsOverdrawn) => Self::Tcp,
             (_, Event::Disconnected) => Self::Disconnected,
+            (_, Event::BacklogExceeded) => Self::Closing,
             (_, Event::RuleViolated(deadline)) => Self::Suspended { deadline },
             (Self::Tcp, Event::ProbeAnswered(deadline, ticket))
             | (Self::Udp { ticket, .. }, Event::ValueReceived(deadline))
@@ -84,7 +88,10 @@ impl FeedState {
     }
 
     pub(crate) fn is_connected(self) -> bool {
-        !matches!(self, Self::Disconnected | Self::Suspended { .. })
+        !matches!(
+            self,
+            Self::Disconnected | Self::Closing | Self::Suspended { .. }
+        )
     }
 
     pub(crate) fn is_suspended(self) -> bool {
@@ -98,7 +105,7 @@ impl FeedState {
     /// Returns the name of the state in metrics.
     pub(crate) fn get_label(self) -> &'static str {
         match self {
-            Self::Disconnected => "disconnected",
+            Self::Disconnected | Self::Closing => "disconnected",
             Self::Suspended { .. } => "suspended",
             Self::Tcp => "tcp",
             Self::Udp { .. } => "udp",

@@ -69,9 +69,7 @@ impl Subscriber {
         if self.count_connected_feeds() <= self.bundle.get_quorum_size() {
             return Ok(());
         }
-        let mut fresh_times = self.list_fresh_times();
-        fresh_times[usize::from(replica.0)] = None;
-        let quorum_time = select_largest(fresh_times, self.bundle.get_quorum_size());
+        let quorum_time = self.find_quorum_time_without(replica);
         let backoff = &mut self.feeds[usize::from(replica.0)].suspensions;
         if now >= std::mem::replace(&mut backoff.reset_time, now + SUSPENSION_RESET_DELAY) {
             (backoff.duration, backoff.is_proven) = (Duration::ZERO, false);
@@ -91,6 +89,24 @@ impl Subscriber {
         (backoff.duration, backoff.is_proven, backoff.was_needed) = (duration, is_proven, false);
         self.replace_connection(replica, FeedEvent::RuleViolated(now + duration));
         Err(FeedError::Suspended(violation, duration))
+    }
+
+    /// Closes the connection of `replica` if the other feeds are a fresh quorum. The next connection opens
+    /// at once, and its filter omits the versions of the backlog.
+    pub(super) fn discard_backlog(&mut self, now: MonotonicTime, replica: ReplicaId) {
+        let quorum_time = self.find_quorum_time_without(replica);
+        if quorum_time.is_some_and(|time| now < time + UNPROVEN_QUORUM_TIMEOUT) {
+            tracing::info!(%replica, "feed delivers an obsolete backlog; reconnecting");
+            self.feeds[usize::from(replica.0)].budget.discard_savings();
+            self.replace_connection(replica, FeedEvent::BacklogExceeded);
+        }
+    }
+
+    /// Returns when the feeds other than that of `replica` were last a fresh quorum.
+    fn find_quorum_time_without(&self, replica: ReplicaId) -> Option<MonotonicTime> {
+        let mut fresh_times = self.list_fresh_times();
+        fresh_times[usize::from(replica.0)] = None;
+        select_largest(fresh_times, self.bundle.get_quorum_size())
     }
 
     pub(super) fn resume_needed_feeds(&mut self, now: MonotonicTime) {

@@ -264,7 +264,9 @@ impl Subscriber {
             Some(violation) => self.suspend_feed(now, replica, violation),
             None => Ok(()),
         };
-        if result.is_ok() {
+        if result.is_ok() && overdraft == Some(Overdraft::Backlog) {
+            self.discard_backlog(now, replica);
+        } else if result.is_ok() {
             self.send_due_probe(now, replica);
         }
         self.update_routes(now);

@@ -416,3 +416,53 @@ fn each_suspension_for_volume_ends_when_the_feed_is_needed() {
     }
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }
+
+/// Returns a gateway, and the messages of 200 versions that all replicas but 0 have sent to it.
+fn create_backlog() -> (Harness, Vec<FeedMessage>) {
+    let (mut harness, mut backlog) = (Harness::with_grants(), Vec::new());
+    for _ in 0..200 {
+        let update = harness.commit_version(0..1, [create_grant(0)]);
+        harness.publish_update(1..7, &update);
+        backlog.extend([FeedMessage::Update(update), harness.sign_attestation(0)]);
+        harness.advance_time(STEP_MS);
+    }
+    (harness, backlog)
+}
+
+#[test]
+fn replica_that_was_silent_cannot_send_a_burst_of_useless_messages() {
+    /// What the smallest supported uplink, 2 Mbit/s, carries in the 300 ms of a renewal (P5).
+    const BURST_SIZE_MAX: usize = 250 * 300;
+    let (mut harness, _) = create_backlog();
+    let (message, mut size) = (harness.sign_attestation(0), 0);
+    while list_suspended(&harness).is_empty() {
+        size += codec::encode(&message).len();
+        assert!(size <= BURST_SIZE_MAX, "the gateway read {size} bytes");
+        harness.send_feed_message(0, message.clone()).ok();
+        if harness.gateway.must_close_feed(ReplicaId(0)) {
+            harness.gateway.handle_disconnected(ReplicaId(0));
+            harness.gateway.handle_connected(ReplicaId(0));
+        }
+    }
+}
+
+#[test]
+fn large_backlog_closes_its_connection_only_beside_five_fresh_feeds() {
+    for (fresh_replicas, should_close) in [(1..5, false), (1..6, true)] {
+        let (mut harness, backlog) = create_backlog();
+        run_steps(&mut harness, 10, |harness| {
+            harness.send_extensions(fresh_replicas.clone())
+        });
+        for message in backlog {
+            harness.send_feed_message(0, message).unwrap();
+        }
+        assert_eq!(harness.gateway.must_close_feed(ReplicaId(0)), should_close);
+        if should_close {
+            harness.gateway.handle_disconnected(ReplicaId(0));
+            harness.gateway.handle_connected(ReplicaId(0));
+            harness.send_attestations(0..1);
+        }
+        run_steps(&mut harness, 60, |harness| harness.send_extensions(0..5));
+        harness.renew_lease(&mut TestRobot::new(3)).unwrap();
+    }
+}
