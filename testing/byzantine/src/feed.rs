@@ -1,11 +1,12 @@
 //! Traffic to gateways: reports it for the signature pool, and applies Byzantine behaviours.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::chain::{CHAIN_LENGTH_MAX, HashChain};
-use qlease_core::feed::FeedMessage;
 use qlease_core::feed::datagram::ChainTag;
+use qlease_core::feed::{FeedMessage, SiteUpdate};
 use qlease_core::{
     ChainCommitment, Digest, Epoch, Grant, RemovalSet, SiteHeader, SiteId, WallTime,
 };
@@ -85,14 +86,8 @@ impl Feed {
     /// Follows the core's `message`, and returns what the checker must learn of it.
     pub fn observe_message(&mut self, now: WallTime, message: &FeedMessage) -> Option<FeedReport> {
         match message {
-            FeedMessage::Update(update) => Some(FeedReport::SiteVersions {
-                headers: vec![update.header.clone()],
-                grants: update
-                    .changes
-                    .iter()
-                    .filter_map(|(_, grant)| grant.clone())
-                    .collect(),
-            }),
+            FeedMessage::Update(update) => create_update_report(std::slice::from_ref(update)),
+            FeedMessage::Updates(updates) => create_update_report(updates),
             FeedMessage::Snapshot(snapshot) => Some(FeedReport::SiteVersions {
                 headers: snapshot.headers.clone(),
                 grants: snapshot.grants.clone(),
@@ -205,6 +200,9 @@ impl Feed {
             FeedMessage::Snapshot(snapshot) if behaviours.begin_action(Behaviour::FalseHistory) => {
                 snapshot.grants.pop();
             }
+            FeedMessage::Updates(updates) if behaviours.begin_action(Behaviour::FalseHistory) => {
+                updates.iter_mut().for_each(|update| update.changes.clear());
+            }
             _ => {}
         }
         corrupt_message(&mut message, behaviours);
@@ -270,6 +268,14 @@ impl Feed {
             }
         })
     }
+}
+
+fn create_update_report(updates: &[SiteUpdate]) -> Option<FeedReport> {
+    let changes = BTreeMap::from_iter(updates.iter().flat_map(|update| update.changes.clone()));
+    (!updates.is_empty()).then(|| FeedReport::SiteVersions {
+        headers: updates.iter().map(|update| update.header.clone()).collect(),
+        grants: changes.into_values().flatten().collect(),
+    })
 }
 
 fn corrupt_message(message: &mut FeedMessage, behaviours: &Behaviours<'_>) {

@@ -39,6 +39,9 @@ impl Observer {
     ) {
         match message {
             FeedMessage::Update(update) => self.record_update(update),
+            FeedMessage::Updates(updates) => updates
+                .into_iter()
+                .for_each(|update| self.record_update(update)),
             FeedMessage::Snapshot(snapshot) => {
                 self.headers.extend(
                     snapshot

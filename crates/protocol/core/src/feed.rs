@@ -26,7 +26,7 @@ pub const FEED_REQUEST_SIZE_MAX: usize = 64;
 /// The largest encoded [`FeedMessage`] in bytes. The snapshot of a full site fits.
 pub const FEED_MESSAGE_SIZE_MAX: usize = 256 << 20;
 
-/// The most headers in a [`SiteSnapshot`].
+/// The most headers in a [`SiteSnapshot`] or in [`FeedMessage::Updates`].
 pub const SNAPSHOT_HEADER_COUNT_MAX: usize = 512;
 
 /// The most removals in all headers of a [`SiteSnapshot`]. Any one header fits.
@@ -71,6 +71,12 @@ pub enum FeedRequest {
     SetDatagramRoute(Option<DatagramRoute>),
     /// Replaces the connection's filter, and may precede the subscription. Not in `qlease-feed/1`.
     SetFilter(FeedFilter),
+    /// Requests one [`FeedMessage::Updates`], or a snapshot if the replica no longer has them. Not in
+    /// `qlease-feed/1`.
+    GetUpdates {
+        /// The gateway's version.
+        after_version: SiteVersion,
+    },
 }
 
 /// The messages that a replica omits from one gateway's feed. The default omits none.
@@ -117,6 +123,8 @@ pub enum FeedMessage {
     OverlapExtension(ChainTag, ChainExtension),
     /// The epoch of the replica's later attestations.
     CurrentEpoch(Epoch),
+    /// The answer to [`FeedRequest::GetUpdates`], oldest first. Later updates continue as after a snapshot.
+    Updates(#[borsh(deserialize_with = "read_updates")] Vec<SiteUpdate>),
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.
@@ -168,4 +176,19 @@ fn read_snapshot_headers<R: io::Read>(reader: &mut R) -> io::Result<Vec<SiteHead
         headers.push(header);
     }
     Ok(headers)
+}
+
+fn read_updates<R: io::Read>(reader: &mut R) -> io::Result<Vec<SiteUpdate>> {
+    let (mut updates, mut change_count) = (Vec::new(), 0);
+    for _ in 0..read_element_count(reader, SNAPSHOT_HEADER_COUNT_MAX)? {
+        let update = SiteUpdate::deserialize_reader(reader)?;
+        change_count += update.changes.len();
+        if change_count > CHANGE_COUNT_MAX {
+            return Err(create_data_error(format_args!(
+                "updates have over {CHANGE_COUNT_MAX} changes"
+            )));
+        }
+        updates.push(update);
+    }
+    Ok(updates)
 }

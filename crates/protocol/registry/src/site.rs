@@ -56,6 +56,11 @@ impl Site {
         &self.header
     }
 
+    /// Returns the number of grants.
+    pub fn get_grant_count(&self) -> usize {
+        self.grant_count as usize
+    }
+
     /// Iterates over the grants in index order.
     pub fn iter_grants(&self) -> impl Iterator<Item = &Grant> {
         self.grants.iter().flatten()

@@ -2,7 +2,7 @@
 
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedFilter, FeedRequest};
-use qlease_core::{Digest, Epoch, Height, MonotonicTime, ReplicaId, SiteId, WallTime};
+use qlease_core::{Digest, Epoch, Height, MonotonicTime, ReplicaId, SiteId, SiteVersion, WallTime};
 use qlease_registry::{ClientRequest, REQUEST_SIZE_MAX, Request, VerifiedSignatures};
 
 use crate::link::{ClientId, LinkId};
@@ -18,7 +18,8 @@ pub(crate) enum LedgerInput {
     /// Part of an operator's large request has arrived.
     UploadProgress,
     Subscribe(LinkId, SiteId),
-    GetSiteSnapshot(LinkId),
+    /// With the gateway's version if the updates after it suffice.
+    GetSiteSnapshot(LinkId, Option<SiteVersion>),
     Unsubscribe(LinkId),
 }
 
@@ -44,7 +45,7 @@ impl LedgerInput {
                     ..
                 },
                 _
-            ) | Self::GetSiteSnapshot(_)
+            ) | Self::GetSiteSnapshot(..)
         )
     }
 }
@@ -109,7 +110,10 @@ impl Inputs {
                     ledger: Some(LedgerInput::Subscribe(link, site)),
                     attester: Some(AttesterInput::Subscribe { link, site, epoch }),
                 },
-                FeedRequest::GetSnapshot => LedgerInput::GetSiteSnapshot(link).into(),
+                FeedRequest::GetSnapshot => LedgerInput::GetSiteSnapshot(link, None).into(),
+                FeedRequest::GetUpdates { after_version } => {
+                    LedgerInput::GetSiteSnapshot(link, Some(after_version)).into()
+                }
                 FeedRequest::GetTime { nonce_root } => {
                     AttesterInput::GetTime { link, nonce_root }.into()
                 }

@@ -44,6 +44,20 @@ fn update_has_at_most_one_change_for_each_index() {
 }
 
 #[test]
+fn missed_updates_limit_their_count_and_their_total_changes() {
+    let create_update = |change_count| SiteUpdate {
+        header: create_header(0),
+        changes: vec![(GrantIndex(0), None); change_count],
+    };
+    assert_count_limit(SNAPSHOT_HEADER_COUNT_MAX, |count| {
+        FeedMessage::Updates(vec![create_update(0); count])
+    });
+    assert_count_limit(2, |count| {
+        FeedMessage::Updates(vec![create_update(LEAF_COUNT_MAX as usize / 2); count])
+    });
+}
+
+#[test]
 fn snapshot_limits_its_headers_and_their_total_removals() {
     assert_count_limit(SNAPSHOT_HEADER_COUNT_MAX, |count| {
         create_snapshot(vec![create_header(0); count])

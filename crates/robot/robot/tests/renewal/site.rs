@@ -166,10 +166,12 @@ impl ScriptedSite {
         self.gateways[index].handle_timeout(now, &mut outbox);
         while let Some((replica, request)) = self.gateways[index].poll_feed_request() {
             let message = match request {
-                FeedRequest::GetSnapshot => FeedMessage::Snapshot(SiteSnapshot {
-                    headers: self.headers[self.headers.len().saturating_sub(512)..].to_vec(),
-                    grants: self.grants.values().cloned().collect(),
-                }),
+                FeedRequest::GetSnapshot | FeedRequest::GetUpdates { .. } => {
+                    FeedMessage::Snapshot(SiteSnapshot {
+                        headers: self.headers[self.headers.len().saturating_sub(512)..].to_vec(),
+                        grants: self.grants.values().cloned().collect(),
+                    })
+                }
                 FeedRequest::GetTime { nonce_root } if !self.is_stalled => {
                     let statement = TimeStatement::new(
                         &self.cluster.bundle,

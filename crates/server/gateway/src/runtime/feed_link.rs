@@ -75,7 +75,7 @@ pub(super) struct FeedLink {
     socket: Option<Arc<UdpSocket>>,
     /// The server's key and the start of the open connection.
     peer: Option<(PublicKey, MonotonicTime)>,
-    /// Whether the open connection accepts [`FeedRequest::SetFilter`].
+    /// Whether the open connection accepts [`FeedRequest::SetFilter`] and [`FeedRequest::GetUpdates`].
     supports_filters: bool,
     unanswered_probe_count: u32,
     /// Until then the first handshake counts as running, unless an event ends it.
@@ -120,9 +120,11 @@ impl FeedLink {
     }
 
     pub(super) fn send_request(&mut self, now: MonotonicTime, request: &FeedRequest) {
-        if matches!(request, FeedRequest::SetFilter(_)) && !self.supports_filters {
-            return;
-        }
+        let request = match request {
+            FeedRequest::SetFilter(_) if !self.supports_filters => return,
+            FeedRequest::GetUpdates { .. } if !self.supports_filters => &FeedRequest::GetSnapshot,
+            _ => request,
+        };
         self.last_request_time = now;
         // A failure closes the connection, and the next one starts with a subscription.
         let _ = self.link.try_send(codec::encode(request).into());

@@ -332,6 +332,10 @@ impl Subscriber {
                 self.site_sync.insert_snapshot(replica, snapshot)?;
                 return self.advance_site();
             }
+            FeedMessage::Updates(updates) => {
+                self.site_sync.insert_missed_updates(replica, updates)?;
+                return self.advance_site();
+            }
             FeedMessage::Time { nonce_root, time } => {
                 return self.handle_time(now, replica, nonce_root, time);
             }
@@ -408,7 +412,11 @@ impl Subscriber {
                 .connection
                 .expected
                 .snapshot_count += 1;
-            self.requests.push_back((replica, FeedRequest::GetSnapshot));
+            let request = match self.site_sync.get_version() {
+                SiteVersion(0) => FeedRequest::GetSnapshot,
+                after_version => FeedRequest::GetUpdates { after_version },
+            };
+            self.requests.push_back((replica, request));
         }
 
         if self.time_batcher.close_batch(now).is_some() {

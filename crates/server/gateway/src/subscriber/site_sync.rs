@@ -2,8 +2,8 @@
 //!
 //! Each replica's updates wait in a queue of their own. Once a quorum attests a header, one queue
 //! that links it to the current version, or to a snapshot, is applied to a copy of the tree and
-//! checked against the header's root. If no queue does, one attester after another is asked for a
-//! snapshot. A faulty replica can therefore neither change the grants nor block a version.
+//! checked against the header's root. If no queue does, one attester after another is asked for the
+//! missed updates or a snapshot. A faulty replica can therefore neither change the grants nor block a version.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -50,6 +50,15 @@ struct Source {
     progress_deadline: MonotonicTime,
     /// Whether its grants ever contradicted a certified header. Such a source is tried last.
     is_suspect: bool,
+}
+
+impl Source {
+    fn record_answer(&mut self) -> Result<(), FeedError> {
+        self.snapshot_request_count =
+            (self.snapshot_request_count.checked_sub(1)).ok_or(FeedError::UnexpectedSnapshot)?;
+        self.progress_deadline = MonotonicTime::ZERO;
+        Ok(())
+    }
 }
 
 /// Hash-linked data that leads to a certified header.
@@ -148,15 +157,26 @@ impl SiteSync {
         updates.drain(..updates.len() - retained.count());
     }
 
+    /// Queues the `updates` that `replica` has sent in place of a snapshot.
+    pub(super) fn insert_missed_updates(
+        &mut self,
+        replica: ReplicaId,
+        updates: Vec<SiteUpdate>,
+    ) -> Result<(), FeedError> {
+        self.sources[usize::from(replica.0)].record_answer()?;
+        for update in updates {
+            self.insert_update(replica, update);
+        }
+        Ok(())
+    }
+
     pub(super) fn insert_snapshot(
         &mut self,
         replica: ReplicaId,
         snapshot: SiteSnapshot,
     ) -> Result<(), FeedError> {
         let source = &mut self.sources[usize::from(replica.0)];
-        source.snapshot_request_count =
-            (source.snapshot_request_count.checked_sub(1)).ok_or(FeedError::UnexpectedSnapshot)?;
-        source.progress_deadline = MonotonicTime::ZERO;
+        source.record_answer()?;
         let headers = &snapshot.headers;
         let is_linked = headers.len() <= SNAPSHOT_HEADER_COUNT_MAX
             && headers

@@ -59,7 +59,7 @@ impl ExpectedMessages {
     /// Checks a `message` of the connection while the gateway is in `current_epoch`.
     pub(super) fn check_message(&mut self, current_epoch: Epoch, message: &FeedMessage) -> Charge {
         match message {
-            FeedMessage::Snapshot(_) if self.snapshot_count > 0 => {
+            FeedMessage::Snapshot(_) | FeedMessage::Updates(_) if self.snapshot_count > 0 => {
                 self.snapshot_count -= 1;
                 return Charge::Exempt;
             }
@@ -69,7 +69,7 @@ impl ExpectedMessages {
                 self.time_count -= 1;
                 return Charge::Exempt;
             }
-            FeedMessage::Snapshot(_) | FeedMessage::Time { .. } => {
+            FeedMessage::Snapshot(_) | FeedMessage::Updates(_) | FeedMessage::Time { .. } => {
                 self.violation = Some(Violation::UnrequestedAnswer)
             }
             FeedMessage::EpochChange(change)

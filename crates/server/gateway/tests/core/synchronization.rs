@@ -12,7 +12,14 @@ use crate::harness::{ALL, Harness, TestRobot};
 fn wait_for_snapshot_request(harness: &mut Harness, duration_ms: u64) -> u8 {
     harness.advance_time(duration_ms);
     match harness.take_feed_requests()[..] {
-        [(replica, FeedRequest::GetSnapshot)] => replica,
+        [
+            (
+                replica,
+                FeedRequest::GetUpdates {
+                    after_version: SiteVersion(1),
+                },
+            ),
+        ] => replica,
         ref requests => panic!("expected one snapshot request, got {requests:?}"),
     }
 }

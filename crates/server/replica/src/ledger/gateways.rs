@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::feed::FeedMessage;
 use qlease_core::zone_names::{ZoneStatement, ZoneTable, compute_zone_name_hash};
-use qlease_core::{Digest, SiteId};
+use qlease_core::{Digest, SiteId, SiteVersion};
 
 use super::context::Context;
 use super::phase::Phase;
@@ -27,9 +27,16 @@ impl Gateways {
     }
 
     /// The snapshot leaves through the attester, in order with the updates that continue from it.
-    pub(super) fn send_site_snapshot(&self, context: &mut Context, phase: &Phase, link: LinkId) {
+    /// The updates after `known_version` replace it if they are retained.
+    pub(super) fn send_site_snapshot(
+        &self,
+        context: &mut Context,
+        phase: &Phase,
+        link: LinkId,
+        known_version: Option<SiteVersion>,
+    ) {
         let message = self
-            .create_snapshot_message(phase, link)
+            .create_snapshot_message(phase, link, known_version)
             .unwrap_or(FeedMessage::UnknownSite);
         context
             .events
@@ -44,14 +51,22 @@ impl Gateways {
             .collect()
     }
 
-    fn create_snapshot_message(&self, phase: &Phase, link: LinkId) -> Option<FeedMessage> {
+    fn create_snapshot_message(
+        &self,
+        phase: &Phase,
+        link: LinkId,
+        known_version: Option<SiteVersion>,
+    ) -> Option<FeedMessage> {
         let (site, state) = (*self.sites.get(&link)?, &phase.get_log()?.state);
         match state
             .registry
             .gateway_keys()
             .check_access(&link.get_key_hash(), site)
         {
-            Ok(()) => state.create_site_snapshot(site).map(FeedMessage::Snapshot),
+            Ok(()) => known_version
+                .and_then(|version| state.recent_updates.get(&site)?.list_updates_after(version))
+                .map(FeedMessage::Updates)
+                .or_else(|| state.create_site_snapshot(site).map(FeedMessage::Snapshot)),
             Err(refusal) => Some(FeedMessage::Refused(refusal)),
         }
     }

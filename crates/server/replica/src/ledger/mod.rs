@@ -41,6 +41,7 @@ mod phase;
 mod progress_record;
 mod proposal;
 mod proposal_transfer;
+mod recent_updates;
 mod reconfiguration;
 mod records;
 mod recovery;

@@ -14,6 +14,7 @@ use qlease_registry::{
 use super::block_store::{BlockEncoder, create_block_deletion, find_first_height, read_blocks};
 use super::context::Context;
 use super::mempool::Mempool;
+use super::recent_updates::RecentUpdates;
 use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP};
 use crate::ReplicaError;
 use crate::event::CommittedHeader;
@@ -70,6 +71,7 @@ pub(super) struct State {
     /// The lowest height whose block is stored, or the next height if none is.
     pub(super) first_block_height: Height,
     recent_headers: BTreeMap<SiteId, VecDeque<SiteHeader>>,
+    pub(super) recent_updates: BTreeMap<SiteId, RecentUpdates>,
 }
 
 /// The effects of blocks that are executed in memory and not yet durable.
@@ -110,6 +112,7 @@ impl State {
         Ok(Self {
             validators: ValidatorSet::new(registry.get_trust_bundle()),
             first_block_height: find_first_height(view)?.unwrap_or(tip.next_height()),
+            recent_updates: BTreeMap::new(),
             recent_headers: registry
                 .iter_sites()
                 .map(|site| (site.get_id(), [site.get_header().clone()].into()))
@@ -276,11 +279,20 @@ impl State {
             headers.pop_front();
         }
         headers.push_back(header.clone());
+        let (site, version, header_hash) = (header.site, header.version, header.compute_hash());
+        let message = FeedMessage::Update(update);
+        let update_frame = Some(encode_frame(&message));
+        if let FeedMessage::Update(update) = message
+            && let Some(state) = self.registry.get_site(site)
+        {
+            let updates = self.recent_updates.entry(site).or_default();
+            updates.push_update(update, state.get_grant_count());
+        }
         CommittedHeader {
-            site: header.site,
-            version: header.version,
-            header_hash: header.compute_hash(),
-            update_frame: Some(encode_frame(&FeedMessage::Update(update))),
+            site,
+            version,
+            header_hash,
+            update_frame,
         }
     }
 }
