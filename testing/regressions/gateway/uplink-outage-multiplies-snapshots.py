@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Interrupts an uplink of 0.5 Mbit/s for 9 s, in which one decision changes the site.
 
 The control has no decision during the outage.

@@ -295,3 +295,18 @@ fn filter_omits_earlier_versions_and_chain_values_from_one_feed() {
         [10, 20]
     );
 }
+
+#[test]
+fn missed_updates_need_a_key_of_the_site() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.decide_command(create_addition("south", &[FIRST_KEY]));
+    assert_refused(&mut cluster, FIRST_KEY, "north", FeedRefusal::WrongSite);
+    let request = FeedRequest::GetUpdates {
+        after_version: SiteVersion(0),
+    };
+    cluster.deliver_message(0, LinkId::Gateway(create_client(FIRST_KEY)), &request);
+    assert_eq!(
+        take_messages(&mut cluster, FIRST_KEY),
+        [FeedMessage::Refused(FeedRefusal::WrongSite)]
+    );
+}

@@ -9,6 +9,7 @@ mod damaged_logs;
 mod decisions;
 mod feed_access;
 mod feed_load;
+mod feed_recovery;
 mod header_changes;
 mod overload;
 mod power_loss;
