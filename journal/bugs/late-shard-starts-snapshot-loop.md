@@ -10,4 +10,4 @@
   instead of one, while attestations used UDP. A snapshot then delays its feed's next shard, which causes the next request.
   This follows from the code and the byte counts, and was not traced.
 - **Fix:** 9a0878d1 undoes the shards, which reopens [an older bug](large-import-ends-site-leases.md).
-- **Test:** None in CI, because a stall of the host can also cause snapshots on a lossy uplink.
+- **Test:** `stalled_connection_beside_two_stopped_replicas_causes_no_snapshot` in `testing/dst/tests/simulation/replica/feed_recovery.rs`, in virtual time.
