@@ -11,3 +11,4 @@
   This follows from the code and the byte counts, and was not traced.
 - **Fix:** 9a0878d1 undoes the shards, which reopens [an older bug](large-import-ends-site-leases.md).
 - **Test:** `stalled_connection_beside_two_stopped_replicas_causes_no_snapshot` in `testing/dst/tests/simulation/replica/feed_recovery.rs`, in virtual time.
+  With 9218a0a4 and its filter for shards, five imports cause six snapshot requests.
