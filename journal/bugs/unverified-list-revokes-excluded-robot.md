@@ -1,6 +1,6 @@
 # Without a quorum, a list of IDs without digits also revokes the robots of its notes
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A note or a further section [selects nothing](../../docs/cli.md#ids).
 - **Symptom:** A file had the lines `atlas hit juno`, `Do not revoke:` and `vesta`. `robot revoke --ids-from --yes` saved all three robots during an outage,
@@ -8,4 +8,6 @@
 - **Cause:** `plan_change` in `crates/operator/client/src/plan.rs` then parses without the enrolled IDs, so every word without a digit, hyphen or
   underscore is prose. `input/robot_ids.rs` recognizes a note or heading only after a word that is not prose, and otherwise selects every word.
 - **Runs:** 3 of 3, and 0 of 2 with `--control` (a quorum).
-- **Test:** `testing/regressions/submission/unverified-list-revokes-excluded-robot.py`, expected to fail.
+- **Fix:** If a text has only such words, its first word and each word with its own cell count as IDs. The rest is named as usual.
+- **Cost:** Without a quorum, three such IDs with only spaces between them select the first and name the others. Arguments are not affected.
+- **Test:** `testing/regressions/submission/unverified-list-revokes-excluded-robot.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """The console of south's responder previews the revocation of a north robot without a quorum.
 
 --control makes the preview with a quorum.

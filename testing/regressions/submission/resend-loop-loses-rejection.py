@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """The link fails after `decision resend` has finished a mistyped revocation, and before another.
 
 The command's question makes that order deterministic. The control keeps the link up.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes a list of IDs without digits during an outage, and resends. The control has a quorum."""
 
 import subprocess

@@ -155,8 +155,10 @@ impl Client {
             .await
         {
             Err(ClientError::NoQuorum(_)) => {
-                let (robot_ids, not_applied) =
-                    selector.parse_ids(&EnrolledWords::default(), AnnotatedIds::Select)?;
+                let (robot_ids, not_applied) = selector.parse_ids(
+                    &EnrolledWords::infer_from_layout(&selector.ids),
+                    AnnotatedIds::Select,
+                )?;
                 let changes = robot_ids.into_iter().map(|robot_id| RobotChange {
                     robot_id,
                     action: RobotAction::Revoke,

@@ -249,6 +249,10 @@ impl SignedChange {
         let last_indexes: HashMap<_, _> = (self.list_entries().enumerate())
             .map(|(index, (entry, _))| (&entry.robot_id, index))
             .collect();
+        let ineligible_ids: HashSet<_> = (plan.not_applied.iter())
+            .filter(|unapplied| unapplied.cause == UnappliedCause::Ineligible)
+            .map(|unapplied| unapplied.id.as_str())
+            .collect();
         let mut undisturbed_ids = HashSet::new();
         for (index, (entry, result)) in self.list_entries().enumerate() {
             if let EntryResult::Applied { version } = result
@@ -262,7 +266,9 @@ impl SignedChange {
             // Nothing replaces an entry that is pending, or was rejected for another cause.
             let is_replaced = replaced_ids.contains(entry.robot_id.as_str())
                 && (result == not_enrolled || matches!(result, EntryResult::Applied { .. }));
-            if !is_replaced && !is_corrected_later {
+            let is_named_by_plan = ineligible_ids.contains(entry.robot_id.as_str())
+                && matches!(result, EntryResult::Rejected { .. });
+            if !is_replaced && !is_corrected_later && !is_named_by_plan {
                 report.add_entry(entry, result, effective_at);
             }
         }

@@ -6,17 +6,54 @@ use qlease_core::RobotId;
 use qlease_registry::fold_typography;
 
 use super::QUOTES;
+use super::accounting::IdList;
+use super::id_table::{classify_column_name, read_id_column};
 
 /// Separators, brackets and bullets. No robot ID contains one.
 const PUNCTUATION: &str = ",;|、()[]<>•◦‣⁃▪■●○·";
 /// The characters of an ID besides letters and digits.
 const ID_PUNCTUATION: [char; 4] = ['.', ':', '-', '_'];
 
-/// The words of a text, and their other spellings, that are the IDs of robots. Empty without a quorum.
+/// The words of a text, and their other spellings, that are the IDs of robots.
 #[derive(Default)]
 pub(crate) struct EnrolledWords(pub(crate) BTreeSet<RobotId>);
 
 impl EnrolledWords {
+    /// Replaces the read for which there is no quorum. Notes and headings are recognized only after an ID,
+    /// so in each list of `texts` that has only prose, the first word and each word with its own cell count as IDs.
+    pub(crate) fn infer_from_layout(texts: &[String]) -> Self {
+        let mut ids = BTreeSet::new();
+        for text in texts.iter().map(|text| normalize_text(text)) {
+            let is_id = |word: &str| {
+                word.contains(char::is_alphanumeric) && !Self::default().is_prose(word)
+            };
+            if split_words(&text).any(|(_, word)| is_id(word))
+                || read_id_column(&text, &Self::default(), &mut IdList::default()).is_some()
+            {
+                continue;
+            }
+            let rows = text
+                .lines()
+                .map(str::trim)
+                .filter(|line| !line.ends_with(':') && !line.starts_with('#'));
+            let first_word = rows
+                .clone()
+                .flat_map(split_words)
+                .map(|(_, word)| word)
+                .next();
+            let cells = rows.flat_map(|row| row.split([',', ';']));
+            let cells =
+                cells.map(|cell| cell.trim_matches(|character: char| !character.is_alphabetic()));
+            let words = first_word.into_iter().chain(cells);
+            ids.extend(
+                words
+                    .filter(|word| classify_column_name(word).is_none())
+                    .filter_map(|word| RobotId::new(word).ok()),
+            );
+        }
+        Self(ids)
+    }
+
     /// Returns whether one of the results of [`list_spellings`] for `word` is enrolled.
     pub(super) fn contains_spelling(&self, word: &str) -> bool {
         !self.0.is_empty() && list_spellings(word).any(|id| self.0.contains(&id))
@@ -119,5 +156,30 @@ fn remove_emphasis(word: &str) -> &str {
         content
     } else {
         word
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::input::{AnnotatedIds, join_id_arguments, read_id_list};
+
+    #[test]
+    fn layout_selects_the_ids_without_digits_but_no_note_or_further_section() {
+        let arguments = join_id_arguments(&["atlas", "juno", "vesta"].map(String::from));
+        for (text, expected) in [
+            (arguments.as_str(), "atlas juno vesta"),
+            ("atlas, juno\nvesta, ceres", "atlas juno vesta ceres"),
+            ("Please revoke:\n- atlas\n- juno", "atlas juno"),
+            ("Robots to revoke\natlas\njuno", "atlas juno"),
+            ("id,site,partner\natlas,north,juno", "atlas"),
+            ("atlas hit juno\n\nDo not revoke:\nvesta", "atlas"),
+            ("atlas\njuno\nKeep these\nvesta", "atlas juno"),
+        ] {
+            let enrolled = EnrolledWords::infer_from_layout(&[text.into()]);
+            let mut items = read_id_list(text, &enrolled, AnnotatedIds::Select).items;
+            items.retain(|item| ["atlas", "juno", "vesta", "ceres"].contains(&item.as_str()));
+            assert_eq!(items.join(" "), expected, "{text:?}");
+        }
     }
 }

@@ -121,7 +121,7 @@ pub async fn run_command(
             {
                 check_epoch_change(change, session).await?;
             }
-            let result = session.submit_decision(&signed).await;
+            let result = submit_proposal(signed, session).await;
             // Any holder of the file may have submitted it before.
             result.map_err(|error| match error.downcast::<ClientError>() {
                 Ok(error) => error.assume_earlier_send().into(),
@@ -129,6 +129,31 @@ pub async fn run_command(
             })
         }
     }
+}
+
+/// Submits `signed`, and again without the approvals of removed keys, with which no refusal is final.
+async fn submit_proposal(
+    mut signed: SignedDecision,
+    session: &OperatorSession,
+) -> anyhow::Result<()> {
+    let (result, configuration) = futures::join!(
+        session.submit_decision(&signed),
+        session.client.get_configuration()
+    );
+    let (Err(_), Ok(configuration)) = (&result, configuration) else {
+        return result;
+    };
+    let approval_count = signed.approvals.len();
+    signed.approvals.retain(|approval| {
+        approval.signer == signed.decision.author
+            || !configuration
+                .removed_operator_keys
+                .contains(&approval.signer)
+    });
+    if signed.approvals.len() == approval_count {
+        return result;
+    }
+    session.submit_decision(&signed).await
 }
 
 /// Signs `change` against `configuration`, and submits it or writes it to a proposal file.

@@ -87,10 +87,17 @@ pub async fn resend_pending_decisions(
                 .collect::<Vec<_>>()
                 .join("\n"),
         });
-    let mut errors = Vec::new();
+    let errors = Vec::from_iter(
+        reports
+            .iter()
+            .filter_map(|report| check_report(report).err()),
+    );
+    // The caller repeats the command while any outcome is unknown, so only the last run deletes failures.
+    let is_unknown = |error: &CommandError| matches!(error, CommandError::OutcomeUnknown(_));
+    let is_last_run = !errors.iter().any(is_unknown);
     for (change, report) in changes.iter_mut().zip(&reports) {
-        errors.extend(check_report(report).err());
-        if report.state.is_final()
+        if is_last_run
+            && report.state.is_final()
             && let Err(error) = session.client.discard_change(change)
         {
             print_note(format_args!(
@@ -98,9 +105,7 @@ pub async fn resend_pending_decisions(
             ));
         }
     }
-    // The caller repeats the command while any outcome is unknown.
-    let is_unknown = |error: &CommandError| matches!(error, CommandError::OutcomeUnknown(_));
-    let unsaved_result = if digests.is_empty() && !errors.iter().any(is_unknown) {
+    let unsaved_result = if is_last_run && digests.is_empty() {
         check_unsaved_removals(session)
     } else {
         Ok(())

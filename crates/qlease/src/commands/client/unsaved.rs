@@ -9,34 +9,30 @@ use crate::terminal::{escape_text, print_note};
 
 const COMMAND_CHARACTER_COUNT_MAX: usize = 1000;
 
-/// Records this command if `result` has exit code 4 or 5 and `has_unsaved_removal` is true.
-/// Otherwise deletes the record of an earlier command with the same `request`.
-pub fn record_unsaved_removal<T>(
-    result: anyhow::Result<T>,
-    has_unsaved_removal: bool,
+/// Records this command as `request` if `error` has exit code 4 or 5, and returns the error to report.
+pub fn record_unsaved_removal(
+    error: anyhow::Error,
     request: &str,
     session: &OperatorSession,
-) -> anyhow::Result<T> {
-    let client = &session.client;
-    let cluster_id = client.get_trust_bundle().cluster;
-    let request_hash = Digest::compute("qlease/unsaved-removal", &(cluster_id, request));
-    match result {
-        Err(error) if has_unsaved_removal && is_unacknowledged(&error) => {
-            print_note(
-                "note: the change is not saved, so repeat this command instead of resending",
-            );
-            match client.record_unsaved_removal(request_hash, &format_command_line()) {
-                Ok(()) => Err(error),
-                Err(storage_error) => {
-                    Err(CommandError::NotSaved(format!("{error:#}; {storage_error}")).into())
-                }
-            }
-        }
-        result => {
-            client.delete_unsaved_removal(request_hash);
-            result
-        }
+) -> anyhow::Error {
+    if !is_unacknowledged(&error) {
+        return error;
     }
+    print_note("note: the change is not saved, so repeat this command instead of resending");
+    let request_hash = compute_request_hash(request, session);
+    match session
+        .client
+        .record_unsaved_removal(request_hash, &format_command_line())
+    {
+        Ok(()) => error,
+        Err(storage_error) => CommandError::NotSaved(format!("{error:#}; {storage_error}")).into(),
+    }
+}
+
+/// Deletes the record of an earlier command with the same `request`.
+pub fn delete_unsaved_removal(request: &str, session: &OperatorSession) {
+    let request_hash = compute_request_hash(request, session);
+    session.client.delete_unsaved_removal(request_hash);
 }
 
 /// Prints each recorded command, and returns its request hash.
@@ -48,6 +44,11 @@ pub fn print_unsaved_removals(session: &OperatorSession) -> anyhow::Result<Vec<D
         )));
     }
     Ok(removals.into_keys().collect())
+}
+
+fn compute_request_hash(request: &str, session: &OperatorSession) -> Digest {
+    let cluster_id = session.client.get_trust_bundle().cluster;
+    Digest::compute("qlease/unsaved-removal", &(cluster_id, request))
 }
 
 fn format_command_line() -> String {

@@ -10,7 +10,7 @@ use crate::commands::client::report::{
     describe_unchanged_robots, print_selection_notes, print_still_revoked,
 };
 use crate::commands::client::session::{DecisionArguments, OperatorSession};
-use crate::commands::client::unsaved::record_unsaved_removal;
+use crate::commands::client::unsaved::{delete_unsaved_removal, record_unsaved_removal};
 use crate::exit_code::CommandError;
 use crate::terminal::{format_count, format_preview, print_note, print_notes};
 
@@ -148,14 +148,13 @@ pub async fn change_robots(
         let plan = client.plan_verified_change(&selector, &operation, options);
         return print_plan(&plan.await?, session);
     }
-    let result = client.plan_change(&selector, &operation, options).await;
-    let plan = record_unsaved_removal(
-        result.map_err(Into::into),
-        is_revocation || operation == RobotOperation::Retire,
-        &serde_json::to_string(&(&operation, &selector))?,
-        session,
-    )?;
-
+    let request = serde_json::to_string(&(&operation, &selector))?;
+    let plan = match client.plan_change(&selector, &operation, options).await {
+        Err(error) if is_revocation || operation == RobotOperation::Retire => {
+            return Err(record_unsaved_removal(error.into(), &request, session));
+        }
+        result => result?,
+    };
     print_plan_notes(&plan);
     if let RobotOperation::Move { site, .. } = &operation
         && !client
@@ -179,6 +178,7 @@ pub async fn change_robots(
         })?;
     }
     let mut change = session.client.sign_change(plan, decision.get_reason());
+    delete_unsaved_removal(&request, session);
     session.print_report(&session.send_change(&mut change).await)
 }
 

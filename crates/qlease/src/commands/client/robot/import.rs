@@ -9,12 +9,12 @@ use qlease_client::inventory::{
 };
 use qlease_config::read_file;
 use qlease_core::Digest;
-use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX, RobotStatus};
+use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX, RobotAction};
 use serde::Serialize;
 
 use crate::commands::client::report::{check_report, format_report};
 use crate::commands::client::session::{DecisionArguments, OperatorSession};
-use crate::commands::client::unsaved::record_unsaved_removal;
+use crate::commands::client::unsaved::{delete_unsaved_removal, record_unsaved_removal};
 use crate::terminal::{format_count, print_note, print_notes};
 
 #[derive(clap::Args)]
@@ -47,21 +47,20 @@ pub async fn import_robots(
     let path = &arguments.file;
     let inventory = parse_inventory(&read_file(path, CSV_SIZE_MAX)?)
         .with_context(|| path.display().to_string())?;
-    let mut has_unsaved_removal =
-        arguments.update && (inventory.rows.iter()).any(|row| row.status == RobotStatus::Revoked);
-    let result = import_inventory(inventory, &mut has_unsaved_removal, arguments, session).await;
-    if arguments.dry_run || !arguments.update {
-        return result;
+    let can_remove_trust = arguments.update && !arguments.dry_run;
+    let (mut has_unsaved_removal, request) = (can_remove_trust, path.to_string_lossy());
+    match import_inventory(inventory, &mut has_unsaved_removal, arguments, session).await {
+        Err(error) if has_unsaved_removal => Err(record_unsaved_removal(error, &request, session)),
+        result => {
+            if can_remove_trust {
+                delete_unsaved_removal(&request, session);
+            }
+            result
+        }
     }
-    record_unsaved_removal(
-        result,
-        has_unsaved_removal,
-        &path.to_string_lossy(),
-        session,
-    )
 }
 
-/// Clears `has_unsaved_removal` once it is known that the import revokes nothing, or that all of it is saved.
+/// Clears `has_unsaved_removal` once it is known that the import removes no trust, or that all of it is saved.
 async fn import_inventory(
     inventory: Inventory,
     has_unsaved_removal: &mut bool,
@@ -69,7 +68,9 @@ async fn import_inventory(
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let mut plan = create_plan(inventory, arguments, session).await?;
-    *has_unsaved_removal &= (plan.changes.iter()).any(|change| change.action.only_removes_trust());
+    *has_unsaved_removal &= plan.changes.iter().any(|change| {
+        change.action.only_removes_trust() || matches!(change.action, RobotAction::Move { .. })
+    });
 
     print_notes("warning: ignored column", &plan.ignored_columns);
     print_notes("warning", &plan.skipped);
