@@ -34,6 +34,7 @@ from qlease_ros2.messages import (
     create_topic,
 )
 from qlease_ros2.outputs import summarize_status
+from qlease_ros2.state import recover_limits
 from qlease_ros2.surroundings import Verdicts, merge_neighbours, parse_neighbours
 from qlease_ros2.velocity import CommandPublisher, VelocityOutput
 
@@ -111,7 +112,8 @@ def test_input_limit_survives_a_restart_of_the_adapter(
         return [sample.speed_limit for sample in before.take()] == [0.5]
 
     wait_until(check_limit)
-    wait_until(lambda: "0.5" in (workspace.directory / "limits.json").read_text())
+    # The write follows the publication, but its sync need not have ended.
+    wait_until(lambda: recover_limits(workspace.directory / "limits.json"))
     adapter.process.kill()
     start_adapter(workspace, *options, "--limit-output=after")
     assert wait_until(after.take)[0].speed_limit == 0.5

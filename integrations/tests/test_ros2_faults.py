@@ -12,7 +12,7 @@ from cyclonedds.domain import DomainParticipant
 from cyclonedds.idl import IdlStruct
 from harness import Workspace, wait_until
 from qlease_ros2.messages import Header, SpeedLimit, String, Time, Twist, TwistStamped, Vector3
-from qlease_ros2.state import InputLimits, read_limits
+from qlease_ros2.state import InputLimits, read_limits, write_limits
 from qlease_ros2.surroundings import MissingInputError, ZoneInput
 from test_ros2 import HEADER, create_reader, create_writer, participant, start_adapter
 
@@ -103,6 +103,46 @@ def test_newest_limit_is_stored_after_a_blocked_and_failed_write(tmp_path: Path)
         assert limits.get_minimum() == 0.5
     may_fail.set()
     wait_until(lambda: read_limits(path) == {"filter": 0.5})
+
+
+def kill_during_write(path: Path, function_name: str) -> None:
+    """Apply a limit of 0.5 in a process that is killed when its write calls `function_name`."""
+    program = f"""
+import json, os, pathlib, signal
+from qlease_ros2.state import InputLimits
+limits = InputLimits(["filter"], pathlib.Path({str(path)!r}))
+{function_name} = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+limits.set_limit("filter", 0.5)
+signal.pause()
+"""
+    assert subprocess.run([sys.executable, "-c", program], timeout=60).returncode == -9
+
+
+@pytest.mark.parametrize(
+    ("function_name", "stored", "expected"),
+    [
+        ("os.fsync", {}, 0.5),
+        ("os.fsync", {"filter": 0.8}, 0.5),
+        ("os.fsync", {"filter": 0.2}, 0.2),
+        ("json.dump", {"filter": 0.2}, 0.2),
+    ],
+)
+def test_lower_limit_survives_a_kill_during_a_write(
+    tmp_path: Path, function_name: str, stored: dict[str, float], expected: float
+) -> None:
+    path = tmp_path / "limits.json"
+    write_limits(path, stored)
+    kill_during_write(path, function_name)
+    assert InputLimits(["filter"], path).get_minimum() == expected
+    assert read_limits(path) == {"filter": expected}
+
+
+def test_expected_failure_limit_survives_a_kill_before_its_write(tmp_path: Path) -> None:
+    path = tmp_path / "limits.json"
+    kill_during_write(path, "json.dump")
+    limit = InputLimits(["filter"], path).get_minimum()
+    with pytest.raises(AssertionError, match="known bug"):
+        assert limit == 0.5, "known bug ros2-kill-forgets-limit"
 
 
 @pytest.mark.parametrize("package", ["qlease_ros2", "qlease_vda5050"])

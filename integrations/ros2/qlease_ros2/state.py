@@ -1,5 +1,6 @@
 """Keeps the input limits across restarts, because a source may publish only on a change."""
 
+import contextlib
 import json
 import logging
 import math
@@ -25,7 +26,7 @@ class InputLimits:
     def __init__(self, topics: Sequence[str], path: Path | None) -> None:
         """Raise OSError or ValueError if `path` is unreadable, unwritable or malformed."""
         self.topics = topics
-        stored = read_limits(path) if path is not None and path.exists() else {}
+        stored = recover_limits(path) if path is not None and path.exists() else {}
         # Replaced and never modified, because the writer thread reads it.
         self._limits = {topic: limit for topic, limit in stored.items() if topic in topics}
         self._has_changed = threading.Event()
@@ -72,8 +73,21 @@ class InputLimits:
                 time.sleep(WRITE_RETRY_INTERVAL_S)
 
 
+def get_temporary_path(path: Path) -> Path:
+    return Path(f"{path}.tmp")
+
+
+def recover_limits(path: Path) -> dict[str, float]:
+    """Return the limits in `path`, lowered by those of a write that a kill interrupted."""
+    limits = read_limits(path)
+    with contextlib.suppress(OSError, ValueError):
+        for topic, limit in read_limits(get_temporary_path(path)).items():
+            limits[topic] = min(limit, limits.get(topic, math.inf))
+    return limits
+
+
 def write_limits(path: Path, limits: dict[str, float]) -> None:
-    temporary_path = Path(f"{path}.tmp")
+    temporary_path = get_temporary_path(path)
     with temporary_path.open("w") as file:
         json.dump({"format_version": FORMAT_VERSION, "limits": limits}, file)
         file.flush()
