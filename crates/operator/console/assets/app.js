@@ -22,7 +22,13 @@ import { createTokenListPage, createTokenPage } from "./pages/join.js";
 import { createOperationPage } from "./pages/operation.js";
 import { createReplicaListPage } from "./pages/replicas.js";
 import { createRobotListPage, createRobotPage } from "./pages/robots.js";
-import { createStaleAlert, LateAnswerError, refreshPeriodically, requestRefresh } from "./refresh.js";
+import {
+  createStaleAlert,
+  ExpectedDelayError,
+  LateAnswerError,
+  refreshPeriodically,
+  requestRefresh,
+} from "./refresh.js";
 import { updateChildren } from "./update.js";
 
 /**
@@ -112,6 +118,8 @@ function appendRegion(getIntervalMs, loadContent, expectedDelayMs) {
   /** @type {(loadTimeMs: number | null, error: Error | null) => void} */
   const showState = (loadTimeMs, error) => {
     content.classList.toggle("stale", error !== null);
+    // `age` dates the content. An alert would move it on each reload while a gateway is paused.
+    if (error instanceof ExpectedDelayError) return;
     if (loadTimeMs === null && !(error instanceof LateAnswerError)) content.replaceChildren();
     const hasData = loadTimeMs !== null && content.hasChildNodes();
     if (hasData) updateChildren(age, [new Text("Updated "), createTime(new Date(loadTimeMs).toISOString())]);

@@ -9,6 +9,9 @@ const DATA_LIFETIME_MIN_MS = 4000;
 /** A request is still in progress. */
 export class LateAnswerError extends Error {}
 
+/** A late request has not yet exceeded its `expectedDelayMs`. */
+export class ExpectedDelayError extends LateAnswerError {}
+
 let refreshRequests = new AbortController();
 
 /** Reloads everything on the page without waiting for its interval. */
@@ -29,24 +32,27 @@ export function requestRefresh() {
 export async function refreshPeriodically(element, getIntervalMs, loadData, showState, expectedDelayMs = 0) {
   /** @type {number | null} */
   let loadTimeMs = null;
-  const startTimer = () =>
-    setTimeout(
-      () => showState(loadTimeMs, new LateAnswerError("No answer has arrived yet.")),
-      Math.max(DATA_LIFETIME_MIN_MS, getIntervalMs() + RELOAD_DELAY_MAX_MS) + expectedDelayMs,
-    );
-  let timer = startTimer();
+  const startTimers = () =>
+    [...new Set([0, expectedDelayMs])].map((delayMs) => {
+      const ErrorClass = delayMs < expectedDelayMs ? ExpectedDelayError : LateAnswerError;
+      return setTimeout(
+        () => showState(loadTimeMs, new ErrorClass("No answer has arrived yet.")),
+        Math.max(DATA_LIFETIME_MIN_MS, getIntervalMs() + RELOAD_DELAY_MAX_MS) + delayMs,
+      );
+    });
+  let timers = startTimers();
   while (element.isConnected) {
     const [startTimeMs, { signal }] = [performance.now(), refreshRequests];
     try {
-      await loadData().finally(() => clearTimeout(timer));
-      [loadTimeMs, timer] = [Date.now(), startTimer()];
+      await loadData().finally(() => timers.forEach(clearTimeout));
+      [loadTimeMs, timers] = [Date.now(), startTimers()];
       showState(loadTimeMs, null);
     } catch (error) {
       showState(loadTimeMs, error instanceof Error ? error : new Error(String(error)));
     }
     await waitUnlessAborted(startTimeMs + getIntervalMs() - performance.now(), signal);
   }
-  clearTimeout(timer);
+  timers.forEach(clearTimeout);
 }
 
 /** @type {(durationMs: number, signal: AbortSignal) => Promise<void>} */

@@ -99,7 +99,10 @@ test("a key that cannot be approved has no button, and a paused gateway moves no
   await tab.route("**/waiting", () => {});
   // The next reload starts after 2 s, and waits 5 s for a paused gateway.
   await Promise.all([tab.waitForRequest(/waiting$/), tab.clock.runFor(2000)]);
-  await tab.clock.runFor(5000);
+  await tab.clock.runFor(3000);
+  assert.equal(await tab.locator("main > .stale").count(), 1);
+  assert.match(await tab.locator("main > .stale + *").innerText(), /^Updated /);
+  await tab.clock.runFor(2000);
   assert.equal(await tab.locator("main").getByText("Out of date").count(), 0);
   await tab.clock.runFor(3000);
   await tab.locator("main").getByText("Out of date").waitFor();
