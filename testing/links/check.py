@@ -224,9 +224,10 @@ def read_gateway_metrics() -> str:
 
 
 def wait_for_feeds(state: str) -> None:
-    """Waits until the feeds of all six running replicas are in `state`, or the spare on standby.
+    """Waits until the feeds of all six running replicas are in `state`.
 
     A pause of 60 ms on a loaded host looks like a thin uplink, and starts a standby of a minute.
+    A feed on standby is on UDP, and can return to TCP only afterwards.
     """
 
     def has_state() -> bool:
@@ -235,6 +236,8 @@ def wait_for_feeds(state: str) -> None:
         return counts in ([6, 0], [5, 1])
 
     wait_until(f"six feeds on {state}", has_state, 30)
+    if state == "tcp":
+        wait_until("no standby", lambda: read_gateway_metrics().count('state="tcp"') == 6, 60 + 30)
 
 
 def main() -> int:

@@ -22,7 +22,7 @@ from audit.recorder.schedule import (
     generate_faults,
 )
 from audit.recorder.servers import Servers
-from audit.recorder.workload import CONTENDED_IDS, STEADY_AGENT_COUNT, Workload
+from audit.recorder.workload import CONTENDED_IDS, RETIRED_ID, STEADY_AGENT_COUNT, Workload
 
 # A liveness timeout, not a speed target: recovery takes seconds even on a busy machine.
 RECOVERY_TIMEOUT_S = 60
@@ -191,6 +191,9 @@ class Run:
                 for action in ("revoke", "retire")
             ),
             RECOVERY_TIMEOUT_S,
+        )
+        wait_until(
+            lambda: cli.change_status(RETIRED_ID, "retire") == "acknowledged", RECOVERY_TIMEOUT_S
         )
         cli.export_bundle()
         cli.read_robots("final_read")

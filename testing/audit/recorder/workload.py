@@ -22,6 +22,8 @@ CONTENDED_WEIGHTS = [6, 3, 2]
 # A robot that is revoked at fixed intervals when the recorder does not know the times of faults.
 PROBE_ID = f"{ROBOT_PREFIX}probe"
 PROBE_INTERVAL_S = 0.5
+# A robot that is active until the last decision retires it.
+RETIRED_ID = f"{ROBOT_PREFIX}retired"
 # Each change that removes trust, with the change that restores it.
 CHANGE_PAIRS: list[tuple[Json, Json]] = [
     ({"action": "revoke"}, {"action": "reinstate"}),
@@ -46,6 +48,7 @@ class Workload:
 
     def enrol_robots(self) -> None:
         key_hashes = {robot: f"{index + 1:064x}" for index, robot in enumerate(CONTENDED_IDS)}
+        key_hashes[RETIRED_ID] = "7e" * 32
         for agent in self.agents:
             directory = self.deployment.directory / agent.robot
             key_hashes[agent.robot] = agent.create_directory(directory)

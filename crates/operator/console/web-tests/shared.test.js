@@ -22,6 +22,8 @@ import {
 import { adaptCaddyFile, findFreeAddress, startProxy } from "./proxy.js";
 
 const EMAIL = "lead@example.com";
+/** How long the Caddyfile waits for the provider. */
+const PROVIDER_TIMEOUT_MS = 1000;
 const FORGED_HEADERS = { "X-Forwarded-Email": "other@example.com", "X-Forwarded-User": "other" };
 
 const account = { email: EMAIL, isDisabled: false, refreshCount: 0 };
@@ -205,17 +207,21 @@ test("a disabled account cannot read before its identity token expires", async (
   account.tokenLifetimeS = 3600;
   await page.goto(`${publicUrl}/oauth2/start`);
   await waitForText("Recent changes");
-  account.isDisabled = true;
-  // Caddy suspends its check if a stall of this process has delayed the provider.
+  await page.goto("about:blank");
+  await setTimeout(PROVIDER_TIMEOUT_MS);
+  const getStatus = async (path) => (await page.request.get(publicUrl + path, { maxRedirects: 0 })).status();
+  // Caddy suspends its check if a stall has delayed the provider. The first attempt without either counts.
   const deadlineMs = Date.now() + TIMEOUT_MS;
-  for (const [path, expectedStatus] of [
-    ["/api/v1/decisions", 401],
-    ["/", 302],
-  ]) {
-    while ((await page.request.get(publicUrl + path, { maxRedirects: 0 })).status() !== expectedStatus) {
-      assert.ok(Date.now() < deadlineMs, `the disabled account can read ${path}`);
-      await setTimeout(100);
-    }
+  for (let isAttemptValid = false; !isAttemptValid; await setTimeout(100)) {
+    assert.ok(Date.now() < deadlineMs, "Caddy does not ask the provider");
+    Object.assign(account, { isDisabled: false, userinfoHeaders: undefined });
+    const startTimeMs = performance.now();
+    assert.equal(await getStatus("/"), 200);
+    const isCheckActive = account.userinfoHeaders !== undefined;
+    account.isDisabled = true;
+    const statuses = [await getStatus("/api/v1/decisions"), await getStatus("/")];
+    isAttemptValid = isCheckActive && performance.now() - startTimeMs < PROVIDER_TIMEOUT_MS;
+    if (isAttemptValid) assert.deepEqual(statuses, [401, 302]);
   }
   assert.equal(account.userinfoHeaders.cookie, undefined);
   assert.ok(!JSON.stringify(account.userinfoHeaders).includes(readFileSync(tokenFile, "utf8")));

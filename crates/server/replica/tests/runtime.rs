@@ -323,6 +323,20 @@ async fn full_disk_stops_the_replica_and_the_others_continue() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn r8_replica_blocked_in_fsync_stops_attesting_and_resumes() {
+    assert!(is_silent_during_blocked_fsync().await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug blocked-disk-stops-attestations")]
+async fn slow_disk_delays_no_attestation() {
+    assert!(
+        !is_silent_during_blocked_fsync().await,
+        "known bug blocked-disk-stops-attestations"
+    );
+}
+
+/// Returns whether a replica with a blocked disk sends no attestation for 2 s. It must attest afterwards.
+async fn is_silent_during_blocked_fsync() -> bool {
     let directory = tempfile::tempdir().unwrap();
     let (nodes, client) = start_cluster(directory.path()).await;
     let (mut reader, _writer) = nodes[1].open_feed().await;
@@ -337,11 +351,11 @@ async fn r8_replica_blocked_in_fsync_stops_attesting_and_resumes() {
         {}
     };
     let (result, ()) = tokio::join!(timeout(TIMEOUT / 2, silence), create_site(&client, "south"));
-    result.unwrap();
     nodes[1].disk.is_blocked.store(false, Ordering::Relaxed);
     timeout(TIMEOUT, wait_for_attestation(&mut reader))
         .await
         .unwrap();
+    result.is_ok()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

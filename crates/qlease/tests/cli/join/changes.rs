@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
+use std::time::Instant;
 
 use qlease_cluster::{ClusterSpec, Node};
 use qlease_core::directory::SignedDirectory;
@@ -104,10 +105,13 @@ fn wrong_addresses_are_refused_and_can_be_corrected() {
     agent.wait_for_lease(|status| status.setup.gateways.contains(&first.into()));
 }
 
-/// Learning `gateway` and leaving the replaced ones can together take longer than one timeout.
+/// Allows one timeout of 90 s, and the 65 s for which `agent` keeps the replaced gateways.
 fn wait_for_only_gateway(agent: &mut TestAgent, gateway: SocketAddr) {
+    let start = Instant::now();
     agent.wait_for_lease(|status| status.setup.gateways.first() == Some(&gateway.into()));
     agent.wait_for_lease(|status| status.setup.gateways == [gateway.into()]);
+    let duration_s = start.elapsed().as_secs();
+    assert!(duration_s < 90 + 65, "duration_s is {duration_s}");
 }
 
 /// While the robot is revoked, a gateway of `south` claims its grant and a newer directory.

@@ -2,6 +2,7 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -327,7 +328,17 @@ fn gateway_that_forwards_a_session_captures_no_delivery_behind_destination_nat()
             .unwrap();
         let first_delivery = Rc::new(OnceCell::new());
         let recorded_delivery = Rc::clone(&first_delivery);
+        // The deliveries that the gateway has sent to the forwarder, and to its robot.
+        let deliveries = Rc::new(RefCell::new([BTreeSet::new(), BTreeSet::new()]));
+        let recorded_deliveries = Rc::clone(&deliveries);
         fleet.filter = Box::new(move |datagram| {
+            if let Ok(SessionReply::Delivery(delivery)) = decode_unverified_reply(&datagram.payload)
+                && let Some(index) = [forwarding_address, get_robot_address(1)]
+                    .iter()
+                    .position(|address| *address == datagram.destination)
+            {
+                recorded_deliveries.borrow_mut()[index].insert(codec::encode(&delivery.items));
+            }
             if datagram.destination == public_address {
                 datagram.destination = get_gateway_address(0);
             } else if datagram.destination == faulty_address {
@@ -350,6 +361,7 @@ fn gateway_that_forwards_a_session_captures_no_delivery_behind_destination_nat()
         });
         let handles = [fleet.begin_contact(0, 1), fleet.begin_contact(1, 0)];
         fleet.run_for(3000);
+        deliveries.take();
         fleet.run_steps(30_000, |fleet| {
             fleet.in_flight.extend(first_delivery.get().cloned());
             assert!(
@@ -357,6 +369,16 @@ fn gateway_that_forwards_a_session_captures_no_delivery_behind_destination_nat()
                 "faulty_address {faulty_address}, is_withholding {is_withholding}"
             );
         });
+        // A shared IP address is the open bug gateway-takes-over-session-behind-nat.
+        if faulty_address.ip() != public_address.ip() {
+            let [forwarded, direct] = deliveries.take();
+            assert!(!direct.is_empty());
+            assert_eq!(
+                forwarded.difference(&direct).count(),
+                0,
+                "faulty_address {faulty_address}, is_withholding {is_withholding}"
+            );
+        }
     }
 }
 

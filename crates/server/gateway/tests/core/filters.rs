@@ -1,14 +1,31 @@
-//! Which versions a gateway asks each replica to omit.
+//! Which messages a gateway asks each replica to omit.
+
+use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::{ReplicaId, SiteVersion};
+use qlease_core::radio::{Query, RefusalReason, Selection};
+use qlease_core::{ReplicaId, SiteVersion, TimeNonce, TimeStatement, WallTime};
 use qlease_fixtures::create_grant;
-use qlease_gateway::Gateway;
+use qlease_gateway::{FeedError, Gateway, Outbox};
 
 use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
 
 #[test]
 fn backlog_from_before_the_start_of_the_gateway_causes_no_suspension() {
+    assert!(!is_suspended_after_backlog(true));
+}
+
+#[test]
+#[should_panic(expected = "known bug resumed-replica-suspended-after-gateway-restart")]
+fn backlog_of_a_replica_without_filters_causes_no_suspension() {
+    assert!(
+        !is_suspended_after_backlog(false),
+        "known bug resumed-replica-suspended-after-gateway-restart"
+    );
+}
+
+/// `has_filter` is false for a replica of 0.3.0.
+fn is_suspended_after_backlog(has_filter: bool) -> bool {
     let (mut harness, mut backlog) = (Harness::with_grants(), Vec::new());
     // Replica 6 is paused for 25 s, with four versions a second.
     for _ in 0..100 {
@@ -37,15 +54,17 @@ fn backlog_from_before_the_start_of_the_gateway_causes_no_suspension() {
     }
     harness.renew_lease(&mut TestRobot::new(3)).unwrap();
 
-    backlog.retain(|(update, _)| update.header.version >= version_min);
+    backlog.retain(|(update, _)| !has_filter || update.header.version >= version_min);
     for (update, attestation) in backlog {
-        harness
-            .send_feed_message(6, FeedMessage::Update(update))
-            .unwrap();
-        harness.send_feed_message(6, attestation).unwrap();
+        for message in [FeedMessage::Update(update), attestation] {
+            match harness.send_feed_message(6, message) {
+                Err(FeedError::Suspended(..)) => return true,
+                result => result.unwrap(),
+            }
+        }
     }
-    assert!(!harness.gateway.is_feed_suspended(ReplicaId(6)));
     assert_eq!(version_min, harness.get_header().version);
+    harness.gateway.is_feed_suspended(ReplicaId(6))
 }
 
 #[test]
@@ -76,4 +95,51 @@ fn only_lagging_and_new_connections_get_the_certified_version() {
         panic!("expected a filter before the subscription");
     };
     assert_eq!(filter.version_min, SiteVersion(11));
+}
+
+/// Runs feeds on TCP whose replicas' clocks are `clock_lag` behind. Returns each new `is_throttled`.
+fn run_tcp_feeds(harness: &mut Harness, clock_lag: Duration, duration_ms: u64) -> Vec<bool> {
+    let mut throttle_flags = Vec::new();
+    for _ in 0..duration_ms / STEP_MS {
+        harness.advance_time(STEP_MS);
+        let gateway_time = harness.now;
+        harness.now.0 -= clock_lag.as_micros() as u64;
+        let extensions = Vec::from_iter(ALL.map(|replica| harness.create_extension(replica)));
+        let replica_time = WallTime(std::mem::replace(&mut harness.now, gateway_time).0);
+        for (replica, extension) in ALL.zip(extensions) {
+            harness.send_feed_message(replica, extension).unwrap();
+        }
+        // The runtime does this after every message.
+        harness
+            .gateway
+            .handle_timeout(harness.now, &mut Outbox::default());
+        for (replica, request) in harness.take_feed_requests() {
+            match request {
+                FeedRequest::SetFilter(filter) => throttle_flags.push(filter.is_throttled),
+                FeedRequest::GetTime { nonce_root } => {
+                    let bundle = &harness.cluster.bundle;
+                    let time =
+                        TimeStatement::new(bundle, ReplicaId(replica), nonce_root, replica_time)
+                            .sign(&harness.cluster.attestation_keys[usize::from(replica)]);
+                    let message = FeedMessage::Time { nonce_root, time };
+                    harness.send_feed_message(replica, message).unwrap();
+                }
+                _ => {}
+            }
+        }
+    }
+    throttle_flags
+}
+
+#[test]
+fn time_request_ends_the_throttling_of_tcp_feeds_after_a_shared_clock_step() {
+    let (mut harness, clock_step) = (Harness::with_grants(), Duration::from_secs(1));
+    assert!(run_tcp_feeds(&mut harness, Duration::ZERO, 500).is_empty());
+    harness.advance_time(clock_step.as_millis() as u64);
+    assert_eq!(run_tcp_feeds(&mut harness, clock_step, 1000), [true; 7]);
+
+    let nonce = TimeNonce([1; 16]);
+    let result = harness.fetch_object(Query::Time { nonce }, Selection::All);
+    assert_eq!(result, Err(RefusalReason::Pending));
+    assert_eq!(run_tcp_feeds(&mut harness, clock_step, 6000), [false; 7]);
 }

@@ -229,6 +229,24 @@ mod tests {
     }
 
     #[test]
+    fn r8_stalled_window_opens_after_one_second_by_1500_decisions_a_second() {
+        let (mut window, start) = (BacklogWindow::default(), MonotonicTime::from_millis(5000));
+        let oldest = window.add_entry(start, BACKLOG_SIZE_MIN);
+        let mut admitted_count = 0;
+        for opening_ms in 0..6000 {
+            let now = start + Duration::from_millis(1000 + opening_ms);
+            while window.has_room(now, &oldest) {
+                window.add_entry(now, DECISION_SIZE);
+                admitted_count += 1;
+            }
+            assert!(
+                admitted_count > opening_ms * 1500 / 1000,
+                "admitted_count {admitted_count}, opening_ms {opening_ms}"
+            );
+        }
+    }
+
+    #[test]
     fn r8_trickle_of_commits_does_not_keep_the_window_closed() {
         let (mut window, mut now) = (BacklogWindow::default(), MonotonicTime::ZERO);
         let entries = Vec::from_iter((0..500).map(|_| window.add_entry(now, DECISION_SIZE)));
