@@ -25,10 +25,9 @@ These three testers found 22 bugs, two of them twice.
 Each of these testers found bugs, about a third of them caused by a fix. They also compared every changed assertion with
 its predecessor. These became weaker and stayed so:
 
-- `test_input_limit_survives_a_restart_of_the_adapter` waits for the state file before it kills the adapter, which now writes
-  in the background.
-- Two waits in `cli/join/changes.rs` have twice the timeout, because agents keep replaced gateways for 65 s.
-- The black-box recorder revokes a robot before it retires it, and so never retires an active one.
+- `test_input_limit_survives_a_restart_of_the_adapter` waits for the write, but not its sync, before it kills the adapter.
+  [An expected failure](bugs/ros2-kill-forgets-limit.md) covers an earlier kill.
+- Two waits in `cli/join/changes.rs` allow 65 s more, for which agents now keep replaced gateways.
 
 ## Commit 1185f61
 
@@ -49,10 +48,7 @@ These three testers found 21 bugs. Seven were in repeated or longer restores.
 | Radio | 91 runs in virtual time on unused seeds. No field scenario newly missed a target of degraded time or renewals. |
 | Restores | Nine kills of a restore of 20,000 robots, and 1,571 random operations between repeated restores |
 
-Each tester found bugs again. These tests became weaker and stayed so:
-
-- `testing/links/check.py` accepts a sixth feed on standby, whose transport it cannot see. Any pause of 60 ms starts a standby.
-- The scripted replica in `backlog_from_before_the_start_of_the_gateway_causes_no_suspension` obeys the new filter. One of 0.3.0 is still suspended.
+Each tester found bugs again.
 
 The fixes for slow links (d105db3) and withdrawn gateway keys (d104a1a) were only read. Of the fixes of these testers' own finds, only that of the
 bridge's traffic had a further tester.
@@ -87,8 +83,7 @@ passed its own tests, and five of them were undone after a tester's run:
 These tests became weaker and stayed so:
 
 - `vda5050-reads-other-sites-changes.py` no longer counts the 0.25 MB of the bridge's start.
-- `shared.test.js` polls for the refusal of a disabled account, instead of checking once after 2.5 s.
-- Behind NAT, a forwarding gateway may get a copy of a delivery.
+- Behind NAT, a forwarding gateway may get a copy of a delivery. [No gateway can avoid that](bugs/gateway-takes-over-session-behind-nat.md) for both orders of the routes.
 
 A last tester ran the final fixes briefly on a debug build: 16 pasted tables, six Unicode labels, eight restores, four resends, the bridge,
 the adapter, and the console with stopped gateways or with two replicas down and one slow. It found three open bugs, in
@@ -108,6 +103,24 @@ Four leads about resends, contacts and backups were all real, and are fixed: [a 
 | Two publishers on one `--limit-input` topic | [A bug](bugs/ros2-shared-input-lifts-limit.md) |
 | Ten robots that keep `QleaseRobotsSilent` firing | [A bug](bugs/small-outage-hides-large-one.md) |
 | Alternating forged cookies | The probes have no backoff, but 200 forged cookies caused at most two each, and closed no session (`each_forged_cookie_causes_at_most_two_probes`). Left unchanged: a backoff would let the next forged cookie replace the true one before its probe leaves. |
+
+## Checks of replaced tests
+
+A model that wrote none of these changes checked them.
+
+| Change | Result |
+|---|---|
+| The console's scroll test (509921d) | As strict. It fails after an injected scroll of one pixel, a scroll to the top, or a loss of focus. |
+| `mutate_bytes` (d2943ed) | As strict, by reading. Every call still changes its input, with the same first draw. A draw without effect now flips a bit instead of drawing again. |
+| Routes behind NAT (7b64c3d) | The three tests in `routes.rs` fail without the fix. The one with real robot cores passed. It now compares the deliveries of both routes, and fails too. |
+| Session probes (a01074d) | Both tests in `forged_sessions.rs` fail without the fix. `delayed_welcome_does_not_rewind_the_sequence` tests something else, and passes either way. |
+
+Four weakened tests are strict again:
+
+- The black-box recorder retires an active robot.
+- `testing/links/check.py` requires all six feeds on TCP, after waiting for the end of a standby. A feed on standby is on UDP.
+- `shared.test.js` requires that a disabled account's first request is refused. It repeats only an attempt in which a stall can have suspended the check.
+- A replica that ignores the feed's filter has [an expected failure](bugs/resumed-replica-suspended-after-gateway-restart.md).
 
 ## Leads that nobody has run
 

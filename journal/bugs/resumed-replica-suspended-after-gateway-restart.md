@@ -1,6 +1,6 @@
 # A gateway suspends a correct replica that resumes (K11)
 
-- **Status:** fixed
+- **Status:** fixed, and open beside 0.3.0
 - **Found by:** the project's own measurements.
 - **Symptom:** A replica that was paused for 100 versions is suspended for 500 ms by a gateway that started meanwhile.
 - **Cause:** A feed has credit only for the versions that the gateway has seen since its start.
@@ -10,3 +10,4 @@
   side runs 0.3.0.
 - **Test:** `testing/regressions/gateway/resumed-replica-suspended-after-gateway-restart.py`, and `crates/server/gateway/tests/core/filters.rs`,
   whose scripted replica obeys the filter. `filter_omits_earlier_versions_and_chain_values_from_one_feed` in `testing/dst` checks a real one.
+  `backlog_of_a_replica_without_filters_causes_no_suspension` is expected to fail.

@@ -34,7 +34,7 @@ pub enum OperatorCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
-    /// Remove an operator; replicas refuse its key at once, and gateways that reach them within 2.5 s
+    /// Remove an operator; its key stops working at once (known issue: gateways can be late)
     Remove {
         /// The operator's name
         name: String,
