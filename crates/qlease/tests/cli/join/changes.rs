@@ -215,6 +215,11 @@ fn check_restore(cluster: TestCluster, agent: &mut TestAgent) {
     cluster
         .run_command("cluster export-bundle --out old.toml")
         .assert_success();
+    // A new cluster that reused these ports would not give `agent` new gateway addresses.
+    let gateways = [0, 1].map(|index| Node::Gateway { site: 0, index });
+    cluster.nodes.kill_nodes(&gateways);
+    let _sockets =
+        gateways.map(|node| wait_for_ok(|| UdpSocket::bind(cluster.nodes.get_address(node))));
     let directory = { cluster }.directory;
     let (cluster, path) = (
         TestCluster::start_without_site(),
