@@ -15,7 +15,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_hours(1);
 const DAY: Duration = Duration::from_hours(24);
 /// The growth is the mean of one week, so that a quiet weekend does not end a warning.
 const SAMPLE_COUNT_MAX: usize = 7 * 24;
-/// Holds pairs of Unix seconds and used bytes, followed by their CRC-32.
+/// Holds the file system's ID and pairs of Unix seconds and used bytes, followed by their CRC-32.
 const SAMPLE_FILE_NAME: &str = "disk-usage";
 
 /// The used bytes of the file system at hourly Unix times, oldest first.
@@ -36,10 +36,23 @@ pub fn read_disk_usage(path: &Path) -> std::io::Result<DiskUsage> {
 
 /// Returns a time at which a replica ran on `data_directory`, at most an hour before it stopped.
 pub fn read_last_sample_time(data_directory: &Path) -> Option<WallTime> {
-    let (time, _) = GrowthEstimator::load(data_directory, Duration::MAX)
-        .0
-        .pop_back()?;
-    u64::try_from(time.as_micros()).ok().map(WallTime)
+    // The directory may be a copy on another file system.
+    let (_, samples) = read_sample_file(data_directory)?;
+    let (time_s, _) = samples.last()?;
+    time_s.checked_mul(1_000_000).map(WallTime)
+}
+
+/// Returns the file system's ID and the samples, unless the file is unreadable.
+fn read_sample_file(data_directory: &Path) -> Option<(u64, Vec<(u64, u64)>)> {
+    let bytes = fs::read(data_directory.join(SAMPLE_FILE_NAME)).unwrap_or_default();
+    bytes
+        .split_last_chunk()
+        .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
+        .and_then(|(content, _)| borsh::from_slice::<(u64, Vec<(u64, u64)>)>(content).ok())
+}
+
+fn read_file_system_id(path: &Path) -> std::io::Result<u64> {
+    Ok(rustix::fs::statvfs(path)?.f_fsid)
 }
 
 /// Keeps the disk gauges of `metrics` current. Never returns.
@@ -72,22 +85,20 @@ pub(super) async fn measure_disk_usage(data_directory: &Path, metrics: &Metrics)
 }
 
 impl GrowthEstimator {
-    /// Reads the samples that earlier runs took before `now`. An unreadable file counts as empty.
+    /// Reads the samples that earlier runs took before `now`. An unreadable file counts as empty, and
+    /// so does one that was written on another file system.
     fn load(data_directory: &Path, now: Duration) -> Self {
-        let bytes = fs::read(data_directory.join(SAMPLE_FILE_NAME)).unwrap_or_default();
-        let samples = bytes
-            .split_last_chunk()
-            .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
-            .and_then(|(content, _)| borsh::from_slice::<Vec<(u64, u64)>>(content).ok());
-        let samples = samples.into_iter().flatten();
+        let samples = read_sample_file(data_directory)
+            .filter(|(id, _)| read_file_system_id(data_directory).ok() == Some(*id));
+        let samples = samples.into_iter().flat_map(|(_, samples)| samples);
         let samples = samples.map(|(time_s, bytes)| (Duration::from_secs(time_s), bytes));
         Self(samples.filter(|(time, _)| *time <= now).collect())
     }
 
     /// Does not sync, because the samples are advisory and a sync would delay those of the logs.
-    fn store_samples(&self, data_directory: &Path) -> std::io::Result<()> {
+    fn store_samples(&self, data_directory: &Path, file_system_id: u64) -> std::io::Result<()> {
         let samples = self.0.iter().map(|(time, bytes)| (time.as_secs(), *bytes));
-        let mut bytes = borsh::to_vec(&Vec::from_iter(samples))?;
+        let mut bytes = borsh::to_vec(&(file_system_id, Vec::from_iter(samples)))?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         let path = data_directory.join(SAMPLE_FILE_NAME);
         let temporary_path = path.with_extension("tmp");
@@ -101,7 +112,7 @@ impl GrowthEstimator {
         usage.growth_bytes_per_day =
             self.add_measurement(now, usage.capacity_bytes - usage.available_bytes);
         if self.0.back().copied() != newest_sample
-            && let Err(error) = self.store_samples(path)
+            && let Err(error) = self.store_samples(path, read_file_system_id(path)?)
         {
             tracing::warn!(%error, "cannot write {SAMPLE_FILE_NAME} in data_directory");
         }
@@ -159,13 +170,27 @@ mod tests {
         assert_eq!(estimate_after_restart(148, 3000), 0);
         let mut estimator = GrowthEstimator::default();
         estimator.add_measurement(Duration::from_hours(100), 1000);
-        estimator.store_samples(path).unwrap();
+        estimator
+            .store_samples(path, read_file_system_id(path).unwrap())
+            .unwrap();
         assert_eq!(estimate_after_restart(148, 3000), 1000);
         assert_eq!(estimate_after_restart(99, 3000), 0);
         let mut bytes = fs::read(path.join(SAMPLE_FILE_NAME)).unwrap();
         bytes[4] ^= 1;
         fs::write(path.join(SAMPLE_FILE_NAME), bytes).unwrap();
         assert_eq!(estimate_after_restart(148, 3000), 0);
+    }
+
+    #[test]
+    fn move_to_a_fuller_file_system_is_no_growth() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut estimator) = (directory.path(), GrowthEstimator::default());
+        estimator.add_measurement(DAY, 1000);
+        let previous_id = !read_file_system_id(path).unwrap();
+        estimator.store_samples(path, previous_id).unwrap();
+        let mut estimator = GrowthEstimator::load(path, 2 * DAY);
+        assert_eq!(estimator.add_measurement(2 * DAY, 1 << 40), 0);
+        assert_eq!(read_last_sample_time(path), Some(WallTime(0) + DAY));
     }
 
     #[test]
