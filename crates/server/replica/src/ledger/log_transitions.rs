@@ -105,10 +105,11 @@ impl Ledger {
         {
             // R6: nothing that a replaced key has sent counts towards recovery.
             self.peers.remove_peer(replaced_id);
-            self.context.progress_record.remove_mark(replaced_id);
             self.recovery.remove_reply(replaced_id);
             self.snapshot_installer.cancel_download();
         }
+        let bundle = self.get_certified_bundle().clone();
+        self.context.progress_record.set_members(&bundle);
         Ok(())
     }
 

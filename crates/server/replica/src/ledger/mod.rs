@@ -161,6 +161,8 @@ impl Ledger {
             heartbeat_timer: HeartbeatTimer::default(),
             has_immediate_work: false,
         };
+        let bundle = ledger.get_certified_bundle().clone();
+        ledger.context.progress_record.set_members(&bundle);
         if ledger.context.progress_record.is_lost() {
             ledger.start_rejoining("the progress record is damaged or missing")?;
         }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Height, ReplicaId, codec};
+use qlease_core::{Digest, Height, ReplicaId, TrustBundle, codec};
 
 use super::records::{PROGRESS_RECORD_MARKER, decode_record};
 use crate::message::{Progress, ProgressMark};
@@ -27,10 +27,16 @@ struct OwnProgress {
     last_vote: Progress,
 }
 
+/// The highest mark of one identity key.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PeerMark {
+    key_fingerprint: Digest,
+    mark: ProgressMark,
+}
+
 pub(super) struct ProgressRecord {
     own: OwnProgress,
-    /// The highest mark of each peer.
-    marks: BTreeMap<ReplicaId, ProgressMark>,
+    marks: BTreeMap<ReplicaId, PeerMark>,
     /// Whether `own` was read from the disk.
     has_stored_copy: bool,
     /// Whether the database says that the record was once durable. Earlier releases had none.
@@ -57,7 +63,8 @@ impl ProgressRecord {
             has_changed: true,
         };
         for (index, mark) in (0..=u8::MAX).zip(marks) {
-            if let Some(Some(mark)) = mark.as_deref().map(decode_record).transpose()? {
+            // A mark that cannot be decoded is lost like a damaged one, until the peer's next heartbeat.
+            if let Some(Ok(Some(mark))) = mark.as_deref().map(decode_record) {
                 record.marks.insert(ReplicaId(index), mark);
             }
         }
@@ -118,19 +125,36 @@ impl ProgressRecord {
 
     /// Returns the highest mark of `peer`, or one that proves nothing.
     pub(super) fn get_mark(&self, peer: ReplicaId) -> ProgressMark {
-        self.marks.get(&peer).copied().unwrap_or_default()
+        self.marks
+            .get(&peer)
+            .map(|held| held.mark)
+            .unwrap_or_default()
     }
 
     pub(super) fn raise_mark(&mut self, peer: ReplicaId, mark: ProgressMark) {
-        if mark > self.get_mark(peer) {
-            self.marks.insert(peer, mark);
+        if let Some(held) = self.marks.get_mut(&peer).filter(|held| mark > held.mark) {
+            held.mark = mark;
             self.has_changed = true;
         }
     }
 
-    /// Forgets the mark of a peer whose identity key was replaced.
-    pub(super) fn remove_mark(&mut self, peer: ReplicaId) {
-        self.has_changed |= self.marks.remove(&peer).is_some();
+    /// Keeps marks only for the identity keys of `bundle`. A replaced key's mark proves nothing to its
+    /// successor, and would displace the successor's lower marks.
+    pub(super) fn set_members(&mut self, bundle: &TrustBundle) {
+        for (id, keys) in bundle.iter_replica_ids().zip(&bundle.replicas) {
+            let key_fingerprint = keys.identity_key.compute_fingerprint();
+            if self.marks.get(&id).map(|held| held.key_fingerprint) != Some(key_fingerprint) {
+                let mark = ProgressMark::default();
+                self.marks.insert(
+                    id,
+                    PeerMark {
+                        key_fingerprint,
+                        mark,
+                    },
+                );
+                self.has_changed = true;
+            }
+        }
     }
 
     /// Writes the record without a sync. That must precede every output that depends on the logs.

@@ -158,7 +158,8 @@ impl Network {
                 server_key: ServerKey::Pinned(identity_key.clone()),
                 identity: Some(self.identity.clone()),
             };
-            let (quota, running_readers) = (Quota::new(), TaskTracker::new());
+            let quota = Quota::for_replica(identity_key.clone());
+            let running_readers = TaskTracker::new();
             let reverse_reader = self.dispatcher.clone().read_reverse_connections(
                 id,
                 endpoint.clone(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
 use qlease_core::rate_limit::TokenBucket;
+use qlease_core::{PublicKey, TrustBundle};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// The most frames of one sender that wait for a worker.
@@ -34,6 +35,8 @@ pub(super) struct Quota {
     uploads: Semaphore,
     cpu_budget: Mutex<TokenBucket>,
     network_thread: tokio::sync::Mutex<()>,
+    /// The sender's identity key, if it is a replica.
+    replica_key: Option<PublicKey>,
 }
 
 /// A waiting frame's share of its sender's [`Quota`].
@@ -45,20 +48,25 @@ pub(super) struct Permit {
 
 impl Quota {
     pub(super) fn new() -> Arc<Self> {
-        Self::with_slot_count(QUEUE_SLOT_COUNT)
+        Self::with_slot_count(QUEUE_SLOT_COUNT, None)
     }
 
     pub(super) fn for_operator() -> Arc<Self> {
-        Self::with_slot_count(OPERATOR_SLOT_COUNT)
+        Self::with_slot_count(OPERATOR_SLOT_COUNT, None)
     }
 
-    fn with_slot_count(slot_count: u32) -> Arc<Self> {
+    pub(super) fn for_replica(identity_key: PublicKey) -> Arc<Self> {
+        Self::with_slot_count(QUEUE_SLOT_COUNT, Some(identity_key))
+    }
+
+    fn with_slot_count(slot_count: u32, replica_key: Option<PublicKey>) -> Arc<Self> {
         Arc::new(Self {
             slots: Arc::new(Semaphore::new(slot_count as usize)),
             slot_count,
             uploads: Semaphore::new(UPLOAD_COUNT_MAX),
             cpu_budget: Mutex::default(),
             network_thread: tokio::sync::Mutex::default(),
+            replica_key,
         })
     }
 
@@ -114,6 +122,12 @@ impl Quota {
 }
 
 impl Permit {
+    /// Returns whether the frame's sender is a replica whose identity key is not in `bundle`.
+    pub(super) fn is_sender_replaced(&self, bundle: &TrustBundle) -> bool {
+        let key = self.quota.replica_key.as_ref();
+        key.is_some_and(|key| bundle.find_replica(key).is_none())
+    }
+
     /// Runs `work` and charges the sender its CPU time. Waiting for a disk or a pause costs nothing.
     pub(super) fn charge_work<T>(&self, work: impl FnOnce() -> T) -> T {
         let start = read_thread_cpu_time();

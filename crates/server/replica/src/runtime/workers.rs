@@ -66,6 +66,14 @@ pub(super) fn run_ledger(
         let start = Instant::now();
         for queue in &channels.inputs {
             for (input, permit) in take_batch(queue) {
+                // R6: frames that a replaced key has left in the queue would count as its successor's.
+                let bundle = ledger.get_certified_bundle();
+                if permit
+                    .as_ref()
+                    .is_some_and(|permit| permit.is_sender_replaced(bundle))
+                {
+                    continue;
+                }
                 charge_work(permit, || ledger.handle_input(read_time(), input))?;
             }
         }
@@ -178,5 +186,75 @@ fn charge_work<T>(permit: Option<Arc<Permit>>, work: impl FnOnce() -> T) -> T {
     match permit {
         Some(permit) => permit.charge_work(work),
         None => work(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::{ReplicaId, codec};
+    use qlease_fixtures::{TestCluster, create_key, wait_until};
+
+    use super::*;
+    use crate::ReplicaOptions;
+    use crate::keys::MemoryKeyStore;
+    use crate::runtime::SystemEnvironment;
+    use crate::runtime::quota::Quota;
+    use crate::storage::MemoryStorage;
+
+    #[tokio::test]
+    async fn r6_queued_frame_of_a_replaced_key_does_not_reach_the_ledger() {
+        let (mut bundle, identity_key) = (TestCluster::new(1).bundle, create_key(1));
+        bundle.replicas[0].identity_key = identity_key.get_public_key().clone();
+        let context = Context {
+            environment: Arc::new(SystemEnvironment),
+            router: Router::default(),
+            gateway_keys: watch::Sender::default(),
+            metrics: Arc::default(),
+            stop: CancellationToken::new(),
+        };
+        let ledger = Ledger::open(
+            ReplicaOptions::new(ReplicaId(0), identity_key, bundle.clone(), [0; 32]),
+            Box::new(MemoryStorage::default()),
+            Box::new(MemoryKeyStore::new(create_key(2))),
+            context.metrics.clone(),
+        )
+        .unwrap();
+        let (sender, peer_inputs) = crossbeam_channel::unbounded();
+        let replaced_key = create_key(3).get_public_key().clone();
+        for (index, key) in [
+            (5, replaced_key),
+            (6, bundle.replicas[6].identity_key.clone()),
+        ] {
+            let error = codec::decode::<u8>(&[], 1).unwrap_err();
+            let input = LedgerInput::MalformedFrame(ReplicaId(index), error);
+            let permit = Quota::for_replica(key).acquire_permit(1, false).await;
+            sender.send((input, Some(Arc::new(permit)))).unwrap();
+        }
+        let channels = LedgerChannels {
+            inputs: [
+                peer_inputs,
+                crossbeam_channel::never(),
+                crossbeam_channel::never(),
+            ],
+            events: crossbeam_channel::unbounded().0,
+            bundle: watch::Sender::new(Arc::new(bundle)),
+            operators: watch::Sender::default(),
+            paused_authors: watch::Sender::default(),
+        };
+        let count_violations = |index: u8| {
+            let labels = vec![
+                ("replica", index.to_string()),
+                ("kind", "invalid_message".into()),
+            ];
+            context.metrics.misbehaviour.get_or_create(&labels).get()
+        };
+        std::thread::scope(|scope| {
+            let _stop_guard = context.stop.clone().drop_guard();
+            scope.spawn(|| run_ledger(ledger, channels, &context).unwrap());
+            wait_until("the ledger handles the last frame", || {
+                count_violations(6) == 1
+            });
+        });
+        assert_eq!(count_violations(5), 0);
     }
 }

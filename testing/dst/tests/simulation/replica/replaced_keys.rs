@@ -1,6 +1,9 @@
 //! R6, R11: the key of a replaced replica has no part in another replica's recovery.
 
-use qlease_core::{Epoch, ReplicaId, ReplicaKeys, SignatureSuite, SigningKey};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use qlease_core::{Epoch, Height, ReplicaId, ReplicaKeys, SignatureSuite, SigningKey};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{Command, ConfigurationChange, Response};
 use qlease_replica::keys::{KeyStore, MemoryKeyStore};
@@ -78,6 +81,46 @@ fn r6_replica_that_missed_a_replacement_refuses_a_snapshot_of_three_peers() {
     cluster.kill_nodes(&[5]);
     replace_replica(&mut cluster, 6);
     check_false_state_is_refused(&mut cluster, &[2, 3, 4]);
+}
+
+/// The successor detects a rollback only from an echo of its own mark.
+#[test]
+fn r6_huge_mark_of_a_replaced_key_is_not_echoed_to_its_successor() {
+    for is_bundle_installed in [false, true] {
+        let mut cluster = ReplicaCluster::start();
+        cluster.filter = Box::new(|sender, _, message| {
+            if let (6, PeerMessage::Heartbeat(heartbeat)) = (sender, message) {
+                heartbeat.progress.progress.height = Height(u64::MAX);
+            }
+            true
+        });
+        cluster.run_millis(1000);
+        cluster.remove_filter();
+        if is_bundle_installed {
+            cluster.kill_nodes(&[0]);
+        }
+        replace_replica(&mut cluster, 6);
+        if is_bundle_installed {
+            cluster.replicas[0].options.trust_bundle = cluster.bundle.clone();
+            cluster.start_nodes(&[0]);
+        }
+        cluster.run_millis(1000);
+        let echoed_height = Rc::new(Cell::new(None));
+        let recorder = echoed_height.clone();
+        cluster.filter = Box::new(move |sender, receiver, message| {
+            if let (0, 6, PeerMessage::Heartbeat(heartbeat)) = (sender, receiver, message) {
+                recorder.set(heartbeat.echo.map(|(_, mark)| mark.progress.height));
+            }
+            true
+        });
+        cluster.run_millis(1000);
+        let expected = cluster.get_status(6).height.next();
+        assert_eq!(
+            echoed_height.get(),
+            Some(expected),
+            "is_bundle_installed: {is_bundle_installed}"
+        );
+    }
 }
 
 #[test]
