@@ -18,7 +18,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
-use super::replica_connection::{ConnectionPool, create_client_endpoint};
+use super::replica_connection::{ConnectionPool, FetchResult, create_client_endpoint};
 
 /// How long after the start of a fetch a listed key is accepted without another, and so how long a
 /// removed one can read.
@@ -82,7 +82,7 @@ impl OperatorKeys {
         cache.record_answers(now, bundle, &answers);
     }
 
-    /// Returns the first quorum of answers to the key list `request`, or those that arrive within [`FETCH_TIMEOUT`].
+    /// Returns the first quorum of answers to the key list `request`, or those that arrive in time.
     pub(super) async fn fetch_answers(
         &self,
         bundle: &TrustBundle,
@@ -107,22 +107,38 @@ impl OperatorKeys {
                     .map(|response| (replica, response))
             });
         }
-        let mut answers = BTreeMap::new();
-        while answers.len() < bundle.get_quorum_size()
-            && let Ok(Some(result)) = timeout_at(deadline, tasks.join_next()).await
-        {
-            if let Ok(Ok((replica, response))) = result
-                && let (Request::GetOperatorKeys, Response::OperatorKeys(keys))
-                | (Request::GetSiteGatewayKeys, Response::SiteGatewayKeys(keys)) =
-                    (&request, response)
-            {
-                answers.insert(replica, keys);
-            }
-        }
-        // Cancelling the other requests would close their connections, and load the uplink with handshakes.
-        tasks.detach_all();
-        answers
+        collect_answers(tasks, bundle, &request, deadline).await
     }
+}
+
+/// Waits for a quorum of answers until `deadline`. Each of the first f answers allows [`FETCH_TIMEOUT`] for
+/// the next, because f + 1 are needed to remove a key, and two hung replicas serialize the other handshakes.
+async fn collect_answers(
+    mut tasks: JoinSet<FetchResult<(ReplicaId, Response)>>,
+    bundle: &TrustBundle,
+    request: &Request,
+    deadline: Instant,
+) -> BTreeMap<ReplicaId, BTreeSet<Digest>> {
+    let (mut answers, mut answer_deadline) = (BTreeMap::new(), deadline);
+    while answers.len() < bundle.get_quorum_size()
+        && let Ok(Some(result)) = timeout_at(answer_deadline, tasks.join_next()).await
+    {
+        if let Ok(Ok((replica, response))) = result
+            && let (Request::GetOperatorKeys, Response::OperatorKeys(keys))
+            | (Request::GetSiteGatewayKeys, Response::SiteGatewayKeys(keys)) =
+                (request, response)
+        {
+            answers.insert(replica, keys);
+            answer_deadline = if answers.len() <= bundle.get_fault_count_max() {
+                Instant::now() + FETCH_TIMEOUT
+            } else {
+                deadline
+            };
+        }
+    }
+    // Cancelling the other requests would close their connections, and load the uplink with handshakes.
+    tasks.detach_all();
+    answers
 }
 
 #[derive(Debug, Default)]
@@ -207,6 +223,35 @@ mod tests {
             let answers = Vec::from_iter(listed_keys.iter().map(|key| BTreeSet::from([*key])));
             cache.record_answers(MonotonicTime::ZERO, &bundle, &answers);
             assert_eq!(cache.keys, [expected].into());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fetch_outlasts_its_timeout_only_while_the_first_three_answers_arrive() {
+        let bundle = TestCluster::new(1).bundle;
+        for (arrival_times_ms, expected_count, expected_duration_ms) in [
+            // One handshake at a time, with a round trip of 250 ms.
+            (&[750, 1250, 1750, 2250, 2750][..], 3, 1750),
+            (&[750, 750, 750, 1250, 1250], 3, 1000),
+            (&[50, 60, 70, 80, 90], 5, 90),
+            (&[50, 60], 2, 1060),
+            (&[], 0, 1000),
+        ] {
+            let (mut tasks, start) = (JoinSet::new(), Instant::now());
+            tasks.spawn(std::future::pending());
+            for (index, &time_ms) in (0..).zip(arrival_times_ms) {
+                tasks.spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(time_ms)).await;
+                    Ok((ReplicaId(index), Response::OperatorKeys([OTHER].into())))
+                });
+            }
+            let deadline = start + FETCH_TIMEOUT;
+            let answers =
+                collect_answers(tasks, &bundle, &Request::GetOperatorKeys, deadline).await;
+            assert_eq!(
+                (answers.len(), start.elapsed().as_millis()),
+                (expected_count, expected_duration_ms)
+            );
         }
     }
 
