@@ -12,6 +12,8 @@
 - **Rejected:** A backoff for repeated requests. One answered repetition lets the peer read the whole log again.
 - **Cost:** A correct replica that needs the same blocks over twice from each peer within an hour, or over eight snapshots from each,
   gets the rest at that lower rate. Six recoveries in a row take equally long.
+  After 10 or 60 crashes in mid-download at 5 Mbit/s, catching up on 10,000 enrolments took up to 2.55 s instead of 1.9, and a snapshot up to 4.95 s
+  instead of 4.9, in virtual time (`replica_that_crashes_in_ten_downloads_catches_up_less_than_a_second_later`).
 - **Not covered:** Pending decisions are always forwarded (R8), and changes of epoch too (R11). Only the peer's share of CPU time limits those,
   and the disk reads for refused requests.
 - **Test:** `peer_that_repeats_its_requests_for_ten_seconds_gets_the_log_at_most_twice` and

@@ -293,6 +293,29 @@ fn replica_that_repeatedly_loses_its_disk_recovers_equally_fast_each_time() {
 }
 
 #[test]
+fn replica_that_crashes_in_ten_downloads_catches_up_less_than_a_second_later() {
+    let [undisturbed, repeated] = [0, 10].map(|crash_count| {
+        let mut cluster = ReplicaCluster::start();
+        cluster.run_millis(1000);
+        cluster.kill_nodes(&[6]);
+        cluster.decide_command(create_site_enrolment("north", 100..10_100));
+        commit_enrolments(&mut cluster, 30);
+        cluster.limit_link(6, 5, 40);
+        cluster.start_nodes(&[6]);
+        for _ in 0..crash_count {
+            cluster.run_millis(1000);
+            assert!(cluster.get_status(6).is_recovering);
+            cluster.start_nodes(&[6]);
+        }
+        cluster.wait_until(|cluster| !cluster.get_status(6).is_recovering)
+    });
+    assert!(
+        repeated < undisturbed + Duration::from_secs(1),
+        "{repeated:?} instead of {undisturbed:?}"
+    );
+}
+
+#[test]
 fn block_that_was_lost_many_times_is_fetched_without_delay() {
     let mut cluster = ReplicaCluster::start();
     cluster.filter = Box::new(|_, receiver, message| {
