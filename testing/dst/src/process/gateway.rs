@@ -1,5 +1,7 @@
 //! A gateway. It has no disk, so it always starts from the first trust bundle.
 
+use std::any::Any;
+
 use anyhow::Result;
 use bytes::Bytes;
 use qlease_core::{MonotonicTime, ReplicaId, SiteId, TrustBundle};
@@ -23,6 +25,13 @@ impl GatewayProcess {
             bundle,
             replicas: Vec::new(),
         }
+    }
+
+    pub(crate) fn take_memory(&mut self) -> Box<dyn Any> {
+        Box::new(std::mem::replace(
+            self,
+            Self::new(self.site, self.bundle.clone()),
+        ))
     }
 
     pub(crate) fn is_feed_suspended(&self, replica: ReplicaId) -> bool {

@@ -1,5 +1,6 @@
 //! A replica with its disk and key store.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 
 use anyhow::{Context as _, Result};
@@ -67,6 +68,11 @@ impl ReplicaProcess {
         self.options.id = id;
         self.options.trust_bundle = bundle.clone();
         true
+    }
+
+    pub(crate) fn take_memory(&mut self) -> Box<dyn Any> {
+        let feeds = std::mem::replace(&mut self.datagram_feeds, DatagramFeeds::new([0; 32]));
+        Box::new((self.core.take(), feeds))
     }
 
     pub(crate) fn get_id(&self) -> ReplicaId {

@@ -1,5 +1,6 @@
 //! Applies faults, and does what supervisors, transports and administrators do in a deployment.
 
+use std::any::Any;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -59,6 +60,16 @@ impl Simulation {
             Fault::RestoreDisk(node) => self.replace_disk(node, ReplicaProcess::restore_disk)?,
         }
         Ok(())
+    }
+
+    /// Kills the replica or gateway `node`, and returns the owner of its process's heap memory.
+    pub fn take_memory(&mut self, node: Node) -> Box<dyn Any> {
+        self.kill_node(node);
+        match node {
+            Node::Replica(index) => self.replicas[usize::from(index)].take_memory(),
+            Node::Gateway(index) => self.gateways[usize::from(index)].take_memory(),
+            _ => panic!("{node:?} is neither a replica nor a gateway"),
+        }
     }
 
     pub(super) fn restart_node(&mut self, node: Node) -> Result<()> {

@@ -86,7 +86,7 @@ impl Responder {
         });
         let budgets = &mut self.status_table.lock().discovery.budgets;
         if let Some(robot) = robot {
-            budgets.set_address(robot, source.remote);
+            budgets.set_address(now, robot, source.remote);
         }
         budgets.try_charge_reply(now, source.remote)
     }
