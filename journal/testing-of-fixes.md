@@ -122,16 +122,20 @@ Four weakened tests are strict again:
 - `shared.test.js` requires that a disabled account's first request is refused. It repeats only an attempt in which a stall can have suspended the check.
 - A replica that ignores the feed's filter has [an expected failure](bugs/resumed-replica-suspended-after-gateway-restart.md).
 
+## Leads in the servers
+
+| Lead | Result |
+|---|---|
+| A replaced key's progress mark | [Fixed](bugs/replaced-key-leaves-progress-mark.md) |
+| The disk forecast after a move | [Fixed](bugs/disk-forecast-counts-move-as-growth.md) |
+| One handshake permit beside two hung replicas | [Fixed](bugs/hung-replicas-delay-key-removal.md) |
+| The response budget of a replica that crashes repeatedly | [At most 0.65 s slower after 60 crashes](bugs/peer-rereads-whole-log.md), so unchanged |
+
 ## Leads that nobody has run
 
 - During a large read at 2 Mbit/s, single revocations in the console took 21 s, without the documented 504 after 10 s.
 - The scenario `overload` now leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%.
 
-
 - The zone table needs four signers with a connected feed. Two lying replicas and two suspended feeds might withhold it.
-- A replaced replica's key might store a huge progress mark that hides its successor's rollbacks.
-- The disk forecast may be wrong for a week after a move to another file system.
 
-- A peer's response budget has no floor, so a replica that crashes repeatedly may catch up slowly.
-- With two hung replicas a gateway has one handshake permit left, which may delay its fetch of removed keys.
 - A replica that floods only by UDP is no longer suspended. With `flood_messages`, `testing/links/run flood` gave 1.52 to 1.58 times the traffic on loaded cores, against a limit of 1.5 and 1.36 for 0.3.0.

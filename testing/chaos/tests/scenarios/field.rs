@@ -210,6 +210,18 @@ fn stall_causes_no_renewal_storm() {
     );
 }
 
+/// The site of `journal/bugs/late-recovery-after-stall.md`, with loss between the servers.
+#[test]
+fn small_site_recovers_from_a_stall_within_1500_ms() {
+    let conditions = "faults = [{ kind = 'pause', duration_s = 3 }]";
+    let overrides =
+        resize_incident(138, 4) + "neighbours.mean_count = 3\nnetwork.wan.loss_percent = 1";
+    for report in run_seeds("stall", conditions, &overrides) {
+        report.assert_at_least("slowdown_count", 100.0);
+        report.assert_at_most("recovery_ms", 1500.0);
+    }
+}
+
 #[test]
 fn boot_causes_no_persistent_collapse() {
     let conditions = "neighbours.mean_count = 32\nnetwork.radio.robots_per_access_point = 100";
