@@ -1,6 +1,7 @@
 """Keeps the input limits across restarts, because a source may publish only on a change."""
 
 import contextlib
+import errno
 import json
 import logging
 import math
@@ -24,7 +25,7 @@ class InputLimits:
     """The last limit of each input topic in m/s. A topic without a limit has no entry."""
 
     def __init__(self, topics: Sequence[str], path: Path | None) -> None:
-        """Raise OSError or ValueError if `path` is unreadable, unwritable or malformed."""
+        """Raise OSError or ValueError if `path` is unreadable, misconfigured or malformed."""
         self.topics = topics
         stored = recover_limits(path) if path is not None and path.exists() else {}
         # Replaced and never modified, because the writer thread reads it.
@@ -33,7 +34,7 @@ class InputLimits:
         self._is_closing = False
         self._writer: threading.Thread | None = None
         if path is not None:
-            write_limits(path, self._limits)
+            check_writable(path, self._limits)
             self._writer = threading.Thread(
                 target=self._write_changes, args=(path, self._limits), daemon=True
             )
@@ -84,6 +85,18 @@ def recover_limits(path: Path) -> dict[str, float]:
         for topic, limit in read_limits(get_temporary_path(path)).items():
             limits[topic] = min(limit, limits.get(topic, math.inf))
     return limits
+
+
+def check_writable(path: Path, limits: dict[str, float]) -> None:
+    """Raise OSError for a wrong `path`. A full or failed disk must not prevent a start."""
+    try:
+        write_limits(path, limits)
+    except OSError as error:
+        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+        has_failed = error.errno in (errno.EROFS, errno.EIO) and path.exists()
+        if not (is_full or has_failed):
+            raise
+        logger.error("a restart would lose changes of the input limits: %s", error)
 
 
 def write_limits(path: Path, limits: dict[str, float]) -> None:

@@ -1,5 +1,6 @@
 """Forwards velocity commands through a CommandClamp, in the type that their publisher uses."""
 
+import math
 import time
 from collections.abc import Sequence
 from dataclasses import replace
@@ -31,6 +32,16 @@ from qlease_ros2.stall import StallTracker
 Command = Twist | TwistStamped
 
 COMMAND_READER_QOS = Qos(Policy.IgnoreLocal.Participant, base=BEST_EFFORT_QOS)
+
+# Bounds the time for which a fast publisher delays the next check.
+TAKE_PASS_COUNT_MAX = 4
+
+
+def get_source_time(command: Command | UndecodableMessage) -> float:
+    """Return the publisher's time in ns. An undecodable command has none, and counts as newest."""
+    if isinstance(command, UndecodableMessage):
+        return math.inf
+    return int(vars(command)["sample_info"].source_timestamp)
 
 
 def get_twist(command: Command) -> Twist:
@@ -121,28 +132,25 @@ class VelocityOutput:
                     self._create_endpoints(topic, type_name)
 
     def forward_commands(self, limit: float) -> None:
-        batches = {key: item.take_messages() for key, item in self._subscriptions.items()}
+        commands = self._take_commands()
         # An earlier reading would miss a stall before the messages were taken.
         now = time.clock_gettime(time.CLOCK_BOOTTIME)
         age_s = self._stalls.record_poll(now)
-        for (topic, type_name), commands in batches.items():
-            for command in commands:
-                if isinstance(command, UndecodableMessage):
-                    # It may have been a stop command, so the previous one must not continue.
-                    self._errors_by_topic[topic] = command.error
-                    zero_command = create_zero_command(self._types_by_name[type_name])
-                    self._drive.publish_command(now, zero_command, limit)
-                    self._output.publish_command(now, zero_command, limit)
-                    continue
-                self._errors_by_topic.pop(topic, None)
-                self._drive.publish_command(now, command, limit, age_s)
-                twist = get_twist(command)
-                if topic == self._input_topic:
-                    self._output.publish_command(now, command, limit, age_s)
-                elif (clamped := clamp_twist(twist, limit)) != twist:
-                    # A drive that reads this topic has the original, and executes the last command.
-                    is_expired = self._output.is_expired(age_s)
-                    self._output.publish_twist(command, Twist() if is_expired else clamped)
+        for type_name, (topic, command) in commands.items():
+            if isinstance(command, UndecodableMessage):
+                # It may have been a stop command, so the previous one must not continue.
+                zero_command = create_zero_command(self._types_by_name[type_name])
+                self._drive.publish_command(now, zero_command, limit)
+                self._output.publish_command(now, zero_command, limit)
+                continue
+            self._drive.publish_command(now, command, limit, age_s)
+            twist = get_twist(command)
+            if topic == self._input_topic:
+                self._output.publish_command(now, command, limit, age_s)
+            elif (clamped := clamp_twist(twist, limit)) != twist:
+                # A drive that reads this topic has the original, and executes the last command.
+                is_expired = self._output.is_expired(age_s)
+                self._output.publish_twist(command, Twist() if is_expired else clamped)
         self._drive.publish_correction(now, limit)
         self._output.publish_correction(now, limit)
 
@@ -174,6 +182,29 @@ class VelocityOutput:
         else:
             # A wait set without a condition returns at once.
             time.sleep(timeout_s)
+
+    def _take_commands(self) -> dict[str, tuple[str, Command | UndecodableMessage]]:
+        """Return the newest waiting command of each type name, with its topic."""
+        waiting: dict[tuple[str, str], Command | UndecodableMessage] = {}
+        # An older command can reach one reader between its take and that of the next reader.
+        for _ in range(TAKE_PASS_COUNT_MAX):
+            taken = {
+                key: command
+                for key, subscription in self._subscriptions.items()
+                for command in subscription.take_messages()
+            }
+            if not taken:
+                break
+            waiting |= taken
+        newest = {}
+        for topic, type_name in sorted(waiting, key=lambda key: get_source_time(waiting[key])):
+            command = waiting[topic, type_name]
+            newest[type_name] = topic, command
+            if isinstance(command, UndecodableMessage):
+                self._errors_by_topic[topic] = command.error
+            else:
+                self._errors_by_topic.pop(topic, None)
+        return newest
 
     def _create_endpoints(self, topic: str, type_name: str) -> None:
         command_type = self._types_by_name[type_name]

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Starts the adapter with a valid state file on a full file system. The control has free space."""
 
 import json
