@@ -1,6 +1,6 @@
 # A repeated `join` replaces a robot's corrected gateways with the token's
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A robot whose gateways are all gone "needs a new configuration", and a start script may repeat `join` (`docs/add-robots.md`).
 - **Symptom:** The gateways got new addresses while a robot was off, and `gateways` in its `agent.toml` was corrected. Its start script
@@ -8,4 +8,7 @@
 - **Cause:** `create_config` in `crates/robot/agent-cli/src/join.rs` always copies the token's site and gateways. The record of a used token
   protects only [another cluster's trust bundle](join-reinstalls-former-cluster.md).
 - **Runs:** 3 of 3, and 0 of 2 with `--control` (no second `join`).
-- **Test:** `testing/regressions/clients/join-restores-replaced-gateways.py`, expected to fail.
+- **Fix:** A used token keeps the configured gateways. It sets another site only if the robot has still to join. Its use is recorded after the
+  configuration is written, so an interrupted `join` is completed.
+- **Cost:** Restoring a token's gateways takes a new token or an edit. 0.3.0 recorded no use, so the first `join` after the upgrade still copies them.
+- **Test:** `testing/regressions/clients/join-restores-replaced-gateways.py`.

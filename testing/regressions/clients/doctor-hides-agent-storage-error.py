@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Runs `qlease-agent doctor` as root, beside an agent that cannot write its state directory.
 
 The agent has no capabilities, as under its systemd unit. In the control, `doctor` has none either.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Gives a joined robot other gateway addresses in agent.toml, and repeats its start script.
 
 The token's addresses are unreachable by then. The control's start script omits `join`.

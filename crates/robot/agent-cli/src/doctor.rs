@@ -82,6 +82,14 @@ pub async fn check_agent(
 }
 
 fn check_status(status: &Status, diagnosis: &mut Diagnosis) {
+    if let Some(error) = &status.storage_error {
+        diagnosis.add_check(
+            "storage",
+            Err(format!("the running agent cannot write its state: {error}")),
+            Severity::Warning,
+            "Check the directory, its owner and free space.",
+        );
+    }
     if let Some(error) = &status.setup.reload_error {
         diagnosis.add_check(
             "reload",

@@ -1,6 +1,7 @@
 //! `qlease-agent join`: sets up a robot from a join token.
 
 use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,7 @@ use qlease_agent::{
     AgentConfig, JoinState, StateDirectory, is_join_finished, send_join_request, store_join_request,
 };
 use qlease_config::{
-    ConfigFile, FileAccess, JoinTokenFile, read_toml, read_trust_bundle, write_toml,
+    ConfigError, ConfigFile, FileAccess, JoinTokenFile, read_toml, read_trust_bundle, write_toml,
 };
 use qlease_core::RobotId;
 use qlease_terminal::{OutputFormat, print_note};
@@ -54,7 +55,7 @@ pub(crate) fn join_cluster(arguments: &JoinArguments, output: OutputFormat) -> a
         print_note(format_args!("warning: {message}"));
         (config, JoinState::Enrolled)
     } else if expired_duration.is_zero() {
-        send_request(&config_path, &new_config, &token).with_context(|| {
+        send_request(&config_path, &new_config, &token).or_else(|error| resend_without_storage(&config_path, &new_config, &token, &error).ok_or(error)).with_context(|| {
             format!(
                 "join is incomplete, and may have written {}, the trust bundle and the key; repeat it, which keeps the key",
                 config_path.display()
@@ -88,14 +89,73 @@ fn send_request(
     token: &JoinTokenFile,
 ) -> anyhow::Result<(AgentConfig, JoinState)> {
     let state_directory = write_key_and_bundle(config_path, config, &token.bundle)?;
-    let marker_path = get_marker_path(&state_directory, token);
-    File::create(&marker_path).with_context(|| marker_path.display().to_string())?;
     // A configuration without a request counts as a finished join, so the request comes first.
     let request = store_join_request(&state_directory, &config.robot_id, &token.secret)?;
     write_toml(config_path, config, FileAccess::Public)?;
+    // A used token's gateways are not copied again, so the marker comes last.
+    let marker_path = get_marker_path(&state_directory, token);
+    File::create(&marker_path).with_context(|| marker_path.display().to_string())?;
     let config = AgentConfig::load(config_path)?;
     let state = block_on(send_join_request(&config, request))?;
     Ok((config, state))
+}
+
+/// Finishes a repeated join that changes no setting, if `error` is that of a full or read-only file
+/// system. The agent runs on one, so a start script must reach it.
+fn resend_without_storage(
+    config_path: &Path,
+    new_config: &AgentConfig,
+    token: &JoinTokenFile,
+    error: &anyhow::Error,
+) -> Option<(AgentConfig, JoinState)> {
+    let cause = match error.downcast_ref::<ConfigError>() {
+        Some(error) => &error.cause,
+        None => error.downcast_ref::<io::Error>()?,
+    };
+    let is_unwritable = matches!(
+        cause.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem
+    );
+    if !is_unwritable || read_toml::<AgentConfig>(config_path).ok()? != *new_config {
+        return None;
+    }
+    let config = load_config_of_cluster(config_path, token)?;
+    let key_hash = StateDirectory::read_key(&config.state_directory)
+        .ok()?
+        .get_key_hash();
+    let request = token
+        .secret
+        .create_request(config.robot_id.clone(), key_hash);
+    let state = block_on(send_join_request(&config, request)).ok()?;
+    (state == JoinState::Enrolled || is_token_used(&config, token)).then(|| {
+        print_note(format_args!(
+            "warning: this join request was not stored, so the agent does not repeat it: {error:#}"
+        ));
+        (config, state)
+    })
+}
+
+/// Returns the configuration if its trust bundle is of the cluster of `token`.
+fn load_config_of_cluster(config_path: &Path, token: &JoinTokenFile) -> Option<AgentConfig> {
+    let config = AgentConfig::load(config_path).ok()?;
+    let cluster = read_trust_bundle(&config.trust_bundle_file).ok()?.cluster;
+    (cluster == token.bundle.cluster).then_some(config)
+}
+
+fn is_token_used(config: &AgentConfig, token: &JoinTokenFile) -> bool {
+    get_marker_path(&config.state_directory, token).exists()
+}
+
+/// Returns whether the configured site and gateways are at least as new as those of `token`. A robot
+/// that has still to join needs the token's site, because no other accepts its request.
+fn has_newer_gateways(config_path: &Path, token: &JoinTokenFile) -> anyhow::Result<bool> {
+    let Ok(config) = AgentConfig::load(config_path) else {
+        return Ok(false);
+    };
+    Ok(is_token_used(&config, token)
+        && (config.site == token.site
+            || StateDirectory::read_key(&config.state_directory).is_ok()
+                && block_on(is_join_finished(&config))?))
 }
 
 /// Returns the path of the empty file that records a use of `token`.
@@ -121,10 +181,8 @@ fn load_config_if_superseded(
 /// Finds the result of an earlier join to the cluster of `token`. A start script may repeat the
 /// command long after the token has expired.
 fn find_enrolment(config_path: &Path, token: &JoinTokenFile) -> Option<(AgentConfig, JoinState)> {
-    let config = AgentConfig::load(config_path).ok()?;
-    let is_enrolled = read_trust_bundle(&config.trust_bundle_file).ok()?.cluster
-        == token.bundle.cluster
-        && block_on(is_join_finished(&config)).ok()?;
+    let config = load_config_of_cluster(config_path, token)?;
+    let is_enrolled = block_on(is_join_finished(&config)).ok()?;
     is_enrolled.then_some((config, JoinState::Enrolled))
 }
 
@@ -161,8 +219,10 @@ fn create_config(
         config.robot_id,
         arguments.robot_id
     );
-    config.site.clone_from(&token.site);
-    config.gateways.clone_from(&token.gateways);
+    if !has_newer_gateways(config_path, token)? {
+        config.site.clone_from(&token.site);
+        config.gateways.clone_from(&token.gateways);
+    }
     let has_ipv6_gateway = config
         .gateways
         .iter()
