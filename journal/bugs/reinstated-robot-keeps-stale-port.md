@@ -1,6 +1,6 @@
 # A reinstated robot never leaves a stale source port, and says that it has no grant
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** Without a lease, the agent tries another source port, so a stale NAT entry does not strand it (RA19). Its reason
   names the cause (RA6).
@@ -10,4 +10,6 @@
   answers. Only a new lease discards the removal notices. `SourcePort` in `crates/robot/agent/src/source_port.rs` never changes the port
   for that reason. By reading, the notices also hide `key_mismatch` and `no_quorum` after a reinstatement.
 - **Runs:** 3 of 3, also 1 of 1 with 0.3.0, and 0 of 2 with `--control`.
-- **Test:** `testing/regressions/clients/reinstated-robot-keeps-stale-port.py`, expected to fail.
+- **Fix:** Notices give the reason only for 3 s, or until a renewal fails if that is later. They withdraw the lease as before.
+- **Cost:** A revoked robot that reaches no gateway or quorum says so instead of `no_grant`, as one without notices does.
+- **Test:** `testing/regressions/clients/reinstated-robot-keeps-stale-port.py`.

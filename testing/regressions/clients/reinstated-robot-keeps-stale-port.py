@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Revokes a robot, drops the datagrams from its agent's present ports, and reinstates it.
 
 The rule has the effect of a stale NAT entry. The control omits the revocation.

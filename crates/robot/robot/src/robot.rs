@@ -156,12 +156,16 @@ impl Robot {
         if now < valid_until {
             return MotionMode::Normal { valid_until };
         }
+        // Only a lease discards the notices, so they must not hide why later renewals fail.
+        let reason = self.renewal.get_failure_reason();
+        let is_withdrawn = self.peers.is_lease_withdrawn()
+            && (reason == ConservativeReason::RenewalLate || self.peers.has_recent_own_notice(now));
         MotionMode::Conservative {
             speed_limit_m_s: self.settings.conservative_speed_m_s,
-            reason: if self.peers.is_lease_withdrawn() {
+            reason: if is_withdrawn {
                 ConservativeReason::NoGrant
             } else {
-                self.renewal.get_failure_reason()
+                reason
             },
         }
     }

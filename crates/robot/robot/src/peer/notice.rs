@@ -30,6 +30,8 @@ pub(super) struct NoticeSource {
     pub(super) acknowledged_version: SiteVersion,
     suspended_until: MonotonicTime,
     own_removal: Option<Notice>,
+    /// When `own_removal` was last set.
+    own_removal_time: MonotonicTime,
 }
 
 /// What the robot's certificate shows about a grant.
@@ -64,6 +66,13 @@ impl PeerSet {
     pub(crate) fn is_lease_withdrawn(&self) -> bool {
         let mut sources = self.notice_sources.iter();
         sources.len() > 0 && sources.all(|source| source.own_removal.is_some())
+    }
+
+    /// Returns whether a notice of this robot's removal may be newer than the gateways' certificates.
+    pub(crate) fn has_recent_own_notice(&self, now: MonotonicTime) -> bool {
+        self.notice_sources.iter().any(|source| {
+            source.own_removal.is_some() && now < source.own_removal_time + CONFIRMATION_TIMEOUT
+        })
     }
 
     /// Returns whether `gateway` claims that this robot has no grant, and so forwards nothing for it.
@@ -106,6 +115,7 @@ impl PeerSet {
                     || has_own_notice && site_version > certified_version)
             {
                 source.own_removal = Some(notice);
+                source.own_removal_time = context.now;
                 if self.is_lease_withdrawn() {
                     self.needs_renewal = true;
                     context.view.set_valid_until(MonotonicTime::ZERO);
