@@ -1,6 +1,6 @@
 # The contact list does not say that a revoked robot's reports are missing
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
   (OP31, `docs/exposure.md`).
@@ -11,4 +11,6 @@
   `crates/server/gateway/src/contact_history.rs` returns only robots with a grant or a stored report, and `find_exposure` in
   `crates/operator/client/src/exposure.rs` does not add the site's revoked robots.
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (no revocation).
-- **Test:** `testing/regressions/clients/contacts-hide-revoked-witness.py`, expected to fail.
+- **Fix:** `find_exposure` reads the revoked robots from the registry and checks their coverage too. It warns if that read fails.
+- **Cost:** One more read. A revoked robot that is switched off is uncovered, as an active one is.
+- **Test:** `testing/regressions/clients/contacts-hide-revoked-witness.py`.

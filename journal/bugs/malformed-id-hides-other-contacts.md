@@ -1,6 +1,6 @@
 # One malformed ID hides a check's other neighbours from the contact list
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
   (OP31, `docs/exposure.md`).
@@ -10,4 +10,7 @@
   records no contact, and does not mark the interval as truncated. By reading, the same holds for a malformed request on the socket
   (`parse_request`), for text that is not UTF-8 in C, and for more than 1,024 robots.
 - **Runs:** 2 of 2, and 0 of 2 with `--control` (null instead of the malformed ID).
-- **Test:** `testing/regressions/clients/malformed-id-hides-other-contacts.py`, expected to fail.
+- **Fix:** The library sends the well-formed neighbours of an invalid check. For any rejected arguments, the agent records those, and marks the
+  interval as truncated. After text that is not UTF-8 in C, the robot is therefore uncovered, but not listed.
+- **Cost:** None.
+- **Test:** `testing/regressions/clients/malformed-id-hides-other-contacts.py`, and a unit test in `sensed_robots.rs`.

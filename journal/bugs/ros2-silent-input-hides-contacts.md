@@ -1,6 +1,6 @@
 # One silent ROS 2 input hides the other inputs' neighbours from the contact list
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
   (OP31, `docs/exposure.md`).
@@ -10,4 +10,6 @@
   without neighbours. By reading, that includes the zone and the limit inputs. The agent reports
   [an interval with failed checks](malformed-id-hides-other-contacts.md) as complete.
 - **Runs:** 2 of 2, and 0 of 2 with `--control` (both inputs publish).
-- **Test:** `testing/regressions/clients/ros2-silent-input-hides-contacts.py`, expected to fail.
+- **Fix:** The failed check carries the neighbours of every valid input. The agent records them, and marks the interval as incomplete.
+- **Cost:** A robot is uncovered for each 30 s interval in which an input was missing, which includes the adapter's start.
+- **Test:** `testing/regressions/clients/ros2-silent-input-hides-contacts.py`.

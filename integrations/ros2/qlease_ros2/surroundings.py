@@ -157,10 +157,20 @@ class SurroundingsChecker:
             return self._check_neighbours(now, client, self._zone_input.read_zone())
         except (MissingInputError, ValueError) as error:
             # An empty zone name fails the check, which the agent reports as `invalid_check`.
+            # It still records the neighbours as contacts.
             with suppress(ValueError):
-                client.check_surroundings("", [])
+                client.check_surroundings("", self._list_known_neighbours(now))
             reason = "missing_input" if isinstance(error, MissingInputError) else "invalid_input"
             return Verdicts(speed_m_s, reason, str(error))
+
+    def _list_known_neighbours(self, now: float) -> list[str | None]:
+        """Return the IDs from the inputs that have a current, valid message."""
+        robot_ids: set[str | None] = set()
+        for source in self._neighbour_inputs:
+            with suppress(MissingInputError, ValueError):
+                robot_ids.update(source.get_robots(now)[0])
+        # A lone surrogate would fail the call before it reaches the agent.
+        return [robot_id for robot_id in robot_ids if robot_id and robot_id.isascii()]
 
     def _check_neighbours(self, now: float, client: qlease.Client, zone: str) -> Verdicts:
         inputs = [source.get_robots(now) for source in self._neighbour_inputs]

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Starts the agent of a revoked robot, which names a suspect. The control omits the revocation."""
 
 import time

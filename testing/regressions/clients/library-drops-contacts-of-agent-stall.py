@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Pauses an agent for 2 s, in which its planner names a suspect for 1 s.
 
 The control does not pause it.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """A planner names a suspect and a malformed ID for 4 s. The control passes None for that ID."""
 
 import time

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """One neighbour input names a suspect while a second is silent. In the control, both publish."""
 
 import time

@@ -12,7 +12,7 @@ use qlease_core::exposure::{
     AgeRange, CONTACT_REPORT_INTERVAL, ContactHashResponse, ExposureQuery, ExposureResponse,
     RobotIdHash, WitnessRecord, merge_ranges,
 };
-use qlease_core::{RobotId, WallTime};
+use qlease_core::{RobotId, SiteId, WallTime};
 use qlease_registry::{RobotFilter, RobotStatus};
 use serde::Serialize;
 
@@ -111,9 +111,15 @@ impl Client {
         let (id, ages) = (&subject.robot.id, period.to_ages(now));
         let query = ExposureQuery::ListWitnesses(id.clone(), ages);
         let hash_query = ExposureQuery::ListContactHashes(id.clone(), ages);
-        let (results, hash_results, mut warnings) = tokio::join!(
+        let revoked_filter = RobotFilter {
+            site_id: sole_site.map(|site| SiteId::from_name(site)),
+            status: Some(RobotStatus::Revoked),
+            ..RobotFilter::default()
+        };
+        let (results, hash_results, revoked_robots, mut warnings) = tokio::join!(
             self.call_gateways::<ExposureResponse>(&gateways, &query, self.timeout),
             self.call_gateways::<ContactHashResponse>(&gateways, &hash_query, self.timeout),
+            self.list_robots(&revoked_filter),
             self.describe_unconfigured_sites()
         );
         let mut unmatched = ContactRanges::new();
@@ -172,6 +178,17 @@ impl Client {
             ));
         }
         records.extend(sensed_robots);
+        // A revoked robot can open no session, and no gateway lists one that has not reported.
+        match revoked_robots {
+            Ok(robots) => records.extend(
+                robots
+                    .into_iter()
+                    .map(|(id, _)| (id, WitnessRecord::default())),
+            ),
+            Err(error) => warnings.push(format!(
+                "The reports of revoked robots may be missing: {error}."
+            )),
+        }
         create_exposure(now, period, id, records, warnings)
     }
 

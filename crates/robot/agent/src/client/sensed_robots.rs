@@ -15,7 +15,7 @@ use serde::Serialize;
 use socket2::SockRef;
 
 use crate::protocol::RequestError;
-use crate::surroundings::{parse_robot_id, validate_arguments};
+use crate::surroundings::{SENSED_ROBOT_COUNT_MAX, parse_robot_id, validate_arguments};
 
 /// How often unchanged arguments are sent again, so that another client's calls end no contact.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -33,7 +33,7 @@ pub(super) struct SensedRobots<'a> {
 }
 
 impl SensedRobots<'_> {
-    /// Replaces invalid arguments, whose size has no bound. The agent rejects it too.
+    /// Replaces invalid or discarded arguments. The agent rejects it, and reports a gap in its contacts.
     const INVALID: Self = Self {
         zone: "",
         neighbours: &[],
@@ -52,8 +52,21 @@ impl SensedRobots<'_> {
     fn encode_request(&self) -> Vec<u8> {
         let mut neighbours = self.neighbours.iter().flatten();
         let is_valid = self.validate().is_ok() && neighbours.all(|id| RobotId::new(id).is_ok());
-        let robots = if is_valid { self } else { &Self::INVALID };
-        let mut line = serde_json::to_vec(robots).expect("a request is valid JSON");
+        if is_valid {
+            return self.encode_line();
+        }
+        // Invalid arguments have no size bound. The well-formed neighbours still count as contacts.
+        let is_well_formed = |id: &Option<&str>| id.is_some_and(|id| RobotId::new(id).is_ok());
+        let neighbours = self.neighbours.iter().copied().filter(is_well_formed);
+        let robots = SensedRobots {
+            neighbours: &Vec::from_iter(neighbours.take(SENSED_ROBOT_COUNT_MAX)),
+            ..SensedRobots::INVALID
+        };
+        robots.encode_line()
+    }
+
+    fn encode_line(&self) -> Vec<u8> {
+        let mut line = serde_json::to_vec(self).expect("a request is valid JSON");
         line.push(b'\n');
         line
     }
@@ -68,7 +81,7 @@ impl SensedRobots<'_> {
     }
 }
 
-/// A check of the last [`REPEAT_INTERVAL`].
+/// A check of the last [`REPEAT_INTERVAL`], or an older one that is still unsent.
 #[derive(Debug)]
 struct RecentCheck {
     fingerprint: u64,
@@ -84,20 +97,24 @@ pub(super) struct SensedRobotSender {
     hasher: DefaultHashBuilder,
     /// Oldest first. An application may make several different checks in each cycle.
     checks: VecDeque<RecentCheck>,
+    /// Whether the full queue has lost an unsent check, of which the agent does not know yet.
+    has_discarded_check: bool,
 }
 
 impl SensedRobotSender {
     /// Queues `robots` unless an equal check is recent. Returns whether a request can be sent now.
     pub(super) fn queue_check(&mut self, now: MonotonicTime, robots: SensedRobots) -> bool {
         let fingerprint = robots.compute_fingerprint(&self.hasher);
-        self.checks.retain(|check| now < check.repeat_at);
+        self.checks
+            .retain(|check| now < check.repeat_at || check.line.is_some());
         if !self
             .checks
             .iter()
             .any(|check| check.fingerprint == fingerprint)
         {
             if self.checks.len() == RECENT_CHECK_COUNT_MAX {
-                self.checks.pop_front();
+                let oldest = self.checks.pop_front();
+                self.has_discarded_check |= oldest.is_some_and(|check| check.line.is_some());
             }
             self.checks.push_back(RecentCheck {
                 fingerprint,
@@ -110,7 +127,12 @@ impl SensedRobotSender {
 
     /// Sends the oldest queued request. The previous one must have its response.
     pub(super) fn send_next_check(&mut self, stream: &UnixStream) {
-        let Some(line) = self.checks.iter_mut().find_map(|check| check.line.take()) else {
+        let line = if std::mem::take(&mut self.has_discarded_check) {
+            Some(SensedRobots::INVALID.encode_line())
+        } else {
+            self.checks.iter_mut().find_map(|check| check.line.take())
+        };
+        let Some(line) = line else {
             return;
         };
         self.is_response_pending = true;
@@ -119,5 +141,50 @@ impl SensedRobotSender {
             // The subscription's thread then reconnects, unless it is already doing so.
             stream.shutdown(Shutdown::Both).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader};
+
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// Queues `check_count` checks a second apart, and returns the first request that is then sent.
+    fn read_first_request(check_count: usize) -> Value {
+        let mut sender = SensedRobotSender::default();
+        for index in 0..check_count as u64 {
+            let robot_id = format!("peer-{index}");
+            let robots = SensedRobots {
+                zone: "dock",
+                neighbours: &[Some(&robot_id)],
+                approaching: &[],
+            };
+            sender.queue_check(MonotonicTime::from_millis(index * 1000), robots);
+        }
+        let (client, agent) = UnixStream::pair().unwrap();
+        sender.send_next_check(&client);
+        serde_json::from_str(&BufReader::new(agent).lines().next().unwrap().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn unsent_check_is_kept_or_reported_as_invalid() {
+        let request = read_first_request(RECENT_CHECK_COUNT_MAX);
+        assert_eq!(request["neighbours"], json!(["peer-0"]));
+        assert_eq!(read_first_request(RECENT_CHECK_COUNT_MAX + 1)["zone"], "");
+    }
+
+    #[test]
+    fn invalid_check_keeps_its_well_formed_neighbours() {
+        let robots = SensedRobots {
+            zone: "dock",
+            neighbours: &[Some("amr 7"), Some("peer")],
+            approaching: &[],
+        };
+        let request: Value = serde_json::from_slice(&robots.encode_request()).unwrap();
+        assert_eq!(request["zone"], "");
+        assert_eq!(request["neighbours"], json!(["peer"]));
     }
 }

@@ -315,6 +315,16 @@ impl Agent {
         }
     }
 
+    /// Adds the well-formed `neighbours` of a rejected check to the contact report, and marks that
+    /// as incomplete, because the client may have discarded others.
+    pub(super) fn record_rejected_neighbours<'a>(
+        &mut self,
+        neighbours: impl Iterator<Item = &'a RobotId>,
+    ) {
+        self.robot.record_contact_gap();
+        neighbours.for_each(|robot_id| self.robot.record_unlocated_contact(robot_id));
+    }
+
     fn check_surroundings(
         &mut self,
         now: MonotonicTime,
@@ -323,7 +333,8 @@ impl Agent {
         neighbours: &[Option<RobotId>],
         approaching: &[RobotId],
     ) -> Result<Surroundings, RequestError> {
-        validate_arguments(zone, neighbours.len() + approaching.len())?;
+        validate_arguments(zone, neighbours.len() + approaching.len())
+            .inspect_err(|_| self.record_rejected_neighbours(neighbours.iter().flatten()))?;
         let is_peer = |robot_id: &&RobotId| *robot_id != own_id;
         self.tracker.update_contacts(
             &mut self.robot,

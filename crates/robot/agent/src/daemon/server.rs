@@ -192,8 +192,11 @@ fn parse_request(agent: &SharedAgent, line: &str) -> Result<Request, String> {
     serde_json::from_str(line).map_err(|error| {
         let value = serde_json::from_str::<serde_json::Value>(line).unwrap_or_default();
         if value["method"] == "check_surroundings" {
+            let entries = value["neighbours"].as_array().into_iter().flatten();
+            let neighbours = Vec::from_iter(entries.filter_map(|id| id.as_str()?.parse().ok()));
+            let mut agent = agent.lock();
+            agent.record_rejected_neighbours(neighbours.iter());
             agent
-                .lock()
                 .tracker
                 .limit_causes
                 .record_check(read_monotonic_time(), None);

@@ -44,6 +44,11 @@ pub(crate) struct ContactLog {
 }
 
 impl Robot {
+    /// Records that the current contact report may lack a neighbour, so that it covers no period.
+    pub fn record_contact_gap(&mut self) {
+        self.contact_log.is_truncated = true;
+    }
+
     /// Continues the contact reports of `previous`, which this robot replaces, with those that no
     /// gateway has acknowledged.
     pub fn inherit_contact_log(&mut self, previous: Self) {
