@@ -55,6 +55,12 @@ impl Client {
         self.0.get_conservative_speed_m_s()
     }
 
+    /// Whether the agent last said that it only observes.
+    #[getter]
+    fn is_observe_only(&self) -> bool {
+        self.0.is_observe_only()
+    }
+
     /// Return the motion mode now. A dead or frozen agent gives conservative mode, not an exception.
     fn get_motion(&self) -> Motion {
         Motion(self.0.get_motion())

@@ -161,6 +161,9 @@ class SurroundingsChecker:
             with suppress(ValueError):
                 client.check_surroundings("", self._list_known_neighbours(now))
             reason = "missing_input" if isinstance(error, MissingInputError) else "invalid_input"
+            # Other sources' limits apply in every mode. The library of 0.3.0 lacks the property.
+            if not input_errors and getattr(client, "is_observe_only", False):
+                speed_m_s = client.get_motion().speed_limit_m_s
             return Verdicts(speed_m_s, reason, str(error))
 
     def _list_known_neighbours(self, now: float) -> list[str | None]:

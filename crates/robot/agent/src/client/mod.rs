@@ -96,6 +96,11 @@ impl AgentClient {
             .conservative_speed_m_s
     }
 
+    /// Returns whether the agent last said that it only observes, without waiting for it.
+    pub fn is_observe_only(&self) -> bool {
+        self.subscription.read_mirror().zones.observe_only
+    }
+
     /// Returns the motion mode now, without waiting for the agent.
     #[inline]
     pub fn get_motion(&self) -> Motion {
