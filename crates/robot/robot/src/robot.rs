@@ -341,7 +341,7 @@ impl Robot {
 
     fn report_contacts(&mut self, now: MonotonicTime) {
         let log = &mut self.contact_log;
-        log.close_due_interval(now, self.peers.iter_near_robots());
+        log.close_due_interval(now, self.peers.iter_reported_robots());
         log.send_due_report(now, &mut self.renewal.channel, &mut self.outbox);
     }
 

@@ -275,6 +275,7 @@ impl Agent {
     pub(super) fn advance_time(&mut self, clocks: ClockReading) -> Outputs {
         let now = clocks.monotonic;
         self.tracker.advance_time(&mut self.robot, now);
+        self.tracker.exclude_idle_contacts(&mut self.robot, now);
         self.robot.handle_timeout(clocks);
         let mut has_new_epoch = false;
         while let Some(event) = self.robot.poll_event() {

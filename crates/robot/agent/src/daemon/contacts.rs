@@ -46,6 +46,8 @@ struct Contact {
     sensed_until: Option<MonotonicTime>,
     /// Like `sensed_until`, but only the list of neighbours extends it.
     near_until: MonotonicTime,
+    /// When the application last named it as near.
+    named_at: MonotonicTime,
 }
 
 impl ContactTracker {
@@ -113,6 +115,15 @@ impl ContactTracker {
         robot.set_surroundings_reason(now, self.limit_causes.get_reason(now));
         if self.next_expiry <= now {
             self.end_expired_contacts(robot, now);
+        }
+    }
+
+    /// Omits from later reports the contacts that last only because the calls have stopped.
+    pub(super) fn exclude_idle_contacts(&self, robot: &mut Robot, now: MonotonicTime) {
+        for contact in &self.contacts {
+            if contact.owners.is_empty() && contact.named_at + OMITTED_LIFETIME <= now {
+                robot.set_contact_reported(contact.handle, false);
+            }
         }
     }
 
@@ -239,6 +250,10 @@ impl ContactTracker {
                     contact.handle = robot.open_contact(now, robot_id, proximity)?;
                     contact.proximity = proximity;
                 }
+                if proximity == Proximity::Near {
+                    contact.named_at = now;
+                    robot.set_contact_reported(contact.handle, true);
+                }
                 Ok(contact)
             }
             Err(_) if self.contacts.len() == CONTACT_COUNT_MAX => {
@@ -252,6 +267,7 @@ impl ContactTracker {
                     owners: Vec::new(),
                     sensed_until: None,
                     near_until: now,
+                    named_at: now,
                 };
                 self.contacts.insert(index, contact);
                 Ok(&mut self.contacts[index])

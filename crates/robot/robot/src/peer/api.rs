@@ -82,6 +82,19 @@ impl Robot {
         if let Some(neighbour) = self.peers.neighbours.get_mut(handle)
             && let Some(contact) = neighbour.contact.take()
             && contact.proximity == Proximity::Near
+            && contact.is_reported
+        {
+            self.contact_log.record_contact(&neighbour.robot_id);
+        }
+    }
+
+    /// Sets whether the contact reports after the current one list a near contact, as they do by
+    /// default. Its authentication continues.
+    pub fn set_contact_reported(&mut self, handle: PeerHandle, is_reported: bool) {
+        if let Some(neighbour) = self.peers.neighbours.get_mut(handle)
+            && let Some(contact) = &mut neighbour.contact
+            && core::mem::replace(&mut contact.is_reported, is_reported) != is_reported
+            && contact.proximity == Proximity::Near
         {
             self.contact_log.record_contact(&neighbour.robot_id);
         }

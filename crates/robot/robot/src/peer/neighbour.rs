@@ -36,6 +36,8 @@ pub(super) struct Contact {
     /// Whether the contact began as approaching. Roaming gaps then slow the robot only by ending proofs,
     /// so fresher ones are worth their airtime.
     pub(super) is_early: bool,
+    /// Whether contact reports list it while it is near.
+    pub(super) is_reported: bool,
 }
 
 pub(super) struct Neighbour {

@@ -217,6 +217,13 @@ impl PeerSet {
             .map(|(neighbour, _)| &neighbour.robot_id)
     }
 
+    pub(crate) fn iter_reported_robots(&self) -> impl Iterator<Item = &RobotId> {
+        self.neighbours
+            .iter_contacts()
+            .filter(|(_, contact)| contact.proximity == Proximity::Near && contact.is_reported)
+            .map(|(neighbour, _)| &neighbour.robot_id)
+    }
+
     pub(super) fn open_contact(
         &mut self,
         context: &PeerContext<'_>,
@@ -242,6 +249,7 @@ impl PeerSet {
             handle,
             proximity,
             is_early: proximity == Proximity::Approaching,
+            is_reported: true,
         });
         neighbour.unverified_source = None;
         if let RequestState::Pending { .. } = neighbour.request {

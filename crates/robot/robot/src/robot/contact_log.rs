@@ -57,7 +57,7 @@ impl Robot {
             unacknowledged_send_count: 0,
             ..previous.contact_log
         };
-        for robot_id in previous.peers.iter_near_robots() {
+        for robot_id in previous.peers.iter_reported_robots() {
             self.contact_log.record_contact(robot_id);
         }
     }
