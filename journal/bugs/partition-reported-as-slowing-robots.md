@@ -1,6 +1,6 @@
 # `status` says that robots slow down during a partition, but they keep their leases
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** "With fewer than five replicas that attest and reach each other, every lease expires within 3 s. Robots slow down and trust no peer",
   and reads fail (`docs/runbook.md`, AG11).
@@ -9,5 +9,7 @@
   An operator can therefore believe that a suspect robot is already distrusted. No lease is wrong, and R8 still stops the site of a submitted revocation.
 - **Cause:** readiness needs four connected peers, but attesting does not (`docs/protocol/replica.md`). The message in `commands/doctor/health.rs` and the
   runbook take one for the other.
-- **Proposed fix:** if five replicas attest, report that leases continue and that only decisions are blocked.
-- **Test:** `testing/regressions/storage/partition-reported-as-slowing-robots.py`, expected to fail.
+- **Fix:** if five replicas attest without a quorum, `status` and `doctor` say that leases and peer trust can continue, and count the sites
+  with an overdue revocation. The runbook, the console's banner and `QleaseQuorumLost` made the same claim, and now state the condition.
+- **Cost:** none. The exit codes are unchanged.
+- **Test:** `testing/regressions/storage/partition-reported-as-slowing-robots.py`

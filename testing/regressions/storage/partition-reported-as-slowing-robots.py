@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Partitions the replicas into four and three, and compares `status` with the leases.
 
 The gateway and the operator still reach all replicas. The control stops the three instead.

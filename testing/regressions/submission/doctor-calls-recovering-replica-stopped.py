@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Runs `doctor` for a restarted replica with three peers. The control has four."""
 
 import subprocess

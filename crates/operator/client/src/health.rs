@@ -38,7 +38,7 @@ pub struct ReplicaReport {
     pub problem: Option<String>,
     /// The number of blocks by which it trails [`ClusterHealth::height`].
     pub lag: Option<u64>,
-    /// The duration of the status request.
+    /// The duration of the status request, if the replica sent any response.
     pub round_trip_ms: Option<f64>,
     /// Its clock minus the client's, with an uncertainty of half the round trip.
     pub clock_offset_ms: Option<f64>,
@@ -164,10 +164,12 @@ impl Client {
                 .call_on_lane(self.status_lane, [id], Request::GetStatus, self.timeout);
         let receive_reply = async {
             loop {
-                if let CallEvent::Reply(reply) = call.receive_event().await.ok()?
-                    && matches!(reply.response, Response::Status(_) | Response::Rejected(_))
-                {
-                    return Some(reply);
+                if let CallEvent::Reply(reply) = call.receive_event().await.ok()? {
+                    // A recovering replica answers an unknown key with `Unavailable` (R6).
+                    report.round_trip_ms = Some(reply.round_trip.as_micros() as f64 / 1000.0);
+                    if matches!(reply.response, Response::Status(_) | Response::Rejected(_)) {
+                        return Some(reply);
+                    }
                 }
             }
         };
@@ -185,7 +187,6 @@ impl Client {
             _ = cancellation.changed() => None,
         };
         if let Some(reply) = reply {
-            report.round_trip_ms = Some(reply.round_trip.as_micros() as f64 / 1000.0);
             if let Response::Status(status) = reply.response {
                 let fault_count_max = self.get_trust_bundle().get_fault_count_max();
                 let report = report.with_status(status, reply.round_trip, fault_count_max);
@@ -335,6 +336,11 @@ impl ClusterHealth {
                 .filter(|replica| replica.id != replaced_id && replica.is_attesting()),
         );
         has_connected_quorum(&peers, self.quorum_size)
+    }
+
+    /// Returns whether enough replicas attest for leases, which need no connections between them.
+    pub fn has_attesting_quorum(&self) -> bool {
+        self.list_attesting_statuses().count() >= self.quorum_size
     }
 
     /// Counts the sites that too few replicas attest because a revocation is overdue (R8).

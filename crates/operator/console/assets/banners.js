@@ -62,7 +62,7 @@ function createClusterAlerts({ health, read_error: readError }) {
     return [
       createAlert(
         "error",
-        `${cause} Without one, robots slow down and decisions are not acknowledged. `,
+        `${cause} Without one, decisions are not acknowledged, and robots slow down unless ${health.quorum_size} replicas still attest. `,
         link,
       ),
     ];

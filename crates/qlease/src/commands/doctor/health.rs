@@ -54,6 +54,20 @@ pub fn check_availability(health: &ClusterHealth) -> Result<(), String> {
     if let Some(cause) = &health.data_loss {
         return Err(format!("no quorum: {cause}"));
     }
+    if !health.has_quorum && health.has_attesting_quorum() {
+        let exception = match health.count_stalled_sites() {
+            0 => String::new(),
+            site_count => format!(
+                ", except in {} with an overdue revocation",
+                format_count(site_count, "site")
+            ),
+        };
+        return Err(format!(
+            "no quorum: {}, {} needed; decisions are not acknowledged, but enough replicas attest, so leases and peer trust can continue{exception}",
+            format_margin(health),
+            health.quorum_size
+        ));
+    }
     if !health.has_quorum {
         let replicas = health.replicas.iter();
         let unknown_count = replicas.filter(|replica| replica.status.is_none()).count();

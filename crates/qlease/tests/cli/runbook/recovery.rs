@@ -15,7 +15,8 @@ fn revocation_during_an_outage_applies_afterwards() {
     incident.cluster.import_robots();
     let robot = TestAgent::start(&incident.cluster, "robot-17");
 
-    incident.section.cover_passage("With fewer than five", 3);
+    // partition-reported-as-slowing-robots.py has the partition of the last sentence.
+    incident.section.cover_passage("With fewer than five", 4);
     incident
         .cluster
         .nodes
