@@ -57,6 +57,41 @@ tests:
           - { labels: '{alertname="QleaseReplicaDown"}', value: 1 }
           - { labels: '{alertname="QleaseNoFaultMargin"}', value: 1 }
 
+  - name: two replicas report a false rules version, then an activation excludes two of 0.3.0, then a third stops
+    interval: 1m
+    input_series:
+      - { series: 'qlease_replica_attesting{instance="0"}', values: 1x7 0 }
+      - { series: 'up{job="qlease-replica", instance="0"}', values: 1x8 }
+      - { series: 'qlease_replica_attesting{instance="1"}', values: 1x8 }
+      - { series: 'qlease_replica_attesting{instance="2"}', values: 1x8 }
+      - { series: 'qlease_replica_attesting{instance="3"}', values: 1x8 }
+      - { series: 'qlease_replica_attesting{instance="4"}', values: 1x8 }
+      - { series: 'qlease_replica_attesting{instance="5"}', values: 1x8 }
+      - { series: 'qlease_replica_attesting{instance="6"}', values: 1x8 }
+      - { series: 'qlease_replica_supported_rules_version{instance="0"}', values: 4x8 }
+      - { series: 'qlease_replica_supported_rules_version{instance="1"}', values: 4x8 }
+      - { series: 'qlease_replica_supported_rules_version{instance="2"}', values: 4x8 }
+      - { series: 'qlease_replica_supported_rules_version{instance="3"}', values: 4x8 }
+      - { series: 'qlease_replica_supported_rules_version{instance="4"}', values: 4x8 }
+      - { series: 'qlease_replica_rules_version{instance="0"}', values: 3x3 4x4 }
+      - { series: 'qlease_replica_rules_version{instance="1"}', values: 3x3 4x4 }
+      - { series: 'qlease_replica_rules_version{instance="2"}', values: 3x3 4x4 }
+      - { series: 'qlease_replica_rules_version{instance="3"}', values: 9x8 }
+      - { series: 'qlease_replica_rules_version{instance="4"}', values: 9x8 }
+      - { series: 'qlease_replica_misbehaviour_total{instance="6", replica="1", kind="invalid_block"}', values: 0x3 1x4 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 3m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="QleaseReplicaDown"}', value: 2 }
+          - { labels: '{alertname="QleaseNoFaultMargin"}', value: 1 }
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="QleaseReplicaDown"}', value: 2 }
+          - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
+
   - name: Prometheus starts, and scrapes the targets one after another
     interval: 1m
     input_series:

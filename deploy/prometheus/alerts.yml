@@ -3,8 +3,16 @@
 groups:
   - name: qlease-replicas
     rules:
+      # Replicas that cannot follow the log, because they lack the rules version that three report as active.
+      # Release 0.3.0 supports version 3, exports neither gauge, and reports that it attests.
+      - record: qlease:outdated_replica_rules_version
+        expr: >-
+          (qlease_replica_supported_rules_version or qlease_replica_attesting * 0 + 3)
+            < scalar(min(topk(3, qlease_replica_rules_version)) and count(qlease_replica_rules_version) >= 3)
       - record: qlease:attesting_replicas
-        expr: sum(qlease_replica_attesting unless qlease_replica_connected_peers < 4) or vector(0)
+        expr: >-
+          sum(qlease_replica_attesting unless qlease_replica_connected_peers < 4 unless qlease:outdated_replica_rules_version)
+          or vector(0)
       - alert: QleaseReplicasUnmonitored
         expr: (count(up{job="qlease-replica"} or qlease_replica_attesting) or vector(0)) < 7
         for: 2m
@@ -16,7 +24,7 @@ groups:
         expr: qlease:attesting_replicas < 5 and on () count_over_time(up{job="qlease-replica"}[5m]) > 1
         labels: { severity: critical }
         annotations:
-          summary: Fewer than five replicas attest and reach their peers. Robots slow down and revocations may not commit.
+          summary: Fewer than five replicas attest and reach their peers. Revocations may not commit, and robots slow down unless five still attest.
       - alert: QleaseNoFaultMargin
         expr: qlease:attesting_replicas == 5
         for: 1m
@@ -24,7 +32,9 @@ groups:
         annotations:
           summary: One more replica failure slows every robot down.
       - alert: QleaseReplicaDown
-        expr: up{job="qlease-replica"} == 0 or qlease_replica_attesting == 0 or qlease_replica_ready == 0
+        expr: >-
+          up{job="qlease-replica"} == 0 or qlease_replica_attesting == 0 or qlease_replica_ready == 0
+          or qlease:outdated_replica_rules_version
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -55,8 +65,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: At least three replicas have seen this replica violate the protocol.
+      # An outdated replica reports the valid blocks that it cannot decode.
       - alert: QleaseUnconfirmedMisbehaviour
-        expr: count by (replica) (sum by (replica, instance) (qlease_replica_misbehaviour_total) > 0) < 3
+        expr: >-
+          count by (replica) (sum by (replica, instance) (qlease_replica_misbehaviour_total) > 0
+            unless on (instance) qlease:outdated_replica_rules_version) < 3
         labels: { severity: warning }
         annotations:
           summary: Either this replica or those that report it violate the protocol.

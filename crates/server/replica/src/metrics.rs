@@ -32,6 +32,8 @@ macro_rules! define_metrics {
 define_metrics! {
     height: Gauge = "Height of the last durable block",
     epoch: Gauge = "Newest epoch in the log",
+    rules_version: Gauge = "Active rules version in the log",
+    supported_rules_version: Gauge = "Newest rules version that the replica supports",
     round: Gauge = "Consensus round of the next block",
     active: Gauge = "1 if the replica has recovered and its epoch is certified",
     ready: Gauge = "1 if /readyz succeeds, so that another replica may fail",

@@ -1,7 +1,7 @@
 //! Reports the ledger's state to operators, in status responses and metrics.
 
 use qlease_core::MonotonicTime;
-use qlease_registry::{PeerStatus, ReplicaStatus};
+use qlease_registry::{PeerStatus, ReplicaStatus, RulesVersion};
 
 use super::activity::Inactivity;
 use super::context::Context;
@@ -63,6 +63,10 @@ pub(super) fn update_metrics(
         .metrics
         .required_peers
         .set(context.options.trust_bundle.get_quorum_size() as u64 - 1);
+    context
+        .metrics
+        .supported_rules_version
+        .set(u8::from(RulesVersion::LATEST).into());
     context.metrics.height.set(phase.get_height().0);
     context
         .metrics
@@ -77,6 +81,10 @@ pub(super) fn update_metrics(
             .metrics
             .epoch
             .set(log.state.registry.get_trust_bundle().epoch.0.into());
+        context
+            .metrics
+            .rules_version
+            .set(u8::from(log.state.registry.get_rules_version()).into());
         context
             .metrics
             .round
