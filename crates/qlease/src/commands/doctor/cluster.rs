@@ -12,7 +12,7 @@ use super::health::{
 };
 use super::host::describe_round_trip;
 use super::operators::{find_lockout_warning, list_token_warnings};
-use super::sites::check_sites;
+use super::sites::{check_published_gateways, check_sites};
 use super::{Diagnosis, Severity, create_outcome};
 
 pub(super) async fn check_cluster(
@@ -67,6 +67,9 @@ pub(super) async fn check_cluster(
         );
     }
     check_sites(&client, config, health.has_quorum, timeout, diagnosis).await;
+    if health.has_quorum {
+        check_published_gateways(&client, config, diagnosis).await;
+    }
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Checks of the gateways that an operator's configuration lists for each site.
+//! Checks of the gateways that an operator's configuration lists for each site, and of the published ones.
 
 use std::collections::BTreeMap;
 use std::iter::repeat;
@@ -79,6 +79,50 @@ pub(super) async fn check_sites(
                 if is_cut_off { "The replicas have a quorum, so the gateway may have lost its uplink. Run `qlease doctor` on its host." } else { "Check [gateways], and run `qlease doctor` on the gateway's host." },
             );
         }
+    }
+}
+
+/// Requests a lease at each published address that [`check_sites`] does not cover. No answer is
+/// only a warning, because the operator's host need not reach the robots' network.
+pub(super) async fn check_published_gateways(
+    client: &Client,
+    config: &OperatorConfig,
+    diagnosis: &mut Diagnosis,
+) {
+    let (sites, directory) =
+        match tokio::try_join!(client.list_sites(), client.get_gateway_directory()) {
+            Ok(results) => results,
+            Err(error) => {
+                return diagnosis.add_check(
+                    "published gateways",
+                    Err(error.to_string()),
+                    Severity::Warning,
+                    "Run `qlease status`.",
+                );
+            }
+        };
+    let bundle = &client.get_trust_bundle();
+    let gateways = sites.iter().flat_map(|site| {
+        let configured = config.gateways.get(&site.name);
+        HostAddress::list_published(&directory, &site.name)
+            .into_iter()
+            .filter(move |address| !configured.is_some_and(|list| list.contains(address)))
+            .map(|address| (&site.name, address))
+    });
+    let checks = gateways.map(|(site, address)| async move {
+        let outcome = check_gateway_address(site, &address, bundle)
+            .await
+            .map(|()| format!("serves site {site}"))
+            .map_err(|error| format!("site {site}: {error:#}"));
+        (address, outcome)
+    });
+    for (address, outcome) in join_all(checks).await {
+        diagnosis.add_check(
+            format!("published gateway {address}"),
+            outcome,
+            Severity::Warning,
+            "Robots use this address. If they cannot reach it either, run `qlease site set-gateways`.",
+        );
     }
 }
 
