@@ -1,6 +1,6 @@
 # Zone names come up to 16 s after a quorum returns
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** robots return to normal speed by themselves once leases arrive (LG9).
 - **Symptom:** a gateway and four replicas restart, and robots start during the 20 s until the other three do. All robots then have leases, but
@@ -9,5 +9,7 @@
   as a failure, and doubles its pause up to 16 s. Only a change of the feed's connection ends the pause, and that stays open. The table needs four
   signatures, so the three new connections are too few. The agent's own backoff adds up to 5 s.
   The [fix for an uplink outage](zone-names-late-after-uplink-returns.md) does not cover this case.
-- **Proposed fix:** after `Unavailable`, keep the connection and ask again at the next poll.
-- **Test:** `testing/regressions/gateway/zone-names-late-after-quorum-returns.py`, expected to fail.
+- **Fix:** after `Unavailable`, the gateway keeps the connection. While it has no table, it asks again every 500 ms, without waiting for a robot's
+  next request. A cause of over 512 bytes still counts as a failure, so a Byzantine replica cannot fill the uplink. The agent's backoff remains.
+- **Cost:** two small requests a second from such a gateway to each recovering replica.
+- **Test:** `testing/regressions/gateway/zone-names-late-after-quorum-returns.py`

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restarts all servers, and starts robots during the 20 s in which three replicas are still down.
 
 The control starts the robots together with those three replicas.

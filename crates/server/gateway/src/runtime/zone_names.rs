@@ -27,6 +27,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// that asks, and each handshake costs about 15 kB of the uplink.
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(16);
 
+/// A longer cause counts as a failure, so that a Byzantine replica cannot fill the uplink with it.
+const UNAVAILABLE_CAUSE_SIZE_MAX: usize = 512;
+
 /// How long a connection stays open without a request, which saves handshakes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -184,6 +187,12 @@ impl Fetcher {
             };
             match connection.send_request(request).await? {
                 Response::ZoneTable(None) => {}
+                // No connection changes when the replica has recovered, so nothing would end a backoff.
+                Response::Unavailable(cause) if cause.len() <= UNAVAILABLE_CAUSE_SIZE_MAX => {
+                    if names.served.read().0.is_empty() {
+                        self.demand.mark_changed();
+                    }
+                }
                 Response::ZoneTable(Some(table))
                     if Some(table.name_hashes.len()) > zone_count && is_valid(&table) =>
                 {
