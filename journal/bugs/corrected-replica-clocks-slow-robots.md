@@ -1,6 +1,6 @@
 # Robots stay slow for minutes after all replicas' clocks step back
 
-- **Status:** open
+- **Status:** fixed for robots whose wall clock is right
 - **Found by:** a model that wrote none of the code.
 - **Promise:** robots return to normal speed by themselves once leases arrive (LG9), and R7 allows for a backward step such as a leap second.
   The shared error is outside the clock assumption, but the slowdown begins only when all clocks are right again.
@@ -17,5 +17,14 @@
   `renewal/clock.rs` reacts only to a signed time above the upper bound. So each robot waits for its own refresh, up to `quorum_time_interval_s` (300).
   Until then its leases count as expired, and its key proofs are postdated for every robot that has measured again. The test of
   [the earlier fix](shared-clock-step-ends-peer-trust.md) sets that interval to 5 s.
-- **Proposed fix:** measure again, with the existing backoff, when successive new leases have issue times far below the lower bound.
-- **Test:** `testing/regressions/gateway/corrected-replica-clocks-slow-robots.py`, expected to fail. It has the first case.
+- **Fix:** a robot suspects a step when a lease's issue time and its own wall clock are both over 250 ms below its lower bound, and the wall clock
+  is at most 250 ms behind that lease. It notes its upper bound plus a lease duration, which no attestation from before the step outlasts.
+  Once a lease is issued after that time, and all leases in between showed the step, it measures again, with the existing backoff.
+- **Safety:** the fix only schedules a measurement, and only when every earlier lease has expired on the corrected clocks too. Measuring at once would
+  make those leases valid again after a step of over 2 s, which is all that the replicas wait for (R7).
+- **Rejected:** a trigger on issue times alone. A congested uplink also delivers old leases, and a whole site would then fetch time certificates at once.
+- **Remains:** robots are slowed for the step, a lease duration and a few renewals, to keep P3. They wait for their periodic measurement, as before,
+  after a step of under 300 ms, or if their own wall clocks were not corrected.
+- **Cost:** one more measurement per robot after such a step.
+- **Test:** `testing/regressions/gateway/corrected-replica-clocks-slow-robots.py` has the first case.
+  `r7_backward_step_causes_a_measurement_once_all_earlier_leases_have_expired` in `renewal/clock.rs` has steps of 0.4 to 20 s.

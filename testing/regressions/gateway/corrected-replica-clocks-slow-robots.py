@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Corrects the clocks of all replicas, which were 5 s fast, and waits for the robots' full speed.
 
 The agents have their default settings. The control restarts them after the correction.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restarts replica 0 while two are down and its round trip to one of its four peers is 440 ms.
 
 The control has a round trip of 200 ms.

@@ -64,6 +64,9 @@ pub(crate) struct QuorumClock {
     bound: Option<UpperBound>,
     lower_bound: LowerBound,
     drift_allowance: Duration,
+    lease_duration: Duration,
+    /// While the replicas' clocks seem to have stepped back, the latest expiry of an earlier lease.
+    pre_step_expiry: Option<WallTime>,
     refresh_interval: Duration,
     refresh_at: MonotonicTime,
     /// When the measurement is repeated if it proves imprecise.
@@ -93,6 +96,8 @@ impl QuorumClock {
                 earliest_time: WallTime::ZERO,
             },
             drift_allowance: timing.get_drift_allowance(),
+            lease_duration: timing.get_lease_duration(),
+            pre_step_expiry: None,
             refresh_interval,
             refresh_at: now,
             repeat_at: MonotonicTime::MAX,
@@ -171,6 +176,28 @@ impl QuorumClock {
         }
     }
 
+    /// Brings the next measurement forward if the replicas' clocks have stepped back.
+    ///
+    /// A stale lease has a low `issue_time` too, so the wall clock must confirm the step. One within
+    /// its allowance is never that far below a correct lower bound.
+    pub(super) fn detect_backward_step(&mut self, now: ClockReading, issue_time: WallTime) {
+        let bounds = self.compute_bounds(now.monotonic).filter(|bounds| {
+            issue_time <= now.wall + self.drift_allowance
+                && issue_time.max(now.wall) + self.drift_allowance < bounds.earliest
+        });
+        self.pre_step_expiry = bounds.map(|bounds| {
+            self.pre_step_expiry
+                .unwrap_or(bounds.latest + REPLICA_CLOCK_ERROR + self.lease_duration)
+        });
+        // R7: an earlier measurement would make the leases from before the step valid again.
+        if self
+            .pre_step_expiry
+            .is_some_and(|expiry| expiry < issue_time - REPLICA_CLOCK_ERROR)
+        {
+            self.refresh_at = self.refresh_at.min(self.repeat_at);
+        }
+    }
+
     /// Keeps the smaller of `measured` and the current bound, and schedules the next measurement.
     pub(crate) fn record_bound(
         &mut self,
@@ -185,6 +212,7 @@ impl QuorumClock {
         } else {
             0
         };
+        self.pre_step_expiry = None;
         measured.latest_time += self.measurement_slew_loss;
         // The replicas' clocks have stepped back, so the lower bound would postdate every key proof.
         if self.lower_bound.extrapolate_to(now.monotonic) > measured.extrapolate_to(now.monotonic) {
@@ -258,8 +286,7 @@ mod tests {
         assert!((0..=150_000).contains(&error_us), "{error_us} µs");
     }
 
-    #[test]
-    fn r7_measurement_corrects_both_bounds_after_a_forward_step_of_the_monotonic_clock() {
+    fn create_channel() -> Channel {
         let config = crate::RobotConfig {
             robot_id: "amr".parse().unwrap(),
             site: qlease_core::SiteId(1),
@@ -267,7 +294,59 @@ mod tests {
             gateways: Default::default(),
             settings: Default::default(),
         };
-        let mut channel = Channel::new(&config, [0; 32]);
+        Channel::new(&config, [0; 32])
+    }
+
+    /// From 20 s after a measurement, issue times and the wall clock lag by the given amounts.
+    /// Returns the time from then until a measurement is due, if that is under 25 s.
+    fn find_refresh_delay_ms(issue_lag_ms: u64, wall_lag_ms: u64) -> Option<u64> {
+        let start = ClockReading {
+            monotonic: MonotonicTime::ZERO,
+            wall: WallTime::from_millis(1 << 40),
+        };
+        let mut clock = QuorumClock::new(
+            start.monotonic,
+            &Timing::default(),
+            Duration::from_secs(300),
+        );
+        let measured = UpperBound {
+            nonce_created_at: start.monotonic,
+            latest_time: start.wall + REPLICA_CLOCK_ERROR,
+        };
+        clock.bound = Some(measured);
+        clock.record_bound(start, &mut create_channel(), measured);
+        (0..25_000).step_by(100).find(|delay_ms| {
+            let mut now = start + Duration::from_millis(20_000 + delay_ms);
+            let issue_time = now.wall - Duration::from_millis(issue_lag_ms);
+            now.wall = now.wall - Duration::from_millis(wall_lag_ms);
+            clock.record_signed_time(now.monotonic, issue_time);
+            clock.detect_backward_step(now, issue_time);
+            clock.get_refresh_time() <= now.monotonic
+        })
+    }
+
+    #[test]
+    fn r7_backward_step_causes_a_measurement_once_all_earlier_leases_have_expired() {
+        for step_ms in [400, 1000, 5000, 20_000] {
+            let expiry_ms = step_ms + u64::from(Timing::default().lease_duration_ms);
+            let delay_ms = find_refresh_delay_ms(step_ms, step_ms).unwrap();
+            assert!(
+                (expiry_ms + 100..expiry_ms + 500).contains(&delay_ms),
+                "step {step_ms} ms, delay {delay_ms} ms"
+            );
+        }
+    }
+
+    #[test]
+    fn stale_leases_or_a_wrong_wall_clock_cause_no_measurement() {
+        for (issue_lag_ms, wall_lag_ms) in [(2000, 0), (5000, 250), (100, 1000), (2000, 60_000)] {
+            assert_eq!(find_refresh_delay_ms(issue_lag_ms, wall_lag_ms), None);
+        }
+    }
+
+    #[test]
+    fn r7_measurement_corrects_both_bounds_after_a_forward_step_of_the_monotonic_clock() {
+        let mut channel = create_channel();
         let mut clock =
             QuorumClock::new(MonotonicTime::ZERO, &Timing::default(), REFRESH_ALIGNMENT);
         for (monotonic_ms, true_ms) in [(1000, 101_000), (62_000, 102_000)] {

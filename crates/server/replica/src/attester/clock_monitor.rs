@@ -21,9 +21,12 @@ const STEP_THRESHOLD: Duration = Duration::from_millis(10);
 /// and keeps the correction of a large common error from stopping robots' starts for as long.
 const AWAITED_STEP_MAX: Duration = Duration::from_secs(2);
 
-/// The longest round trip of a usable sample; an intercontinental path fits. A sample that spans a
-/// pause is so uncertain that it would agree with any clock.
+/// The longest round trip of a precise sample; an intercontinental path fits.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(400);
+
+/// The largest true offset at which a precise sample can agree. A slower sample must prove the same
+/// bound, because one that spans a pause is so uncertain that it would agree with any clock.
+const AGREEING_OFFSET_MAX: Duration = AGREEMENT_TOLERANCE.saturating_add(ROUND_TRIP_MAX);
 
 /// How long a sample counts. It spans several probe intervals, so one lost probe changes nothing.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
@@ -45,6 +48,16 @@ pub(super) struct ClockSample {
 }
 
 impl ClockSample {
+    pub(super) fn is_precise(&self) -> bool {
+        self.round_trip <= ROUND_TRIP_MAX
+    }
+
+    /// Returns whether the sample proves a disagreement, or an offset within [`AGREEING_OFFSET_MAX`].
+    fn is_conclusive(&self) -> bool {
+        let offset = Duration::from_micros(self.offset_us.unsigned_abs());
+        self.get_direction() != 0 || offset + self.round_trip / 2 <= AGREEING_OFFSET_MAX
+    }
+
     /// Returns 0 if the clocks agree, otherwise the sign of the offset.
     fn get_direction(&self) -> i64 {
         let offset = Duration::from_micros(self.offset_us.unsigned_abs());
@@ -112,25 +125,33 @@ impl ClockMonitor {
         peer_time: WallTime,
     ) {
         let round_trip = now.monotonic.saturating_duration_since(sent_at);
-        if sent_at > now.monotonic || round_trip > ROUND_TRIP_MAX {
+        if sent_at > now.monotonic || round_trip / 2 > AGREEING_OFFSET_MAX {
             return;
         }
         let offset_us = subtract_times(peer_time, now.wall - round_trip / 2);
-        self.samples.insert(
-            peer,
-            ClockSample {
-                offset_us,
-                round_trip,
-                received_at: now.monotonic,
-            },
-        );
+        let sample = ClockSample {
+            offset_us,
+            round_trip,
+            received_at: now.monotonic,
+        };
+        let has_precise_sample = self.samples.get(&peer).is_some_and(ClockSample::is_precise);
+        if !sample.is_precise() && (has_precise_sample || !sample.is_conclusive()) {
+            return;
+        }
+        self.samples.insert(peer, sample);
         let count_peers = |direction| {
             self.samples
                 .values()
                 .filter(|sample| sample.get_direction() == direction)
                 .count()
         };
-        if count_peers(0) >= 2 * self.fault_count {
+        // Of the 2f peers that must be within `ROUND_TRIP_MAX`, f can be faulty.
+        let precise_count = self
+            .samples
+            .values()
+            .filter(|sample| sample.is_precise() && sample.get_direction() == 0)
+            .count();
+        if count_peers(0) >= 2 * self.fault_count && precise_count >= self.fault_count {
             self.is_trusted = true;
         } else if self.is_trusted && count_peers(-1).max(count_peers(1)) > self.fault_count {
             tracing::warn!(
@@ -221,6 +242,36 @@ mod tests {
             assert!(report_offsets(&mut monitor, &[0; 6]));
             monitor.check_reading(ClockReading { wall, ..START });
             assert!(!monitor.is_trusted());
+        }
+    }
+
+    #[test]
+    fn r7_two_distant_peers_confirm_a_clock_only_within_the_bound_of_precise_samples() {
+        // A peer's time, counted from the probe, proves an offset between that minus the round trip and that.
+        for (near_offsets_ms, round_trip_ms, peer_time_ms, expected) in [
+            (&[0, 0][..], 440, 0, true),
+            (&[0, 0], 440, 440, true),
+            (&[0, 0], 440, 501, false),
+            (&[0, 0], 800, 299, false),
+            (&[0, 0], 800, 300, true),
+            (&[0, 0], 800, 500, true),
+            (&[0, 0], 800, 501, false),
+            (&[0, 0], 1002, 501, false),
+            (&[0], 440, 220, false),
+            (&[0, 0, 200], 440, 220, false),
+        ] {
+            let mut monitor = ClockMonitor::new(START, 2);
+            report_offsets(&mut monitor, near_offsets_ms);
+            let now = START + Duration::from_millis(round_trip_ms);
+            let peer_time = START.wall + Duration::from_millis(peer_time_ms);
+            for peer in (1..5).map(ReplicaId) {
+                monitor.handle_reply(now, peer, START.monotonic, peer_time);
+            }
+            assert_eq!(
+                monitor.is_trusted(),
+                expected,
+                "{near_offsets_ms:?}, {round_trip_ms} ms, {peer_time_ms} ms"
+            );
         }
     }
 

@@ -255,6 +255,7 @@ impl Attester {
                     .clock
                     .get_samples()
                     .values()
+                    .filter(|sample| sample.is_precise())
                     .map(|sample| sample.round_trip);
                 self.overlaps.set_round_trips(round_trips);
                 if self.clock.is_trusted() != was_trusted {
