@@ -23,8 +23,10 @@
 - **Safety:** the fix only schedules a measurement, and only when every earlier lease has expired on the corrected clocks too. Measuring at once would
   make those leases valid again after a step of over 2 s, which is all that the replicas wait for (R7).
 - **Rejected:** a trigger on issue times alone. A congested uplink also delivers old leases, and a whole site would then fetch time certificates at once.
-- **Remains:** robots are slowed for the step, a lease duration and a few renewals, to keep P3. They wait for their periodic measurement, as before,
+- **Remains:** P3 needs a slowdown for the step, a lease duration and a few renewals, but it lasts [three times the step](backward-step-triples-slowdown.md).
+  Robots wait for their periodic measurement, as before,
   after a step of under 300 ms, or if their own wall clocks were not corrected.
 - **Cost:** one more measurement per robot after such a step.
 - **Test:** `testing/regressions/gateway/corrected-replica-clocks-slow-robots.py` has the first case.
   `r7_backward_step_causes_a_measurement_once_all_earlier_leases_have_expired` in `renewal/clock.rs` has steps of 0.4 to 20 s.
+  `testing/regressions/gateway/wrong-robot-clock-hides-backward-step.py` shows the remainder with wrong robot clocks, and is expected to fail.

@@ -13,4 +13,5 @@
   a symmetric path, and never above 1 s. Accepting more would weaken R7, so `docs/deployment.md` states that limit. `status` does not name such a link.
 - **Cost:** none.
 - **Test:** `testing/regressions/storage/distant-peer-cannot-confirm-clock.py`, and
-  `r7_two_distant_peers_confirm_a_clock_only_within_the_bound_of_precise_samples` in `attester/clock_monitor.rs`
+  `r7_two_distant_peers_confirm_a_clock_only_within_the_bound_of_precise_samples` in `attester/clock_monitor.rs`.
+  `testing/regressions/storage/long-round-trip-prevents-attestation.py` shows the remainder at 1.1 s, and is expected to fail.

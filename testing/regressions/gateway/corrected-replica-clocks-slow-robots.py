@@ -4,46 +4,9 @@
 The agents have their default settings. The control restarts them after the correction.
 """
 
-import struct
-import subprocess
-import time
-from pathlib import Path
+from clock_correction import check_recovery
+from gateway_harness import run_reproduction
 
-from gateway_harness import (
-    Cluster,
-    measure_limits,
-    poll_until,
-    run_reproduction,
-    wait_for_readiness,
+run_reproduction(
+    lambda cluster, is_control: check_recovery(cluster, robot_offset_s=0, should_restart=is_control)
 )
-
-CLOCK_ERROR_S = 5
-LEASE_DURATION_S = 3
-RECOVERY_TIMEOUT_S = 25
-CLOCK_SOURCE_FILE = Path(__file__).resolve().parents[1] / "clock_offset.c"
-
-
-def reproduce_bug(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
-    offset_file, library_file = Path("offset").resolve(), Path("clock.so").resolve()
-    offset_file.write_bytes(struct.pack("q", CLOCK_ERROR_S))
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_file, CLOCK_SOURCE_FILE], check=True)
-    cluster.environment.update(LD_PRELOAD=str(library_file), CLOCK_OFFSET_FILE=str(offset_file))
-    cluster.start_cluster()
-    del cluster.environment["LD_PRELOAD"]
-    cluster.start_gateway(0)
-    cluster.publish_gateways(0)
-    agents = cluster.start_agents(4)
-    with offset_file.open("r+b") as file:
-        file.write(struct.pack("q", 0))
-    time.sleep(LEASE_DURATION_S)
-    for index in cluster.replicas:
-        wait_for_readiness(7410 + index)
-    for agent in agents if is_control else []:
-        cluster.stop_process(agent.process)
-        agent.start_process()
-    if poll_until(lambda: not measure_limits(agents, 1)[0], RECOVERY_TIMEOUT_S):
-        return False, "all robots are at full speed"
-    return True, f"{RECOVERY_TIMEOUT_S} s after the correction, {measure_limits(agents, 1)[1]}"
-
-
-run_reproduction(reproduce_bug)

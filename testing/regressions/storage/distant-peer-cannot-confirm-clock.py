@@ -4,62 +4,7 @@
 The control has a round trip of 200 ms.
 """
 
-import contextlib
-import queue
-import socket
-import threading
-import time
-from pathlib import Path
+from distant_peer import check_restart
+from storage_harness import run_reproduction
 
-from storage_harness import Cluster, poll_until, run_reproduction
-
-PROXY_PORT = 8100
-READY_TIMEOUT_S = 25
-
-
-def forward_bytes(source: socket.socket, destination: socket.socket, delay_s: float) -> None:
-    chunks: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
-
-    def send_chunks() -> None:
-        with contextlib.suppress(OSError):
-            for send_time, data in iter(chunks.get, (0, b"")):
-                time.sleep(max(0, send_time - time.monotonic()))
-                destination.sendall(data)
-            destination.shutdown(socket.SHUT_RDWR)
-
-    destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    threading.Thread(target=send_chunks, daemon=True).start()
-    with contextlib.suppress(OSError):
-        while data := source.recv(65536):
-            chunks.put((time.monotonic() + delay_s, data))
-    chunks.put((0, b""))
-
-
-def accept_connections(listener: socket.socket, delay_s: float) -> None:
-    """Forwards each connection to replica 1, and delays that direction by `delay_s`."""
-    while True:
-        client, _ = listener.accept()
-        with contextlib.suppress(OSError):
-            server = socket.create_connection(("127.0.0.1", 7401))
-            for arguments in (client, server, delay_s), (server, client, 0):
-                threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
-
-
-def reproduce_bug(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
-    cluster.start_cluster()
-    arguments = socket.create_server(("127.0.0.1", PROXY_PORT)), 0.2 if is_control else 0.44
-    threading.Thread(target=accept_connections, args=arguments, daemon=True).start()
-    config_file, port = Path("replica-0/replica.toml"), cluster.network.get_port(0, 1)
-    config_file.write_text(config_file.read_text().replace(f":{port}", f":{PROXY_PORT}"))
-    cluster.stop_replicas([0, 5, 6])
-    cluster.start_replicas([0])
-    if poll_until(lambda: cluster.get_ready_count() == 5, READY_TIMEOUT_S):
-        return False, "five replicas are ready"
-    status = cluster.get_status()
-    return True, (
-        f"{status['ready_count']} replicas are ready after {READY_TIMEOUT_S} s; "
-        f"replica 0: {status['replicas'][0]['problem']}"
-    )
-
-
-run_reproduction(reproduce_bug)
+run_reproduction(lambda cluster, is_control: check_restart(cluster, 0.2 if is_control else 0.44))
