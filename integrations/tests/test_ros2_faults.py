@@ -12,6 +12,7 @@ from cyclonedds.domain import DomainParticipant
 from cyclonedds.idl import IdlStruct
 from harness import Workspace, wait_until
 from qlease_ros2.messages import Header, SpeedLimit, String, Time, Twist, TwistStamped, Vector3
+from qlease_ros2.outputs import SpeedLimitOutput
 from qlease_ros2.state import InputLimits, read_limits, write_limits
 from qlease_ros2.surroundings import MissingInputError, ZoneInput
 from test_ros2 import HEADER, create_reader, create_writer, participant, start_adapter
@@ -135,6 +136,39 @@ def test_lower_limit_survives_a_kill_during_a_write(
     kill_during_write(path, function_name)
     assert InputLimits(["filter"], path).get_minimum() == expected
     assert read_limits(path) == {"filter": expected}
+
+
+@pytest.mark.parametrize(
+    ("action", "discovery_timeout_s", "expected"),
+    [("none", 0, 0.5), ("delete", math.inf, 0.5), ("delete", 0, 1.5), ("publish", math.inf, 1.0)],
+)
+def test_stored_limit_lasts_until_its_publisher_replaces_it_or_is_deleted(
+    tmp_path: Path,
+    participant: DomainParticipant,
+    action: str,
+    discovery_timeout_s: float,
+    expected: float,
+) -> None:
+    # Endpoints of one process match and deliver synchronously.
+    topic, path = f"test_{participant.guid.hex}/limit", tmp_path / "limits.json"
+    writers = [create_writer(participant, topic, SpeedLimit) for _ in range(2)]
+
+    def run_adapter(limits_by_index: dict[int, float]) -> float:
+        inputs = InputLimits([topic], path)
+        with patch("qlease_ros2.outputs.DISCOVERY_TIMEOUT_S", discovery_timeout_s):
+            output = SpeedLimitOutput(participant, f"{topic}_output", inputs, 2.0)
+        for index, limit in limits_by_index.items():
+            writers[index].write(SpeedLimit(HEADER, False, limit))
+        assert output.receive_limits() == []
+        with patch("qlease_ros2.state.FINAL_WRITE_TIMEOUT_S", None):
+            inputs.close()
+        return inputs.get_minimum()
+
+    assert run_adapter({0: 1.5, 1: 0.5}) == 0.5
+    assert run_adapter({0: 1.5}) == 0.5
+    if action == "delete":
+        del writers[1]
+    assert run_adapter({0: 1.5, 1: 1.0} if action == "publish" else {0: 1.5}) == expected
 
 
 def test_expected_failure_limit_survives_a_kill_before_its_write(tmp_path: Path) -> None:

@@ -58,6 +58,7 @@ class Subscription(Generic[Message]):
         self.readers = [DataReader(participant, dds_topic, qos) for qos in qos_profiles]
         self._topic = topic
         self._message_type = message_type
+        self._guids_by_handle: dict[int, str] = {}
 
     def take_messages(self) -> list[Message | UndecodableMessage]:
         messages: list[Message | UndecodableMessage] = []
@@ -70,6 +71,18 @@ class Subscription(Generic[Message]):
                 except (ValueError, struct.error) as error:
                     messages.append(UndecodableMessage(f"{self._topic}: cannot decode: {error}"))
         return messages
+
+    def get_publisher_guids(self) -> dict[int, str]:
+        """Return each matched writer's GUID by its handle, which is valid only in this process."""
+        guids = {}
+        for reader in self.readers:
+            for handle in list_matched_handles(reader.get_matched_publications):
+                if handle in self._guids_by_handle:
+                    guids[handle] = self._guids_by_handle[handle]
+                elif (endpoint := reader.get_matched_publication_data(handle)) is not None:
+                    guids[handle] = str(endpoint.key)
+        self._guids_by_handle = guids
+        return guids
 
     def has_publisher(self, message: Message) -> bool:
         """Return whether the writer of `message`, a result of `take_messages`, still exists."""

@@ -3,6 +3,7 @@
 import json
 import logging
 import math
+import time
 from dataclasses import asdict
 
 from cyclonedds.domain import DomainParticipant
@@ -33,6 +34,10 @@ SPEED_LIMIT_REPEAT_INTERVAL_S = 5.0
 # The default period of ROS 2's diagnostic updater.
 STATUS_REPEAT_INTERVAL_S = 1.0
 
+# How long a stored limit waits for the discovery of its publisher. Cyclone DDS announces a
+# participant at least this often by default.
+DISCOVERY_TIMEOUT_S = 30.0
+
 logger = logging.getLogger(__name__)
 
 
@@ -55,10 +60,11 @@ class SpeedLimitOutput:
             for topic in inputs.topics
         }
         self._inputs = inputs
-        # Each publisher's last valid message and limit, by topic and handle. The newest is last.
-        self._sources: dict[str, dict[int, tuple[SpeedLimit, float]]] = {
-            topic: {} for topic in inputs.topics
-        }
+        # Each publisher's last valid limit, by topic and handle. The newest is last.
+        self._sources: dict[str, dict[int, float]] = {topic: {} for topic in inputs.topics}
+        # The stored limits of publishers that have sent nothing since the start, by topic and GUID.
+        self._stored_limits = {topic: inputs.get_publisher_limits(topic) for topic in inputs.topics}
+        self._discovery_deadline = time.monotonic() + DISCOVERY_TIMEOUT_S
         self._errors_by_topic: dict[str, str] = {}
 
     def receive_limits(self) -> list[str]:
@@ -75,14 +81,25 @@ class SpeedLimitOutput:
                 else:
                     self._errors_by_topic.pop(topic, None)
                     sources.pop(handle := get_publication_handle(message), None)
-                    sources[handle] = message, limit
-            # A restarted source has a new handle, and replaces its former limit.
-            for handle, (last_message, _) in list(sources.items())[:-1]:
-                if not subscription.has_publisher(last_message):
-                    del sources[handle]
+                    sources[handle] = limit
             if sources:
-                self._inputs.set_limit(topic, min(value for _, value in sources.values()))
+                self._update_limit(topic, subscription.get_publisher_guids())
         return list(self._errors_by_topic.values())
+
+    def _update_limit(self, topic: str, guids: dict[int, str]) -> None:
+        """Apply the minimum of the newest limit of `topic` and those of its existing publishers."""
+        sources, stored_limits = self._sources[topic], self._stored_limits[topic]
+        # A restarted source has a new handle and GUID, and replaces its former limit.
+        for handle in list(sources)[:-1]:
+            if handle not in guids:
+                del sources[handle]
+        limits = {guids[handle]: limit for handle, limit in sources.items() if handle in guids}
+        is_discovery_complete = time.monotonic() >= self._discovery_deadline
+        for guid in list(stored_limits):
+            if guid in limits or (is_discovery_complete and guid not in guids.values()):
+                del stored_limits[guid]
+        minimum = min([*sources.values(), *stored_limits.values()])
+        self._inputs.set_limit(topic, minimum, stored_limits | limits)
 
     def publish_limit(self, now: float, qlease_limit: float) -> None:
         value = encode_limit(min(qlease_limit, self._inputs.get_minimum()), self._max_speed)

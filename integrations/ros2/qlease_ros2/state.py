@@ -8,7 +8,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 FORMAT_VERSION = 1
@@ -22,14 +22,17 @@ logger = logging.getLogger(__name__)
 
 
 class InputLimits:
-    """The last limit of each input topic in m/s. A topic without a limit has no entry."""
+    """The last limit of each input topic in m/s. A topic without a limit has no entry.
+
+    The key "TOPIC" has the topic's limit, and "TOPIC GUID" that of one of its publishers.
+    """
 
     def __init__(self, topics: Sequence[str], path: Path | None) -> None:
         """Raise OSError or ValueError if `path` is unreadable, misconfigured or malformed."""
         self.topics = topics
         stored = recover_limits(path) if path is not None and path.exists() else {}
         # Replaced and never modified, because the writer thread reads it.
-        self._limits = {topic: limit for topic, limit in stored.items() if topic in topics}
+        self._limits = {key: limit for key, limit in stored.items() if get_topic(key) in topics}
         self._has_changed = threading.Event()
         self._is_closing = False
         self._writer: threading.Thread | None = None
@@ -50,11 +53,24 @@ class InputLimits:
     def get_minimum(self) -> float:
         return min(self._limits.values(), default=math.inf)
 
-    def set_limit(self, topic: str, limit: float) -> None:
+    def get_publisher_limits(self, topic: str) -> dict[str, float]:
+        """Return the limits of the publishers of `topic` by GUID."""
+        return {
+            key.removeprefix(f"{topic} "): limit
+            for key, limit in self._limits.items()
+            if key.startswith(f"{topic} ")
+        }
+
+    def set_limit(
+        self, topic: str, limit: float, limits_by_guid: Mapping[str, float] | None = None
+    ) -> None:
         """Apply `limit` at once. A background thread stores it, so a slow disk delays no check."""
-        if limit != self._limits.get(topic, math.inf):
-            limits = self._limits | {topic: limit}
-            self._limits = {name: value for name, value in limits.items() if value < math.inf}
+        limits = {key: value for key, value in self._limits.items() if get_topic(key) != topic}
+        limits[topic] = limit
+        limits |= {f"{topic} {guid}": value for guid, value in (limits_by_guid or {}).items()}
+        limits = {key: value for key, value in limits.items() if value < math.inf}
+        if limits != self._limits:
+            self._limits = limits
             self._has_changed.set()
 
     def _write_changes(self, path: Path, stored: dict[str, float]) -> None:
@@ -72,6 +88,10 @@ class InputLimits:
                     logged_error = str(error)
                     logger.error("a restart would lose the input limits: %s; retrying", error)
                 time.sleep(WRITE_RETRY_INTERVAL_S)
+
+
+def get_topic(key: str) -> str:
+    return key.partition(" ")[0]
 
 
 def get_temporary_path(path: Path) -> Path:

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Restarts the adapter between the limits of two sources that share a `--limit-input`.
 
 In the control, each source has its own topic.
