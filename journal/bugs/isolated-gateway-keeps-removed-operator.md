@@ -7,4 +7,4 @@
 - **Cause:** Two replicas may lie, so their answers remove no key.
 - **Fix:** None. The gateway [could only refuse all operators](removed-operator-reads-reports.md) in an outage.
 - **Test:** `removed_key_is_not_accepted_after_an_hour_with_two_replicas` in `crates/server/gateway/src/runtime/operator_keys.rs`, expected
-  to fail.
+  to fail. So is `removed_key_is_not_accepted_without_a_fetch_after_2000_ms`, for the 2.5 s.

@@ -9,6 +9,6 @@
   are fresh. A correct replica thus loses its obsolete backlog and is not suspended, as it was by [budgets that expired](../feed-violations.md).
   One that continues is suspended, after under 75 kB in total.
 - **Cost:** One handshake after a backlog of about a dozen versions.
-- **Not covered:** Updates have their own credit, and a frame is charged only when it is complete. So a faulty replica can still send large false updates,
+- **Not covered:** Updates have their own credit, and a frame is charged only when it is complete. So a faulty replica can still send [large false updates](false-updates-fill-uplink.md),
   or flood the uplink without a connection. `docs/protocol/feed.md` states both limits.
 - **Test:** `replica_that_was_silent_cannot_send_a_burst_of_useless_messages` and the test after it in `crates/server/gateway/tests/core/budgets.rs`.

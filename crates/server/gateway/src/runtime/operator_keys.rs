@@ -294,6 +294,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug isolated-gateway-keeps-removed-operator")]
+    fn removed_key_is_not_accepted_without_a_fetch_after_2000_ms() {
+        let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
+        let answers = vec![BTreeSet::from([OPERATOR]); bundle.get_quorum_size()];
+        cache.record_answers(MonotonicTime::ZERO, &bundle, &answers);
+        assert!(cache.keys.contains(&OPERATOR));
+        // The removal commits in between, and only a fetch reveals it.
+        assert!(
+            cache.is_fetch_due(MonotonicTime::from_millis(2000), &OPERATOR),
+            "known bug isolated-gateway-keeps-removed-operator: the cached key is still accepted"
+        );
+    }
+
+    #[test]
     fn removed_key_is_not_accepted_without_a_fetch_after_2500_ms() {
         let (bundle, mut cache) = (TestCluster::new(1).bundle, KeyCache::default());
         let answers = vec![BTreeSet::from([OPERATOR]); bundle.get_quorum_size()];

@@ -9,6 +9,9 @@ use qlease_gateway::FeedError;
 
 use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
 
+/// What the smallest supported uplink, 2 Mbit/s, carries in the 300 ms of a renewal (P5).
+const BURST_SIZE_MAX: usize = 250 * 300;
+
 fn list_suspended(harness: &Harness) -> Vec<u8> {
     ALL.filter(|&replica| harness.gateway.is_feed_suspended(ReplicaId(replica)))
         .collect()
@@ -431,8 +434,6 @@ fn create_backlog() -> (Harness, Vec<FeedMessage>) {
 
 #[test]
 fn replica_that_was_silent_cannot_send_a_burst_of_useless_messages() {
-    /// What the smallest supported uplink, 2 Mbit/s, carries in the 300 ms of a renewal (P5).
-    const BURST_SIZE_MAX: usize = 250 * 300;
     let (mut harness, _) = create_backlog();
     let (message, mut size) = (harness.sign_attestation(0), 0);
     while list_suspended(&harness).is_empty() {
@@ -444,6 +445,43 @@ fn replica_that_was_silent_cannot_send_a_burst_of_useless_messages() {
             harness.gateway.handle_connected(ReplicaId(0));
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug false-updates-fill-uplink")]
+fn replica_that_skipped_an_import_cannot_send_a_burst_of_false_updates() {
+    let mut harness = Harness::with_grants();
+    let import = harness.commit_version(0..0, (40..10_000).map(create_grant));
+    harness.publish_update(1..7, &import);
+    let (mut update, mut size) = (harness.commit_version(0..0, (40..60).map(create_grant)), 0);
+    while list_suspended(&harness).is_empty() && !harness.gateway.must_close_feed(ReplicaId(0)) {
+        update.header.version.0 += 1;
+        size += codec::encode(&update).len();
+        assert!(
+            size <= BURST_SIZE_MAX,
+            "known bug false-updates-fill-uplink: the gateway read {size} bytes"
+        );
+        drop(harness.send_feed_message(0, FeedMessage::Update(update.clone())));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug false-updates-fill-uplink")]
+fn large_frame_with_an_uncommitted_update_closes_its_feed() {
+    let mut harness = Harness::with_grants();
+    let update = Harness::with_grants().commit_version(0..0, (40..40_000).map(create_grant));
+    let (size, mut is_closed) = (codec::encode(&update).len(), false);
+    assert!(size > BURST_SIZE_MAX);
+    drop(harness.send_feed_message(0, FeedMessage::Update(update)));
+    run_steps(&mut harness, 200, |harness| {
+        is_closed |=
+            list_suspended(harness) == [0] || harness.gateway.must_close_feed(ReplicaId(0));
+        harness.send_extensions(u8::from(is_closed)..7);
+    });
+    assert!(
+        is_closed,
+        "known bug false-updates-fill-uplink: the feed is open 10 s after {size} false bytes"
+    );
 }
 
 #[test]
