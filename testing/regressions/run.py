@@ -14,7 +14,8 @@ from pathlib import Path
 DIRECTORY = Path(__file__).resolve().parent
 EXPECTED_FAILURE_MARKER = "# expected-failure"
 TIMEOUT_S = 900
-CORE_COUNT_PER_SCRIPT = 2
+# Most of the time a script waits for its cluster.
+SCRIPT_COUNT_PER_CORE = 0.75
 PRINTED_LOG_SIZE = 6000
 
 
@@ -77,7 +78,7 @@ def run_script(script: Path, program: Path, is_control: bool) -> bool:
 
 
 def main() -> None:
-    job_count = max(1, len(os.sched_getaffinity(0)) // CORE_COUNT_PER_SCRIPT)
+    job_count = max(1, int(len(os.sched_getaffinity(0)) * SCRIPT_COUNT_PER_CORE))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", help="substrings of AREA/NAME; default: all")
     parser.add_argument("--program", type=Path, default=Path("target/release/qlease"))
