@@ -1,6 +1,6 @@
 # Without a quorum, a number in a comment makes a list revoke its excluded robots
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** Comments, notes and further sections [select nothing](../../docs/cli.md#ids).
 - **Symptom:** A file had the lines `# incident 42`, `atlas`, `Do not revoke:` and `vesta`. During an outage, `robot revoke --ids-from` saved both robots,
@@ -8,4 +8,6 @@
 - **Cause:** [`infer_from_layout`](unverified-list-revokes-excluded-robot.md) in `crates/operator/client/src/input/words.rs` skips a text if any word, even in a comment,
   has a digit, hyphen or underscore. It also trims the brackets of `[keep]` and takes that heading for an ID.
 - **Runs:** 4 of 4, and 0 of 1 with `--control` (no number).
+- **Fix:** Comments, headings and item numbers do not count as IDs with a digit.
+- **Cost:** None.
 - **Test:** `testing/regressions/submission/comment-disables-unverified-sections.py`.

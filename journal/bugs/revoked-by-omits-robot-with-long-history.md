@@ -1,6 +1,6 @@
 # `--revoked-by` silently omits robots with more than eight revocations
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `--revoked-by` selects the robots that the revocation covers, a read reflects every acknowledged decision (AG9), and a robot
   that stays revoked is listed (OP21).
@@ -10,5 +10,6 @@
 - **Cause:** the state records eight revocations of a robot. `add_logged_revocations` in the client's `revocations.rs` finds the others in the log,
   but reads at most 200 entries for all robots together. `filter_by_revocation` in `selection.rs` ignores `has_unrecorded`, so it treats an unread
   revocation as absent. `get_revocations` also discards `LogUnavailable`, which should have the same effect; that was not run.
-- **Proposed fix:** read the named decision, and search the histories of its robots for a later lift, as `find_lifted_ids` does. Fail if the log is unavailable.
-- **Test:** `testing/regressions/selection/revoked-by-omits-robot-with-long-history.py`, expected to fail.
+- **Fix:** `--revoked-by` reads those robots' histories back to their last reinstatement, and fails without the log.
+- **Cost:** One read for each revocation of a selectable robot with over eight. `--site` or IDs narrow that.
+- **Test:** `testing/regressions/selection/revoked-by-omits-robot-with-long-history.py`.

@@ -8,7 +8,7 @@
   vars:
     qlease_record: "{{ qlease_recorded['qlease_' + qlease_service] | default({}) }}"
     qlease_has_time_servers: "{{ qlease_record.time_servers | default([]) == qlease_time_servers }}"
-  when: qlease_record != {}
+  when: qlease_record != {} and qlease_is_outdated
 
 - name: Install the package
   ansible.builtin.include_tasks: install_package.yml

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Sends a `relay_datagram` that the agent rejects, and then polls `get_motion` on that connection.
 
 The control's rejected request has an unknown method.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """deploy.yml starts a replica while there is no quorum, and runs again once one more host is back.
 
 The deployment file never changes. The control starts that replica with systemctl.

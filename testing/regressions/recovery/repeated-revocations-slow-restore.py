@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Restores 40 revocations of one robot. --control has one revocation for each of 40 IDs."""
 
 import time

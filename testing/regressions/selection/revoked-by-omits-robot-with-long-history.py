@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Selects by a revocation that is a robot's ninth, and that 200 further entries follow.
 
 In the control it is the robot's eighth.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes IDs without digits during an outage, from a list whose comment has a number.
 
 The control's comment has none.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Imports a Korean label of 95 bytes in Unicode form NFD. The control's file has form NFC."""
 
 import secrets

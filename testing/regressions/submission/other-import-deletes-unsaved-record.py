@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Imports a revocation during an outage, then another file with the same relative path, and resends.
 
 The control's second file has another name.

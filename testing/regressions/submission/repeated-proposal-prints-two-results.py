@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Submits a proposal twice after its approver's removal. The control removes another operator."""
 
 import json

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes IDs without digits, one with a note, during an outage. The control has a quorum."""
 
 import subprocess

@@ -6,13 +6,14 @@ use std::ops::ControlFlow;
 use qlease_core::RobotId;
 use qlease_registry::limits::PAGE_ROBOT_COUNT_MAX;
 use qlease_registry::{
-    Query, QueryResult, Revocation, Revocations, RobotAction, RobotRecord, RobotStatus,
+    DecisionDigest, Query, QueryResult, Revocation, Revocations, RobotAction, RobotRecord,
+    RobotStatus,
 };
 
 use crate::read::read_result;
 use crate::{Client, ClientError};
 
-/// Most log entries that one call reads. Each takes two round trips.
+/// Most log entries that a call without digests reads. Each takes two round trips.
 const LOG_READ_COUNT_MAX: usize = 200;
 
 impl Client {
@@ -20,6 +21,15 @@ impl Client {
     pub async fn get_revocations(
         &self,
         robots: &[(RobotId, RobotRecord)],
+    ) -> Result<Vec<Revocations>, ClientError> {
+        self.get_revocations_including(robots, &[]).await
+    }
+
+    /// Does [`Self::get_revocations`], and fails unless it can tell for each robot whether the changes of `digests` cover it.
+    pub(crate) async fn get_revocations_including(
+        &self,
+        robots: &[(RobotId, RobotRecord)],
+        digests: &[DecisionDigest],
     ) -> Result<Vec<Revocations>, ClientError> {
         let mut revocations = Vec::from_iter(robots.iter().map(|(_, record)| Revocations {
             recorded: Vec::new(),
@@ -36,8 +46,17 @@ impl Client {
                 }
             }
         }
-        match self.add_logged_revocations(robots, &mut revocations).await {
-            Ok(()) | Err(ClientError::LogUnavailable(_)) => Ok(revocations),
+        let read_count_max = if digests.is_empty() {
+            LOG_READ_COUNT_MAX
+        } else {
+            usize::MAX
+        };
+        match self
+            .add_logged_revocations(robots, &mut revocations, read_count_max)
+            .await
+        {
+            Ok(()) => Ok(revocations),
+            Err(ClientError::LogUnavailable(_)) if digests.is_empty() => Ok(revocations),
             Err(error) => Err(error),
         }
     }
@@ -49,6 +68,7 @@ impl Client {
         &self,
         robots: &[(RobotId, RobotRecord)],
         revocations: &mut [Revocations],
+        read_count_max: usize,
     ) -> Result<(), ClientError> {
         let (mut cursors, mut results) = (Vec::new(), BTreeMap::new());
         for ((robot_id, record), revocations) in robots.iter().zip(revocations) {
@@ -57,31 +77,27 @@ impl Client {
                 results.insert(robot_id, (revocations, Vec::new()));
             }
         }
-        self.walk_histories::<()>(
-            cursors,
-            LOG_READ_COUNT_MAX,
-            |entry, change, mut is_complete| {
-                let (revocations, lifted) = results
-                    .get_mut(&change.robot_id)
-                    .expect("each cursor has a result");
-                let (sequence, digest) = (entry.record.sequence, entry.record.digest);
-                match change.action {
-                    RobotAction::Revoke | RobotAction::Block if !lifted.contains(&digest) => {
-                        let revocation = Revocation { sequence, digest };
-                        if let Err(index) = revocations.recorded.binary_search(&revocation) {
-                            revocations.recorded.insert(index, revocation);
-                        }
+        self.walk_histories::<()>(cursors, read_count_max, |entry, change, mut is_complete| {
+            let (revocations, lifted) = results
+                .get_mut(&change.robot_id)
+                .expect("each cursor has a result");
+            let (sequence, digest) = (entry.record.sequence, entry.record.digest);
+            match change.action {
+                RobotAction::Revoke | RobotAction::Block if !lifted.contains(&digest) => {
+                    let revocation = Revocation { sequence, digest };
+                    if let Err(index) = revocations.recorded.binary_search(&revocation) {
+                        revocations.recorded.insert(index, revocation);
                     }
-                    RobotAction::LiftRevocation { digest, .. } => lifted.push(digest),
-                    RobotAction::Enrol { .. }
-                    | RobotAction::Reinstate { .. }
-                    | RobotAction::Release { .. } => is_complete = true,
-                    _ => {}
                 }
-                revocations.has_unrecorded = !is_complete || revocations.recorded.len() != 1;
-                ControlFlow::Continue(!is_complete)
-            },
-        )
+                RobotAction::LiftRevocation { digest, .. } => lifted.push(digest),
+                RobotAction::Enrol { .. }
+                | RobotAction::Reinstate { .. }
+                | RobotAction::Release { .. } => is_complete = true,
+                _ => {}
+            }
+            revocations.has_unrecorded = !is_complete || revocations.recorded.len() != 1;
+            ControlFlow::Continue(!is_complete)
+        })
         .await?;
         Ok(())
     }

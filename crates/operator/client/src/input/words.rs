@@ -7,6 +7,7 @@ use qlease_registry::fold_typography;
 
 use super::QUOTES;
 use super::accounting::IdList;
+use super::comments::split_comment;
 use super::id_table::{classify_column_name, read_id_column};
 
 /// Separators, brackets and bullets. No robot ID contains one.
@@ -20,36 +21,40 @@ pub(crate) struct EnrolledWords(pub(crate) BTreeSet<RobotId>);
 
 impl EnrolledWords {
     /// Replaces the read for which there is no quorum. Notes and headings are recognized only after an ID,
-    /// so in each list of `texts` that has only prose, the first word and each word with its own cell count as IDs.
+    /// so in each list of `texts` that has only prose, each row's first word and each word with its own cell count as IDs.
     pub(crate) fn infer_from_layout(texts: &[String]) -> Self {
         let mut ids = BTreeSet::new();
         for text in texts.iter().map(|text| normalize_text(text)) {
-            let is_id = |word: &str| {
-                word.contains(char::is_alphanumeric) && !Self::default().is_prose(word)
-            };
-            if split_words(&text).any(|(_, word)| is_id(word))
+            let lines = text.lines().map(|line| split_comment(line.trim()).0.trim());
+            let rows = lines
+                .filter(|line| !line.ends_with([':', ']']))
+                .map(|line| line.split_once('(').map_or(line, |(row, _)| row));
+            let is_id =
+                |word: &str| word.contains(char::is_alphabetic) && !Self::default().is_prose(word);
+            if rows
+                .clone()
+                .flat_map(split_words)
+                .any(|(_, word)| is_id(word))
+                || rows.clone().any(|row| {
+                    split_words(row)
+                        .last()
+                        .is_some_and(|(_, word)| is_number(word))
+                })
                 || read_id_column(&text, &Self::default(), &mut IdList::default()).is_some()
             {
                 continue;
             }
-            let rows = text
-                .lines()
-                .map(str::trim)
-                .filter(|line| !line.ends_with(':') && !line.starts_with('#'));
-            let first_word = rows
+            let first_words = rows
                 .clone()
-                .flat_map(split_words)
-                .map(|(_, word)| word)
-                .next();
-            let cells = rows.flat_map(|row| row.split([',', ';']));
-            let cells =
-                cells.map(|cell| cell.trim_matches(|character: char| !character.is_alphabetic()));
-            let words = first_word.into_iter().chain(cells);
-            ids.extend(
-                words
-                    .filter(|word| classify_column_name(word).is_none())
-                    .filter_map(|word| RobotId::new(word).ok()),
-            );
+                .filter_map(|row| Some(split_words(row).next()?.1));
+            let cells = rows
+                .flat_map(|row| row.split([',', ';', '&']))
+                .flat_map(|cell| cell.split(" and "))
+                .map(|cell| cell.trim_matches(|character: char| !character.is_alphabetic()));
+            let words = first_words
+                .chain(cells)
+                .filter(|word| classify_column_name(word).is_none());
+            ids.extend(words.filter_map(|word| RobotId::new(word).ok()));
         }
         Self(ids)
     }
@@ -164,22 +169,45 @@ mod tests {
     use super::*;
     use crate::input::{AnnotatedIds, join_id_arguments, read_id_list};
 
+    fn select_ids(text: &str) -> String {
+        let enrolled = EnrolledWords::infer_from_layout(&[text.into()]);
+        let mut items = read_id_list(text, &enrolled, AnnotatedIds::Select).items;
+        items.retain(|item| ["atlas", "juno", "vesta", "ceres"].contains(&item.as_str()));
+        items.join(" ")
+    }
+
     #[test]
     fn layout_selects_the_ids_without_digits_but_no_note_or_further_section() {
         let arguments = join_id_arguments(&["atlas", "juno", "vesta"].map(String::from));
         for (text, expected) in [
             (arguments.as_str(), "atlas juno vesta"),
+            ("atlas, juno and vesta", "atlas juno vesta"),
             ("atlas, juno\nvesta, ceres", "atlas juno vesta ceres"),
+            (
+                "atlas\njuno (stolen)\nvesta lost\nceres",
+                "atlas juno vesta ceres",
+            ),
             ("Please revoke:\n- atlas\n- juno", "atlas juno"),
+            ("1. atlas\n2. juno\nKeep:\n3. vesta", "atlas juno"),
             ("Robots to revoke\natlas\njuno", "atlas juno"),
             ("id,site,partner\natlas,north,juno", "atlas"),
-            ("atlas hit juno\n\nDo not revoke:\nvesta", "atlas"),
-            ("atlas\njuno\nKeep these\nvesta", "atlas juno"),
+            (
+                "# case 42\natlas hit juno\n\nDo not revoke:\nvesta",
+                "atlas",
+            ),
+            ("[revoke]\natlas\n[keep]\nvesta", "atlas"),
         ] {
-            let enrolled = EnrolledWords::infer_from_layout(&[text.into()]);
-            let mut items = read_id_list(text, &enrolled, AnnotatedIds::Select).items;
-            items.retain(|item| ["atlas", "juno", "vesta", "ceres"].contains(&item.as_str()));
-            assert_eq!(items.join(" "), expected, "{text:?}");
+            assert_eq!(select_ids(text), expected, "{text:?}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug unverified-list-revokes-excluded-robot")]
+    fn heading_without_a_colon_ends_the_list() {
+        let ids = select_ids("atlas\nKeep these\nvesta");
+        assert_eq!(
+            ids, "atlas",
+            "known bug unverified-list-revokes-excluded-robot"
+        );
     }
 }

@@ -313,6 +313,10 @@ impl Header {
                 .then(|| {
                     parse_labels(self.get_cell(record, Column::Labels))
                         .map(compose_labels)
+                        // Labels can exceed their size limit only while decomposed.
+                        .or_else(|_| {
+                            parse_labels(&compose_text(self.get_cell(record, Column::Labels)))
+                        })
                         .map_err(|error| format!("column labels: {error}"))
                 })
                 .transpose()?,

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_core::{Digest, ReplicaId, RobotId, SiteId};
 use qlease_registry::limits::REASON_SIZE_MAX;
+use qlease_registry::limits::RECORDED_REVOCATION_COUNT_MAX;
 use qlease_registry::{
     Command, Decision, EntryError, Outcome, RobotAction, RobotChange, RobotFilter, RobotRecord,
     RobotStatus,
@@ -334,20 +335,37 @@ fn check_outcomes(decision: &Decision, outcomes: &[Outcome]) -> Result<(), Resto
     Ok(())
 }
 
-/// Groups the removals, each with its changes, so that those of one stage share no robot and each
-/// robot's removals keep their order.
+/// Groups the removals, each with its changes, so that each robot's removals keep their order. Only its
+/// consecutive revocations beyond those that the state records share a stage.
 fn group_into_stages(
     changes_by_removal: BTreeMap<&Removal, Vec<RobotChange>>,
 ) -> Vec<Vec<(&Removal, Vec<RobotChange>)>> {
-    let mut next_stage_indexes: BTreeMap<RobotId, usize> = BTreeMap::new();
+    #[derive(Default)]
+    struct Position {
+        next_stage_index: usize,
+        block_count: usize,
+        has_shared_stage: bool,
+    }
+    let mut positions: BTreeMap<RobotId, Position> = BTreeMap::new();
     let mut stages = Vec::new();
     for (removal, changes) in changes_by_removal {
-        let robot_ids = changes.iter().map(|change| &change.robot_id);
-        let indexes = robot_ids
-            .clone()
-            .filter_map(|id| next_stage_indexes.get(id));
-        let index = indexes.max().copied().unwrap_or(0);
-        next_stage_indexes.extend(robot_ids.map(|id| (id.clone(), index + 1)));
+        let only_blocks = changes
+            .iter()
+            .all(|change| change.action == RobotAction::Block);
+        let indexes = (changes
+            .iter()
+            .filter_map(|change| positions.get(&change.robot_id)))
+        .map(|position| {
+            position.next_stage_index - usize::from(only_blocks && position.has_shared_stage)
+        });
+        let index = indexes.max().unwrap_or(0);
+        for robot_id in BTreeSet::from_iter(changes.iter().map(|change| &change.robot_id)) {
+            let position = positions.entry(robot_id.clone()).or_default();
+            position.next_stage_index = index + 1;
+            position.block_count += usize::from(only_blocks);
+            position.has_shared_stage =
+                only_blocks && position.block_count > RECORDED_REVOCATION_COUNT_MAX;
+        }
         stages.resize_with(stages.len().max(index + 1), Vec::new);
         stages[index].push((removal, changes));
     }

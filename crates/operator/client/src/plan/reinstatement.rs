@@ -81,7 +81,9 @@ impl Client {
         selector: &Selector,
         plan: &mut ChangePlan,
     ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
-        let robot_revocations = self.get_revocations(&robots).await?;
+        let robot_revocations = self
+            .get_revocations_including(&robots, &selector.revoked_by)
+            .await?;
         let lifted_digests = self
             .expand_to_changes(&selector.revoked_by, &robot_revocations)
             .await?;

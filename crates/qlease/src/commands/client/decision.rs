@@ -140,7 +140,10 @@ async fn submit_proposal(
         session.submit_decision(&signed),
         session.client.get_configuration()
     );
-    let (Err(_), Ok(configuration)) = (&result, configuration) else {
+    let is_undecided = result
+        .as_ref()
+        .is_err_and(crate::exit_code::is_unacknowledged);
+    let (true, Ok(configuration)) = (is_undecided, configuration) else {
         return result;
     };
     let approval_count = signed.approvals.len();

@@ -163,6 +163,7 @@ async fn serve_connection(
             line = lines.next() => {
                 // After a decoding error, the stream of lines ends.
                 let Some(line) = line else { return Ok(()) };
+                let is_relaying = relayed_socket.is_some();
                 let response = line
                     .map_err(|error| format!("expected a UTF-8 line of at most {REQUEST_SIZE_MAX} bytes: {error}"))
                     .and_then(|line| parse_request(agent, &line))
@@ -172,6 +173,9 @@ async fn serve_connection(
                     })
                     .and_then(|request| agent.handle_request(read_monotonic_time(), connection, request))
                     .unwrap_or_else(Response::Error);
+                if !is_relaying && matches!(response, Response::Error(_)) {
+                    relayed_socket = None;
+                }
                 if let Response::Update(state) = &response {
                     sent_state = Some(Arc::new(state.clone()));
                 }

@@ -45,10 +45,12 @@ pub async fn import_robots(
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let path = &arguments.file;
-    let inventory = parse_inventory(&read_file(path, CSV_SIZE_MAX)?)
-        .with_context(|| path.display().to_string())?;
+    let bytes = read_file(path, CSV_SIZE_MAX)?;
+    let inventory = parse_inventory(&bytes).with_context(|| path.display().to_string())?;
     let can_remove_trust = arguments.update && !arguments.dry_run;
-    let (mut has_unsaved_removal, request) = (can_remove_trust, path.to_string_lossy());
+    let request = Digest::compute("qlease/import", &&bytes[..]).to_string();
+    drop(bytes);
+    let mut has_unsaved_removal = can_remove_trust;
     match import_inventory(inventory, &mut has_unsaved_removal, arguments, session).await {
         Err(error) if has_unsaved_removal => Err(record_unsaved_removal(error, &request, session)),
         result => {
