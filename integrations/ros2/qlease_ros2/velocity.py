@@ -87,6 +87,10 @@ class CommandPublisher:
         twist = Twist() if self.is_expired(age_s) else get_twist(command)
         self.publish_twist(command, self._clamp.handle_command(now - age_s, twist, limit))
 
+    def forget_command(self) -> None:
+        """Publish no correction of the last command, which another publisher has replaced."""
+        self._clamp = CommandClamp(self._timeout_s)
+
     def is_expired(self, age_s: float) -> bool:
         return age_s >= self._timeout_s
 
@@ -199,6 +203,8 @@ class VelocityOutput:
         newest = {}
         for topic, type_name in sorted(waiting, key=lambda key: get_source_time(waiting[key])):
             command = waiting[topic, type_name]
+            if type_name in newest and topic != self._input_topic:
+                self._output.forget_command()
             newest[type_name] = topic, command
             if isinstance(command, UndecodableMessage):
                 self._errors_by_topic[topic] = command.error

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Publishes a stop on both command topics during a pause of the adapter, and then lowers the limit.
 
 The control does not pause the adapter.
