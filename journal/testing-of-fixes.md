@@ -131,11 +131,42 @@ Four weakened tests are strict again:
 | One handshake permit beside two hung replicas | [Fixed](bugs/hung-replicas-delay-key-removal.md) |
 | The response budget of a replica that crashes repeatedly | [At most 0.65 s slower after 60 crashes](bugs/peer-rereads-whole-log.md), so unchanged |
 
+## Commit 99b1cc2
+
+| Part | Runs without a find |
+|---|---|
+| Core | Five recorded histories with 1,679 decisions, 313,070 trusting verdicts and 19 replacements, each round with two faulty replicas. One alarm of the checker, about the tester's own rejected revocation, was not inspected. |
+| An aged cluster | 11,700 blocks with 44,046 revocations under crashes and power losses, across the start of pruning, and an audit log of 1.1 GB |
+| Operator tools | 3,484 commands under 91 faults, 138 backups and 41 restores |
+| Robots and connectors | 123,000 trusting answers under 178 faults, the latest 1.87 s after an acknowledgement |
+
+These four testers found 27 bugs. The simulation passed 16,000 seeds from 6,000,000. `cargo test --workspace` passed on two shared cores in 33 minutes.
+
+## The fixes after 99b1cc2
+
+Six testers found 12 bugs, each caused or left by a fix. Four upgrades from 0.3.0 under load lost none of 983 decisions.
+
+- The feed fixes got four short runs. The reconnection of a feed with a backlog (2d8a0b5) and the larger snapshots (3df0f0e) were only read.
+- So were the restore and offline backup fixes (dd027b7, 5eaddd9), and 8d49d35, 73e8623 and 99a30b8 beyond their own scripts.
+- No tester has seen c310850, or the fixes of those 12 bugs and of the aged cluster's two.
+- `replica_that_was_silent_cannot_send_a_burst_of_useless_messages` does not count the handshakes of reconnections, and the simulation would miss a loop of them.
+
 ## Leads that nobody has run
 
-- During a large read at 2 Mbit/s, single revocations in the console took 21 s, without the documented 504 after 10 s.
-- The scenario `overload` now leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%.
-
-- The zone table needs four signers with a connected feed. Two lying replicas and two suspended feeds might withhold it.
-
-- A replica that floods only by UDP is no longer suspended. With `flood_messages`, `testing/links/run flood` gave 1.52 to 1.58 times the traffic on loaded cores, against a limit of 1.5 and 1.36 for 0.3.0.
+| Part | Lead |
+|---|---|
+| Feeds | The zone table needs four signers with a connected feed. Two lying replicas and two suspended feeds might withhold it. |
+| | Two crashes just before `discard_backlog` closes a feed could leave four feeds, and `discard_savings` could get a slow correct replica suspended. |
+| | `read_updates` does not limit removals, and its answer is exempt from the budget. Its headers count as recent, so robots may be sent many. |
+| | A faulty replica can send a partial frame on an idle connection, and `snapshot_request_count` survives a disconnection. |
+| | Gateways logged invalid preimages, invalid signatures and exceeded datagram budgets of correct replicas, in runs with faults. |
+| | After 1 s, `collect_answers` stops at the third key list, which may be outdated. |
+| Operator tools | During a large read at 2 Mbit/s, single revocations in the console took 21 s, without the documented 504 after 10 s. |
+| | `recover.yml` gives a cluster with `fn-dsa-512` the default signature suite. |
+| | The playbook's port guard passes if a published host is outside the inventory, even a dead one. |
+| | An offline backup does not combine directories that are damaged at different entries. |
+| | A resend of 1,560 committed decisions took 208 s. |
+| Robots | The scenario `overload` leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%. |
+| | A ROS 2 stop from a host whose clock lags loses to an older command that waits with it. |
+| | A robot that was revoked long ago counts as an uncovered witness, and a retired one never does. |
+| | After a backward step of over 2 s, a restarted agent may accept replayed leases from before it. |
