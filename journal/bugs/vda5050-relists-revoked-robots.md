@@ -7,7 +7,7 @@
 - **Cause:** A revocation's log entry names no site, so the bridge listed its revoked robots again, from every replica. Its child did the same
   during a long read of the log. A single revocation in the same poll counted as part of the bulk change.
 - **Fix:** The bridge lists only if the bulk change names a robot that is in its site list, or was reported in its site. The child reads the
-  records of small decisions even beside a bulk one. If the site has over 50 revoked robots and their first page takes over 0.2 s, the child
+  records of small decisions even beside a bulk one. If the site has over 50 revoked robots ([now 100](vda5050-import-delays-pause.md)) and their first page takes over 0.2 s, the child
   gives the log 8 s before it lists them. After a label change and a revocation of 1,000 robots at 0.5 Mbit/s, the delay was 1.2 s, with
   0.22 MB. Before, the revocation alone gave 8.9 to 11.6 s, with 0.9 to 1.2 MB, in three runs.
 - **Cost:** A pause still waits for the bulk entry itself. In such a site on a slow link, a replica that trickles the log adds up to 8 s.
