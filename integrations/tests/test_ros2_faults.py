@@ -171,6 +171,44 @@ def test_stored_limit_lasts_until_its_publisher_replaces_it_or_is_deleted(
     assert run_adapter({0: 1.5, 1: 1.0} if action == "publish" else {0: 1.5}) == expected
 
 
+@pytest.mark.parametrize(
+    ("limits", "deleted_count", "discovery_timeout_s", "expected"),
+    [
+        ([0.5, 0.0], 1, 0, math.inf),
+        ([0.5, 1.5], 2, 0, 1.5),
+        ([0.5, 0.0], 1, math.inf, 0.5),
+        ([0.5, 0.0], 0, 0, 0.5),
+        ([0.0, 0.5], 2, 0, 0.5),
+    ],
+)
+def test_superseded_limit_of_a_deleted_publisher_expires_without_a_new_message(
+    tmp_path: Path,
+    participant: DomainParticipant,
+    limits: list[float],
+    deleted_count: int,
+    discovery_timeout_s: float,
+    expected: float,
+) -> None:
+    topic, path = f"test_{participant.guid.hex}/limit", tmp_path / "limits.json"
+    writers = [create_writer(participant, topic, SpeedLimit) for _ in limits]
+    inputs = InputLimits([topic], path)
+    output = SpeedLimitOutput(participant, f"{topic}_output", inputs, 2.0)
+    for index, limit in enumerate(limits):
+        writers[index].write(SpeedLimit(HEADER, False, limit))
+    assert output.receive_limits() == []
+    assert inputs.get_minimum() == 0.5
+    with patch("qlease_ros2.state.FINAL_WRITE_TIMEOUT_S", None):
+        inputs.close()
+
+    del writers[:deleted_count]
+    inputs = InputLimits([topic], path)
+    with patch("qlease_ros2.outputs.DISCOVERY_TIMEOUT_S", discovery_timeout_s):
+        output = SpeedLimitOutput(participant, f"{topic}_output", inputs, 2.0)
+    assert output.receive_limits() == []
+    inputs.close()
+    assert inputs.get_minimum() == expected
+
+
 def test_expected_failure_limit_survives_a_kill_before_its_write(tmp_path: Path) -> None:
     path = tmp_path / "limits.json"
     kill_during_write(path, "json.dump")

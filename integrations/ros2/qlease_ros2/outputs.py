@@ -82,7 +82,7 @@ class SpeedLimitOutput:
                     self._errors_by_topic.pop(topic, None)
                     sources.pop(handle := get_publication_handle(message), None)
                     sources[handle] = limit
-            if sources:
+            if sources or self._stored_limits[topic]:
                 self._update_limit(topic, subscription.get_publisher_guids())
         return list(self._errors_by_topic.values())
 
@@ -98,8 +98,8 @@ class SpeedLimitOutput:
         for guid in list(stored_limits):
             if guid in limits or (is_discovery_complete and guid not in guids.values()):
                 del stored_limits[guid]
-        minimum = min([*sources.values(), *stored_limits.values()])
-        self._inputs.set_limit(topic, minimum, stored_limits | limits)
+        newest_limit = next(reversed(sources.values()), self._inputs.get_newest_limit(topic))
+        self._inputs.set_limit(topic, newest_limit, stored_limits | limits)
 
     def publish_limit(self, now: float, qlease_limit: float) -> None:
         value = encode_limit(min(qlease_limit, self._inputs.get_minimum()), self._max_speed)

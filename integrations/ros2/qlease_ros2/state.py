@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 class InputLimits:
     """The last limit of each input topic in m/s. A topic without a limit has no entry.
 
-    The key "TOPIC" has the topic's limit, and "TOPIC GUID" that of one of its publishers.
+    The key "TOPIC" has the topic's newest limit, and "TOPIC GUID" that of one of its publishers.
     """
 
     def __init__(self, topics: Sequence[str], path: Path | None) -> None:
@@ -52,6 +52,9 @@ class InputLimits:
 
     def get_minimum(self) -> float:
         return min(self._limits.values(), default=math.inf)
+
+    def get_newest_limit(self, topic: str) -> float:
+        return self._limits.get(topic, math.inf)
 
     def get_publisher_limits(self, topic: str) -> dict[str, float]:
         """Return the limits of the publishers of `topic` by GUID."""
