@@ -41,3 +41,17 @@ The same comparison with 81485e9. In the starred runs, the host withheld process
 | Violations | 0 | 0 |
 
 The one undisturbed run of 81485e9 shows no cost beyond that of 6f661e6.
+
+## Commit cd365a2
+
+The host disturbed none of these runs.
+
+| Figure | 0.3.0 | With the fixes |
+|---|---|---|
+| The worst site's renewal p99, ms | 88.1, 88.6, 87.0 | 86.0, 85.0, 83.5 |
+| Acknowledgement p99, ms | 1,073 in each | 1,073 in each |
+| Robot CPU in the site `north`, µs/s | 211, 214, 210 | 247, 245, 244 |
+| Server CPU, µs per renewal | 663, 717, 670 | 815, 799, 790 |
+| Violations | 0 | 0 |
+
+The medians of robot and server CPU are 16% and 19% above those of 0.3.0.
