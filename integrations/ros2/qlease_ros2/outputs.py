@@ -65,7 +65,11 @@ class SpeedLimitOutput:
         # The stored limits of publishers that have sent nothing since the start, by topic and GUID.
         self._stored_limits = {topic: inputs.get_publisher_limits(topic) for topic in inputs.topics}
         self._discovery_deadline = time.monotonic() + DISCOVERY_TIMEOUT_S
-        self._errors_by_topic: dict[str, str] = {}
+        self._errors_by_topic = {
+            topic: f"{topic}: no limit since the start, and --state-file could not be written"
+            for topic in inputs.topics
+            if inputs.may_be_outdated
+        }
 
     def receive_limits(self) -> list[str]:
         """Return an error for each input whose last message is malformed. Its old limit stays."""

@@ -35,9 +35,10 @@ class InputLimits:
         self._limits = {key: limit for key, limit in stored.items() if get_topic(key) in topics}
         self._has_changed = threading.Event()
         self._is_closing = False
+        # The previous run may not have stored its last limits either.
+        self.may_be_outdated = path is not None and not check_writable(path, self._limits)
         self._writer: threading.Thread | None = None
         if path is not None:
-            check_writable(path, self._limits)
             self._writer = threading.Thread(
                 target=self._write_changes, args=(path, self._limits), daemon=True
             )
@@ -110,8 +111,8 @@ def recover_limits(path: Path) -> dict[str, float]:
     return limits
 
 
-def check_writable(path: Path, limits: dict[str, float]) -> None:
-    """Raise OSError for a wrong `path`. A full or failed disk must not prevent a start."""
+def check_writable(path: Path, limits: dict[str, float]) -> bool:
+    """Return False for a full or failed disk, and raise OSError for a wrong `path`."""
     try:
         write_limits(path, limits)
     except OSError as error:
@@ -120,6 +121,8 @@ def check_writable(path: Path, limits: dict[str, float]) -> None:
         if not (is_full or has_failed):
             raise
         logger.error("a restart would lose changes of the input limits: %s", error)
+        return False
+    return True
 
 
 def write_limits(path: Path, limits: dict[str, float]) -> None:

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Fills the state file's disk, publishes a limit, and restarts the adapter with SIGTERM.
 
 The control has free space.
