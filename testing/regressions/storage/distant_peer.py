@@ -48,6 +48,8 @@ def check_restart(cluster: Cluster, round_trip_s: float) -> tuple[bool, str]:
     config_file, port = Path("replica-0/replica.toml"), cluster.network.get_port(0, 1)
     config_file.write_text(config_file.read_text().replace(f":{port}", f":{PROXY_PORT}"))
     cluster.stop_replicas([0, 5, 6])
+    # Otherwise the connection that replica 1 opens bypasses the delay.
+    cluster.network.block_links([0], [1])
     cluster.start_replicas([0])
     if poll_until(lambda: cluster.get_ready_count() == 5, READY_TIMEOUT_S):
         return False, "five replicas are ready"
