@@ -1,6 +1,7 @@
 # Under rules version 4, the command line of 0.3.0 reports a lost quorum
 
-- **Found by** a model that wrote none of the code.
+- **Status:** open during the upgrade from 0.3.0
+- **Found by:** a model that wrote none of the code.
 - **Promise:** exit code 5 means that a read had no quorum or a change was not sent; the cause names the replicas' state.
 - **Symptom:** against seven ready replicas with rules version 4, the command line of 0.3.0 fails after 10 s with
   "no quorum within 10s; replica 0, 1, 2, 3, 4, 5, 6: no response" in `backup create`, `audit list` and
@@ -11,5 +12,4 @@
 - **Fix:** none is possible in a released client. Step 2 of the upgrade procedure puts command lines, consoles and backup jobs before
   the replicas, and quotes the error.
 - **Runs:** 2 of 2 with rules version 4, and 0 of 1 against replicas of 0.3.0.
-- **Script:** none in the repository, because it needs the programs of 0.3.0.
-- Status: a limit of the upgrade from 0.3.0
+- **Test:** `testing/regressions/reports/earlier-client-reports-no-quorum.py`, expected to fail.

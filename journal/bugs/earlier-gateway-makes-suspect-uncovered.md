@@ -1,6 +1,7 @@
 # With a gateway of 0.3.0, every contact list warns of a gap in the suspect's reports
 
-- **Found by** a model that wrote none of the code.
+- **Status:** open during the upgrade from 0.3.0
+- **Found by:** a model that wrote none of the code.
 - **Promise:** the answer says whose reports do not cover the whole period (`docs/exposure.md`).
 - **Symptom:** the suspect's agent ran throughout, and its report supplied the only contact. `robot explain --contacts` still
   lists the suspect in `uncovered_robots`, and warns that its reports do not cover the period. This lasts from the upgrade
@@ -10,5 +11,4 @@
 - **Fix:** none; an old gateway does not tell the coverage, so the warning is the safe answer. Step 4 of the upgrade
   procedure mentions it.
 - **Runs:** 2 of 2 with a gateway of 0.3.0, and 0 of 1 with a new one.
-- **Script:** none in the repository, because it needs the programs of 0.3.0.
-- Status: a limit of the upgrade from 0.3.0
+- **Test:** `testing/regressions/reports/earlier-gateway-makes-suspect-uncovered.py`, expected to fail.

@@ -12,6 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "submission"))
 from submission_harness import (
     CONFIG,
     OPENER,
+    QLEASE,
     call_api,
     format_addresses,
     run_qlease,
@@ -52,7 +53,7 @@ def publish_gateways(*addresses, site="north", check=True):
 class Gateway:
     """Registers and starts a gateway at 127.0.0.(index + 1):7500."""
 
-    def __init__(self, index, site="north", first_replica_port=7400):
+    def __init__(self, index, site="north", first_replica_port=7400, program=QLEASE):
         name = f"{site}-{index}"
         self.address, self.monitoring_address = (
             f"127.0.0.{index + 1}:7500",
@@ -66,7 +67,7 @@ class Gateway:
             f"replica_addresses = {format_addresses(first_replica_port)}\n"
             f'trust_bundle_file = "cluster/trust-bundle.toml"\nkey_file = "{name}/gateway.key"\n'
         )
-        self.process = start_qlease(f"gateway --config {self.config_file}")
+        self.process = start_qlease(f"gateway --config {self.config_file}", program=program)
         assert wait_until(lambda: self.open_endpoint("readyz")), f"gateway {name} is not ready"
 
     def open_endpoint(self, path):

@@ -23,9 +23,9 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 processes, mount_points = [], []
 
 
-def run_qlease(arguments, config=CONFIG, check=True):
+def run_qlease(arguments, config=CONFIG, check=True, program=QLEASE):
     result = subprocess.run(
-        [QLEASE, *arguments.split()],
+        [program, *arguments.split()],
         env={**os.environ, "QLEASE_CONFIG": config},
         stdin=subprocess.DEVNULL,
         capture_output=True,
