@@ -7,6 +7,6 @@
   When the limit fell within the command timeout, the adapter published 0.3 m/s on `cmd_vel`.
 - **Cause:** `_take_commands` in `integrations/ros2/qlease_ros2/velocity.py` keeps one command per type. The stop on `cmd_vel_unclamped`
   never reaches the clamp of `cmd_vel`, which later corrects the command before it. [The ordering of commands](ros2-older-command-follows-stop.md) introduced this.
-- **Fix:** When a newer command on `cmd_vel` replaces a waiting one, the adapter no longer corrects its own last command there.
+- **Fix:** When a command on `cmd_vel` replaces a waiting one, the adapter no longer corrects its own last command there.
 - **Cost:** None.
 - **Test:** `testing/regressions/clients/ros2-correction-repeats-stopped-command.py`.

@@ -7,5 +7,6 @@
   first, and so would move until the command's timeout.
 - **Cause:** `forward_commands` in `integrations/ros2/qlease_ros2/velocity.py` forwarded waiting commands in the order of its subscriptions.
 - **Fix:** It drains all readers, and forwards the command of each type with the newest DDS source time.
-- **Cost:** Commands from different hosts that wait together are ordered by those hosts' clocks.
+- **Cost:** Commands from different hosts that wait together were ordered by those hosts' clocks, which
+  [could drop a stop](ros2-lagging-clock-drops-stop.md). The adapter now forwards the slower command.
 - **Test:** `testing/regressions/clients/ros2-older-command-follows-stop.py`.

@@ -37,11 +37,12 @@ COMMAND_READER_QOS = Qos(Policy.IgnoreLocal.Participant, base=BEST_EFFORT_QOS)
 TAKE_PASS_COUNT_MAX = 4
 
 
-def get_source_time(command: Command | UndecodableMessage) -> float:
-    """Return the publisher's time in ns. An undecodable command has none, and counts as newest."""
+def compute_speeds(command: Command | UndecodableMessage) -> tuple[float, ...]:
+    """Return the linear and the angular speed. An undecodable or non-finite command is a stop."""
     if isinstance(command, UndecodableMessage):
-        return math.inf
-    return int(vars(command)["sample_info"].source_timestamp)
+        return 0, 0
+    twist = clamp_twist(get_twist(command), math.inf)
+    return tuple(math.hypot(item.x, item.y, item.z) for item in (twist.linear, twist.angular))
 
 
 def get_twist(command: Command) -> Twist:
@@ -188,7 +189,7 @@ class VelocityOutput:
             time.sleep(timeout_s)
 
     def _take_commands(self) -> dict[str, tuple[str, Command | UndecodableMessage]]:
-        """Return the newest waiting command of each type name, with its topic."""
+        """Return the slowest waiting command of each type name, with its topic."""
         waiting: dict[tuple[str, str], Command | UndecodableMessage] = {}
         # An older command can reach one reader between its take and that of the next reader.
         for _ in range(TAKE_PASS_COUNT_MAX):
@@ -200,17 +201,19 @@ class VelocityOutput:
             if not taken:
                 break
             waiting |= taken
-        newest = {}
-        for topic, type_name in sorted(waiting, key=lambda key: get_source_time(waiting[key])):
+        # The order of two topics' commands is unknown, because their publishers' clocks can differ.
+        keys = sorted(waiting, key=lambda key: compute_speeds(waiting[key]), reverse=True)
+        slowest = {}
+        for topic, type_name in keys:
             command = waiting[topic, type_name]
-            if type_name in newest and topic != self._input_topic:
+            if type_name in slowest and topic != self._input_topic:
                 self._output.forget_command()
-            newest[type_name] = topic, command
+            slowest[type_name] = topic, command
             if isinstance(command, UndecodableMessage):
                 self._errors_by_topic[topic] = command.error
             else:
                 self._errors_by_topic.pop(topic, None)
-        return newest
+        return slowest
 
     def _create_endpoints(self, topic: str, type_name: str) -> None:
         command_type = self._types_by_name[type_name]
