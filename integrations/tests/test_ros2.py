@@ -53,6 +53,13 @@ LOOPBACK_CONFIG = """<CycloneDDS><Domain>
 </Domain></CycloneDDS>"""
 
 
+class MessageReader(DataReader):
+    """Omits each `InvalidSample`, which has no data and reports that a writer has ended."""
+
+    def take(self, count_max: int = 1) -> list:
+        return [sample for sample in super().take(count_max) if sample.sample_info.valid_data]
+
+
 @pytest.fixture
 def participant(workspace: Workspace, monkeypatch: pytest.MonkeyPatch) -> DomainParticipant:
     workspace.environment |= {
@@ -103,7 +110,7 @@ def test_input_limit_survives_a_restart_of_the_adapter(
     _, adapter = start_adapter(workspace, *options, "--limit-output=before")
     writer = DataWriter(participant, create_topic(participant, "filter_limit", SpeedLimit), QOS)
     before, after = (
-        DataReader(participant, create_topic(participant, name, SpeedLimit), QOS)
+        MessageReader(participant, create_topic(participant, name, SpeedLimit), QOS)
         for name in ("before", "after")
     )
 
@@ -127,7 +134,7 @@ def test_input_limit_applies_with_any_publisher_qos(
     writer = DataWriter(
         participant, create_topic(participant, "filter_limit", SpeedLimit), Qos(policy, base=QOS)
     )
-    reader = DataReader(participant, create_topic(participant, "speed_limit", SpeedLimit), QOS)
+    reader = MessageReader(participant, create_topic(participant, "speed_limit", SpeedLimit), QOS)
     message = SpeedLimit(HEADER, False, 0.5)
     writer.write(message)
     state_file = workspace.directory / "limits.json"
@@ -164,7 +171,7 @@ def test_commands_are_clamped_when_the_agent_freezes(
     writer = DataWriter(
         participant, create_topic(participant, "cmd_vel_unclamped", message_type), QOS
     )
-    reader = DataReader(participant, create_topic(participant, "cmd_vel", message_type), QOS)
+    reader = MessageReader(participant, create_topic(participant, "cmd_vel", message_type), QOS)
 
     def create_command(speed: float) -> Twist | TwistStamped:
         twist = Twist(Vector3(x=speed), Vector3(z=speed / 2))
@@ -189,7 +196,7 @@ def create_writer(
 
 def create_reader(participant: DomainParticipant, topic: str, message_type: type) -> DataReader:
     qos = Qos(Policy.History.KeepAll, base=QOS)
-    return DataReader(participant, create_topic(participant, topic, message_type), qos)
+    return MessageReader(participant, create_topic(participant, topic, message_type), qos)
 
 
 def wait_for_speed(writer: DataWriter, reader: DataReader, expected_speed: float) -> None:
@@ -302,6 +309,16 @@ def test_subscriber_that_matches_during_the_query_gets_the_state(
     with patch.object(DataWriter, "get_matched_subscriptions", side_effect=[IndexError, [1]]):
         publisher.publish_state(0, None, lambda: String("text"))
     assert reader.take() == [String("text")]
+
+
+def test_reader_returns_no_sample_for_a_deleted_writer(participant: DomainParticipant) -> None:
+    # Endpoints of one process match synchronously.
+    reader = create_reader(participant, "deleted", String)
+    writer = create_writer(participant, "deleted", String)
+    writer.write(String("text"))
+    assert reader.take() == [String("text")]
+    del writer
+    assert reader.take() == []
 
 
 def test_status_names_what_is_not_checked() -> None:
