@@ -17,6 +17,12 @@
   gather_facts: false
   vars:
     qlease_service: replica
+    # New keys need the signature suite of the existing cluster, or of the one that recover.yml replaces.
+    qlease_suite_bundle_file: >-
+      {{ qlease_directory + '/trust-bundle.toml' if qlease_has_bundle else qlease_lost_bundle_file if qlease_backup_options is defined else '' }}
+    qlease_keygen_options: >-
+      {{ lookup('file', qlease_suite_bundle_file) | regex_findall('(?m)^suite = "(.+)"') | map('regex_replace', '^', '--suite=') | list
+         if qlease_suite_bundle_file else [] }}
   tasks:
     - name: Generate the keys
       ansible.builtin.include_tasks: tasks/keys.yml

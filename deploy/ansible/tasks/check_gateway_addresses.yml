@@ -8,12 +8,12 @@
   become: false
   run_once: true
 
-# A robot learns a new address only at a known one. A gateway on a host outside the inventory keeps running.
+# A robot learns a new address only at a known one. A published host outside the inventory may be dead.
 - name: Refuse to change the port of every published gateway of a site
   ansible.builtin.assert:
     that: >-
       qlease_published == [] or qlease_published | intersect(qlease_addresses) != []
-      or qlease_published | map('regex_replace', ':[0-9]+$', '') | difference(qlease_hosts) != []
+      or qlease_published | map('regex_replace', ':[0-9]+$', '') | intersect(qlease_hosts) == []
     fail_msg: >-
       The robots of {{ qlease_gateway.site }} know only {{ qlease_published | join(', ') }}. Change one port at a time. For a site's only gateway, first run
       `qlease site set-gateways {{ ([qlease_gateway.site] + qlease_published + qlease_addresses) | map('quote') | join(' ') }} --skip-check`

@@ -311,7 +311,8 @@ class Fleet(Operator):
     To save time, the set-up runs the commands of deploy.yml directly.
     """
 
-    def __init__(self, replica_count=7, gateway_hosts=(1,), host_count=0):
+    def __init__(self, replica_count=7, gateway_hosts=(1,), host_count=0, suite="ml-dsa-44"):
+        self.suite = suite
         self.replica_hosts, self.gateway_hosts = (
             list(range(1, replica_count + 1)),
             list(gateway_hosts),
@@ -442,7 +443,7 @@ class Fleet(Operator):
             self.run_on_host(host, script, stdin=package)
 
     def generate_keys(self, host, service):
-        user, directory, options = "qlease", "/var/lib/qlease/keys", ""
+        user, directory, options = "qlease", "/var/lib/qlease/keys", f"--suite={self.suite}"
         if service == "gateway":
             user, directory, options = (
                 "qlease-gateway",
