@@ -6,6 +6,7 @@
   note](../../docs/cli.md#ids).
 - **Symptom:** The robots `atlas` and `juno` are enrolled, and there is a quorum. The lines `Atlas`, `Do not revoke:` and `amr-3` revoke both robots.
   The lines `amr-1`, `Juno (stolen)` and `amr-2` revoke only `amr-1`. Both exit with 3. In lower case, both lists work.
+  A dry run of `amr-1 (Ceres)` also selects `ceres`, and exits with 0.
 - **Cause:** `is_prose` in `crates/operator/client/src/input/words.rs` tests only the exact spelling, whereas `match_spellings` later corrects it. So
   `read_list` finds no ID above the heading, and takes the annotated row for a heading.
 - **Test:** `testing/regressions/submission/capitalized-id-disables-sections.py`.
