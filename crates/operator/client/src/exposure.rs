@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -13,7 +14,7 @@ use qlease_core::exposure::{
     RobotIdHash, WitnessRecord, merge_ranges,
 };
 use qlease_core::{RobotId, SiteId, WallTime};
-use qlease_registry::{RobotFilter, RobotStatus};
+use qlease_registry::{RobotAction, RobotFilter, RobotStatus};
 use serde::Serialize;
 
 use crate::site_status::UNCONFIRMED_KEY_MESSAGE;
@@ -22,6 +23,8 @@ use crate::{AuditFilter, Client, ClientError, Explanation, HistoryEvent, InputEr
 const DEFAULT_PERIOD: Duration = Duration::from_hours(1);
 /// A contact that is more recent may not have been reported yet. It allows for two retransmissions.
 const REPORT_DELAY_MAX_S: u32 = CONTACT_REPORT_INTERVAL.as_secs() as u32 + 10;
+/// The log is not in order of creation, so the search for retirements continues this far before the period.
+const RETIREMENT_SEARCH_MARGIN: Duration = Duration::from_hours(24);
 
 /// The intervals in which the subject reported each hash.
 type ContactRanges = BTreeMap<RobotIdHash, Vec<AgeRange>>;
@@ -116,10 +119,11 @@ impl Client {
             status: Some(RobotStatus::Revoked),
             ..RobotFilter::default()
         };
-        let (results, hash_results, revoked_robots, mut warnings) = tokio::join!(
+        let (results, hash_results, revoked_robots, retired_robots, mut warnings) = tokio::join!(
             self.call_gateways::<ExposureResponse>(&gateways, &query, self.timeout),
             self.call_gateways::<ContactHashResponse>(&gateways, &hash_query, self.timeout),
             self.list_robots(&revoked_filter),
+            self.list_robots_retired_since(period.since, revoked_filter.site_id),
             self.describe_unconfigured_sites()
         );
         let mut unmatched = ContactRanges::new();
@@ -189,7 +193,55 @@ impl Client {
                 "The reports of revoked robots may be missing: {error}."
             )),
         }
+        match retired_robots {
+            Ok(ids) => records.extend(ids.into_iter().zip(repeat(WitnessRecord::default()))),
+            Err(error) => warnings.push(format!(
+                "The reports of retired robots may be missing: {error}."
+            )),
+        }
         create_exposure(now, period, id, records, warnings)
+    }
+
+    /// Returns the robots whose retirement was created at or after `since`, also if their IDs were
+    /// then released. With `site_id`, it omits those that were only in other sites.
+    async fn list_robots_retired_since(
+        &self,
+        since: WallTime,
+        site_id: Option<SiteId>,
+    ) -> Result<Vec<RobotId>, ClientError> {
+        let [retired_filter, released_filter] = [RobotStatus::Retired, RobotStatus::Unenrolled]
+            .map(|status| RobotFilter {
+                status: Some(status),
+                ..RobotFilter::default()
+            });
+        let (retired, released) = tokio::try_join!(
+            self.list_robots(&retired_filter),
+            self.list_robots(&released_filter)
+        )?;
+        let robots = retired.iter().chain(&released);
+        let cursors = Vec::from_iter(robots.map(|(id, record)| (id, record.last_sequence)));
+        let mut sequences = BTreeMap::new();
+        let walk = self.walk_histories(cursors, usize::MAX, |entry, change, _| {
+            let created_at = entry.signed.decision.created_at;
+            if created_at + RETIREMENT_SEARCH_MARGIN < since {
+                return ControlFlow::Break(());
+            }
+            let is_retirement = matches!(
+                change.action,
+                RobotAction::Retire | RobotAction::RetireInactive { .. }
+            );
+            if created_at >= since && is_retirement {
+                sequences.insert(change.robot_id.clone(), entry.record.sequence);
+            }
+            ControlFlow::Continue(created_at >= since && !is_retirement)
+        });
+        walk.await?;
+        if let Some(site_id) = site_id {
+            let cursors = Vec::from_iter(sequences.iter().map(|(id, sequence)| (id, *sequence)));
+            let sites = self.find_former_sites(cursors).await?;
+            sequences.retain(|id, _| sites.get(id).is_none_or(|sites| sites.contains(&site_id)));
+        }
+        Ok(sequences.into_keys().collect())
     }
 
     /// Moves each hash in `unmatched` that is of a robot in the registry to `records`.
