@@ -10,7 +10,7 @@ each robot and 90 million for a site of 10,000.
 | Radio, for a query | 20,000 frames, during the incident that fills the radio | None |
 | Gateway | Nothing steady | 0.63 µs to store a report, and up to 625 MiB for the site |
 | Query | Seconds of pacing | 244, 247 and 248 ms to scan 10,000 full histories (`measure_exposure_query`) |
-| Evidence is lost when | The witness is switched off or compromised, as an exposed robot may be | A gateway restarts, or the radio stays congested |
+| Evidence is lost when | The witness is switched off or compromised, as an exposed robot may be | A gateway's disk fails, or the radio stays congested |
 
 Reports hold a hash of the ID. A grant index is half the size, but a revoked robot has none and indexes are reused.
 

@@ -50,7 +50,7 @@ Fixes and corrections had narrowed these sentences of 0.3.0. A comparison of bot
 | A rejected entry affects no other. | [Known issue](bugs/rejected-entry-rejects-later-entries.md) |
 | A slow disk does not delay leases. | [Known issue](bugs/blocked-disk-stops-attestations.md) |
 | All TCP connections use TLS. | [Known issue](bugs/http-ports-lack-tls.md) |
-| Restarting a gateway is safe. | [Known issue](bugs/gateway-restart-loses-contacts.md) |
+| Restarting a gateway is safe. | [Known issue](bugs/gateway-loses-unwritten-contacts.md) |
 | A removed operator's key stops working at once. | [Known issue](bugs/isolated-gateway-keeps-removed-operator.md) |
 | The ROS 2 adapter keeps limits across a restart. | [Partly fixed](bugs/ros2-kill-forgets-limit.md) |
 

@@ -103,7 +103,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: A gateway cannot use its state directory, so a restart can make it trust replaced replica keys.
+          summary: A gateway cannot use its state directory, so a restart can lose contact reports and make it trust replaced replica keys.
       # A renewal counts from its certificate's issue time, so it is at least as slow as this age.
       - record: qlease:late_certificate_ratio
         expr: >-

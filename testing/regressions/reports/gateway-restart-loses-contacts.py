@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """The gateway restarts after it has received a contact report. --control leaves it running."""
 
 from exposure_harness import check_surroundings, list_contact_ids, read_exposure

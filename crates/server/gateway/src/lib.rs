@@ -1,6 +1,6 @@
 //! The per-site server from which robots renew their leases.
 //!
-//! A gateway is untrusted and writes nothing to disk: it can delay a lease but not forge one. Its
+//! A gateway is untrusted: it can delay a lease but not forge one. Its
 //! sans-IO core has three parts, through which data flows in one direction:
 //!
 //! ```text

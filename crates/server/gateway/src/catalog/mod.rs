@@ -12,8 +12,8 @@ use indexmap::IndexSet;
 use qlease_core::feed::SiteUpdate;
 use qlease_core::radio::{Membership, ObjectId};
 use qlease_core::{
-    Digest, Grant, MerkleTree, MonotonicTime, SignedTime, SiteId, SiteVersion, TimeCertificate,
-    TimeNonce, Timing, TrustBundle,
+    ClockReading, Digest, Grant, MerkleTree, MonotonicTime, SignedTime, SiteId, SiteVersion,
+    TimeCertificate, TimeNonce, Timing, TrustBundle,
 };
 
 use self::epochs::EpochHistory;
@@ -147,6 +147,14 @@ impl Catalog {
             return Err(NotReady::Expired(age));
         }
         Ok(offer)
+    }
+
+    /// Returns the issue time of the newest certificate on the replicas' clocks, and its arrival time.
+    pub(crate) fn get_last_refresh(&self) -> Option<ClockReading> {
+        self.current_offer.as_ref().map(|offer| ClockReading {
+            monotonic: offer.refresh_time,
+            wall: offer.expiry - self.timing.get_lease_duration(),
+        })
     }
 
     /// Finds the offer and signers that `object_id` names.

@@ -144,10 +144,11 @@ impl Responder {
             // `age_ms` omits the time in the socket. The robot repeats the report with its present age.
             SessionRequest::Contacts(_) if self.pause_detector.has_backlog(now) => {}
             SessionRequest::Contacts(report) => {
-                send_reply(SessionReply::ContactsStored(report.report_id));
+                let reply = SessionReply::ContactsStored(report.report_id);
+                let history = self.status_table.lock().contact_history.clone();
                 let robot = self.sessions.lock().find_robot(sender);
-                if let Some(robot) = robot {
-                    self.get_contact_history().store_report(now, &robot, report);
+                if robot.is_none_or(|robot| history.store_report(now, &robot, report)) {
+                    send_reply(reply);
                 }
             }
             SessionRequest::Batch(_) => unreachable!("the caller forwards batches"),

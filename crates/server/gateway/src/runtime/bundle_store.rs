@@ -51,7 +51,8 @@ pub(super) async fn persist_bundles(
         let (config, epoch) = (config.clone(), bundle.epoch);
         let result = spawn_blocking(move || store_bundle(&config, &bundle, is_certified)).await?;
         attempted_epoch.send_replace(epoch);
-        let had_failed = shared.metrics.storage_failed.set(result.is_err().into()) == 1;
+        let had_failed = shared.storage_failures.lock().bundle;
+        shared.update_storage_failures(|failures| failures.bundle = result.is_err());
         match &result {
             Err(error) if !had_failed => tracing::warn!(
                 %error,

@@ -1,6 +1,7 @@
 //! The gateway process: UDP threads for robots, and Tokio tasks for replicas and operators.
 
 mod bundle_store;
+mod contact_store;
 mod directory;
 mod epoch_history;
 mod feed_link;
@@ -100,6 +101,7 @@ pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
         tokio::select! {
             () = shutdown => {
                 server.wait_for_bundle_write().await;
+                contact_store::stop_store(&server.shared).await;
                 Ok(())
             }
             error = server.wait_for_failure() => Err(error.into()),
@@ -141,10 +143,26 @@ struct Shared {
     zone_names: ZoneNames,
     /// The fingerprints of the keys of this site's gateways, which may read each other's reports.
     site_gateway_keys: Mutex<site_gateway_keys::SiteGatewayKeys>,
+    contact_store_phase: watch::Sender<contact_store::StorePhase>,
+    storage_failures: Mutex<StorageFailures>,
     metrics: Metrics,
 }
 
+/// Which contents of the state directory cannot be stored.
+#[derive(Debug, Default)]
+struct StorageFailures {
+    bundle: bool,
+    contacts: bool,
+}
+
 impl Shared {
+    fn update_storage_failures(&self, update: impl FnOnce(&mut StorageFailures)) {
+        let mut failures = self.storage_failures.lock();
+        update(&mut failures);
+        let has_failed = failures.bundle || failures.contacts;
+        self.metrics.storage_failed.set(has_failed.into());
+    }
+
     fn check_readiness(&self) -> Result<(), NotReady> {
         self.catalog
             .read()
@@ -188,6 +206,8 @@ impl Server {
             status_table: Arc::new(Mutex::new(status_table)),
             zone_names: ZoneNames::default(),
             site_gateway_keys: Mutex::default(),
+            contact_store_phase: watch::Sender::default(),
+            storage_failures: Mutex::default(),
             metrics: Metrics::new(&mut registry),
         });
         let mut tasks = JoinSet::new();
@@ -226,6 +246,7 @@ impl Server {
             Arc::new(config.clone()),
             epoch_sender,
         ));
+        contact_store::spawn_store(shared.clone(), config, bundle.cluster)?;
         spawn_replica_clients(&mut tasks, &shared, config, &bundle, &identity, listener);
         let endpoints = config
             .replica_addresses

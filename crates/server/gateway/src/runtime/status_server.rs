@@ -256,6 +256,7 @@ impl StatusServer {
             // `None` has the same encoding in both responses.
             return Ok(codec::encode(&ExposureResponse::None));
         }
+        super::contact_store::wait_for_load(&self.shared).await;
         let now = read_monotonic_time();
         let guard = self.exposure_lock.clone().lock_owned().await;
         let shared = self.shared.clone();
