@@ -9,5 +9,6 @@
   of its boot. Certificates check that time, so a wrong or stepped wall clock shifts no coverage.
 - **Cost:** A new file of up to 160 KiB for each robot. A stop takes 0.1 s longer, or 2 s with a blocked disk. A query in the 2 s after the first certificate waits for the load.
   Load and compaction were not timed with 10,000 robots.
+- **Runs:** A contact kept its time to within 1 s through four restarts, with a new monotonic origin (a time namespace) and wall clocks that were 1 h ahead and behind.
 - **Test:** `gateway-restart-loses-contacts.py` and `gateway-kill-loses-contacts.py` in `testing/regressions/reports`. The tests in `contact_store.rs`
   cover reboots, wrong clocks, damage, failed writes and the size limit.

@@ -25,6 +25,8 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a stop waits for the last write, and a query after the first certificate for the load.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The thread counts as blocked after this long without progress.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// The file is compacted when it exceeds twice the size of the retained reports by this much.
 const COMPACTION_MARGIN_SIZE: u64 = 1 << 20;
 /// Exceeds the encoding of one robot's full history.
@@ -60,6 +62,19 @@ pub(super) fn spawn_store(
         .map(drop)
 }
 
+/// Reports a blocked disk. The thread sends its phase after each step. Runs until it is dropped.
+pub(super) async fn report_stalls(shared: Arc<Shared>) -> io::Result<()> {
+    let mut phases = shared.contact_store_phase.subscribe();
+    loop {
+        let progress = tokio::time::timeout(STALL_TIMEOUT, phases.changed());
+        if progress.await.is_err() {
+            tracing::warn!("state_directory is blocked, so a restart can lose contact reports");
+            shared.update_storage_failures(|failures| failures.contacts = true);
+            phases.changed().await.ok();
+        }
+    }
+}
+
 /// Delays a query until the stored reports are loaded, but only just after the first certificate.
 pub(super) async fn wait_for_load(shared: &Shared) {
     let certificate_time = shared.catalog.read().first_certificate_time;
@@ -92,6 +107,7 @@ fn run_store(shared: &Shared, mut store: ContactStore) {
         is_closed = store.history.is_closed();
         estimator.sample_clocks(shared);
         let Some(boot_time) = estimator.get_boot_time() else {
+            shared.contact_store_phase.send_replace(StorePhase::Loading);
             continue;
         };
         let had_failed = store.has_failed;

@@ -247,6 +247,7 @@ impl Server {
             epoch_sender,
         ));
         contact_store::spawn_store(shared.clone(), config, bundle.cluster)?;
+        tasks.spawn(contact_store::report_stalls(shared.clone()));
         spawn_replica_clients(&mut tasks, &shared, config, &bundle, &identity, listener);
         let endpoints = config
             .replica_addresses
