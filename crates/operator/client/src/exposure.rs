@@ -182,22 +182,16 @@ impl Client {
             ));
         }
         records.extend(sensed_robots);
-        // A revoked robot can open no session, and no gateway lists one that has not reported.
-        match revoked_robots {
-            Ok(robots) => records.extend(
-                robots
-                    .into_iter()
-                    .map(|(id, _)| (id, WitnessRecord::default())),
-            ),
-            Err(error) => warnings.push(format!(
-                "The reports of revoked robots may be missing: {error}."
-            )),
-        }
-        match retired_robots {
-            Ok(ids) => records.extend(ids.into_iter().zip(repeat(WitnessRecord::default()))),
-            Err(error) => warnings.push(format!(
-                "The reports of retired robots may be missing: {error}."
-            )),
+        // These robots can open no session, and no gateway lists one that has not reported.
+        let revoked_robots =
+            revoked_robots.map(|list| list.into_iter().map(|(id, _)| id).collect());
+        for (status, result) in [("revoked", revoked_robots), ("retired", retired_robots)] {
+            match result {
+                Ok(ids) => records.extend(ids.into_iter().zip(repeat(WitnessRecord::default()))),
+                Err(error) => warnings.push(format!(
+                    "The reports of {status} robots may be missing: {error}."
+                )),
+            }
         }
         create_exposure(now, period, id, records, warnings)
     }
