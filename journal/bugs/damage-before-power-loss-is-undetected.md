@@ -1,9 +1,22 @@
-# Damage to a vote from the last 250 ms before a power loss is undetected
+# Damage to a vote from just before a power loss is undetected
 
-- **Status:** open
-- **Found by:** a model, by reading during a related fix.
+- **Status:** open for disks whose syncs take over 50 ms, and fixed for others
+- **Found by:** a model, by reading during a [related fix](truncated-logs-lose-revocation.md).
 - **Symptom:** The replica restarts without a vote that it has sent, and attests. It counts as one of the two faults.
-- **Cause:** The progress record is synced in the background. Without its last update, the damage looks like a torn write.
-- **Fix:** Not attempted. It would take [a second sync before every vote](truncated-logs-lose-revocation.md).
-- **Test:** `r6_damaged_vote_is_detected_without_the_unsynced_progress_record` in `testing/dst/tests/simulation/replica/damaged_logs.rs`,
-  expected to fail.
+- **Cause:** The progress record was synced only in the background, every 250 ms. Without its last update, the damage looks like a torn write.
+- **Fix:** After each vote or block, the replica syncs the record before anything leaves. While the record's last sync took over 50 ms, it uses only the background sync.
+- **Tried:** That second sync on every disk, and only after votes. With syncs of 200 ms, both made revocations overdue (R8) and slowed robots that had kept their leases.
+  `qlease-chaos` ran 100 robots for 14 s on the `warehouse` network, with 50 decisions a minute, four more revocations and `slow_sync` on all replicas.
+  Each cell is one run, with the longest acknowledgement and the robot-time without a lease.
+
+  | Sync, ms | Background only | After votes and blocks | After votes |
+  |--:|--:|--:|--:|
+  | 10 | 1.00 s, 0% | 1.10 s, 0% | 1.07 s, 0% |
+  | 50 | 1.41 s, 0% | 1.98 s, 0% | 1.86 s, 0% |
+  | 100 | 1.90 s, 0% | 2.51 s, 0% | 2.47 s, 0% |
+  | 200 | 3.03 s, 0% | 7.94 s, 10.9% | 8.00 s, 8.2% |
+  | 300 | 6.23 s, 0.3% | 9.78 s, 25.7% | 9.50 s, 23.2% |
+
+- **Cost:** Five or six more syncs in a decision's path. With syncs of 10 ms, the median acknowledgement took 913 instead of 864 ms. Throughput was not measured again.
+- **Test:** In `testing/dst/tests/simulation/replica/damaged_logs.rs`, `r6_damage_to_a_vote_sent_just_before_a_power_loss_is_detected`, and for slow disks
+  `r6_damaged_vote_is_detected_without_the_unsynced_progress_record`, expected to fail. `own_progress_waits_for_its_sync_except_while_the_disk_is_slow` in `qlease-replica` covers the threshold.

@@ -14,8 +14,8 @@ Always rejoining would have ended the cluster for good after three such disks, a
 
 A checksummed length in the vote log's header, as proposed, would have covered only that log, and the previous release could not have read it.
 
-**What remains.** The file is synced in the background. Damage to a record that was synced in the last 250 ms before a power loss still looks like a torn write. Closing that window
-would take a second sync before every vote. Logs from the previous release are covered from their first start on.
+**What remains.** On a slow disk, the file is synced only in the background, so [damage just before a power loss](damage-before-power-loss-is-undetected.md) still looks like a torn write.
+Logs from the previous release are covered from their first start on.
 
 **Cost.** One unsynced write of 4.5 KiB whenever a replica's or a peer's progress changes, and at most four background syncs a second. An idle replica does neither. The previous release ignores the file.
 

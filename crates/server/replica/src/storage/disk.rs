@@ -283,4 +283,8 @@ impl Storage for DiskStorage {
         self.progress_file
             .sync_records(self.options.has_threads && !must_wait)
     }
+
+    fn has_slow_syncs(&self) -> bool {
+        self.progress_file.has_slow_syncs()
+    }
 }

@@ -62,6 +62,12 @@ pub trait Storage: Send {
     /// Makes the progress records durable. Unless it `must_wait`, it only starts that if no earlier
     /// sync is running.
     fn sync_progress_records(&mut self, must_wait: bool) -> Result<(), StorageError>;
+
+    /// Returns whether the last sync of the progress records took too long to add one to each vote.
+    /// A simulated disk takes no time.
+    fn has_slow_syncs(&self) -> bool {
+        false
+    }
 }
 
 /// Receives each key and value of a scan, and decides whether the scan continues.

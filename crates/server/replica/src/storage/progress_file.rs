@@ -1,7 +1,11 @@
-//! Small records that are overwritten in place, and that nothing waits for.
+//! Small records that are overwritten in place.
 //!
 //! Each record is one frame in a sector of its own, whose index is its tag. A power loss keeps a
 //! sector's old or new contents, so it leaves each record valid, and an invalid one is damaged.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use super::StorageError;
 use super::directory::Directory;
@@ -13,10 +17,14 @@ pub(super) const PROGRESS_FILE_NAME: &str = "progress.marks";
 const MAGIC: [u8; 4] = *b"QPM\x01";
 const SECTOR_BYTES: usize = 512;
 
+/// A decision waits for about six syncs of this file, which at this duration add 0.3 s.
+const FAST_SYNC_DURATION_MAX: Duration = Duration::from_millis(50);
+
 pub(super) struct ProgressFile {
     file: Segment,
     has_unsynced_write: bool,
     pending_sync: TaskQueue,
+    is_last_sync_slow: Arc<AtomicBool>,
 }
 
 impl ProgressFile {
@@ -28,6 +36,7 @@ impl ProgressFile {
             file,
             has_unsynced_write: false,
             pending_sync: TaskQueue::default(),
+            is_last_sync_slow: Arc::default(),
         })
     }
 
@@ -62,18 +71,36 @@ impl ProgressFile {
 
     /// With `has_thread`, returns at once, and does nothing while the previous sync runs.
     pub(super) fn sync_records(&mut self, has_thread: bool) -> Result<(), StorageError> {
-        if has_thread && !self.pending_sync.is_empty() && !self.pending_sync.is_finished() {
+        if !has_thread {
+            if std::mem::take(&mut self.has_unsynced_write) {
+                self.create_sync_task()()?;
+            }
+            // Of two concurrent syncs, only one may get the error of a failed writeback.
+            return self.pending_sync.wait_for_tasks();
+        }
+        if !self.pending_sync.is_empty() && !self.pending_sync.is_finished() {
             return Ok(());
         }
         self.pending_sync.wait_for_tasks()?;
         if !std::mem::take(&mut self.has_unsynced_write) {
             return Ok(());
         }
-        if !has_thread {
-            return self.file.sync();
-        }
-        let file = self.file.clone();
-        self.pending_sync.push_task(true, move || file.sync());
+        self.pending_sync.push_task(true, self.create_sync_task());
         Ok(())
+    }
+
+    /// Returns whether the last completed sync took longer than [`FAST_SYNC_DURATION_MAX`].
+    pub(super) fn has_slow_syncs(&self) -> bool {
+        self.is_last_sync_slow.load(Ordering::Relaxed)
+    }
+
+    fn create_sync_task(&self) -> impl FnOnce() -> Result<(), StorageError> + use<> {
+        let (file, is_slow) = (self.file.clone(), self.is_last_sync_slow.clone());
+        move || {
+            let start = Instant::now();
+            file.sync()?;
+            is_slow.store(start.elapsed() > FAST_SYNC_DURATION_MAX, Ordering::Relaxed);
+            Ok(())
+        }
     }
 }

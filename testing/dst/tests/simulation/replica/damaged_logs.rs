@@ -275,7 +275,7 @@ fn r6_damaged_vote_is_detected_without_the_unsynced_progress_record() {
     });
     cluster.submit_command(&ALL, create_revocation(0));
     assert!(cluster.wait_until(|_| vote_count.get() > 0).as_millis() < 250);
-    // A power loss precedes the background sync of the progress record.
+    // On a slow disk, a power loss precedes the background sync of the progress record.
     let mut files = read_files(&cluster, 6);
     files.insert(PROGRESS_FILE.into(), synced_files[PROGRESS_FILE].clone());
     let expected = restart_from_files(&mut cluster, &files).unwrap();
@@ -289,4 +289,47 @@ fn r6_damaged_vote_is_detected_without_the_unsynced_progress_record() {
             "known bug damage-before-power-loss-is-undetected: progress is {actual:?}, expected {expected:?}"
         );
     }
+}
+
+/// Damages the vote log of replica 6 after power losses that keep different unsynced writes.
+fn assert_damage_after_power_loss_is_detected(cluster: &mut ReplicaCluster) {
+    let disk = cluster.replicas[6].disk.contents.copy_contents();
+    let expected = restart_from_files(cluster, &disk.read_files().unwrap()).unwrap();
+    assert!(expected.vote_record_count > 0);
+    let files_by_progress_record = BTreeMap::from_iter((0..32).map(|seed| {
+        let disk = disk.copy_contents();
+        disk.lose_power(seed);
+        let files = disk.read_files().unwrap();
+        let own_copies = [0, 4096].map(|offset| files[PROGRESS_FILE][offset..][..512].to_vec());
+        (own_copies, files)
+    }));
+    for mut files in files_by_progress_record.into_values() {
+        assert_eq!(restart_from_files(cluster, &files), Some(expected));
+        let log = files[VOTE_LOG].clone();
+        for (offset, damaged) in list_damages(&log) {
+            files.extend(damaged.map(|bytes| (VOTE_LOG.into(), bytes)));
+            let actual = restart_from_files(cluster, &files);
+            assert!(
+                actual.is_none_or(|actual| actual == expected),
+                "offset {offset}: progress is {actual:?}, expected {expected:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn r6_damage_to_a_vote_sent_just_before_a_power_loss_is_detected() {
+    let mut cluster = ReplicaCluster::start();
+    commit_to_log_end(&mut cluster, &ALL);
+    cluster.run_millis(500);
+    let vote_count = Rc::new(Cell::new(0));
+    let counter = vote_count.clone();
+    cluster.filter = Box::new(move |sender, _, message| {
+        let is_vote = matches!(message, PeerMessage::Consensus(Message::Vote(_)));
+        counter.update(|count| count + u32::from(is_vote && sender == 6));
+        !is_vote
+    });
+    cluster.submit_command(&ALL, create_revocation(0));
+    assert!(cluster.wait_until(|_| vote_count.get() > 0).as_millis() < 250);
+    assert_damage_after_power_loss_is_detected(&mut cluster);
 }
