@@ -17,6 +17,7 @@
   | 200 | 3.03 s, 0% | 7.94 s, 10.9% | 8.00 s, 8.2% |
   | 300 | 6.23 s, 0.3% | 9.78 s, 25.7% | 9.50 s, 23.2% |
 
-- **Cost:** Five or six more syncs in a decision's path. With syncs of 10 ms, the median acknowledgement took 913 instead of 864 ms. Throughput was not measured again.
+- **Cost:** Five or six more syncs in a decision's path. In the same scenario, beside a build, the median acknowledgement took 954 instead of 864 ms with syncs of 10 ms.
+  With 200 ms, the longest took 3.94 instead of 3.03 s, and no robot lost its lease. Throughput was not measured again.
 - **Test:** In `testing/dst/tests/simulation/replica/damaged_logs.rs`, `r6_damage_to_a_vote_sent_just_before_a_power_loss_is_detected`, and for slow disks
   `r6_damaged_vote_is_detected_without_the_unsynced_progress_record`, expected to fail. `own_progress_waits_for_its_sync_except_while_the_disk_is_slow` in `qlease-replica` covers the threshold.
