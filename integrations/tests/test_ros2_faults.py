@@ -4,14 +4,26 @@ import math
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 from cyclonedds.domain import DomainParticipant
 from cyclonedds.idl import IdlStruct
+from cyclonedds.pub import DataWriter
 from harness import Workspace, wait_until
-from qlease_ros2.messages import Header, SpeedLimit, String, Time, Twist, TwistStamped, Vector3
+from qlease_ros2.messages import (
+    LATCHED_INPUT_QOS_PROFILES,
+    Header,
+    SpeedLimit,
+    String,
+    Time,
+    Twist,
+    TwistStamped,
+    Vector3,
+    create_topic,
+)
 from qlease_ros2.outputs import SpeedLimitOutput
 from qlease_ros2.state import InputLimits, read_limits, write_limits
 from qlease_ros2.surroundings import MissingInputError, ZoneInput
@@ -204,6 +216,47 @@ def test_superseded_limit_of_a_deleted_publisher_expires_without_a_new_message(
     inputs = InputLimits([topic], path)
     with patch("qlease_ros2.outputs.DISCOVERY_TIMEOUT_S", discovery_timeout_s):
         output = SpeedLimitOutput(participant, f"{topic}_output", inputs, 2.0)
+    assert output.receive_limits() == []
+    inputs.close()
+    assert inputs.get_minimum() == expected
+
+
+def test_redelivered_zone_does_not_replace_a_newer_one(participant: DomainParticipant) -> None:
+    topic = f"test_{participant.guid.hex}/zone"
+    zone_input = ZoneInput(participant, topic, None)
+    writers = [create_writer(participant, topic, String) for _ in range(2)]
+    timestamp = time.time_ns()
+    for index, zone, offset_ns, expected in [
+        (0, "dock", 0, "dock"),
+        (1, "lift", 1, "lift"),
+        (0, "dock", 0, "lift"),
+        (0, "dock", 2, "dock"),
+    ]:
+        writers[index].write(String(zone), timestamp + offset_ns)
+        assert zone_input.read_zone() == expected
+
+
+@pytest.mark.parametrize(("published_limit", "expected"), [(1.5, 1.5), (0.0, math.inf)])
+def test_latched_limit_is_the_newest_after_a_restart_only_if_it_is_published_again(
+    tmp_path: Path, participant: DomainParticipant, published_limit: float, expected: float
+) -> None:
+    topic, path = f"test_{participant.guid.hex}/limit", tmp_path / "limits.json"
+    dds_topic = create_topic(participant, topic, SpeedLimit)
+    latched_writer = DataWriter(participant, dds_topic, LATCHED_INPUT_QOS_PROFILES[-1])
+    inputs = InputLimits([topic], path)
+    output = SpeedLimitOutput(participant, f"{topic}_output", inputs, 2.0)
+    latched_writer.write(SpeedLimit(HEADER, False, published_limit))
+    assert output.receive_limits() == []
+    create_writer(participant, topic, SpeedLimit).write(SpeedLimit(HEADER, False, 0.5))
+    assert output.receive_limits() == []
+    with patch("qlease_ros2.state.FINAL_WRITE_TIMEOUT_S", None):
+        inputs.close()
+
+    inputs = InputLimits([topic], path)
+    output = SpeedLimitOutput(participant, f"{topic}_output", inputs, 2.0)
+    assert output.receive_limits() == []
+    assert inputs.get_minimum() == 0.5
+    latched_writer.write(SpeedLimit(HEADER, False, published_limit))
     assert output.receive_limits() == []
     inputs.close()
     assert inputs.get_minimum() == expected

@@ -2,11 +2,11 @@
 
 import math
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from ctypes import c_int64
 from dataclasses import dataclass
-from typing import Generic
+from typing import Generic, TypeVar
 
 from cyclonedds.builtin import BuiltinDataReader, BuiltinTopicDcpsPublication
 from cyclonedds.core import InstanceState
@@ -22,6 +22,18 @@ NEW_SUBSCRIBER_REPEAT_DELAY_S = 0.5
 
 # The most discovery events that one cycle handles.
 DISCOVERY_BATCH_SIZE = 256
+
+# Bounds the publishers of one topic that are remembered in case DDS discovers them again.
+UNMATCHED_COUNT_MAX = 256
+
+Value = TypeVar("Value")
+
+
+def evict_publishers(values_by_guid: dict[str, Value], matched_guids: Collection[str]) -> None:
+    """Remove the first keys that are not matched, until UNMATCHED_COUNT_MAX of them remain."""
+    unmatched_guids = [guid for guid in values_by_guid if guid not in matched_guids]
+    for guid in unmatched_guids[:-UNMATCHED_COUNT_MAX]:
+        del values_by_guid[guid]
 
 
 def list_matched_handles(get_handles: Callable[[], list[int]]) -> list[int]:

@@ -42,12 +42,17 @@ class CommandClamp:
         self._deadline = -math.inf
         self._applied_limit = math.inf
         self._last_output = Twist()
+        self._is_replaced = False
 
     def handle_command(self, now: float, command: Twist, limit: float) -> Twist:
         self._deadline = now + self._command_timeout_s
         self._last_output = clamp_twist(command, limit)
-        self._applied_limit = limit
+        self._applied_limit, self._is_replaced = limit, False
         return self._last_output
+
+    def mark_replaced(self) -> None:
+        """Correct the last output only to zero, because another publisher may have replaced it."""
+        self._is_replaced = True
 
     def poll_correction(self, now: float, limit: float) -> Twist | None:
         """Return a replacement for the last output if `limit` fell or the command expired."""
@@ -57,4 +62,6 @@ class CommandClamp:
         elif limit < self._applied_limit:
             self._last_output = clamp_twist(previous, limit)
             self._applied_limit = limit
+            if self._is_replaced and self._last_output != previous:
+                self._last_output = Twist()
         return None if self._last_output == previous else self._last_output

@@ -18,6 +18,7 @@ from qlease_ros2.endpoints import (
     StatePublisher,
     Subscription,
     UndecodableMessage,
+    evict_publishers,
     get_publication_handle,
 )
 from qlease_ros2.limits import decode_limit, encode_limit
@@ -60,10 +61,12 @@ class SpeedLimitOutput:
             for topic in inputs.topics
         }
         self._inputs = inputs
-        # Each publisher's last valid limit, by topic and handle. The newest is last.
-        self._sources: dict[str, dict[int, float]] = {topic: {} for topic in inputs.topics}
-        # The stored limits of publishers that have sent nothing since the start, by topic and GUID.
-        self._stored_limits = {topic: inputs.get_publisher_limits(topic) for topic in inputs.topics}
+        # Each publisher's last valid limit, by topic and GUID. It stays for a rediscovery.
+        self._limits = {topic: inputs.get_publisher_limits(topic) for topic in inputs.topics}
+        # The publishers with a stored limit that have sent nothing since the start.
+        self._stored_guids = {topic: set(limits) for topic, limits in self._limits.items()}
+        # The publishers that have sent a limit since they were last matched.
+        self._active_guids: dict[str, set[str]] = {topic: set() for topic in inputs.topics}
         self._discovery_deadline = time.monotonic() + DISCOVERY_TIMEOUT_S
         self._errors_by_topic = {
             topic: f"{topic}: no limit since the start, and --state-file could not be written"
@@ -74,8 +77,9 @@ class SpeedLimitOutput:
     def receive_limits(self) -> list[str]:
         """Return an error for each input whose last message is malformed. Its old limit stays."""
         for topic, subscription in self._subscriptions.items():
-            sources = self._sources[topic]
-            for message in subscription.take_messages():
+            messages, guids = subscription.take_messages(), subscription.get_publisher_guids()
+            newest_limit = self._inputs.get_newest_limit(topic)
+            for message in messages:
                 if isinstance(message, UndecodableMessage):
                     self._errors_by_topic[topic] = message.error
                 elif (limit := decode_limit(message, self._max_speed)) is None:
@@ -84,26 +88,30 @@ class SpeedLimitOutput:
                     )
                 else:
                     self._errors_by_topic.pop(topic, None)
-                    sources.pop(handle := get_publication_handle(message), None)
-                    sources[handle] = limit
-            if sources or self._stored_limits[topic]:
-                self._update_limit(topic, subscription.get_publisher_guids())
+                    guid = guids.get(get_publication_handle(message))
+                    if guid is None or self._record_limit(topic, guid, limit):
+                        newest_limit = limit
+            self._update_limit(topic, newest_limit, set(guids.values()))
         return list(self._errors_by_topic.values())
 
-    def _update_limit(self, topic: str, guids: dict[int, str]) -> None:
-        """Apply the minimum of the newest limit of `topic` and those of its existing publishers."""
-        sources, stored_limits = self._sources[topic], self._stored_limits[topic]
-        # A restarted source has a new handle and GUID, and replaces its former limit.
-        for handle in list(sources)[:-1]:
-            if handle not in guids:
-                del sources[handle]
-        limits = {guids[handle]: limit for handle, limit in sources.items() if handle in guids}
-        is_discovery_complete = time.monotonic() >= self._discovery_deadline
-        for guid in list(stored_limits):
-            if guid in limits or (is_discovery_complete and guid not in guids.values()):
-                del stored_limits[guid]
-        newest_limit = next(reversed(sources.values()), self._inputs.get_newest_limit(topic))
-        self._inputs.set_limit(topic, newest_limit, stored_limits | limits)
+    def _record_limit(self, topic: str, guid: str, limit: float) -> bool:
+        """Return False if a publisher's first message after a discovery repeats its limit."""
+        is_new = guid in self._active_guids[topic] or self._limits[topic].get(guid) != limit
+        self._limits[topic][guid] = limit
+        self._active_guids[topic].add(guid)
+        self._stored_guids[topic].discard(guid)
+        return is_new
+
+    def _update_limit(self, topic: str, newest_limit: float, matched_guids: set[str]) -> None:
+        """Apply the minimum of `newest_limit` and the limits of the existing publishers."""
+        self._active_guids[topic] &= matched_guids
+        if time.monotonic() >= self._discovery_deadline:
+            self._stored_guids[topic].clear()
+        # A restarted source has a new GUID, and replaces its former limit.
+        guids = matched_guids | self._stored_guids[topic]
+        evict_publishers(self._limits[topic], guids)
+        limits = {guid: limit for guid, limit in self._limits[topic].items() if guid in guids}
+        self._inputs.set_limit(topic, newest_limit, limits)
 
     def publish_limit(self, now: float, qlease_limit: float) -> None:
         value = encode_limit(min(qlease_limit, self._inputs.get_minimum()), self._max_speed)

@@ -6,12 +6,16 @@ import json
 import logging
 import math
 import os
+import sys
 import threading
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 FORMAT_VERSION = 1
+
+# Stored for a publisher that has lifted its limit, because JSON has no infinity.
+LIFTED_LIMIT = sys.float_info.max
 
 WRITE_RETRY_INTERVAL_S = 1.0
 
@@ -52,7 +56,7 @@ class InputLimits:
             self._writer.join(FINAL_WRITE_TIMEOUT_S)
 
     def get_minimum(self) -> float:
-        return min(self._limits.values(), default=math.inf)
+        return min(map(decode_stored_limit, self._limits.values()), default=math.inf)
 
     def get_newest_limit(self, topic: str) -> float:
         return self._limits.get(topic, math.inf)
@@ -60,7 +64,7 @@ class InputLimits:
     def get_publisher_limits(self, topic: str) -> dict[str, float]:
         """Return the limits of the publishers of `topic` by GUID."""
         return {
-            key.removeprefix(f"{topic} "): limit
+            key.removeprefix(f"{topic} "): decode_stored_limit(limit)
             for key, limit in self._limits.items()
             if key.startswith(f"{topic} ")
         }
@@ -71,7 +75,8 @@ class InputLimits:
         """Apply `limit` at once. A background thread stores it, so a slow disk delays no check."""
         limits = {key: value for key, value in self._limits.items() if get_topic(key) != topic}
         limits[topic] = limit
-        limits |= {f"{topic} {guid}": value for guid, value in (limits_by_guid or {}).items()}
+        for guid, value in (limits_by_guid or {}).items():
+            limits[f"{topic} {guid}"] = min(value, LIFTED_LIMIT)
         limits = {key: value for key, value in limits.items() if value < math.inf}
         if limits != self._limits:
             self._limits = limits
@@ -92,6 +97,10 @@ class InputLimits:
                     logged_error = str(error)
                     logger.error("a restart would lose the input limits: %s; retrying", error)
                 time.sleep(WRITE_RETRY_INTERVAL_S)
+
+
+def decode_stored_limit(limit: float) -> float:
+    return math.inf if limit == LIFTED_LIMIT else limit
 
 
 def get_topic(key: str) -> str:

@@ -11,7 +11,12 @@ import qlease
 from cyclonedds.domain import DomainParticipant
 
 from qlease_ros2.agent import AgentConnector
-from qlease_ros2.endpoints import Subscription, UndecodableMessage
+from qlease_ros2.endpoints import (
+    Subscription,
+    UndecodableMessage,
+    evict_publishers,
+    get_publication_handle,
+)
 from qlease_ros2.messages import BEST_EFFORT_QOS, LATCHED_INPUT_QOS_PROFILES, String
 from qlease_ros2.stall import StallTracker
 
@@ -111,12 +116,16 @@ class ZoneInput:
         self._zone = zone
         self._missing_error = f"no message on {topic} yet"
         self._message: String | UndecodableMessage | None = None
+        # The source timestamp of each publisher's last message, by GUID. The newest is last.
+        self._timestamps: dict[str, int] = {}
 
     def read_zone(self) -> str:
         if self._subscription is None:
             return self._zone or ""
         for message in self._subscription.take_messages():
-            self._message = message
+            guids = self._subscription.get_publisher_guids()
+            if isinstance(message, UndecodableMessage) or self._record_message(message, guids):
+                self._message = message
         if self._message is None:
             raise MissingInputError(self._missing_error)
         if isinstance(self._message, UndecodableMessage):
@@ -126,6 +135,18 @@ class ZoneInput:
             self._message, self._missing_error = None, f"the publisher of {self._topic} has exited"
             raise MissingInputError(self._missing_error)
         return self._message.data
+
+    def _record_message(self, message: String, guids: dict[int, str]) -> bool:
+        """Return False for a replaced message, which a rediscovered publisher has latched."""
+        if (guid := guids.get(get_publication_handle(message))) is None:
+            return True
+        timestamp = vars(message)["sample_info"].source_timestamp
+        if self._timestamps.get(guid) == timestamp:
+            return guid == next(reversed(self._timestamps))
+        self._timestamps.pop(guid, None)
+        self._timestamps[guid] = timestamp
+        evict_publishers(self._timestamps, guids.values())
+        return True
 
 
 class SurroundingsChecker:

@@ -54,14 +54,15 @@ def create_zero_command(command_type: type[Command]) -> Command:
 
 
 class CommandPublisher:
-    """Publishes limited commands on one topic, and corrects the last one."""
+    """Publishes limited commands on one topic, and corrects the last one of each type."""
 
     def __init__(self, participant: DomainParticipant, topic: str, timeout_s: float) -> None:
         self.topic = topic
         self.last_command: Command | None = None
         self._participant = participant
         self._timeout_s = timeout_s
-        self._clamp = CommandClamp(timeout_s)
+        self._clamps: dict[type[Command], CommandClamp] = {}
+        self._last_commands: dict[type[Command], Command] = {}
         self._writers: dict[type[Command], DataWriter[Command]] = {}
         self._participant_keys: dict[int, UUID] = {}
 
@@ -69,6 +70,7 @@ class CommandPublisher:
         if command_type not in self._writers:
             topic = create_topic(self._participant, self.topic, command_type)
             self._writers[command_type] = DataWriter(self._participant, topic, QOS)
+            self._clamps[command_type] = CommandClamp(self._timeout_s)
 
     def list_subscribers(self) -> set[UUID]:
         """Return the participants that read the last command's type, or before one any type."""
@@ -84,21 +86,21 @@ class CommandPublisher:
 
     def publish_command(self, now: float, command: Command, limit: float, age_s: float = 0) -> None:
         """Publish zero instead of a command whose `age_s` has reached the timeout."""
-        self.last_command = command
+        self.last_command = self._last_commands[type(command)] = command
         twist = Twist() if self.is_expired(age_s) else get_twist(command)
-        self.publish_twist(command, self._clamp.handle_command(now - age_s, twist, limit))
+        clamp = self._clamps[type(command)]
+        self.publish_twist(command, clamp.handle_command(now - age_s, twist, limit))
 
-    def forget_command(self) -> None:
-        """Publish no correction of the last command, which another publisher has replaced."""
-        self._clamp = CommandClamp(self._timeout_s)
+    def mark_replaced(self, command_type: type[Command]) -> None:
+        self._clamps[command_type].mark_replaced()
 
     def is_expired(self, age_s: float) -> bool:
         return age_s >= self._timeout_s
 
     def publish_correction(self, now: float, limit: float) -> None:
-        correction = self._clamp.poll_correction(now, limit)
-        if correction is not None and self.last_command is not None:
-            self.publish_twist(self.last_command, correction)
+        for command_type, command in self._last_commands.items():
+            if (correction := self._clamps[command_type].poll_correction(now, limit)) is not None:
+                self.publish_twist(command, correction)
 
     def publish_twist(self, command: Command, twist: Twist) -> None:
         """Publish `twist` with the type and the header of `command`."""
@@ -152,7 +154,9 @@ class VelocityOutput:
             twist = get_twist(command)
             if topic == self._input_topic:
                 self._output.publish_command(now, command, limit, age_s)
-            elif (clamped := clamp_twist(twist, limit)) != twist:
+                continue
+            self._output.mark_replaced(type(command))
+            if (clamped := clamp_twist(twist, limit)) != twist:
                 # A drive that reads this topic has the original, and executes the last command.
                 is_expired = self._output.is_expired(age_s)
                 self._output.publish_twist(command, Twist() if is_expired else clamped)
@@ -206,8 +210,6 @@ class VelocityOutput:
         slowest = {}
         for topic, type_name in keys:
             command = waiting[topic, type_name]
-            if type_name in slowest and topic != self._input_topic:
-                self._output.forget_command()
             slowest[type_name] = topic, command
             if isinstance(command, UndecodableMessage):
                 self._errors_by_topic[topic] = command.error

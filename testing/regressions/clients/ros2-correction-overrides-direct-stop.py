@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Publishes a speed on `cmd_vel_unclamped` and a stop on `cmd_vel`, and then lowers the limit.
 
 The control publishes the stop on `cmd_vel_unclamped`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Ends a drive's `Twist` commands, while another node repeats a zero `TwistStamped` on `cmd_vel`.
 
 The control omits that node.

@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Pauses one of two sources that share a `--limit-input` for longer than its DDS lease.
 
 In the control, each source has its own topic.

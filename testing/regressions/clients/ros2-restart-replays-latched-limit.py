@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Restarts the adapter after a source has published a limit and exited.
 
 Another source of the topic has latched a higher limit earlier. In the control, it does not latch.
