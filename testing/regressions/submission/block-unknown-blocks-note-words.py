@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes a list with a title and a note, and then one whose note mentions another robot.
 
 The control omits --block-unknown from the first command.

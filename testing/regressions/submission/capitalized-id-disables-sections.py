@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes two lists that capitalize IDs without digits. The control has the enrolled spelling."""
 
 import subprocess

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Revokes arguments with and without digits: during an outage, and before a mistyped one.
 
 The control passes the same arguments in reverse order.

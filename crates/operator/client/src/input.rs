@@ -15,7 +15,9 @@ pub use self::labels::parse_labels;
 pub(crate) use self::labels::{deserialize_labels, format_labels};
 pub(crate) use self::robot_ids::{AnnotatedIds, read_id_list};
 pub use self::robot_ids::{join_id_arguments, split_robot_ids};
-pub(crate) use self::words::{EnrolledWords, find_mentioned_ids, has_digit, list_spellings};
+pub(crate) use self::words::{
+    EnrolledWords, IdSource, find_mentioned_ids, has_digit, list_spellings,
+};
 
 /// The quotation marks of keyboards, word processors and Markdown.
 const QUOTES: [char; 12] = ['"', '\'', '`', '‘', '’', '‚', '“', '”', '„', '«', '»', '´'];

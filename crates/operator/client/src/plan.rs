@@ -155,17 +155,17 @@ impl Client {
             .await
         {
             Err(ClientError::NoQuorum(_)) => {
-                let (robot_ids, not_applied) = selector.parse_ids(
+                let parsed = selector.parse_ids(
                     &EnrolledWords::infer_from_layout(&selector.ids),
                     AnnotatedIds::Select,
                 )?;
-                let changes = robot_ids.into_iter().map(|robot_id| RobotChange {
+                let changes = parsed.robot_ids.into_iter().map(|robot_id| RobotChange {
                     robot_id,
                     action: RobotAction::Revoke,
                 });
                 Ok(ChangePlan {
                     changes: changes.collect(),
-                    not_applied,
+                    not_applied: parsed.invalid_ids,
                     options,
                     ..ChangePlan::default()
                 })

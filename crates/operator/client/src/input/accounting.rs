@@ -14,6 +14,8 @@ pub(crate) struct IdList {
     pub(crate) items: Vec<String>,
     /// Each item that is a note, with the selected IDs that precede it in its row.
     pub(crate) notes: Vec<(String, Vec<String>)>,
+    /// The items that are valid IDs, but are words of a title or a note. Each occurrence is listed.
+    pub(crate) prose_items: Vec<String>,
     /// How often each word occurs in ignored text.
     ignored_counts: HashMap<String, usize>,
 }

@@ -34,6 +34,9 @@ pub fn split_robot_ids(text: &str) -> Vec<String> {
 
 /// Joins command-line `arguments` into text for [`split_robot_ids`], in which none starts a note.
 pub fn join_id_arguments(arguments: &[String]) -> String {
+    if let [argument] = arguments {
+        return argument.trim_matches(',').into();
+    }
     let items = arguments.iter().map(|argument| {
         let word = argument.trim_end_matches(',');
         if RobotId::new(word).is_ok() && EnrolledWords::default().is_prose(word) {
@@ -42,7 +45,10 @@ pub fn join_id_arguments(arguments: &[String]) -> String {
             argument.clone()
         }
     });
-    Vec::from_iter(items).join(" ").trim_matches(',').into()
+    Vec::from_iter(items)
+        .join(" ")
+        .trim_start_matches(',')
+        .into()
 }
 
 /// Does [`split_robot_ids`], and takes no word in `enrolled` for prose or a column name.
@@ -146,7 +152,7 @@ fn read_list(
     let starts_with_prose = |line: &str| {
         split_words(line)
             .take(1)
-            .any(|(_, word)| enrolled.is_prose(word))
+            .any(|(_, word)| enrolled.is_prose_as_spelled(word))
     };
     let is_heading = |line: &str| {
         !has_id(line) && line.contains([':', ']', ' '])
@@ -213,8 +219,21 @@ fn split_line(
     if annotated_ids == AnnotatedIds::Report && note_index.is_some_and(is_note) {
         return vec![line.into()];
     }
+    if words.iter().all(|(_, word)| enrolled.is_prose(word)) {
+        let mut cells = line
+            .split([',', ';', '&'])
+            .flat_map(|cell| cell.split(" and "));
+        let is_phrase = |cell: &str| cell.ends_with(':') || split_words(cell).count() > 1;
+        if line.starts_with('[') && words.len() == 1 || cells.any(is_phrase) {
+            list.prose_items
+                .extend(words.iter().map(|&(_, word)| word.into()));
+        }
+    }
     let note = note_index.map(|index| match words.split_off(index)[..] {
-        [(_, word)] if enrolled.is_prose(word) => word.into(),
+        [(_, word)] if enrolled.is_prose(word) => {
+            list.prose_items.push(word.into());
+            word.into()
+        }
         ref note_words => format_ambiguous_text(&line[note_words[0].0..]),
     });
     let mut items = Vec::from_iter(words.iter().map(|&(_, word)| word.into()));
@@ -272,7 +291,7 @@ fn count_robot_rows(words: &[(usize, &str)]) -> usize {
 }
 
 /// Removes leading bullets, check boxes, item numbers and a caption such as `Robots:`.
-fn remove_list_markers(mut line: &str) -> &str {
+pub(super) fn remove_list_markers(mut line: &str) -> &str {
     while let Some((marker, rest)) = line.split_once(char::is_whitespace)
         && (matches!(marker, "-" | "*" | "[x]" | "[X]")
             || marker

@@ -9,15 +9,33 @@ use super::QUOTES;
 use super::accounting::IdList;
 use super::comments::split_comment;
 use super::id_table::{classify_column_name, read_id_column};
+use super::robot_ids::remove_list_markers;
 
 /// Separators, brackets and bullets. No robot ID contains one.
 const PUNCTUATION: &str = ",;|、()[]<>•◦‣⁃▪■●○·";
 /// The characters of an ID besides letters and digits.
 const ID_PUNCTUATION: [char; 4] = ['.', ':', '-', '_'];
+/// Phrases that distinguish the heading of excluded robots from a title or an annotated ID.
+const EXCLUSIONS: [&str; 6] = [
+    "do not revoke",
+    "don't revoke",
+    "keep",
+    "except",
+    "exclude",
+    "skip",
+];
 
 /// The words of a text, and their other spellings, that are the IDs of robots.
 #[derive(Default)]
-pub(crate) struct EnrolledWords(pub(crate) BTreeSet<RobotId>);
+pub(crate) struct EnrolledWords(pub(crate) BTreeSet<RobotId>, pub(crate) IdSource);
+
+/// Whether [`EnrolledWords`] were inferred or read.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) enum IdSource {
+    #[default]
+    Layout,
+    Registry,
+}
 
 impl EnrolledWords {
     /// Replaces the read for which there is no quorum. Notes and headings are recognized only after an ID,
@@ -25,38 +43,24 @@ impl EnrolledWords {
     pub(crate) fn infer_from_layout(texts: &[String]) -> Self {
         let mut ids = BTreeSet::new();
         for text in texts.iter().map(|text| normalize_text(text)) {
-            let lines = text.lines().map(|line| split_comment(line.trim()).0.trim());
-            let rows = lines
-                .filter(|line| !line.ends_with([':', ']']))
-                .map(|line| line.split_once('(').map_or(line, |(row, _)| row));
-            let is_id =
-                |word: &str| word.contains(char::is_alphabetic) && !Self::default().is_prose(word);
-            if rows
-                .clone()
-                .flat_map(split_words)
-                .any(|(_, word)| is_id(word))
-                || rows.clone().any(|row| {
-                    split_words(row)
-                        .last()
-                        .is_some_and(|(_, word)| is_number(word))
-                })
-                || read_id_column(&text, &Self::default(), &mut IdList::default()).is_some()
-            {
+            if read_id_column(&text, &Self::default(), &mut IdList::default()).is_some() {
                 continue;
             }
-            let first_words = rows
-                .clone()
-                .filter_map(|row| Some(split_words(row).next()?.1));
-            let cells = rows
-                .flat_map(|row| row.split([',', ';', '&']))
-                .flat_map(|cell| cell.split(" and "))
-                .map(|cell| cell.trim_matches(|character: char| !character.is_alphabetic()));
-            let words = first_words
-                .chain(cells)
+            let lines =
+                Vec::from_iter(text.lines().map(|line| split_comment(line.trim()).0.trim()));
+            let first_section = lines
+                .iter()
+                .position(|line| line.ends_with([':', ']']) && has_exclusion(line))
+                .map(|index| &lines[..index]);
+            let words = infer_prose_ids(&lines)
+                .or_else(|| infer_prose_ids(first_section?))
+                .unwrap_or_else(|| infer_annotated_ids(&lines));
+            let words = words
+                .into_iter()
                 .filter(|word| classify_column_name(word).is_none());
             ids.extend(words.filter_map(|word| RobotId::new(word).ok()));
         }
-        Self(ids)
+        Self(ids, IdSource::Layout)
     }
 
     /// Returns whether one of the results of [`list_spellings`] for `word` is enrolled.
@@ -70,13 +74,75 @@ impl EnrolledWords {
             || has_digit(word) && word.contains(char::is_alphabetic) && RobotId::new(word).is_ok()
     }
 
-    /// Returns whether `word` is an ordinary word and not enrolled.
+    /// Returns whether `word` is an ordinary word, and the registry has none of its spellings.
     pub(super) fn is_prose(&self, word: &str) -> bool {
+        self.is_prose_as_spelled(word)
+            && !(self.1 == IdSource::Registry && self.contains_spelling(word))
+    }
+
+    /// Returns whether `word` is an ordinary word and not enrolled in this letter case.
+    pub(super) fn is_prose_as_spelled(&self, word: &str) -> bool {
         word.contains(char::is_alphabetic)
             && !has_digit(word)
             && !word.contains(['-', '_'])
             && !self.0.contains(word)
     }
+}
+
+/// Returns the rows of `lines` that are not headings, without their notes in parentheses.
+fn list_rows<'a>(lines: &[&'a str]) -> impl Iterator<Item = &'a str> + Clone {
+    let rows = lines.iter().filter(|line| !line.ends_with([':', ']']));
+    rows.map(|&line| line.split_once('(').map_or(line, |(row, _)| row))
+}
+
+/// Returns whether `row` has an ID that is recognized without the registry.
+fn has_evident_id(row: &str) -> bool {
+    let is_id =
+        |word: &str| word.contains(char::is_alphabetic) && !EnrolledWords::default().is_prose(word);
+    split_words(row).any(|(_, word)| is_id(word))
+        || split_words(row)
+            .last()
+            .is_some_and(|(_, word)| is_number(word))
+}
+
+/// Returns each row's first word and its cells, or `None` if `lines` are not only prose.
+fn infer_prose_ids<'a>(lines: &[&'a str]) -> Option<Vec<&'a str>> {
+    let rows = list_rows(lines);
+    if rows.clone().any(has_evident_id) {
+        return None;
+    }
+    let first_words = rows
+        .clone()
+        .filter_map(|row| Some(split_words(row).next()?.1));
+    let cells = rows
+        .flat_map(|row| row.split([',', ';', '&']))
+        .flat_map(|cell| cell.split(" and "))
+        .map(|cell| cell.trim_matches(|character: char| !character.is_alphabetic()));
+    Some(first_words.chain(cells).collect())
+}
+
+/// Returns the first word of each row such as `juno (stolen)` below an evident ID. A capitalized
+/// word is omitted, because it may start a heading such as `Healthy (checked)`.
+fn infer_annotated_ids<'a>(lines: &[&'a str]) -> Vec<&'a str> {
+    lines
+        .iter()
+        .skip_while(|line| line.ends_with(':') || !has_evident_id(line))
+        .filter(|line| !line.ends_with(':') && !has_exclusion(line))
+        .filter_map(|line| Some(remove_list_markers(line).split_once(['(', '['])?.0.trim()))
+        .filter(|word| word.starts_with(char::is_lowercase))
+        .collect()
+}
+
+/// Returns whether `line` or one of its clauses starts with one of [`EXCLUSIONS`].
+fn has_exclusion(line: &str) -> bool {
+    line.to_lowercase().split(['(', '[', ',']).any(|clause| {
+        let clause = clause.trim_start().trim_start_matches("please ");
+        EXCLUSIONS.iter().any(|phrase| {
+            clause
+                .strip_prefix(phrase)
+                .is_some_and(|rest| !rest.starts_with(char::is_alphanumeric))
+        })
+    })
 }
 
 /// Returns every word of `text` that is a valid ID, with and without the punctuation around it.
@@ -172,7 +238,9 @@ mod tests {
     fn select_ids(text: &str) -> String {
         let enrolled = EnrolledWords::infer_from_layout(&[text.into()]);
         let mut items = read_id_list(text, &enrolled, AnnotatedIds::Select).items;
-        items.retain(|item| ["atlas", "juno", "vesta", "ceres"].contains(&item.as_str()));
+        items.retain(|item| {
+            ["atlas", "juno", "vesta", "ceres", "n-1", "n-2"].contains(&item.as_str())
+        });
         items.join(" ")
     }
 
@@ -199,6 +267,56 @@ mod tests {
         ] {
             assert_eq!(select_ids(text), expected, "{text:?}");
         }
+    }
+
+    #[test]
+    fn layout_of_a_mixed_list_selects_only_its_first_section() {
+        for title in ["", "Please revoke:\n"] {
+            for (rows, expected) in [
+                ("atlas", "atlas"),
+                ("n-1\njuno (stolen)\natlas", "n-1 juno atlas"),
+                ("- n-1\n- juno [stolen]", "n-1 juno"),
+            ] {
+                for heading in ["Do not revoke:", "[keep]", "keep (for now):"] {
+                    for excluded in ["n-2", "vesta\nsee INC-42"] {
+                        let text = format!("{title}{rows}\n{heading}\n{excluded}\n");
+                        assert_eq!(select_ids(&text), expected, "{text:?}");
+                    }
+                }
+            }
+        }
+        for text in [
+            "hi\nplease revoke:\nn-1",
+            "Hi,\nThese keep failing:\nn-1",
+            "Revoke\nn-1\nDo not revoke\nn-2",
+            "n-1\nkeep (for now)\nn-2",
+            "n-1\nHealthy (checked)\nn-2",
+        ] {
+            assert_eq!(select_ids(text), "n-1", "{text:?}");
+        }
+    }
+
+    #[test]
+    fn every_argument_is_selected_in_any_order() {
+        let ids = ["n-1", "atlas", "juno", "n-2"];
+        for index in 0..64 {
+            let arguments =
+                [index % 4, index / 4 % 4, index / 16].map(|index| ids[index].to_owned());
+            assert_eq!(
+                select_ids(&join_id_arguments(&arguments)),
+                arguments.join(" ")
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug unverified-mixed-list-revokes-wrong-robots")]
+    fn any_heading_ends_a_mixed_list() {
+        let ids = select_ids("atlas\nHealthy:\nn-1");
+        assert_eq!(
+            ids, "atlas",
+            "known bug unverified-mixed-list-revokes-wrong-robots"
+        );
     }
 
     #[test]

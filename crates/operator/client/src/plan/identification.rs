@@ -51,11 +51,12 @@ impl Client {
             robots,
             invalid_ids,
             mentioned_ids,
+            prose_ids,
         } = self.read_id_records(selector, lookup.annotated_ids).await?;
         plan.not_applied = invalid_ids;
         let mut candidates = Candidates::new();
         let mut robots = self
-            .match_spellings(robots, lookup, plan, &mut candidates)
+            .match_spellings(robots, &prose_ids, lookup, plan, &mut candidates)
             .await?;
         plan.name_unselected_ids(mentioned_ids, &robots, &candidates);
         if lookup.annotated_ids == AnnotatedIds::Report {
@@ -69,6 +70,7 @@ impl Client {
     async fn match_spellings(
         &self,
         robots: Vec<(RobotId, RobotRecord)>,
+        prose_ids: &BTreeSet<RobotId>,
         lookup: Lookup,
         plan: &mut ChangePlan,
         candidates: &mut Candidates,
@@ -104,12 +106,15 @@ impl Client {
                         id: id.clone(),
                     });
                 }
-            } else if lookup.accepts_unknown_ids {
+            } else if lookup.accepts_unknown_ids && !prose_ids.contains(&given_id) {
                 robots.insert(given_id, record);
             } else {
                 let mut message = EntryError::NotEnrolled.to_string();
                 if record.status == RobotStatus::Revoked {
                     message += ", and a revocation blocks this ID";
+                }
+                if lookup.accepts_unknown_ids {
+                    message += "; this word may be a title or a note, so put it in its own row to block it";
                 }
                 if !is_search_complete {
                     message += "; the search for other spellings timed out";

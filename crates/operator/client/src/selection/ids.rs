@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use qlease_core::RobotId;
 use qlease_registry::{RobotRecord, RobotStatus};
 
-use crate::input::{AnnotatedIds, EnrolledWords, find_mentioned_ids, list_spellings, read_id_list};
+use crate::input::{
+    AnnotatedIds, EnrolledWords, IdSource, find_mentioned_ids, list_spellings, read_id_list,
+};
 use crate::{Client, ClientError, InputError, Selector, UnappliedCause, UnappliedId};
 
 const AMBIGUOUS_ROW_MESSAGE: &str = "this row may be a title, a note, another column or another \
@@ -19,6 +21,16 @@ pub(crate) struct IdRecords {
     pub(crate) invalid_ids: Vec<UnappliedId>,
     /// Every enrolled ID that occurs in pasted text, whatever the list reader took it for.
     pub(crate) mentioned_ids: BTreeSet<RobotId>,
+    /// See [`ParsedIds::prose_ids`].
+    pub(crate) prose_ids: BTreeSet<RobotId>,
+}
+
+/// The result of [`Selector::parse_ids`].
+pub(crate) struct ParsedIds {
+    pub(crate) robot_ids: Vec<RobotId>,
+    pub(crate) invalid_ids: Vec<UnappliedId>,
+    /// The `robot_ids` that occur only as words of a title or a note, and must not be blocked.
+    pub(crate) prose_ids: BTreeSet<RobotId>,
 }
 
 impl Client {
@@ -40,10 +52,17 @@ impl Client {
         let enrolled_ids = records
             .iter()
             .filter(|(_, record)| record.status != RobotStatus::Unenrolled);
-        let enrolled = EnrolledWords(enrolled_ids.map(|(id, _)| id.clone()).collect());
+        let enrolled = EnrolledWords(
+            enrolled_ids.map(|(id, _)| id.clone()).collect(),
+            IdSource::Registry,
+        );
         mentioned_ids.retain(|id| enrolled.0.contains(id));
 
-        let (robot_ids, invalid_ids) = selector.parse_ids(&enrolled, annotated_ids)?;
+        let ParsedIds {
+            robot_ids,
+            invalid_ids,
+            prose_ids,
+        } = selector.parse_ids(&enrolled, annotated_ids)?;
         let unread_ids = robot_ids.iter().filter(|id| !records.contains_key(*id));
         records.extend(
             self.get_robots_with_ids(unread_ids.cloned().collect())
@@ -54,6 +73,7 @@ impl Client {
             robots: robots.collect(),
             invalid_ids,
             mentioned_ids,
+            prose_ids,
         })
     }
 }
@@ -65,12 +85,20 @@ impl Selector {
         &self,
         enrolled: &EnrolledWords,
         annotated_ids: AnnotatedIds,
-    ) -> Result<(Vec<RobotId>, Vec<UnappliedId>), InputError> {
-        let mut words = BTreeSet::new();
+    ) -> Result<ParsedIds, InputError> {
+        // How often each item occurs outside titles and notes.
+        let mut words = BTreeMap::<String, usize>::new();
         let mut annotated_ids_by_note = BTreeMap::<_, Vec<_>>::new();
         for text in &self.ids {
             let list = read_id_list(text, enrolled, annotated_ids);
-            words.extend(list.items);
+            for item in list.items {
+                *words.entry(item).or_default() += 1;
+            }
+            for item in list.prose_items {
+                words
+                    .entry(item)
+                    .and_modify(|count| *count = count.saturating_sub(1));
+            }
             for (note, ids) in list.notes {
                 annotated_ids_by_note.entry(note).or_default().extend(ids);
             }
@@ -79,9 +107,15 @@ impl Selector {
             return Err(InputError::NoIds);
         }
         let (mut robot_ids, mut invalid_ids) = (Vec::new(), Vec::new());
-        for word in words {
+        let mut prose_ids = BTreeSet::new();
+        for (word, count) in words {
             match RobotId::new(&word) {
-                Ok(robot_id) => robot_ids.push(robot_id),
+                Ok(robot_id) => {
+                    if count == 0 {
+                        prose_ids.insert(robot_id.clone());
+                    }
+                    robot_ids.push(robot_id);
+                }
                 Err(error) => invalid_ids.push(UnappliedId {
                     message: match annotated_ids_by_note.get(&word) {
                         Some(ids) => describe_note(ids),
@@ -94,7 +128,11 @@ impl Selector {
                 }),
             }
         }
-        Ok((robot_ids, invalid_ids))
+        Ok(ParsedIds {
+            robot_ids,
+            invalid_ids,
+            prose_ids,
+        })
     }
 }
 

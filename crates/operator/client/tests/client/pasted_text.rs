@@ -349,3 +349,23 @@ async fn a_header_without_an_id_column_selects_no_robot_with_a_column_name() {
         );
     }
 }
+
+#[tokio::test]
+async fn letter_case_of_an_id_does_not_change_the_selection() {
+    let cluster = start_fleet().await;
+    for (template, expected_ids) in [
+        ("{}\nDo not revoke:\nn-3\n", "atlas"),
+        ("n-1\n{} (stolen)\nn-2\n", "atlas n-1 n-2"),
+        ("n-1 ({})\n", "n-1"),
+        ("{} hit n-2\n", "atlas"),
+        ("n-1\nKeep:\n{}\n", "n-1"),
+    ] {
+        for spelling in ["atlas", "Atlas", "ATLAS"] {
+            let text = template.replace("{}", spelling);
+            let plan = plan_text(&cluster, &text, &RobotOperation::Revoke)
+                .await
+                .unwrap();
+            assert_eq!(list_signed_ids(&plan).join(" "), expected_ids, "{text:?}");
+        }
+    }
+}
