@@ -71,7 +71,9 @@ def main() -> None:
     client.loop_start()
     retired = RetiredRobots(arguments.qlease, arguments.site)
     sources: dict[str, VehicleSource] = {
-        "revoked": RevokedRobots(arguments.qlease, arguments.site, retired.get_site_list),
+        "revoked": RevokedRobots(
+            arguments.qlease, arguments.site, retired.get_site_list, retired.record_revoked
+        ),
         "retired, or moved while revoked": retired,
     }
     watcher = RegistryWatcher(arguments.qlease, arguments.site, list(sources))

@@ -41,6 +41,9 @@ SITE_LIST_INTERVAL_S = 3
 # The interval of the list of blocked IDs while no change of one is reported.
 BLOCKED_LIST_INTERVAL_S = 60
 
+# How long after the end of a revocation a newly listed retirement counts as its cause.
+RETIREMENT_DELAY_MAX_S = 10
+
 # A robot's ID and version. A released ID can be retired again, with a higher version.
 Retirement = tuple[str, int]
 
@@ -82,6 +85,10 @@ class RetiredRobots:
         self._gap_count = 0
         self._vehicles: dict[Retirement, Vehicle | None] = {}
         self._enrolled_again: set[Vehicle] = set()
+        # Each revoked robot's vehicle, with the time until which a retirement inherits it.
+        self._revoked: dict[str, tuple[Vehicle | None, float]] = {}
+        # The inherited vehicles of the retirements that wait for their first check.
+        self._unchecked_vehicles: dict[Retirement, Vehicle | None] = {}
         # The retirements whose truncated history can omit a move from the site while revoked.
         self._ambiguous: set[Retirement] = set()
         # The IDs whose former sites did not include the site. `_site_robot_ids` takes precedence.
@@ -96,6 +103,16 @@ class RetiredRobots:
     def get_site_list(self) -> SiteList | None:
         """Return the latest list of the site's robots. Any thread may call this."""
         return self._site_list
+
+    def record_revoked(self, vehicles: dict[str, Vehicle | None]) -> None:
+        """Keep `vehicles` paused between a retirement and its check. Any thread may call this."""
+        now = time.monotonic()
+        with self._condition:
+            self._revoked = {
+                robot_id: (vehicle, min(deadline, now + RETIREMENT_DELAY_MAX_S))
+                for robot_id, (vehicle, deadline) in self._revoked.items()
+                if deadline > now
+            } | {robot_id: (vehicle, math.inf) for robot_id, vehicle in vehicles.items()}
 
     def apply_changes(self, changes: Changes) -> bool:
         """Start rechecks, and return whether the last result of `fetch_vehicles` can be stale."""
@@ -194,9 +211,10 @@ class RetiredRobots:
             self._is_result_complete = not (
                 self._pending_count or self._recheck_queue or self._is_site_list_stale
             )
+            vehicles = self._unchecked_vehicles | self._vehicles
             return {
                 robot_id: vehicle
-                for (robot_id, version), vehicle in self._vehicles.items()
+                for (robot_id, version), vehicle in vehicles.items()
                 if (robot_id, version) in retirements and vehicle not in self._enrolled_again
             }
 
@@ -226,6 +244,10 @@ class RetiredRobots:
                 del self._dependencies[retirement]
                 self._listed.discard(retirement)
             due = list(retirements - self._listed)
+            for retirement in due:
+                vehicle, deadline = self._revoked.get(retirement[0], (None, -math.inf))
+                if time.monotonic() < deadline:
+                    self._unchecked_vehicles[retirement] = vehicle
             while self._recheck_queue and self._pending_count + len(due) < WORKER_COUNT:
                 if (retirement := self._recheck_queue.popleft()) in retirements:
                     due.append(retirement)
@@ -264,6 +286,7 @@ class RetiredRobots:
                     else:
                         with self._condition:
                             self._other_site_robot_ids.add(robot_id)
+                            self._unchecked_vehicles.pop(item, None)
                             self._pending_count -= 1
                             self._condition.notify()
                     if not retirements:
@@ -314,6 +337,8 @@ class RetiredRobots:
                 gap_count = self._gap_count
             try:
                 dependencies = self._check_retirement(retirement)
+                with self._condition:
+                    self._unchecked_vehicles.pop(retirement, None)
             except RegistryError as error:
                 dependencies = None
                 self._log_state(retirement, f"cannot be checked: {error}")

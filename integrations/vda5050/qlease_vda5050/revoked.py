@@ -10,11 +10,16 @@ class RevokedRobots:
     """The revoked robots of one site."""
 
     def __init__(
-        self, program: str, site: str, get_site_list: Callable[[], SiteList | None] = lambda: None
+        self,
+        program: str,
+        site: str,
+        get_site_list: Callable[[], SiteList | None] = lambda: None,
+        record_revoked: Callable[[dict[str, Vehicle | None]], None] = lambda _: None,
     ) -> None:
         self._program = program
         self._site = site
         self._get_site_list = get_site_list
+        self._record_revoked = record_revoked
         # The robots that any report has shown in the site.
         self._reported_ids: set[str] = set()
         self._vehicles: dict[str, Vehicle | None] = {}
@@ -53,4 +58,5 @@ class RevokedRobots:
         if self._is_list_stale:
             self._vehicles = fetch_revoked_robots(self._program, self._site)
             self._is_list_stale = False
+        self._record_revoked(self._vehicles)
         return self._vehicles.copy()
