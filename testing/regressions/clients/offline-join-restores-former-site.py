@@ -1,5 +1,4 @@
 #!/usr/bin/env -S python3 -B
-# expected-failure
 """Gives a moved robot its new site in agent.toml, and repeats its start script twice without a radio.
 
 The addresses that it has learnt are unreachable there. The control runs the script only once.

@@ -90,7 +90,13 @@ fn send_request(
 ) -> anyhow::Result<(AgentConfig, JoinState)> {
     let state_directory = write_key_and_bundle(config_path, config, &token.bundle)?;
     // A configuration without a request counts as a finished join, so the request comes first.
-    let request = store_join_request(&state_directory, &config.robot_id, &token.secret)?;
+    let request = if config.site == token.site {
+        store_join_request(&state_directory, &config.robot_id, &token.secret)?
+    } else {
+        // The robot has moved since its join finished. A stored request would make that join unfinished.
+        let key_hash = StateDirectory::read_key(&state_directory)?.get_key_hash();
+        (token.secret).create_request(config.robot_id.clone(), key_hash)
+    };
     write_toml(config_path, config, FileAccess::Public)?;
     // A used token's gateways are not copied again, so the marker comes last.
     let marker_path = get_marker_path(&state_directory, token);
