@@ -1,6 +1,6 @@
 # After a short uplink outage, a gateway downloads a snapshot every 2 s
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** On a healthy network, 99% of renewals take at most 300 ms (P5).
 - **Symptom:** Two decisions change a site during an uplink outage of about 1 s. The gateway catches up, and then downloads a snapshot every 2 s.
@@ -9,4 +9,6 @@
 - **Cause:** One feed resumes first, and attestations on UDP certify the second version. The other feeds then deliver their delayed TCP attestations of the first.
   `handle_attested_header` in the gateway's `subscriber/mod.rs` queues that older header as certified, and only the site's next version removes it.
   A replica answers `GetUpdates` for its current version with a snapshot, which the gateway discards. This follows from the code and the control, and was not traced.
-- **Test:** `testing/regressions/gateway/short-outage-starts-snapshot-loop.py`, expected to fail.
+- **Fix:** The gateway remembers the last 512 predecessors of its header, and does not queue them as certified.
+- **Cost:** 16 KiB for each gateway.
+- **Test:** `testing/regressions/gateway/short-outage-starts-snapshot-loop.py`.

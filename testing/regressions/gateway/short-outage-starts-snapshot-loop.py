@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Interrupts the uplink for about 1 s, in which two decisions change the site.
 
 The feed of replica 0 resumes first, as it can by TCP's retransmission timers. The control has one

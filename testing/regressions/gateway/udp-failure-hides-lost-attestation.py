@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected-failure
 """Blocks the feeds' UDP from the first attestation of a new version on. TCP keeps working.
 
 The control blocks UDP 2 s before the decision.

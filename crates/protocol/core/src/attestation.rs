@@ -176,6 +176,14 @@ impl VerifiedAttestation {
         Ok(())
     }
 
+    /// Returns whether the chain has a verified value at the index of `extension` that differs from it.
+    pub fn contradicts_extension(&self, extension: ChainExtension) -> bool {
+        self.extension.is_some_and(|verified| {
+            extension.index <= verified.index
+                && self.chain_id.hash_to_index(verified, extension.index) != extension.preimage
+        })
+    }
+
     /// Returns the latest verified value or the anchor, if the chain has a value at `index`.
     fn get_verified_value(&self, index: u16) -> Result<ChainExtension, VerifyError> {
         let replica = self.statement.replica;

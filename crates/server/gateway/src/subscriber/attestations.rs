@@ -89,6 +89,10 @@ impl AttestationLog {
                 chain.is_none() || chain == ChainTag::from_attestation(&entry.candidate.attestation)
             })
             .ok_or(FeedError::UnexpectedExtension)?;
+        // A value without a `chain` can belong to a later attestation that was lost on UDP.
+        if chain.is_none() && verified.contradicts_extension(extension) {
+            return Err(FeedError::UnexpectedExtension);
+        }
         verified.apply_extension(extension)?;
         if verified.get_expiry() > candidate.expiry {
             candidate.extension = verified.get_extension();

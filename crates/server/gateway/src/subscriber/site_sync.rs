@@ -78,6 +78,8 @@ pub(super) struct SiteSync {
     sources: [Source; REPLICA_COUNT_MAX],
     /// Headers with a quorum of attestations and unknown grants, in order of certification.
     certified_hashes: VecDeque<Digest>,
+    /// The latest predecessors of `header_hash`, oldest first. Delayed attestations can certify them.
+    superseded_hashes: VecDeque<Digest>,
     next_snapshot_time: MonotonicTime,
     snapshot_timeout: Duration,
     /// The end of [`SINGLE_SOURCE_DURATION`], from the first request.
@@ -95,6 +97,7 @@ impl SiteSync {
             tree: Arc::default(),
             sources: Default::default(),
             certified_hashes: VecDeque::new(),
+            superseded_hashes: VecDeque::new(),
             next_snapshot_time: MonotonicTime::ZERO,
             snapshot_timeout: FIRST_SNAPSHOT_TIMEOUT,
             single_source_deadline: None,
@@ -117,7 +120,9 @@ impl SiteSync {
     }
 
     pub(super) fn insert_certified_hash(&mut self, header_hash: Digest) {
-        if !self.certified_hashes.contains(&header_hash) {
+        if !self.certified_hashes.contains(&header_hash)
+            && !self.superseded_hashes.contains(&header_hash)
+        {
             if self.certified_hashes.len() == CERTIFIED_HASH_COUNT_MAX {
                 self.certified_hashes.pop_front();
             }
@@ -217,6 +222,9 @@ impl SiteSync {
         self.header_hash = self.certified_hashes[target_index];
         self.tree = transition.tree.clone();
         self.certified_hashes.remove(target_index);
+        let hashes = &mut self.superseded_hashes;
+        hashes.extend(transition.headers.iter().map(|header| header.previous_hash));
+        hashes.drain(..hashes.len().saturating_sub(PENDING_VERSION_COUNT_MAX));
         self.snapshot_timeout = SNAPSHOT_TIMEOUT_MIN;
         self.next_snapshot_time = MonotonicTime::ZERO;
         let is_newer = |header: &SiteHeader| header.version > self.version;
