@@ -30,3 +30,5 @@
 - **Test:** `testing/regressions/gateway/corrected-replica-clocks-slow-robots.py` has the first case.
   `r7_backward_step_causes_a_measurement_once_all_earlier_leases_have_expired` in `renewal/clock.rs` has steps of 0.4 to 20 s.
   `testing/regressions/gateway/wrong-robot-clock-hides-backward-step.py` shows the remainder with wrong robot clocks, and is expected to fail.
+  So is `robot_that_restarts_after_a_small_backward_step_trusts_its_peer` in `tests/renewal/clock_steps.rs`, for a step of 280 ms:
+  the peer's proofs are 158 ms above the restarted robot's upper bound.

@@ -1,6 +1,7 @@
 //! Lease renewal against the real gateway core, in virtual time.
 
 mod addresses;
+mod clock_steps;
 mod contacts;
 mod exposure;
 mod faulty_gateway;

@@ -41,6 +41,8 @@ pub(crate) struct ScriptedSite {
     pub(crate) is_stalled: bool,
     /// The one-way delay from the replicas to each gateway.
     pub(crate) feed_delays: [Duration; 2],
+    /// How far all replicas' clocks are ahead of true time.
+    clock_offset: Duration,
     /// The steps in each hash chain, or 0 for a signature at every step.
     chain_length: u16,
     chains: Option<(MonotonicTime, Vec<HashChain>)>,
@@ -60,6 +62,7 @@ impl ScriptedSite {
             cluster,
             is_stalled: false,
             feed_delays: [Duration::ZERO; 2],
+            clock_offset: Duration::ZERO,
             chain_length,
             chains: None,
             next_step_at: MonotonicTime::ZERO,
@@ -120,6 +123,11 @@ impl ScriptedSite {
         self.chains = None;
     }
 
+    /// Steps the clocks of all replicas to `offset` ahead of true time.
+    pub(crate) fn set_clock_offset(&mut self, offset: Duration) {
+        (self.clock_offset, self.chains) = (offset, None);
+    }
+
     pub(crate) fn advance_epoch(&mut self, now: MonotonicTime) {
         let change = self.cluster.advance_epoch();
         self.broadcast_message(now, &FeedMessage::EpochChange(change));
@@ -177,7 +185,7 @@ impl ScriptedSite {
                         &self.cluster.bundle,
                         replica,
                         nonce_root,
-                        get_true_time(now),
+                        get_true_time(now) + self.clock_offset,
                     );
                     FeedMessage::Time {
                         nonce_root,
@@ -206,7 +214,7 @@ impl ScriptedSite {
 
     fn sign_attestations(&mut self, now: MonotonicTime) -> Vec<FeedMessage> {
         let (bundle, header_hash) = (&self.cluster.bundle, self.get_header().compute_hash());
-        let expiry = get_true_time(now) + bundle.timing.get_lease_duration();
+        let expiry = get_true_time(now) + self.clock_offset + bundle.timing.get_lease_duration();
         let (mut chains, mut messages) = (Vec::new(), Vec::new());
         for (replica, key) in bundle
             .iter_replica_ids()
