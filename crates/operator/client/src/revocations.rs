@@ -52,7 +52,7 @@ impl Client {
             usize::MAX
         };
         match self
-            .add_logged_revocations(robots, &mut revocations, read_count_max)
+            .add_logged_revocations(robots, digests, &mut revocations, read_count_max)
             .await
         {
             Ok(()) => Ok(revocations),
@@ -62,11 +62,12 @@ impl Client {
     }
 
     /// Follows each robot with unrecorded revocations back to its last enrolment or reinstatement.
-    /// `has_unrecorded` is cleared only if that finds a single revocation, because replicas cannot
-    /// lift one of several that they did not record.
+    /// `has_unrecorded` is cleared only if that finds a single revocation, or only `digests`, because
+    /// replicas cannot lift one of several that they did not record.
     async fn add_logged_revocations(
         &self,
         robots: &[(RobotId, RobotRecord)],
+        digests: &[DecisionDigest],
         revocations: &mut [Revocations],
         read_count_max: usize,
     ) -> Result<(), ClientError> {
@@ -95,7 +96,14 @@ impl Client {
                 | RobotAction::Release { .. } => is_complete = true,
                 _ => {}
             }
-            revocations.has_unrecorded = !is_complete || revocations.recorded.len() != 1;
+            let is_named = |revocation: &Revocation| digests.contains(&revocation.digest);
+            let can_lift_all = is_complete
+                && match &revocations.recorded[..] {
+                    [] => false,
+                    [_] => true,
+                    recorded => recorded.iter().all(is_named),
+                };
+            revocations.has_unrecorded = !can_lift_all;
             ControlFlow::Continue(!is_complete)
         })
         .await?;

@@ -9,7 +9,8 @@ use super::comments::{is_comment, is_numbered_reference, remove_block_comments, 
 use super::id_table::{classify_column_name, read_id_column};
 use super::syntax_variants::list_syntax_variants;
 use super::words::{
-    EnrolledWords, format_ambiguous_text, has_digit, is_number, normalize_text, split_words,
+    EnrolledWords, format_ambiguous_text, has_digit, is_exclusion_heading, is_number,
+    normalize_text, split_words,
 };
 use crate::inventory::PREAMBLE_ROW_COUNT_MAX;
 
@@ -162,7 +163,10 @@ fn read_list(
         .iter()
         .position(|line| has_id(line) && !is_heading(line))
         .unwrap_or(rows.len());
-    let heading_index = (first_index..rows.len()).find(|&index| is_heading(rows[index]));
+    let heading_index = first_index
+        .checked_sub(1)
+        .filter(|&index| is_exclusion_heading(rows[index]))
+        .or_else(|| (first_index..rows.len()).find(|&index| is_heading(rows[index])));
     let (rows, other_sections) = rows.split_at(heading_index.unwrap_or(rows.len()));
     let items = rows
         .iter()

@@ -145,6 +145,17 @@ fn has_exclusion(line: &str) -> bool {
     })
 }
 
+/// Returns whether `line` is a heading that consists of one of [`EXCLUSIONS`], such as `Keep these:`.
+pub(super) fn is_exclusion_heading(line: &str) -> bool {
+    let heading = line.to_lowercase();
+    let phrase = heading
+        .trim_matches(|character: char| !character.is_alphabetic())
+        .trim_start_matches("please ")
+        .trim_end_matches(" robots")
+        .trim_end_matches(" these");
+    line.contains([':', ']', ' ']) && EXCLUSIONS.contains(&phrase)
+}
+
 /// Returns every word of `text` that is a valid ID, with and without the punctuation around it.
 pub(crate) fn find_mentioned_ids(text: &str) -> BTreeSet<RobotId> {
     let text = normalize_text(text);
