@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { cpSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import {
   callApi,
@@ -59,6 +60,15 @@ test("an operator creates a token, resolves a conflict and approves the waiting 
     await page.waitForResponse(/waiting$/);
   }
   await saveScreenshot("join-waiting");
+  // The second approval starts before the list has reloaded after the first.
+  await new Promise((resolve) => {
+    const delayRequest = async (route) => {
+      resolve();
+      await setTimeout(3000);
+      await route.continue();
+    };
+    page.route("**/waiting", delayRequest, { times: 1 });
+  });
   await clickButton("Approve 2 robots");
   await waitForText("The enrolment of 2 robots is acknowledged.");
   await page

@@ -72,6 +72,8 @@ class TokenPage {
   isApproving = false;
   /** @type {((value?: unknown) => void) | undefined} Set while `approveRobots` waits for that list. */
   notifyListLoaded;
+  /** @type {{ ids: Set<string>, listLoad: Promise<unknown> } | undefined} The last approval that has ended. */
+  lastApproval;
 
   /** @param {string} id */
   constructor(id) {
@@ -125,6 +127,10 @@ class TokenPage {
 
   /** @param {Schemas["WaitingRobot"][]} selection */
   approveRobots = async (selection) => {
+    // The buttons of other robots can still be enabled beside the last approval's result.
+    if (this.notifyListLoaded && !selection.some(({ id }) => this.lastApproval?.ids.has(id))) {
+      await this.lastApproval?.listLoad;
+    }
     if (this.isApproving) return;
     this.isApproving = true;
     const robots = selection.map(({ id, key_hash }) => ({ id, key_hash }));
@@ -141,7 +147,9 @@ class TokenPage {
     this.result.scrollIntoView({ block: "nearest" });
     requestRefresh();
     // The shown list still has the approved robots, so their form stays disabled until it is reloaded.
-    await new Promise((resolve) => (this.notifyListLoaded = resolve));
+    const listLoad = new Promise((resolve) => (this.notifyListLoaded = resolve));
+    this.lastApproval = { ids: new Set(robots.map(({ id }) => id)), listLoad };
+    await listLoad;
   };
 
   /** @param {Schemas["Report"]} report */
