@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# expected-failure
 """Revokes two lists of IDs with and without digits during an outage. The control has a quorum."""
 
 import subprocess

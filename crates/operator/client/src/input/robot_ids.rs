@@ -295,7 +295,7 @@ fn count_robot_rows(words: &[(usize, &str)]) -> usize {
 }
 
 /// Removes leading bullets, check boxes, item numbers and a caption such as `Robots:`.
-pub(super) fn remove_list_markers(mut line: &str) -> &str {
+fn remove_list_markers(mut line: &str) -> &str {
     while let Some((marker, rest)) = line.split_once(char::is_whitespace)
         && (matches!(marker, "-" | "*" | "[x]" | "[X]")
             || marker

@@ -9,13 +9,12 @@ use super::QUOTES;
 use super::accounting::IdList;
 use super::comments::split_comment;
 use super::id_table::{classify_column_name, read_id_column};
-use super::robot_ids::remove_list_markers;
 
 /// Separators, brackets and bullets. No robot ID contains one.
 const PUNCTUATION: &str = ",;|、()[]<>•◦‣⁃▪■●○·";
 /// The characters of an ID besides letters and digits.
 const ID_PUNCTUATION: [char; 4] = ['.', ':', '-', '_'];
-/// Phrases that distinguish the heading of excluded robots from a title or an annotated ID.
+/// Phrases that distinguish the heading of excluded robots from a title.
 const EXCLUSIONS: [&str; 6] = [
     "do not revoke",
     "don't revoke",
@@ -48,13 +47,7 @@ impl EnrolledWords {
             }
             let lines =
                 Vec::from_iter(text.lines().map(|line| split_comment(line.trim()).0.trim()));
-            let first_section = lines
-                .iter()
-                .position(|line| line.ends_with([':', ']']) && has_exclusion(line))
-                .map(|index| &lines[..index]);
-            let words = infer_prose_ids(&lines)
-                .or_else(|| infer_prose_ids(first_section?))
-                .unwrap_or_else(|| infer_annotated_ids(&lines));
+            let words = infer_prose_ids(&lines).unwrap_or_default();
             let words = words
                 .into_iter()
                 .filter(|word| classify_column_name(word).is_none());
@@ -119,30 +112,6 @@ fn infer_prose_ids<'a>(lines: &[&'a str]) -> Option<Vec<&'a str>> {
         .flat_map(|cell| cell.split(" and "))
         .map(|cell| cell.trim_matches(|character: char| !character.is_alphabetic()));
     Some(first_words.chain(cells).collect())
-}
-
-/// Returns the first word of each row such as `juno (stolen)` below an evident ID. A capitalized
-/// word is omitted, because it may start a heading such as `Healthy (checked)`.
-fn infer_annotated_ids<'a>(lines: &[&'a str]) -> Vec<&'a str> {
-    lines
-        .iter()
-        .skip_while(|line| line.ends_with(':') || !has_evident_id(line))
-        .filter(|line| !line.ends_with(':') && !has_exclusion(line))
-        .filter_map(|line| Some(remove_list_markers(line).split_once(['(', '['])?.0.trim()))
-        .filter(|word| word.starts_with(char::is_lowercase))
-        .collect()
-}
-
-/// Returns whether `line` or one of its clauses starts with one of [`EXCLUSIONS`].
-fn has_exclusion(line: &str) -> bool {
-    line.to_lowercase().split(['(', '[', ',']).any(|clause| {
-        let clause = clause.trim_start().trim_start_matches("please ");
-        EXCLUSIONS.iter().any(|phrase| {
-            clause
-                .strip_prefix(phrase)
-                .is_some_and(|rest| !rest.starts_with(char::is_alphanumeric))
-        })
-    })
 }
 
 /// Returns whether `line` is a heading that consists of one of [`EXCLUSIONS`], such as `Keep these:`.
@@ -281,22 +250,10 @@ mod tests {
     }
 
     #[test]
-    fn layout_of_a_mixed_list_selects_only_its_first_section() {
-        for title in ["", "Please revoke:\n"] {
-            for (rows, expected) in [
-                ("atlas", "atlas"),
-                ("n-1\njuno (stolen)\natlas", "n-1 juno atlas"),
-                ("- n-1\n- juno [stolen]", "n-1 juno"),
-            ] {
-                for heading in ["Do not revoke:", "[keep]", "keep (for now):"] {
-                    for excluded in ["n-2", "vesta\nsee INC-42"] {
-                        let text = format!("{title}{rows}\n{heading}\n{excluded}\n");
-                        assert_eq!(select_ids(&text), expected, "{text:?}");
-                    }
-                }
-            }
-        }
+    fn titles_and_headings_are_not_inferred_as_ids() {
         for text in [
+            "Hi Sam,\nPlease exclude these robots from the fleet:\nn-1",
+            "n-1\nspares (must not be revoked)\nn-2",
             "hi\nplease revoke:\nn-1",
             "Hi,\nThese keep failing:\nn-1",
             "Revoke\nn-1\nDo not revoke\nn-2",
