@@ -458,6 +458,30 @@ Slow links showed two bugs: [a false quorum alert](bugs/console-read-causes-fals
 Not checked: latency and scale (P5, B1 to B3, B8, B9), clock faults (R7), power loss and full disks, leases that no gateway served, lying gateways,
 the rules of feeds and sessions, client libraries, connectors, the console's other promises, upgrades, deployment, alerts and limits on input.
 
+## Recorded histories of 6cea72a4
+
+A model that wrote none of the code extended an earlier model's recorder and checker, which are independent of `audit/`, and ran them on unchanged release programs.
+Each of three runs had seven replicas, three gateways and eight agents in separate network namespaces, on four shared cores, for 170 s.
+Two replicas were Byzantine, or had their disks emptied, damaged or rolled back. Any process could be killed, paused or disconnected, lose its route or UDP, or get 500 kbit/s.
+
+The histories have 216 faults, 12 key rotations, 999 acknowledged decisions, 285 further revocation commands, 1,434 reads, 198 verified leases and 232,033 trusting verdicts.
+None shows a lost decision or wrong trust. Trust ended at most 2,024 ms after the command's exit.
+
+| Promises of `shared/PROMISES.md` | Check |
+|---|---|
+| P1, B6, B13, R3, R5, AG6, AG8 to AG10, OP1, OP5, OP8, OP21, OP22, EK18, SE2, SE10 to SE12 | Each response agrees with a replay of the final log, read after a restart of all replicas. |
+| P2 (expiry), P3, P4 (served leases), B4, B5, B15, R9, AG1, AG11, RA3, RA13, EK15 | Each verdict, lease and message agrees with the replayed states and the faults' intervals. |
+| B10, AG23, LG9, EK9 | At the end all servers are ready, and each agent trusts exactly its admitted peers. Four replicas exited after disk damage, and rejoined with empty disks. |
+| OP9, OP17 and OP18 (four list formats), OP27 (enrolment) | Each read has every confirmed or resent revocation and the imported number of robots. No robot in a note or further section is revoked. |
+| B20, OP34, BK1, BK2, BK5 (coverage), BK11 (robots) | 80 online and 3 offline backups cover all earlier acknowledgements. A restore keeps each robot's status, site, zones and key, and the exported log verifies. |
+
+The checker first failed two runs, and was corrected afterwards. It expected one decision where a revocation without a preview added a correction (P1, OP1).
+It also misread `undone` of `decision status` (OP8), which names admissions and reinstatements too, but gives exit code 3 only for a removal. The corrected checker passes all three, and detects 30 of 30 mutations.
+Three further runs of 60 s, which the counts omit, passed it without a change.
+
+Not checked: latency and scale (P5, B1 to B3, B8, B9), clock faults (R7), censorship (R8), power loss and full disks, leases that no gateway served, lying gateways,
+replica replacement, join tokens, gateway keys, discarded decisions, the rules of feeds and sessions, client libraries, connectors, the console, upgrades, deployment, alerts and limits on input.
+
 ## Not done
 
 - No run on separate machines had an old disk, a replacement or a clock fault.

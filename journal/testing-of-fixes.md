@@ -151,6 +151,28 @@ Six testers found 12 bugs, each caused or left by a fix. Four upgrades from 0.3.
 - No tester has seen c310850, or the fixes of those 12 bugs and of the aged cluster's two.
 - `replica_that_was_silent_cannot_send_a_burst_of_useless_messages` does not count the handshakes of reconnections, and the simulation would miss a loop of them.
 
+## Commit 7dda529
+
+| Part | Runs without a find |
+|---|---|
+| Core and feeds | Two recorded histories with 69 faults and 535 decisions. Three alarms about `decision status` were not inspected; [a later tester](promise-check.md) found that check outdated. |
+| Operator tools | Two upgrades from 0.3.0 with 1,376 decisions, 26 faults and 73 backup parts, and the runbook's recoveries |
+| Robots and connectors | 83,474 checks under 125 faults, with no trust beyond 1.98 s |
+
+These three testers found 15 bugs. All 56 mutants of the code were caught. So were four more, by the unit tests of 1fd1e8d, 5eaddd9 and e24bed3.
+
+## The fixes after 7dda529
+
+These fixes had the least testing by others.
+
+- A tester ran the changes to lists of IDs, and found two bugs, for which [one change was undone](bugs/unverified-mixed-list-revokes-wrong-robots.md).
+- Stored contact reports were only read, which gave [one bug](bugs/shared-directory-hides-contacts.md). Nobody has run them with a large site.
+- The fixes of feeds, `join` and the VDA 5050 bridge were read, and their own scripts repeated.
+- No tester has reported on the fixes of the progress record, the ROS 2 adapter, the playbooks, the console, leading exclusions or joint lifts.
+  The last [recorded histories](promise-check.md) include the first.
+
+On 6cea72a, all 95 reproductions of the bugs of 0.3.0 were absent.
+
 ## Leads that nobody has run
 
 | Part | Lead |
@@ -160,13 +182,13 @@ Six testers found 12 bugs, each caused or left by a fix. Four upgrades from 0.3.
 | | `read_updates` does not limit removals, and its answer is exempt from the budget. Its headers count as recent, so robots may be sent many. |
 | | A faulty replica can send a partial frame on an idle connection, and `snapshot_request_count` survives a disconnection. |
 | | Gateways logged invalid preimages, invalid signatures and exceeded datagram budgets of correct replicas, in runs with faults. |
+| | A snapshot that skips headers may still leave a superseded one queued. |
 | | After 1 s, `collect_answers` stops at the third key list, which may be outdated. |
-| Operator tools | During a large read at 2 Mbit/s, single revocations in the console took 21 s, without the documented 504 after 10 s. |
-| | `recover.yml` gives a cluster with `fn-dsa-512` the default signature suite. |
-| | The playbook's port guard passes if a published host is outside the inventory, even a dead one. |
-| | An offline backup does not combine directories that are damaged at different entries. |
-| | A resend of 1,560 committed decisions took 208 s. |
+| Operator tools | A resend of 1,560 committed decisions took 208 s. |
+| | A replica's wrong clock may misdate an offline backup. Restoring gateway keys was once refused for all, because one was withdrawn. |
+| | `--block-unknown` may not block `ghost` in the row `ghost (stolen)`. |
+| Contacts | Emptying a shared state directory removes its locks. A restart after a backward clock step may discard intact records. |
+| | A retirement that was created before the period and applied later is not counted as a witness's. |
 | Robots | The scenario `overload` leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%. |
-| | A ROS 2 stop from a host whose clock lags loses to an older command that waits with it. |
-| | A robot that was revoked long ago counts as an uncovered witness, and a retired one never does. |
 | | After a backward step of over 2 s, a restarted agent may accept replayed leases from before it. |
+| | `challenge_robot` may wait twice its 3 s, and a reload of the trust bundle may invalidate pending challenges. |

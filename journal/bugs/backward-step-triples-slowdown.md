@@ -13,4 +13,5 @@
   2. `detect_backward_step` derives `pre_step_expiry` from the upper bound at that moment, which has advanced by the step in the meantime.
   3. The measurement lowers each robot's proof times by the step. `handle_proof` in `peer/receive.rs` refuses them until they exceed
      `mailbox.proof_time`, which the robots raised on their old bounds until the measurement.
+- **Fix:** Not attempted.
 - **Test:** `testing/regressions/gateway/backward-step-triples-slowdown.py`

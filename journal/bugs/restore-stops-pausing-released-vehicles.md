@@ -7,4 +7,5 @@
   bridge sent `startPause` to neither. With the old cluster, it paused both.
 - **Cause:** The bridge finds both in the audit log. A release clears the ID's removals in `crates/operator/client/src/archive/removals.rs`, so
   `inventory/restore/removal_plan.rs` writes nothing for it. `inventory/restore/plan.rs` enrols the moved robot only in its last site.
+- **Fix:** Not attempted.
 - **Test:** `testing/regressions/recovery/restore-stops-pausing-released-vehicles.py`.
