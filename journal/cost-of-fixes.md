@@ -55,3 +55,14 @@ The host disturbed none of these runs.
 | Violations | 0 | 0 |
 
 The medians of robot and server CPU are 16% and 19% above those of 0.3.0.
+
+## The release (cfd5d1d)
+
+| Figure | 0.3.0 | 0.4.0 |
+|---|---|---|
+| The worst site's renewal p99, ms | 84.5, 84.5, 84.0 | 82.9, 85.0, 83.5 |
+| Acknowledgement p99, ms | 1,073 in each | 1,073 in each |
+| Radio, bytes per robot-second | 5,602; 5,627; 5,568 | 5,800; 5,676; 5,649 |
+| Robot CPU, µs/s | 207, 210, 205 | 232, 224, 241 |
+| Server CPU, µs per renewal | 671, 677, 670 | 755, 733, 804 |
+| Degraded time and violations | 0 | 0 |

@@ -477,7 +477,7 @@ None shows a lost decision or wrong trust. Trust ended at most 2,024 ms after th
 
 The checker first failed two runs, and was corrected afterwards. It expected one decision where a revocation without a preview added a correction (P1, OP1).
 It also misread `undone` of `decision status` (OP8), which names admissions and reinstatements too, but gives exit code 3 only for a removal. The corrected checker passes all three, and detects 30 of 30 mutations.
-Three further runs of 60 s, which the counts omit, passed it without a change.
+Three further runs of 60 s, which the counts omit, passed it without a change. So did three full runs after the last fix, on cfd5d1d.
 
 Not checked: latency and scale (P5, B1 to B3, B8, B9), clock faults (R7), censorship (R8), power loss and full disks, leases that no gateway served, lying gateways,
 replica replacement, join tokens, gateway keys, discarded decisions, the rules of feeds and sessions, client libraries, connectors, the console, upgrades, deployment, alerts and limits on input.

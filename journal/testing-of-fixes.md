@@ -192,3 +192,5 @@ On 6cea72a, all 95 reproductions of the bugs of 0.3.0 were absent.
 | Robots | The scenario `overload` leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%. |
 | | After a backward step of over 2 s, a restarted agent may accept replayed leases from before it. |
 | | `challenge_robot` may wait twice its 3 s, and a reload of the trust bundle may invalidate pending challenges. |
+| | After a restart, the ROS 2 adapter may take the older of two latched zones, and forget the limit of a stalled publisher on a shared topic. |
+| Replicas | One slow sync suspends the sync of the progress record. Bursts with syncs of 40 to 49 ms were not measured. |
