@@ -16,7 +16,7 @@ fn is_dependency_allowed(source: &Path, target: &Path, is_dev_dependency: bool) 
     }
     let allowed_directories: &[&str] = match source.iter().nth(1).unwrap().to_str().unwrap() {
         "qlease" if is_dev_dependency => &["testing"],
-        "qlease" => &["crates", "testing/cluster", "testing/sim"],
+        "qlease" | "simulator" => &["crates"],
         "protocol" => &[],
         _ => &["crates/protocol", "crates/platform"],
     };
