@@ -73,7 +73,7 @@ impl Registry {
             _ if *context.role == Role::Administrator => Ok(()),
             RulesVersion::V1 if !context.is_growth_limited => Ok(()),
             RulesVersion::V1 => self.check_cluster_limits(record, action),
-            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => {
+            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
                 self.check_scoped_limits(context.author, record, action)
             }
         }

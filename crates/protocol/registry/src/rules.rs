@@ -53,11 +53,13 @@ pub enum RulesVersion {
     /// A retirement can name the version that it expects.
     /// No replica can get a key of an earlier epoch.
     V4 = 4,
+    /// The rules of release 0.5.0.
+    V5 = 5,
 }
 
 impl RulesVersion {
     /// The newest version of this build. A new cluster starts with it.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 }
 
 impl From<RulesVersion> for u8 {

@@ -117,6 +117,7 @@ fn count_valid_scenarios(directory: &Path) -> usize {
 #[test]
 fn every_scenario_in_the_repository_is_valid() {
     assert!(
-        count_valid_scenarios(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../scenarios")) >= 5
+        count_valid_scenarios(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../scenarios"))
+            >= 5
     );
 }
