@@ -3,21 +3,26 @@
 use alloc::vec;
 use alloc::vec::Vec;
 
-use borsh::{BorshDeserialize, BorshSerialize, io};
+use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt, io};
 
 use crate::codec::create_data_error;
 use crate::merkle::LEAF_COUNT_MAX;
-use crate::{Digest, Grant, GrantIndex, MerkleProof, SiteId, SiteVersion, VerifyError};
+use crate::{Digest, Grant, GrantIndex, MerkleProof, SiteId, SitePolicy, SiteVersion, VerifyError};
+
+/// Precedes a header's policy. It is in the position of the removal set's tag, and is no such tag.
+const POLICY_TAG: u8 = 3;
 
 /// One version of a site's grants, linked to the version before it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SiteHeader {
     /// The site.
     pub site: SiteId,
-    /// Increases by one with each block that changes the site's grants.
+    /// Increases by one with each block that changes the site's grants or policy.
     pub version: SiteVersion,
     /// The root of the site's [`GrantTree`](crate::GrantTree).
     pub grant_root: Digest,
+    /// The settings of the site's robots.
+    pub policy: SitePolicy,
     /// The grants that lost a zone or a key, or were deleted, in this version (R10).
     pub removals: RemovalSet,
     /// The hash of the previous header, or [`Digest::ZERO`] in version 0.
@@ -31,18 +36,20 @@ impl SiteHeader {
             site,
             version: SiteVersion(0),
             grant_root: Digest::ZERO,
+            policy: SitePolicy::default(),
             removals: RemovalSet::default(),
             previous_hash: Digest::ZERO,
         }
     }
 
-    /// Creates the header that follows `self`.
+    /// Creates the header that follows `self`, with the same policy.
     #[must_use]
     pub fn create_successor(&self, grant_root: Digest, removals: RemovalSet) -> Self {
         Self {
             site: self.site,
             version: self.version.next(),
             grant_root,
+            policy: self.policy,
             removals,
             previous_hash: self.compute_hash(),
         }
@@ -62,6 +69,38 @@ impl SiteHeader {
             });
         }
         Ok(())
+    }
+}
+
+/// The fields in order. The default policy takes no byte, as in the headers of rules versions 1 to 4.
+impl BorshSerialize for SiteHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.site, self.version, self.grant_root).serialize(writer)?;
+        if self.policy != SitePolicy::default() {
+            (POLICY_TAG, self.policy).serialize(writer)?;
+        }
+        (&self.removals, self.previous_hash).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SiteHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (site, version, grant_root, mut tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut policy = SitePolicy::default();
+        if tag == POLICY_TAG {
+            (policy, tag) = BorshDeserialize::deserialize_reader(reader)?;
+            if policy == SitePolicy::default() {
+                return Err(create_data_error("header encodes the default policy"));
+            }
+        }
+        Ok(Self {
+            site,
+            version,
+            grant_root,
+            policy,
+            removals: RemovalSet::read_after_tag(reader, tag)?,
+            previous_hash: Digest::deserialize_reader(reader)?,
+        })
     }
 }
 
@@ -113,6 +152,16 @@ impl RemovalSet {
         }
     }
 
+    fn read_after_tag<R: io::Read>(reader: &mut R, tag: u8) -> io::Result<Self> {
+        let set = Self(RemovalEncoding::deserialize_variant(reader, tag)?);
+        if !set.is_canonical() {
+            return Err(create_data_error(
+                "removal set is out of range or not in canonical form",
+            ));
+        }
+        Ok(set)
+    }
+
     fn is_canonical(&self) -> bool {
         let list_size = self.len() * size_of::<GrantIndex>();
         match self.get_parts() {
@@ -150,13 +199,8 @@ impl FromIterator<GrantIndex> for RemovalSet {
 
 impl BorshDeserialize for RemovalSet {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let set = Self(RemovalEncoding::deserialize_reader(reader)?);
-        if !set.is_canonical() {
-            return Err(create_data_error(
-                "removal set is out of range or not in canonical form",
-            ));
-        }
-        Ok(set)
+        let tag = u8::deserialize_reader(reader)?;
+        Self::read_after_tag(reader, tag)
     }
 }
 

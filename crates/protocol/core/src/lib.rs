@@ -42,6 +42,8 @@ pub mod signature;
 #[cfg(feature = "std")]
 pub mod signing_key;
 mod simulated_signature;
+pub mod site_map;
+pub mod site_policy;
 pub mod status;
 pub mod time;
 pub mod timing;
@@ -65,5 +67,6 @@ pub use quorum_time::{SignedTime, TimeCertificate, TimeNonce, TimeStatement};
 pub use signature::{PublicKey, Signature, SignatureSuite, Statement};
 #[cfg(feature = "std")]
 pub use signing_key::SigningKey;
+pub use site_policy::SitePolicy;
 pub use time::{ClockReading, MonotonicTime, WallTime};
 pub use timing::Timing;

@@ -10,7 +10,7 @@ use crate::codec::{self, DecodeError, encode_into, read_bounded_vec};
 use crate::session::CONTACT_GRANT_COUNT_MAX;
 use crate::{
     Attestation, AttestationStatement, Digest, Grant, GrantIndex, MerkleProof, RemovalSet,
-    SiteHeader, SiteVersion,
+    SiteHeader, SitePolicy, SiteVersion,
 };
 
 /// The most headers in an update. A robot that is further behind sees a gap (R10).
@@ -68,6 +68,8 @@ pub struct HeaderEntry {
     pub grant_root: Digest,
     /// See [`SiteHeader::removals`].
     pub removals: RemovalSet,
+    /// The policy, unless it is that of the previous entry, or the default in the first entry.
+    pub new_policy: Option<SitePolicy>,
 }
 
 /// The unverified claim that a grant is in one version of a site.
@@ -169,19 +171,28 @@ pub fn encode_lease_update<'a>(
     let attestations: SmallVec<[_; REPLICA_COUNT_MAX]> = attestations.into_iter().collect();
     let site_change = site_change.and_then(|(mut headers, grant, proof)| {
         let newest = headers.next_back()?;
-        let mut entries = Vec::from([(&newest.grant_root, &newest.removals)]);
-        let mut previous_hash = &newest.previous_hash;
+        let mut included = Vec::from([newest]);
         let mut older_headers_size = 0;
         for header in headers.rev().take(HEADER_COUNT_MAX - 1) {
-            let entry = (&header.grant_root, &header.removals);
+            let successor_policy = included[included.len() - 1].policy;
+            let new_policy = (successor_policy != header.policy).then_some(successor_policy);
+            let entry = (&header.grant_root, &header.removals, new_policy);
             older_headers_size += borsh::object_length(&entry).ok()?;
             if older_headers_size > OLDER_HEADERS_SIZE_MAX {
                 break;
             }
-            entries.push(entry);
-            previous_hash = &header.previous_hash;
+            included.push(header);
         }
-        entries.reverse();
+        let previous_hash = &included.last()?.previous_hash;
+        let mut policy = SitePolicy::default();
+        let entries = Vec::from_iter(included.iter().rev().map(|header| {
+            let is_new = core::mem::replace(&mut policy, header.policy) != header.policy;
+            (
+                &header.grant_root,
+                &header.removals,
+                is_new.then_some(policy),
+            )
+        }));
         Some((previous_hash, entries, (newest.version, grant, proof)))
     });
     if !attestations.is_empty() || site_change.is_some() {

@@ -5,3 +5,4 @@ mod feed;
 mod lease;
 mod radio;
 mod site;
+mod site_map;

@@ -119,6 +119,7 @@ fn lease_update_keeps_the_newest_headers() {
     for index in 0..600 {
         let removals = [GrantIndex(index)].into_iter().collect();
         headers.push(headers[index as usize].create_successor(Digest([1; 32]), removals));
+        headers[index as usize + 1].policy.separation_mm = (index < 590).then_some(700);
     }
     let certificate = TestCluster::new(1).certify_header(&headers[600], WallTime(1));
     let attestations: Vec<_> = certificate
@@ -141,6 +142,11 @@ fn lease_update_keeps_the_newest_headers() {
     assert_eq!(change.headers.len(), HEADER_COUNT_MAX);
     assert_eq!(change.previous_hash, oldest.previous_hash);
     assert_eq!(change.headers[0].removals, oldest.removals);
+    let new_policies = change.headers.iter().filter_map(|entry| entry.new_policy);
+    assert_eq!(
+        Vec::from_iter(new_policies),
+        [oldest.policy, headers[600].policy]
+    );
     assert_eq!(change.membership.site_version, SiteVersion(600));
     assert_eq!(change.membership.grant, grant);
 }

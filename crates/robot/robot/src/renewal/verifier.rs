@@ -212,6 +212,7 @@ impl LeaseVerifier {
             site: self.site,
             version: SiteVersion(version.0 - successors.len() as u64),
             grant_root: first.grant_root,
+            policy: first.new_policy.unwrap_or_default(),
             removals: first.removals.clone(),
             previous_hash,
         };
@@ -222,6 +223,7 @@ impl LeaseVerifier {
         let mut first_new_index = (Some(previous_hash) == held_hash).then_some(0);
         for (index, entry) in (1..).zip(successors) {
             header = header.create_successor(entry.grant_root, entry.removals.clone());
+            header.policy = entry.new_policy.unwrap_or(header.policy);
             if Some(header.previous_hash) == held_hash {
                 first_new_index = Some(index);
             }

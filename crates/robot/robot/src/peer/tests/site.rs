@@ -388,6 +388,7 @@ impl Site {
 
     fn append_header(&mut self, removal: Option<GrantIndex>) {
         self.headers.push(HeaderEntry {
+            new_policy: None,
             grant_root: self.tree.get_root(),
             removals: removal.into_iter().collect(),
         });
