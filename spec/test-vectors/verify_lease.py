@@ -89,8 +89,21 @@ def read_proven_root(reader: Reader) -> bytes | None:
     return node if index == 0 else None
 
 
+def skip_policy(reader: Reader) -> None:
+    sizes = [
+        size
+        for size in (2, 2, 2, 32)
+        if reader.read_integer(1, maximum=1) and reader.read_array(size)
+    ]
+    require(bool(sizes), "malformed")
+
+
 def skip_removals(reader: Reader) -> None:
-    form = reader.read_integer(1, maximum=2)
+    """Also skips the policy that may precede the removals."""
+    form = reader.read_integer(1, maximum=3)
+    if form == 3:
+        skip_policy(reader)
+        form = reader.read_integer(1, maximum=2)
     if form == 0:
         return
     count = reader.read_integer(4)

@@ -42,6 +42,7 @@ mod submission;
 mod submit;
 mod summary;
 mod transport;
+pub mod zone_set;
 
 pub use audit_filter::AuditFilter;
 pub use audit_search::DecisionSearch;

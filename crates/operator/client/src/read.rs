@@ -56,6 +56,14 @@ impl Client {
         Ok(self.role.get_or_init(|| role).clone())
     }
 
+    /// Returns the policy and the map of a site.
+    pub async fn get_site_settings(
+        &self,
+        site_id: qlease_core::SiteId,
+    ) -> Result<qlease_registry::SiteSettings, ClientError> {
+        read_result!(self, Query::SiteSettings(site_id), QueryResult::SiteSettings(value) => value)
+    }
+
     /// Returns all sites in name order.
     pub async fn list_sites(&self) -> Result<Vec<SiteSummary>, ClientError> {
         self.read_sites(|after| Query::Sites { after }).await

@@ -3,7 +3,7 @@
 use qlease_core::{Epoch, Height, SiteId, WallTime};
 use qlease_registry::{
     Command, ConfigurationChange, DecisionDigest, GatewayKeyChange, LimitScope, LogEntry,
-    RobotAction, Role, split_reason,
+    RobotAction, Role, SiteSettingsChange, split_reason,
 };
 use serde::Serialize;
 
@@ -280,6 +280,43 @@ impl SiteDirectory {
         (action, "cluster".into(), details.join("; "))
     }
 
+    fn describe_site_settings(
+        &self,
+        site_id: qlease_core::SiteId,
+        change: &SiteSettingsChange,
+    ) -> (&'static str, String) {
+        match change {
+            SiteSettingsChange::Policy {
+                separation_mm,
+                conservative_speed_mm_s,
+                pose_period_ms,
+            } => {
+                let values = [
+                    ("separation", separation_mm, "mm"),
+                    ("conservative speed", conservative_speed_mm_s, "mm/s"),
+                    ("pose period", pose_period_ms, "ms"),
+                ];
+                let details = values.map(|(name, value, unit)| match value {
+                    Some(value) => format!("{name} {value} {unit}"),
+                    None => format!("default {name}"),
+                });
+                ("set_site_policy", details.join("; "))
+            }
+            SiteSettingsChange::Map(map) => {
+                let floors = map.floors.iter().map(|floor| {
+                    let zones = floor.polygons.iter().map(|polygon| polygon.zone);
+                    let names = self.get_zone_names(Some(site_id), &zones.collect());
+                    format!("floor {} with {}", floor.map_id, format_zones(&names))
+                });
+                let hash = format!("map hash {}", map.compute_hash());
+                (
+                    "set_site_map",
+                    Vec::from_iter(floors.chain([hash])).join("; "),
+                )
+            }
+        }
+    }
+
     fn describe_configuration_change(
         &self,
         change: &ConfigurationChange,
@@ -310,6 +347,14 @@ impl SiteDirectory {
                     "replace_replica",
                     format!("replica {replica_id}"),
                     format!("identity key {identity}; attestation key {attestation}"),
+                )
+            }
+            ConfigurationChange::ChangeSiteSettings(site_id, change) => {
+                let (action, details) = self.describe_site_settings(*site_id, change);
+                (
+                    action,
+                    format!("site {}", self.get_site_name(*site_id)),
+                    details,
                 )
             }
             ConfigurationChange::ActivateRules(version) => (

@@ -512,6 +512,14 @@ impl<'a> BlockExecutor<'a> {
         if has_retired_key {
             return Err(EntryError::InvalidReplicaKeys);
         }
+        if let ConfigurationChange::ChangeSiteSettings(site_id, change) = change {
+            let site = self.registry.get_site_mut(*site_id)?;
+            change.check_site(site)?;
+            let record = site.settings.apply_change(*site_id, change);
+            self.effects.changes.extend(record.map(RecordChange::from));
+            self.pending.grant_site_ids.insert(*site_id);
+        }
+        let configuration = &mut self.registry.configuration;
         let previous_keys = change
             .changes_epoch()
             .then(|| configuration.list_replica_keys());

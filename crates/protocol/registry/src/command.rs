@@ -279,7 +279,7 @@ impl RobotAction {
     }
 }
 
-/// A change to operators or replicas.
+/// A change to operators, replicas or a site's settings.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ConfigurationChange {
     /// Adds an operator with an unused name and key.
@@ -299,6 +299,8 @@ pub enum ConfigurationChange {
     RotateAttestationKeys,
     /// Applies all later decisions by a newer version of the rules.
     ActivateRules(RulesVersion),
+    /// Replaces the policy or the map of a site.
+    ChangeSiteSettings(SiteId, crate::SiteSettingsChange),
 }
 
 impl ConfigurationChange {

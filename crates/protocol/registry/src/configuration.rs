@@ -60,6 +60,8 @@ impl Configuration {
             ConfigurationChange::RotateAttestationKeys => self.start_next_epoch(None)?,
             // The registry holds the version, because clients of every release decode this type.
             ConfigurationChange::ActivateRules(_) => {}
+            // The site holds its settings.
+            ConfigurationChange::ChangeSiteSettings(..) => {}
         }
         self.version += 1;
         Ok(())

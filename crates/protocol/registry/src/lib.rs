@@ -39,6 +39,7 @@ mod rules;
 mod search;
 mod site;
 mod site_retirement;
+mod site_settings;
 mod typography;
 mod validation;
 
@@ -82,5 +83,6 @@ pub use robot::{Enrolment, RobotRecord, RobotStatus, UnknownStatusError};
 pub use rules::RulesVersion;
 pub use search::{LogFilter, LogMatches, LogSearch, SearchRow};
 pub use site::Site;
+pub use site_settings::{SiteSettings, SiteSettingsChange};
 pub use typography::{fold_typography, is_invisible_character};
 pub use validation::{ValidationError, validate_name};

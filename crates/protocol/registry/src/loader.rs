@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use qlease_core::directory::GatewayDirectory;
+use qlease_core::site_map::SiteMap;
 use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
 
 use crate::growth::RecordCounts;
@@ -23,6 +24,7 @@ pub struct RegistryLoader {
     definitions: Vec<SiteDefinition>,
     headers: BTreeMap<SiteId, SiteHeader>,
     site_statuses: Vec<(SiteId, SiteStatus)>,
+    site_maps: BTreeMap<SiteId, SiteMap>,
     robots: Vec<(RobotId, RobotRecord)>,
     used_robot_keys: HashSet<Digest>,
     rules_version: Option<RulesVersion>,
@@ -70,6 +72,9 @@ impl RegistryLoader {
             StateRecord::SiteDefinition(definition) => self.definitions.push(definition),
             StateRecord::SiteHeader(header) => {
                 self.headers.insert(header.site, header);
+            }
+            StateRecord::SiteMap(site_id, map) => {
+                self.site_maps.insert(site_id, map);
             }
             StateRecord::SiteStatus(site_id, status) => self.site_statuses.push((site_id, status)),
             StateRecord::Robot(robot_id, record) => self.robots.push((robot_id, record)),
@@ -126,6 +131,12 @@ impl RegistryLoader {
             let site = sites.get_mut(&site_id);
             site.ok_or_else(|| create_missing_error("site definition"))?
                 .status = status;
+        }
+        for (site_id, site) in &mut sites {
+            site.settings.map = self.site_maps.remove(site_id).unwrap_or_default();
+            if site.settings.compute_map_hash() != site.settings.policy.map_hash {
+                return Err(create_missing_error("current site map"));
+            }
         }
         let (height, log_head) = self.head.ok_or_else(|| create_missing_error("head"))?;
         let genesis = self

@@ -65,6 +65,11 @@ pub enum Request {
     GetSiteGatewayKeys,
     /// The response is `DiskUsage`. Needs rules version 3.
     GetDiskUsage,
+    /// The response is `SiteMap`. A gateway asks with its own key. Needs rules version 5.
+    GetSiteMap {
+        /// The gateway's site.
+        site: SiteId,
+    },
 }
 
 /// A message from a replica.
@@ -123,6 +128,8 @@ pub enum Response {
     DiskUsage(Option<DiskUsage>),
     /// The receipts of several requests. See [`ClientRequest::BATCHED_ID_MIN`].
     ReceiptBatch(ReceiptBatch),
+    /// The site's current map, unless the site is not the caller's.
+    SiteMap(Option<qlease_core::site_map::SiteMap>),
 }
 
 /// One replica's unverified measurement of its file system.

@@ -72,6 +72,8 @@ pub enum Query {
     /// A page of the current and retired robot keys above this hash, in order. Only the last page has
     /// fewer than [`PAGE_KEY_COUNT_MAX`](crate::limits::PAGE_KEY_COUNT_MAX). Needs rules version 4.
     UsedRobotKeys(Option<Digest>),
+    /// The policy and the map of a site, which are empty for an unknown site. Needs rules version 5.
+    SiteSettings(SiteId),
 }
 
 /// A result with the state at which a replica computed it.
@@ -119,6 +121,7 @@ pub enum QueryResult {
     GatewayDirectory(GatewayDirectory),
     LogMatches(LogMatches),
     UsedRobotKeys(Vec<Digest>),
+    SiteSettings(crate::SiteSettings),
 }
 
 /// The end of the audit log.

@@ -148,6 +148,8 @@ pub(crate) enum StateRecord {
     SiteStatus(SiteId, SiteStatus),
     /// The fingerprint of a key that a replica no longer has. Needs rules version 4.
     RetiredReplicaKey(Digest),
+    /// The map that the site's header names, or an empty one. Needs rules version 5.
+    SiteMap(SiteId, qlease_core::site_map::SiteMap),
 }
 
 impl StateRecord {
@@ -161,6 +163,7 @@ impl StateRecord {
                 join(b"s/", &SiteId::from_name(&site.name).0.to_be_bytes())
             }
             Self::SiteHeader(header) => join(b"h/", &header.site.0.to_be_bytes()),
+            Self::SiteMap(site_id, _) => join(b"m/", &site_id.0.to_be_bytes()),
             Self::SiteStatus(site_id, _) => join(b"t/", &site_id.0.to_be_bytes()),
             Self::Robot(robot_id, _) => join(b"r/", robot_id.as_str().as_bytes()),
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),

@@ -151,6 +151,7 @@ impl ConfigurationChange {
             | Self::SetApprovalThreshold(_)
             | Self::ReplaceReplica { .. }
             | Self::RotateAttestationKeys => RulesVersion::V1,
+            Self::ChangeSiteSettings(..) => RulesVersion::V5,
             Self::ActivateRules(version) => RulesVersion::V2.max(*version),
         }
     }

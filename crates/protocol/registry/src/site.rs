@@ -8,7 +8,7 @@ use qlease_core::grant::ZONE_COUNT_MAX;
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::{Grant, GrantIndex, GrantTree, SiteHeader, SiteId, ZoneId, ZoneSet};
 
-use crate::{EntryError, SiteDefinition, SiteSummary, StorageError};
+use crate::{EntryError, SiteDefinition, SiteSettings, SiteSummary, StorageError};
 
 /// A site.
 #[derive(Clone, Debug)]
@@ -16,6 +16,8 @@ pub struct Site {
     definition: SiteDefinition,
     header: SiteHeader,
     pub(crate) status: SiteStatus,
+    /// Its policy is ahead of the header's during a block that changes it.
+    pub(crate) settings: SiteSettings,
     tree: GrantTree,
     /// Grants by index. The index of a revoked robot stays allocated, without a grant.
     grants: Vec<Option<Grant>>,
@@ -56,6 +58,11 @@ impl Site {
         &self.header
     }
 
+    /// Returns the policy and the map.
+    pub fn get_settings(&self) -> &SiteSettings {
+        &self.settings
+    }
+
     /// Returns the number of grants.
     pub fn get_grant_count(&self) -> usize {
         self.grant_count as usize
@@ -82,6 +89,10 @@ impl Site {
     pub(crate) fn new(definition: SiteDefinition, header: SiteHeader) -> Self {
         Self {
             definition,
+            settings: SiteSettings {
+                policy: header.policy,
+                ..SiteSettings::default()
+            },
             header,
             status: SiteStatus::default(),
             tree: GrantTree::default(),
@@ -174,7 +185,7 @@ impl Site {
         self.previous_grants.entry(index).or_insert(previous_grant);
     }
 
-    /// Creates the next version from the changes of the current block, if any grant differs.
+    /// Creates the next version from the changes of the current block, if a grant or the policy differs.
     pub(crate) fn commit_version(&mut self) -> Option<SiteUpdate> {
         let mut changes = Vec::new();
         let mut removals = Vec::new();
@@ -188,7 +199,7 @@ impl Site {
             }
             changes.push((index, grant.clone()));
         }
-        if changes.is_empty() {
+        if changes.is_empty() && self.settings.policy == self.header.policy {
             return None;
         }
         let deletions = changes
@@ -202,6 +213,7 @@ impl Site {
         self.header = self
             .header
             .create_successor(self.tree.get_root(), removals.into_iter().collect());
+        self.header.policy = self.settings.policy;
         Some(SiteUpdate {
             header: self.header.clone(),
             changes,

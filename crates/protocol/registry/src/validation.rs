@@ -33,6 +33,8 @@ pub enum ValidationError {
     DuplicateZone(String),
     #[error("operator and replica identity keys must be ML-DSA-44, not {0}")]
     UnsupportedIdentitySuite(SignatureSuite),
+    #[error(transparent)]
+    InvalidMap(#[from] qlease_core::site_map::SiteMapError),
 }
 
 /// Checks a site, zone or operator name. Names hold no list separator, markup or control character.
@@ -125,6 +127,7 @@ impl ConfigurationChange {
             Self::ReplaceReplica { keys, .. } => {
                 check_identity_suite(keys.identity_key.get_suite())
             }
+            Self::ChangeSiteSettings(_, change) => change.validate(),
             Self::RemoveOperator(_) | Self::RotateAttestationKeys | Self::ActivateRules(_) => {
                 Ok(())
             }

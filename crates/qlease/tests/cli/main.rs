@@ -18,4 +18,5 @@ mod retirement;
 mod robots;
 mod runbook;
 mod sim;
+mod site_settings;
 mod surroundings;

@@ -239,6 +239,7 @@ fn describe_response(response: &Response) -> String {
         | Response::SiteGatewayKeys(_)
         | Response::DiskUsage(_)
         | Response::ZoneTable(_)
+        | Response::SiteMap(_)
         | Response::SignedDirectory(_)
         | Response::Subscriptions(_) => "answered".into(),
         Response::Unavailable(cause) => format!("unavailable ({cause})"),

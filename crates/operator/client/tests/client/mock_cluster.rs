@@ -207,6 +207,7 @@ impl ClusterState {
                 Request::GetOperatorKeys
                 | Request::GetSiteGatewayKeys
                 | Request::GetZoneTable { .. }
+                | Request::GetSiteMap { .. }
                 | Request::SignDirectory { .. },
             ) => {
                 unreachable!("only gateways send this request")

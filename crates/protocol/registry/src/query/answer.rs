@@ -80,6 +80,12 @@ impl Registry {
             Query::UsedRobotKeys(after) => Some(QueryResult::UsedRobotKeys(
                 self.list_used_robot_keys(*after),
             )),
+            Query::SiteSettings(site_id) => {
+                let settings = self
+                    .get_site(*site_id)
+                    .map(|site| site.get_settings().clone());
+                Some(QueryResult::SiteSettings(settings.unwrap_or_default()))
+            }
             Query::LimitUsage => Some(QueryResult::LimitUsage(self.list_limit_usage())),
             Query::Decision(_)
                 if self.rules_version > RulesVersion::V1

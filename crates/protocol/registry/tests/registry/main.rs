@@ -14,4 +14,5 @@ mod receipts;
 mod removals;
 mod responder;
 mod rules;
+mod site_settings;
 mod sites;

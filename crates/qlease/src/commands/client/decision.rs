@@ -205,7 +205,7 @@ fn read_proposal(path: &Path, session: &OperatorSession) -> anyhow::Result<Signe
     );
     anyhow::ensure!(
         matches!(signed.decision.command, Command::Configure { .. }),
-        "proposal is not a change of operators or replicas"
+        "proposal is not a change of operators, replicas or a site's settings"
     );
     Ok(signed)
 }

@@ -16,6 +16,7 @@ mod robot;
 mod rules;
 mod session;
 mod site;
+mod site_settings;
 mod status;
 mod unsaved;
 

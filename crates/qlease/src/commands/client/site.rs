@@ -8,6 +8,7 @@ use serde_json::json;
 use super::deployment::{ApplyArguments, apply_deployment};
 use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
+use super::site_settings;
 use crate::commands::doctor::gateway::check_gateway_address;
 use crate::exit_code::CommandError;
 use crate::terminal::{format_table, print_note};
@@ -41,6 +42,8 @@ pub enum SiteCommand {
     },
     /// Add the sites, zones and gateway keys of a deployment file that the cluster lacks
     Apply(ApplyArguments),
+    #[command(flatten)]
+    Settings(site_settings::SettingsCommand),
     /// List the gateway addresses that robots follow
     Gateways,
     /// Publish the addresses at which robots reach a site's gateways
@@ -101,6 +104,7 @@ pub async fn run_site_command(
                 format_table(["SITE", "ZONES", "ACTIVE", "REVOKED", "VERSION"], rows)
             })
         }
+        SiteCommand::Settings(command) => site_settings::run_command(command, session).await,
         SiteCommand::Apply(arguments) => apply_deployment(&arguments, session).await,
         SiteCommand::Retire { name, decision } => {
             let site_id = session

@@ -13,7 +13,7 @@ use qlease_registry::{
 use super::activation::check_activation;
 use super::context::Context;
 use super::epochs::Epochs;
-use super::gateways::{Gateways, has_gateway_access, sign_zone_table};
+use super::gateways::{Gateways, find_accessible_site, has_gateway_access, sign_zone_table};
 use super::mempool::{Mempool, Source};
 use super::peers::Peers;
 use super::phase::Phase;
@@ -80,6 +80,12 @@ impl Clients {
                 let (options, phase) = (&scope.context.options, scope.phase);
                 let table = sign_zone_table(options, phase, &caller, site, zone_count_min);
                 Some(Response::ZoneTable(table))
+            }
+            Request::GetSiteMap { site } => {
+                let site = find_accessible_site(scope.phase, &caller, site);
+                Some(Response::SiteMap(
+                    site.map(|site| site.get_settings().map.clone()),
+                ))
             }
             Request::GetSiteGatewayKeys => Some(match scope.phase.get_registry() {
                 Some(registry) => {

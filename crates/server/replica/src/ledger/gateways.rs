@@ -80,6 +80,17 @@ pub(super) fn has_gateway_access(phase: &Phase, key_hash: &Digest) -> bool {
     })
 }
 
+/// Finds `site`, if `caller` may read its feed.
+pub(super) fn find_accessible_site<'a>(
+    phase: &'a Phase,
+    caller: &Digest,
+    site: SiteId,
+) -> Option<&'a qlease_registry::Site> {
+    let registry = &phase.get_log()?.state.registry;
+    registry.gateway_keys().check_access(caller, site).ok()?;
+    registry.get_site(site)
+}
+
 /// Returns the table of `site` with this replica's signature, if `caller` may read the site's feed
 /// and the site has at least `zone_count_min` zones.
 pub(super) fn sign_zone_table(
@@ -90,8 +101,9 @@ pub(super) fn sign_zone_table(
     zone_count_min: u16,
 ) -> Option<ZoneTable> {
     let registry = &phase.get_log()?.state.registry;
-    registry.gateway_keys().check_access(caller, site).ok()?;
-    let names = &registry.get_site(site)?.get_definition().zone_names;
+    let names = &find_accessible_site(phase, caller, site)?
+        .get_definition()
+        .zone_names;
     if names.len() < usize::from(zone_count_min) {
         return None;
     }

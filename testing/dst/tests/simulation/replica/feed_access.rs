@@ -112,7 +112,7 @@ fn send_request(cluster: &mut ReplicaCluster, key_hash: Digest, request: Request
 }
 
 #[test]
-fn zone_table_is_signed_only_for_a_gateway_of_its_site() {
+fn zone_table_and_map_go_only_to_a_gateway_of_its_site() {
     let mut cluster = ReplicaCluster::start();
     cluster.decide_command(create_addition("north", &[FIRST_KEY]));
     cluster.decide_command(create_addition("south", &[SECOND_KEY]));
@@ -124,6 +124,12 @@ fn zone_table_is_signed_only_for_a_gateway_of_its_site() {
         let response = send_request(&mut cluster, key_hash, request);
         assert_eq!(
             matches!(response, Response::ZoneTable(Some(_))),
+            key_hash == FIRST_KEY
+        );
+        let site = SiteId::from_name("north");
+        let response = send_request(&mut cluster, key_hash, Request::GetSiteMap { site });
+        assert_eq!(
+            matches!(response, Response::SiteMap(Some(_))),
             key_hash == FIRST_KEY
         );
     }
