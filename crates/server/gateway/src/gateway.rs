@@ -37,7 +37,7 @@ impl Gateway {
             responder: Responder::new(
                 seed,
                 &UdpConfig::default(),
-                Arc::new(StatusTable::new(seed).into()),
+                Arc::new(StatusTable::new(seed)),
             ),
         }
     }

@@ -52,7 +52,7 @@ impl Responder {
             if cookie_status == CookieStatus::Outdated {
                 responder.send_cookie(now, reply, true, outbox);
             }
-            let answer = responder.status_table.lock().discovery.answer_query(
+            let answer = responder.status_table.discovery.lock().answer_query(
                 now,
                 catalog,
                 destination,
@@ -84,7 +84,7 @@ impl Responder {
                 .lock()
                 .has_source_ip(now, robot, source.remote.ip())
         });
-        let budgets = &mut self.status_table.lock().discovery.budgets;
+        let budgets = &mut self.status_table.discovery.lock().budgets;
         if let Some(robot) = robot {
             budgets.set_address(now, robot, source.remote);
         }

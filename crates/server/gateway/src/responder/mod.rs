@@ -65,7 +65,7 @@ pub(crate) struct Responder {
     sources: SourceTable,
     time: TimeService,
     /// Shared by all responders.
-    status_table: Arc<Mutex<StatusTable>>,
+    status_table: Arc<StatusTable>,
     /// Shared too. It is never locked before `status_table`.
     pub(crate) sessions: Arc<Mutex<SessionTable>>,
     /// The encoded object of the current request. Reused to avoid an allocation.
@@ -74,12 +74,8 @@ pub(crate) struct Responder {
 }
 
 impl Responder {
-    pub(crate) fn new(
-        seed: [u8; 32],
-        config: &UdpConfig,
-        status_table: Arc<Mutex<StatusTable>>,
-    ) -> Self {
-        let sessions = status_table.lock().get_sessions();
+    pub(crate) fn new(seed: [u8; 32], config: &UdpConfig, status_table: Arc<StatusTable>) -> Self {
+        let sessions = status_table.sessions.clone();
         Self {
             sessions,
             cookie_key: CookieKey::new(seed),
@@ -112,7 +108,7 @@ impl Responder {
     }
 
     pub(crate) fn get_contact_history(&self) -> Arc<ContactHistory> {
-        self.status_table.lock().contact_history.clone()
+        self.status_table.contact_history.clone()
     }
 
     /// Removes the nonces that the subscriber should have signed.

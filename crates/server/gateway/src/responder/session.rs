@@ -145,7 +145,7 @@ impl Responder {
             SessionRequest::Contacts(_) if self.pause_detector.has_backlog(now) => {}
             SessionRequest::Contacts(report) => {
                 let reply = SessionReply::ContactsStored(report.report_id);
-                let history = self.status_table.lock().contact_history.clone();
+                let history = self.status_table.contact_history.clone();
                 let robot = self.sessions.lock().find_robot(sender);
                 if robot.is_none_or(|robot| history.store_report(now, &robot, report)) {
                     send_reply(reply);

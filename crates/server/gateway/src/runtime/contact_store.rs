@@ -54,7 +54,7 @@ pub(super) fn spawn_store(
     cluster: ClusterId,
 ) -> io::Result<()> {
     let name = format!("gateway.{cluster}.{}", SiteId::from_name(&config.site));
-    let history = shared.status_table.lock().contact_history.clone();
+    let history = shared.status_table.contact_history.clone();
     let store = ContactStore::new(config.get_state_directory(), name, history);
     std::thread::Builder::new()
         .name("contact-store".into())
@@ -86,7 +86,7 @@ pub(super) async fn wait_for_load(shared: &Shared) {
 
 /// Stops the acknowledgement of reports, and waits until the acknowledged ones are written.
 pub(super) async fn stop_store(shared: &Shared) {
-    let history = shared.status_table.lock().contact_history.clone();
+    let history = shared.status_table.contact_history.clone();
     history.close();
     if !wait_for_phase(shared, StorePhase::Stopped, WAIT_TIMEOUT).await {
         tracing::warn!("storing the contact reports timed out");

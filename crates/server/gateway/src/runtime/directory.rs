@@ -145,7 +145,7 @@ impl DirectoryCollector {
         let Some(signed) = combine_answers(&answers, &bundle) else {
             return;
         };
-        let state = &mut self.shared.status_table.lock().discovery;
+        let state = &mut self.shared.status_table.discovery.lock();
         if signed.directory.version >= state.directory_version {
             state.directory_version = signed.directory.version;
             state.directory = codec::encode(&signed);

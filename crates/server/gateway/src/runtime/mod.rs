@@ -139,7 +139,7 @@ struct Shared {
     epoch: watch::Sender<Epoch>,
     /// Whether each replica's feed is connected.
     feed_connections: [watch::Sender<bool>; REPLICA_COUNT_MAX],
-    status_table: Arc<Mutex<StatusTable>>,
+    status_table: Arc<StatusTable>,
     zone_names: ZoneNames,
     /// The fingerprints of the keys of this site's gateways, which may read each other's reports.
     site_gateway_keys: Mutex<site_gateway_keys::SiteGatewayKeys>,
@@ -198,12 +198,12 @@ impl Server {
         let (site, seed) = (SiteId::from_name(&config.site), generate_random_bytes());
         let mut registry = Registry::default();
         let status_table = StatusTable::new(seed);
-        status_table.get_sessions().lock().listen_ip = Some(local_address.ip());
+        status_table.sessions.lock().listen_ip = Some(local_address.ip());
         let shared = Arc::new(Shared {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
             epoch: watch::Sender::new(bundle.epoch),
             feed_connections: Default::default(),
-            status_table: Arc::new(Mutex::new(status_table)),
+            status_table: Arc::new(status_table),
             zone_names: ZoneNames::default(),
             site_gateway_keys: Mutex::default(),
             contact_store_phase: watch::Sender::default(),

@@ -26,7 +26,7 @@ impl SessionRecovery {
         if self.is_complete {
             return Ok(());
         }
-        let sessions = shared.status_table.lock().get_sessions();
+        let sessions = shared.status_table.sessions.clone();
         let (now, catalog) = (read_monotonic_time(), shared.catalog.read());
         let session_count = sessions.lock().count_active_sessions(now, &catalog.site);
         let grant_count = catalog.site.get_grant_count();

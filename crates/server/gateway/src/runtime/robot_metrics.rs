@@ -76,11 +76,10 @@ impl RobotMetrics {
             let answers = Vec::from_iter(join_all(polls).await.into_iter().flatten());
             let is_complete = !answers.is_empty() && answers.iter().all(Option::is_some);
             let now = read_monotonic_time();
-            let sessions = shared.status_table.lock().get_sessions();
-            let own_reports = {
-                let catalog = shared.catalog.read();
-                sessions.lock().list_reports(now, &catalog.site, None)
-            };
+            let own_reports =
+                shared
+                    .status_table
+                    .list_reports(now, &shared.catalog.read().site, None);
             let mut reports = BTreeMap::from_iter(own_reports);
             merge_reports(&mut reports, answers.into_iter().flatten().flatten());
             let members = shared.catalog.read().site.list_robots();
@@ -95,7 +94,7 @@ impl RobotMetrics {
         if shared.site_gateway_keys.lock().is_empty() {
             return Vec::new();
         }
-        let bytes = shared.status_table.lock().discovery.directory.clone();
+        let bytes = shared.status_table.discovery.lock().directory.clone();
         codec::decode::<SignedDirectory>(&bytes, SIGNED_DIRECTORY_SIZE_MAX)
             .ok()
             .and_then(|mut signed| signed.directory.sites.remove(&self.site_name))

@@ -118,9 +118,11 @@ impl StatusServer {
     }
 
     async fn count_cloned_keys(self: Arc<Self>) {
-        let sessions = self.shared.status_table.lock().get_sessions();
         loop {
-            let robots = sessions.lock().list_cloned_robots(read_monotonic_time());
+            let robots = self
+                .shared
+                .status_table
+                .list_cloned_robots(read_monotonic_time());
             self.shared.metrics.cloned_keys.set(robots.len() as i64);
             tokio::time::sleep(CLONE_COUNT_INTERVAL).await;
         }
@@ -227,12 +229,7 @@ impl StatusServer {
         SiteStatusResponse {
             site_version,
             robots: includes_reports.then(|| {
-                let sessions = status_table.lock().get_sessions();
-                // The workers also lock the catalog before the sessions.
-                let catalog = catalog.read();
-                sessions
-                    .lock()
-                    .list_reports(now, &catalog.site, request.robot.as_ref())
+                status_table.list_reports(now, &catalog.read().site, request.robot.as_ref())
             }),
         }
     }
@@ -242,7 +239,7 @@ impl StatusServer {
             return JoinRequestList::Withheld;
         }
         let JoinQuery::ListRequests(token_id) = *query;
-        let table = &mut self.shared.status_table.lock().discovery.join_table;
+        let table = &mut self.shared.status_table.discovery.lock().join_table;
         JoinRequestList::Requests(table.list_requests(read_monotonic_time(), token_id))
     }
 
@@ -260,7 +257,7 @@ impl StatusServer {
         let now = read_monotonic_time();
         let guard = self.exposure_lock.clone().lock_owned().await;
         let shared = self.shared.clone();
-        let history = shared.status_table.lock().contact_history.clone();
+        let history = shared.status_table.contact_history.clone();
         spawn_blocking(move || {
             let _guard = guard;
             match query {
