@@ -1,0 +1,13 @@
+"""Edits of TOML configuration files."""
+
+import tomllib
+from pathlib import Path
+
+import tomli_w
+
+
+def update_config(config_file: Path, **settings: object) -> None:
+    """Creates `config_file` if needed, and sets top-level keys. A value of None removes its key."""
+    config = tomllib.loads(config_file.read_text()) if config_file.exists() else {}
+    config = {key: value for key, value in (config | settings).items() if value is not None}
+    config_file.write_text(tomli_w.dumps(config))

@@ -1,0 +1,29 @@
+"""Faults of the calling thread's network namespace."""
+
+from .process import run_command
+
+# Only gateways reach the replicas at this address, so filters on it affect only the site's uplink.
+UPLINK_IP = "127.0.0.2"
+
+
+def drop_packets(match: str) -> None:
+    """Drops the packets that satisfy the nftables expression `match`, such as `udp dport 7500`."""
+    run_command(
+        "nft",
+        "add table inet faults; add chain inet faults input { type filter hook input priority 0; };"
+        f"add rule inet faults input {match} counter drop",
+    )
+
+
+def remove_packet_filters() -> None:
+    run_command("nft delete table inet faults")
+
+
+def limit_uplink(rate_kbit_s: int) -> None:
+    """Limits the traffic from the replicas to all gateways, with a queue of 64 kB."""
+    run_command("tc qdisc add dev lo root handle 1: htb")
+    run_command(f"tc class add dev lo parent 1: classid 1:1 htb rate {rate_kbit_s}kbit")
+    run_command("tc qdisc add dev lo parent 1:1 bfifo limit 64000")
+    run_command(
+        f"tc filter add dev lo parent 1: protocol ip u32 match ip src {UPLINK_IP} flowid 1:1"
+    )
