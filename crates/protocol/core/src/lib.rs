@@ -13,6 +13,7 @@
 extern crate alloc;
 
 pub mod attestation;
+pub mod backoff;
 pub mod bundle;
 pub mod certificate;
 pub mod chain;
@@ -50,6 +51,7 @@ pub mod timing;
 pub mod zone_names;
 
 pub use attestation::{Attestation, AttestationStatement, VerifiedAttestation};
+pub use backoff::Backoff;
 pub use bundle::{ReplicaKeys, TrustBundle};
 pub use certificate::{Certificate, CertificateEntry, VerifiedCertificate};
 pub use chain::{ChainCommitment, ChainExtension, ChainId, HashChain};
