@@ -35,6 +35,7 @@ pub mod id;
 pub mod join;
 pub mod lease;
 pub mod merkle;
+pub mod pose;
 pub mod quorum_time;
 pub mod radio;
 pub mod rate_limit;
