@@ -29,8 +29,8 @@ struct Cli {
 }
 
 fn main() {
+    let cli: Cli = qlease_terminal::parse_arguments();
     qlease_cluster::set_parent_death_signal();
-    let cli = Cli::parse();
     let log_guard = cli.logging.install_logger();
     let result = commands::run_command(cli.command);
     let error = result.as_ref().err();

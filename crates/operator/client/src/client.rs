@@ -6,7 +6,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use qlease_config::{ConfigError, ConfigFile, HostAddress, OperatorConfig, read_signing_key};
+use qlease_config::keys::{check_private_access, read_signing_key_with_any_mode};
+use qlease_config::{
+    ConfigError, ConfigFile, HostAddress, OperatorConfig, OperatorFiles, read_signing_key,
+};
 use qlease_core::{Digest, SigningKey, TrustBundle};
 use qlease_registry::{Person, Role};
 use tokio::task::JoinSet;
@@ -32,6 +35,8 @@ pub struct ClientOptions {
     pub gateways: BTreeMap<String, Vec<HostAddress>>,
     /// The timeout of one decision or read.
     pub timeout: Duration,
+    /// Writes the files below.
+    pub files: OperatorFiles,
     /// Where the client writes the trust bundle after an epoch change (R11).
     pub newest_bundle_file: Option<PathBuf>,
     /// Where [`Client::sign_change`] keeps removals of trust until their result is final.
@@ -53,6 +58,7 @@ impl ClientOptions {
             replica_addresses,
             gateways: BTreeMap::new(),
             timeout: DEFAULT_TIMEOUT,
+            files: OperatorFiles::default(),
             newest_bundle_file: None,
             pending_directory: None,
             legacy_pending_directory: None,
@@ -61,18 +67,46 @@ impl ClientOptions {
 
     /// Reads the files that `config` names.
     pub fn from_config(config: &OperatorConfig) -> Result<Self, ConfigError> {
-        let options = Self::new(
-            config.read_newest_trust_bundle()?,
+        let trust_bundle = config.read_newest_trust_bundle()?;
+        Ok(Self::from_parts(
+            config,
+            trust_bundle,
             read_signing_key(&config.key_file)?,
-            config.replica_addresses.clone(),
-        );
-        Ok(Self {
+        ))
+    }
+
+    /// Does [`Self::from_config`] for a client that must be able to remove trust, and only logs the
+    /// faults that need not prevent that.
+    ///
+    /// A key that other users can read is exposed whether it is used or not. Without the stored
+    /// trust bundle, the client follows the epochs from the installed one, as on its first run (R11).
+    pub fn from_config_for_removals(config: &OperatorConfig) -> Result<Self, ConfigError> {
+        let installed_bundle = config.read_trust_bundle()?;
+        let trust_bundle = config.read_newest_trust_bundle().unwrap_or_else(|error| {
+            tracing::warn!(%error, "using trust_bundle_file instead of the stored trust bundle");
+            installed_bundle
+        });
+        let signing_key = read_signing_key_with_any_mode(&config.key_file)?;
+        if let Err(error) = check_private_access(&config.key_file) {
+            tracing::warn!(%error, "the key is not private");
+        }
+        Ok(Self::from_parts(config, trust_bundle, signing_key))
+    }
+
+    fn from_parts(
+        config: &OperatorConfig,
+        trust_bundle: TrustBundle,
+        signing_key: SigningKey,
+    ) -> Self {
+        let options = Self::new(trust_bundle, signing_key, config.replica_addresses.clone());
+        Self {
+            files: OperatorFiles::new(&config.key_file),
             gateways: config.gateways.clone(),
             newest_bundle_file: Some(config.get_newest_bundle_file(options.trust_bundle.cluster)),
             pending_directory: Some(get_pending_directory(&config.key_file)),
             legacy_pending_directory: Some(config.key_file.with_extension("pending")),
             ..options
-        })
+        }
     }
 }
 
@@ -125,7 +159,9 @@ impl Client {
             role: Arc::default(),
             pending_store: options
                 .pending_directory
-                .map(|directory| PendingStore::new(directory, options.legacy_pending_directory))
+                .map(|directory| {
+                    PendingStore::new(options.files, directory, options.legacy_pending_directory)
+                })
                 .map(Arc::new),
             person: None,
             _tasks: Arc::new(tasks),

@@ -8,14 +8,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_config::{ConfigError, FileAccess, read_file, write_file};
+use qlease_config::file::sync_directory;
+use qlease_config::{ConfigError, OperatorFiles, read_file};
 use qlease_core::{ClusterId, Digest, WallTime, codec};
 use qlease_registry::{Decision, DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
 use serde::{Deserialize, Serialize};
@@ -86,6 +87,7 @@ pub(crate) struct LogPosition {
 
 #[derive(Debug)]
 pub(crate) struct PendingStore {
+    files: OperatorFiles,
     directory: PathBuf,
     /// A directory that other keys may share. Decisions are read from it, but not written to it.
     legacy_directory: Option<PathBuf>,
@@ -96,9 +98,14 @@ pub(crate) struct PendingStore {
 }
 
 impl PendingStore {
-    pub(crate) fn new(directory: PathBuf, legacy_directory: Option<PathBuf>) -> Self {
+    pub(crate) fn new(
+        files: OperatorFiles,
+        directory: PathBuf,
+        legacy_directory: Option<PathBuf>,
+    ) -> Self {
         Self {
             legacy_directory: legacy_directory.filter(|legacy| *legacy != directory),
+            files,
             directory,
             own_files: Mutex::default(),
             known_position: Mutex::default(),
@@ -107,7 +114,7 @@ impl PendingStore {
 
     pub(crate) fn save_decision(&self, signed: &SignedDecision) -> Result<PathBuf, ConfigError> {
         let path = self.get_path(signed.compute_digest(), DECISION_EXTENSION);
-        write_file(&path, &codec::encode(signed), FileAccess::Private)?;
+        self.files.write_file(&path, &codec::encode(signed))?;
         self.lock_own_files().insert(path.clone());
         Ok(path)
     }
@@ -146,9 +153,7 @@ impl PendingStore {
             directories.extend(path.parent().filter(|directory| !is_deleted(directory)));
         }
         directories.into_iter().try_for_each(|directory| {
-            File::open(directory)
-                .and_then(|file| file.sync_all())
-                .map_err(|error| ConfigError::new(directory, error))
+            sync_directory(directory).map_err(|error| ConfigError::new(directory, error))
         })
     }
 
@@ -167,11 +172,8 @@ impl PendingStore {
         context: &ChangeContext,
     ) -> Result<(), ConfigError> {
         let bytes = serde_json::to_vec(context).expect("all keys of a context are strings");
-        write_file(
-            &self.get_context_path(decision),
-            &bytes,
-            FileAccess::Private,
-        )
+        self.files
+            .write_file(&self.get_context_path(decision), &bytes)
     }
 
     pub(crate) fn read_context(&self, decision: &Decision) -> Result<ChangeContext, ConfigError> {
@@ -230,7 +232,7 @@ impl PendingStore {
                 .iter()
                 .for_each(|path| remove_record(path));
         }
-        if let Err(error) = write_file(&path, &codec::encode(&failure), FileAccess::Private) {
+        if let Err(error) = self.files.write_file(&path, &codec::encode(&failure)) {
             tracing::debug!(%error, "cannot record the failure of a decision");
         }
     }
@@ -245,7 +247,7 @@ impl PendingStore {
         description: &str,
     ) -> Result<(), ConfigError> {
         let path = self.get_path(request_hash, UNSAVED_EXTENSION);
-        write_file(&path, &codec::encode(&description), FileAccess::Private)
+        self.files.write_file(&path, &codec::encode(&description))
     }
 
     pub(crate) fn delete_unsaved_removal(&self, request_hash: Digest) {

@@ -87,6 +87,7 @@ impl Transport {
         });
         tasks.spawn(epoch::follow_epochs(
             Arc::clone(&transport),
+            options.files.clone(),
             options.newest_bundle_file.clone(),
         ));
         Ok(transport)

@@ -41,7 +41,7 @@ impl Console {
         port: u16,
         token: AccessToken,
     ) -> Result<Self, ConsoleError> {
-        let client = Client::connect(ClientOptions::from_config(config)?)?;
+        let client = Client::connect(ClientOptions::from_config_for_removals(config)?)?;
         Self::start_with_client(client, config.gateways.clone(), port, token, None).await
     }
 
@@ -53,7 +53,7 @@ impl Console {
         token: AccessToken,
         origin: PublicOrigin,
     ) -> Result<Self, ConsoleError> {
-        let client = Client::connect(ClientOptions::from_config(config)?)?;
+        let client = Client::connect(ClientOptions::from_config_for_removals(config)?)?;
         if client.get_role().await?.can_add_trust() {
             return Err(ConsoleError::PrivilegedKey);
         }

@@ -6,8 +6,10 @@ use std::path::Path;
 use qlease_core::{Epoch, TrustBundle};
 use serde::{Deserialize, Serialize};
 
-use crate::file::FormatVersion;
-use crate::{ConfigError, FileAccess, HostAddress, read_toml, write_toml};
+use crate::file::{FormatVersion, encode_toml};
+use crate::{
+    ConfigError, FileAccess, HostAddress, OutputKind, read_toml, write_file, write_output_file,
+};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,22 +45,42 @@ pub fn select_newest_bundle(
 
 /// Creates or replaces a trust bundle file.
 pub fn write_trust_bundle(path: &Path, bundle: &TrustBundle) -> Result<(), ConfigError> {
-    write_toml(
-        path,
-        &BundleFile {
-            format_version: FormatVersion,
-            bundle: bundle.clone(),
-        },
-        FileAccess::Public,
-    )
+    write_file(path, &encode_bundle(path, bundle)?, FileAccess::Public)
+}
+
+fn encode_bundle(path: &Path, bundle: &TrustBundle) -> Result<Vec<u8>, ConfigError> {
+    let file = BundleFile {
+        format_version: FormatVersion,
+        bundle: bundle.clone(),
+    };
+    Ok(encode_toml(path, &file)?.as_bytes().into())
 }
 
 /// Writes `bundle` unless `path` holds a later epoch of its cluster (R11), and returns the epoch that
 /// the file then holds. A damaged file is replaced.
 pub fn write_newest_bundle(path: &Path, bundle: &TrustBundle) -> Result<Epoch, ConfigError> {
+    write_bundle_unless_older(path, bundle, |bytes| {
+        write_file(path, bytes, FileAccess::Public)
+    })
+}
+
+/// Does [`write_newest_bundle`] for a command's output.
+pub fn export_trust_bundle(path: &Path, bundle: &TrustBundle) -> Result<Epoch, ConfigError> {
+    // The check also keeps the comparison of epochs from reading a device.
+    let target = crate::resolve_output_file(path, OutputKind::TrustBundle)?;
+    write_bundle_unless_older(&target, bundle, |bytes| {
+        write_output_file(path, bytes, OutputKind::TrustBundle)
+    })
+}
+
+pub(crate) fn write_bundle_unless_older(
+    path: &Path,
+    bundle: &TrustBundle,
+    write_bytes: impl FnOnce(&[u8]) -> Result<(), ConfigError>,
+) -> Result<Epoch, ConfigError> {
     match select_newest_bundle(path, bundle.clone()) {
         Ok(stored) if stored.epoch > bundle.epoch => Ok(stored.epoch),
-        _ => write_trust_bundle(path, bundle).map(|()| bundle.epoch),
+        _ => write_bytes(&encode_bundle(path, bundle)?).map(|()| bundle.epoch),
     }
 }
 

@@ -1,12 +1,14 @@
 //! Bounded reads and atomic, durable writes.
 
-use std::fs::{DirBuilder, File, Permissions};
+use std::fs::{DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 /// The largest TOML file in bytes. A trust bundle of 16 replicas takes about 130 kB.
@@ -43,7 +45,7 @@ impl ConfigError {
     }
 }
 
-/// Who may read a file.
+/// Who may read a file, whatever the umask is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileAccess {
     /// Mode 0644.
@@ -145,23 +147,79 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     // Syncing a directory makes its entries durable, but not its own entry in its parent.
     new_directories
         .into_iter()
-        .try_for_each(|directory| File::open(get_parent_directory(directory))?.sync_all())
+        .try_for_each(|directory| sync_directory(get_parent_directory(directory)))
+}
+
+/// Makes the entries of `directory` durable. Some network shares cannot sync a directory, and a
+/// write-only one cannot be opened. The entries are in place all the same, so that is only a warning.
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    static WARNING: Once = Once::new();
+    match File::open(directory).and_then(|file| file.sync_all()) {
+        Err(error) if matches!(error.kind(), InvalidInput | Unsupported | PermissionDenied) => {
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    directory = %directory.display(),
+                    %error,
+                    "cannot sync the directory, so a power failure may undo this write"
+                );
+            });
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+/// Gives `file` the owner and group of `model`, and `mode`, as far as the process may. Only root can
+/// change an owner, and some file systems have no modes, so `file` must start with at most `mode`.
+pub(crate) fn set_access(file: &File, model: Option<&Metadata>, mode: u32) {
+    // The mode is first, because it cannot be changed once the file has another owner.
+    file.set_permissions(Permissions::from_mode(mode)).ok();
+    if let Some(model) = model {
+        fchown(file, None, Some(model.gid())).ok();
+        fchown(file, Some(model.uid()), None).ok();
+    }
+}
+
+/// Creates a temporary file in `directory`, with `mode` less the umask.
+pub(crate) fn create_temporary_file(directory: &Path, mode: u32) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory)
+}
+
+/// Replaces `path` atomically and durably with a file that has `mode` and the owner of `model`.
+pub(crate) fn replace_file(
+    path: &Path,
+    bytes: &[u8],
+    model: Option<&Metadata>,
+    mode: u32,
+) -> io::Result<()> {
+    let directory = get_parent_directory(path);
+    let mut file = create_temporary_file(directory, mode)?;
+    set_access(file.as_file(), model, mode);
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)
+        .map_err(|error| explain_mount_point(error.error))?;
+    sync_directory(directory)
+}
+
+/// Names the cause and the remedy if `error` is that of a rename onto a mount point.
+pub(crate) fn explain_mount_point(error: io::Error) -> io::Error {
+    if error.kind() != io::ErrorKind::ResourceBusy {
+        return error;
+    }
+    io::Error::new(
+        error.kind(),
+        "file is a mount point and cannot be replaced atomically; mount its directory instead",
+    )
 }
 
 /// Creates or replaces `path` and its directories. A crash leaves the old content or the new.
 pub fn write_file(path: &Path, bytes: &[u8], access: FileAccess) -> Result<(), ConfigError> {
-    let directory = get_parent_directory(path);
-    let replace_file = || {
-        create_directory(directory, 0o777)?;
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(access as u32))
-            .tempfile_in(directory)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    replace_file()
+    create_directory(get_parent_directory(path), 0o777)
+        .and_then(|()| replace_file(path, bytes, None, access as u32))
         .or_else(|error| match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
                 replace_from_reserve(path, bytes, access).or(Err(error))
@@ -205,7 +263,7 @@ fn replace_from_reserve(path: &Path, bytes: &[u8], access: FileAccess) -> io::Re
     std::fs::remove_file(&retired_path).ok();
     let link_result = std::fs::hard_link(path, &retired_path);
     std::fs::rename(&reserve_path, path)?;
-    File::open(get_parent_directory(path))?.sync_all()?;
+    sync_directory(get_parent_directory(path))?;
     link_result
         .and_then(|()| std::fs::rename(retired_path, reserve_path))
         .ok();
@@ -218,10 +276,18 @@ pub fn write_toml(
     value: &impl Serialize,
     access: FileAccess,
 ) -> Result<(), ConfigError> {
-    let text = Zeroizing::new(
-        toml::to_string_pretty(value).map_err(|error| ConfigError::from_message(path, error))?,
-    );
-    write_file(path, text.as_bytes(), access)
+    write_file(path, encode_toml(path, value)?.as_bytes(), access)
+}
+
+/// Encodes `value` for the file at `path`.
+pub(crate) fn encode_toml(
+    path: &Path,
+    value: &impl Serialize,
+) -> Result<Zeroizing<String>, ConfigError> {
+    let text = toml::to_string_pretty(value);
+    Ok(Zeroizing::new(
+        text.map_err(|error| ConfigError::from_message(path, error))?,
+    ))
 }
 
 /// Fails if `path` exists. Guards files that cannot be recreated, such as keys.

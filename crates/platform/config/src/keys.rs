@@ -100,8 +100,14 @@ pub fn generate_operator_key(directory: &Path) -> Result<PublicKey, ConfigError>
 
 /// Reads a private key whose mode passes [`check_private_access`].
 pub fn read_signing_key(path: &Path) -> Result<SigningKey, ConfigError> {
-    let file: PrivateKeyFile = read_toml(path)?;
+    let key = read_signing_key_with_any_mode(path)?;
     check_private_access(path)?;
+    Ok(key)
+}
+
+/// Reads a private key that other users may be able to read too.
+pub fn read_signing_key_with_any_mode(path: &Path) -> Result<SigningKey, ConfigError> {
+    let file: PrivateKeyFile = read_toml(path)?;
     Ok(SigningKey::from_seed(file.suite, file.secret_seed))
 }
 

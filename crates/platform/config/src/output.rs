@@ -1,13 +1,18 @@
 //! The files that a user names as a command's output.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
-use crate::file::{TOML_SIZE_MAX, get_parent_directory};
-use crate::{ConfigError, FileAccess, write_file};
+use crate::file::{
+    TOML_SIZE_MAX, create_directory, create_temporary_file, explain_mount_point,
+    get_parent_directory, set_access, sync_directory,
+};
+use crate::{ConfigError, FileAccess};
 
 /// The start of an archive of any format.
 const ARCHIVE_PREFIX: &[u8] = b"qlease-archive";
@@ -31,9 +36,111 @@ pub enum OutputKind {
     Binary(fn(&[u8]) -> bool),
 }
 
-/// Writes `bytes` to the file that [`resolve_output_file`] returns.
+/// A command's output, which stays in a temporary file until [`Self::finish_file`].
+///
+/// It replaces its target atomically, and keeps that file's owner and mode. A mount point cannot be
+/// replaced, nor can a file in a directory that the user cannot change. Such a file is overwritten
+/// in place, unless a crash would then destroy a backup or a trust bundle.
+#[derive(Debug)]
+pub struct OutputFile {
+    temporary_file: NamedTempFile,
+    target: PathBuf,
+    kind: OutputKind,
+    /// Why `temporary_file` is not in the directory of `target`.
+    directory_error: Option<io::Error>,
+}
+
+impl OutputFile {
+    /// Starts the output to the file that [`resolve_output_file`] returns.
+    pub fn create(path: &Path, kind: OutputKind) -> io::Result<Self> {
+        let target = resolve_output_file(path, kind).map_err(|error| error.cause)?;
+        let directory = get_parent_directory(&target);
+        let existing = target.metadata().ok();
+        let mode = match (&existing, kind) {
+            (Some(metadata), _) => metadata.mode() & 0o777,
+            (None, OutputKind::Archive) => FileAccess::Private as u32,
+            (None, _) => FileAccess::Public as u32,
+        };
+        // A missing directory for a backup may be a share that is not mounted.
+        if !matches!(kind, OutputKind::Archive) {
+            create_directory(directory, 0o777)?;
+        }
+        let (temporary_file, directory_error) = match create_temporary_file(directory, mode) {
+            Err(error) if existing.is_some() && is_irreplaceable(&error) => {
+                (NamedTempFile::new()?, Some(error))
+            }
+            result => (result?, None),
+        };
+        if existing.is_some() && directory_error.is_none() {
+            set_access(temporary_file.as_file(), existing.as_ref(), mode);
+        }
+        Ok(Self {
+            temporary_file,
+            target,
+            kind,
+            directory_error,
+        })
+    }
+
+    /// Returns the file from which the output so far can be read.
+    pub fn get_temporary_path(&self) -> &Path {
+        self.temporary_file.path()
+    }
+
+    /// Makes the output the durable content of the target.
+    pub fn finish_file(self) -> io::Result<()> {
+        self.temporary_file.as_file().sync_all()?;
+        let (error, mut source) = match self.directory_error {
+            Some(error) => (error, self.temporary_file),
+            None => match self.temporary_file.persist(&self.target) {
+                Ok(_) => return sync_directory(get_parent_directory(&self.target)),
+                Err(failure) => (failure.error, failure.file),
+            },
+        };
+        let is_expendable = matches!(self.kind, OutputKind::Text | OutputKind::Binary(_))
+            || self.target.metadata().is_ok_and(|file| file.len() == 0);
+        if !(is_irreplaceable(&error) && is_expendable) {
+            return Err(explain_mount_point(error));
+        }
+        let mut target = File::options()
+            .write(true)
+            .truncate(true)
+            .open(&self.target)?;
+        source.rewind()?;
+        io::copy(&mut source, &mut target)?;
+        target.sync_all()
+    }
+}
+
+impl Write for OutputFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.temporary_file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.temporary_file.flush()
+    }
+}
+
+impl Seek for OutputFile {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.temporary_file.seek(position)
+    }
+}
+
+/// Returns whether `error` says that a directory entry cannot change, although its file may be writable.
+fn is_irreplaceable(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::ResourceBusy | ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
+    )
+}
+
+/// Writes `bytes` as an [`OutputFile`].
 pub fn write_output_file(path: &Path, bytes: &[u8], kind: OutputKind) -> Result<(), ConfigError> {
-    write_file(&resolve_output_file(path, kind)?, bytes, FileAccess::Public)
+    OutputFile::create(path, kind)
+        .and_then(|mut file| file.write_all(bytes).and_then(|()| file.finish_file()))
+        .map_err(|cause| ConfigError::new(path, cause))
 }
 
 /// Follows the symbolic links of `path`, and fails unless an output of `kind` may replace the target.

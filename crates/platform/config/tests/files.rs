@@ -251,3 +251,32 @@ fn r11_each_cluster_of_a_key_keeps_its_newest_bundle() {
     }
     assert_eq!(read_epochs(), [4, 1]);
 }
+
+#[test]
+fn output_keeps_the_mode_of_the_file_that_it_replaces() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("robots.csv");
+    for mode in [0o600, 0o664] {
+        fs::write(&path, "old").unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        write_output_file(&path, b"new", OutputKind::Text).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, mode);
+    }
+}
+
+#[test]
+fn operator_files_are_accessible_to_the_readers_of_the_key() {
+    let get_mode = |path: &std::path::Path| path.metadata().unwrap().permissions().mode() & 0o777;
+    for (key_mode, expected) in [(0o400, [0o700, 0o600]), (0o640, [0o770, 0o660])] {
+        let directory = tempdir().unwrap();
+        let key_file = directory.path().join("operator.key");
+        fs::write(&key_file, "").unwrap();
+        fs::set_permissions(&key_file, Permissions::from_mode(key_mode)).unwrap();
+        let path = directory.path().join("operator.pending/change");
+        OperatorFiles::new(&key_file)
+            .write_file(&path, b"")
+            .unwrap();
+        assert_eq!([path.parent().unwrap(), &path].map(get_mode), expected);
+    }
+}

@@ -6,6 +6,7 @@
 //! changes neither the effect nor the exit code.
 
 pub mod diagnosis;
+mod environment;
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
@@ -15,6 +16,8 @@ use std::time::Duration;
 
 use comfy_table::{Table, presets};
 use serde::Serialize;
+
+pub use self::environment::parse_arguments;
 
 /// Most items that a preview or an error list shows in text form.
 const LISTED_ITEM_COUNT_MAX: usize = 20;

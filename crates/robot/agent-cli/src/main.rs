@@ -17,7 +17,7 @@ struct Cli {
 }
 
 fn main() {
-    let cli = Cli::parse();
+    let cli: Cli = qlease_terminal::parse_arguments();
     let log_guard = cli.logging.install_logger();
     let result = run_command(cli.arguments);
     qlease_terminal::exit_process(log_guard, result.as_ref().err(), result.is_err().into())

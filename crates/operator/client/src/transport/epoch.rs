@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_config::write_newest_bundle;
+use qlease_config::OperatorFiles;
 use qlease_core::{EpochChange, TrustBundle};
 use qlease_registry::{Request, Response};
 
@@ -16,7 +16,11 @@ use crate::TimeoutDetails;
 const POLL_DURATION: Duration = Duration::from_secs(1);
 
 /// Runs until it is aborted.
-pub(crate) async fn follow_epochs(transport: Arc<Transport>, bundle_file: Option<PathBuf>) {
+pub(crate) async fn follow_epochs(
+    transport: Arc<Transport>,
+    files: OperatorFiles,
+    bundle_file: Option<PathBuf>,
+) {
     loop {
         transport.epoch_hint.notified().await;
         let mut bundle = Arc::clone(&transport.trust_bundle.borrow());
@@ -25,7 +29,7 @@ pub(crate) async fn follow_epochs(transport: Arc<Transport>, bundle_file: Option
         {
             bundle = Arc::new(change.next_bundle);
             if let Some(path) = &bundle_file
-                && let Err(error) = write_newest_bundle(path, &bundle)
+                && let Err(error) = files.write_newest_bundle(path, &bundle)
             {
                 tracing::warn!(%error, "cannot persist the newest trust bundle");
             }

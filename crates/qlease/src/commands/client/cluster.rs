@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use qlease_client::ReplicaState;
-use qlease_config::{OutputKind, read_replica_keys, resolve_output_file, write_newest_bundle};
+use qlease_config::{export_trust_bundle, read_replica_keys};
 use qlease_core::ReplicaId;
 use qlease_registry::{ConfigurationChange, check_retired_replica_keys};
 use serde_json::json;
@@ -52,8 +52,7 @@ pub async fn run_command(command: ClusterCommand, session: &OperatorSession) -> 
         }
         ClusterCommand::ExportBundle { output_file } => {
             let bundle = &configuration.trust_bundle;
-            let target = resolve_output_file(&output_file, OutputKind::TrustBundle)?;
-            let stored_epoch = write_newest_bundle(&target, bundle)?;
+            let stored_epoch = export_trust_bundle(&output_file, bundle)?;
             anyhow::ensure!(
                 stored_epoch == bundle.epoch,
                 "{} holds epoch {stored_epoch}, and is not overwritten with epoch {}",

@@ -129,7 +129,12 @@ async fn fetch_lease_file(
     };
     if bundle.epoch > config.trust_bundle.epoch {
         let bundle_file = operator_config.get_newest_bundle_file(bundle.cluster);
-        qlease_config::write_newest_bundle(&bundle_file, &bundle)?;
+        let files = qlease_config::OperatorFiles::new(&operator_config.key_file);
+        if let Err(error) = files.write_newest_bundle(&bundle_file, &bundle) {
+            crate::terminal::print_note(format_args!(
+                "warning: cannot persist the newest trust bundle: {error}"
+            ));
+        }
     }
     let report = verify_lease(&lease, &bundle)?;
     write_output_file(

@@ -82,7 +82,12 @@ async fn dispatch_command(command: ClientCommand) -> anyhow::Result<()> {
         }
         ClientCommand::Robot(group) => robot::run_command(group.command, &group.session).await,
         ClientCommand::Decision(group) => {
-            decision::run_command(group.command, &group.session.connect()?).await
+            let session = match group.command {
+                decision::DecisionCommand::Approve { .. }
+                | decision::DecisionCommand::Submit { .. } => group.session.connect()?,
+                _ => group.session.connect_for_removals()?,
+            };
+            decision::run_command(group.command, &session).await
         }
         ClientCommand::Operator(group) => {
             operator::run_command(group.command, &group.session.connect()?).await

@@ -48,10 +48,18 @@ impl SessionArguments {
     }
 
     pub fn connect(&self) -> anyhow::Result<OperatorSession> {
-        let options = ClientOptions {
-            timeout: self.get_timeout(),
-            ..ClientOptions::from_config(&self.load_config()?)?
-        };
+        self.connect_with_options(ClientOptions::from_config(&self.load_config()?)?)
+    }
+
+    /// Does [`Self::connect`] despite the local faults that must not block a removal of trust.
+    pub fn connect_for_removals(&self) -> anyhow::Result<OperatorSession> {
+        self.connect_with_options(ClientOptions::from_config_for_removals(
+            &self.load_config()?,
+        )?)
+    }
+
+    fn connect_with_options(&self, mut options: ClientOptions) -> anyhow::Result<OperatorSession> {
+        options.timeout = self.get_timeout();
         Ok(OperatorSession {
             client: Client::connect(options)?,
             output: self.output,

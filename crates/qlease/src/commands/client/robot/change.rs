@@ -248,6 +248,13 @@ fn get_verb(operation: &RobotOperation) -> &'static str {
 }
 
 impl ChangeCommand {
+    pub fn removes_trust(&self) -> bool {
+        matches!(
+            self,
+            Self::Revoke { .. } | Self::RemoveZones { .. } | Self::Retire(_)
+        )
+    }
+
     fn into_parts(
         self,
         options: &mut PlanOptions,

@@ -61,7 +61,12 @@ pub async fn run_command(
     command: RobotCommand,
     session_arguments: &SessionArguments,
 ) -> anyhow::Result<()> {
-    let session = &session_arguments.connect()?;
+    let session = &match &command {
+        RobotCommand::Change(change) if change.removes_trust() => {
+            session_arguments.connect_for_removals()?
+        }
+        _ => session_arguments.connect()?,
+    };
     match command {
         RobotCommand::Watch { site } => {
             watch::watch_robots(&session.client, &site, session_arguments).await
