@@ -8,6 +8,6 @@
 - **Fix:** It also adds the robots that were retired since the start of the period, even if their IDs were then released. It warns if that read fails.
 - **Not changed:** A robot that was revoked long ago also counts as uncovered. That is correct: it [can still drive and cannot report](contacts-hide-revoked-witness.md).
   Its retirement ends the warning.
-- **Cost:** The command lists the retired and released IDs, and reads their log entries back to a day before the period. The time of a retirement is its creation
-  on the author's clock, so one that was created before the period and applied later does not count.
-- **Test:** `testing/regressions/reports/contacts-hide-retired-witness.py`.
+- **Cost:** The command lists the retired and released IDs, and reads their log entries back to the start of the period. The time of a retirement is
+  [that of its block](../block-times.md). At first it was the author's clock reading, so a slow clock or a late resend hid the robot.
+- **Test:** `testing/system/test_log_time.py`.

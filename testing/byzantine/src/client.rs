@@ -64,6 +64,7 @@ impl ClientTraffic {
                     digest,
                     epoch: signer.bundle.epoch,
                     height: height.next(),
+                    time: self.last_record.as_ref().and_then(|last| last.time),
                     sequence: sequence + 1,
                     log_hash: digest,
                     outcomes: vec![

@@ -124,7 +124,10 @@ pub(crate) fn create_conflicting_block(block: &Block) -> Arc<Block> {
 
 fn create_empty_proposal(statement: Statement, block: &Block, signer: &Signer) -> Message {
     let block = Arc::new(Block {
-        payload: codec::encode(&Payload::default()),
+        payload: codec::encode(&Payload {
+            clock_reading: decode_payload(block).clock_reading,
+            ..Payload::default()
+        }),
         ..*block
     });
     let claim = Claim::Proposal {

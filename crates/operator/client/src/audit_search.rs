@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use qlease_core::RobotId;
+use qlease_core::{RobotId, WallTime};
 use qlease_registry::{LogFilter, LogMatches, LogSearch, Query, QueryResult};
 
 use crate::read::read_result;
@@ -63,6 +63,26 @@ impl Client {
             first_sequence: (*sequences.start()).max(1),
             next_sequence: head.sequence.min(*sequences.end()),
         })
+    }
+
+    /// Returns a sequence up to which every decision committed before `time`, or 0 if it finds none.
+    pub(crate) async fn find_sequence_before(&self, time: WallTime) -> Result<u64, ClientError> {
+        let query = Query::LogMatches(LogSearch {
+            filter: LogFilter {
+                until: Some(WallTime(time.0.saturating_sub(1))),
+                ..LogFilter::default()
+            },
+            first_sequence: 1,
+            last_sequence: self.get_log_head().await?.sequence,
+            limit: 1,
+        });
+        let matches = read_result!(self, query, QueryResult::LogMatches(matches) => matches)?;
+        let Some(&sequence) = matches.sequences.first() else {
+            return Ok(0);
+        };
+        // Only block times are in order.
+        let entry = self.read_log_entry(sequence).await?;
+        Ok(entry.record.time.map_or(0, |_| sequence))
     }
 }
 

@@ -52,7 +52,7 @@ pub struct HistoryEvent {
     pub action: &'static str,
     /// The action's parameters.
     pub details: String,
-    /// The author's clock reading, in RFC 3339 form.
+    /// The log's time at the decision, in RFC 3339 form.
     pub created_at: String,
     /// The author's name.
     pub author: String,

@@ -23,8 +23,6 @@ use crate::{AuditFilter, Client, ClientError, Explanation, HistoryEvent, InputEr
 const DEFAULT_PERIOD: Duration = Duration::from_hours(1);
 /// A contact that is more recent may not have been reported yet. It allows for two retransmissions.
 const REPORT_DELAY_MAX_S: u32 = CONTACT_REPORT_INTERVAL.as_secs() as u32 + 10;
-/// The log is not in order of creation, so the search for retirements continues this far before the period.
-const RETIREMENT_SEARCH_MARGIN: Duration = Duration::from_hours(24);
 
 /// The intervals in which the subject reported each hash.
 type ContactRanges = BTreeMap<RobotIdHash, Vec<AgeRange>>;
@@ -196,7 +194,7 @@ impl Client {
         create_exposure(now, period, id, records, warnings)
     }
 
-    /// Returns the robots whose retirement was created at or after `since`, also if their IDs were
+    /// Returns the robots whose retirement committed at or after `since`, also if their IDs were
     /// then released. With `site_id`, it omits those that were only in other sites.
     async fn list_robots_retired_since(
         &self,
@@ -208,26 +206,27 @@ impl Client {
                 status: Some(status),
                 ..RobotFilter::default()
             });
-        let (retired, released) = tokio::try_join!(
+        let (retired, released, earlier_sequence) = tokio::try_join!(
             self.list_robots(&retired_filter),
-            self.list_robots(&released_filter)
+            self.list_robots(&released_filter),
+            self.find_sequence_before(since)
         )?;
-        let robots = retired.iter().chain(&released);
+        let robots = retired
+            .iter()
+            .chain(&released)
+            .filter(|(_, record)| record.last_sequence > earlier_sequence);
         let cursors = Vec::from_iter(robots.map(|(id, record)| (id, record.last_sequence)));
         let mut sequences = BTreeMap::new();
         let walk = self.walk_histories(cursors, usize::MAX, |entry, change, _| {
-            let created_at = entry.signed.decision.created_at;
-            if created_at + RETIREMENT_SEARCH_MARGIN < since {
-                return ControlFlow::Break(());
-            }
+            let is_in_period = entry.get_time() >= since;
             let is_retirement = matches!(
                 change.action,
                 RobotAction::Retire | RobotAction::RetireInactive { .. }
             );
-            if created_at >= since && is_retirement {
+            if is_in_period && is_retirement {
                 sequences.insert(change.robot_id.clone(), entry.record.sequence);
             }
-            ControlFlow::Continue(created_at >= since && !is_retirement)
+            ControlFlow::<(), _>::Continue(is_in_period && !is_retirement)
         });
         walk.await?;
         if let Some(site_id) = site_id {

@@ -20,8 +20,10 @@ pub struct DecisionSummary {
     pub epoch: Epoch,
     /// The block that holds the decision.
     pub height: Height,
-    /// The author's clock reading, in RFC 3339 form.
+    /// The log's time at this decision, in RFC 3339 form.
     pub created_at: String,
+    /// The author's clock reading, in RFC 3339 form.
+    pub signed_at: String,
     /// The author's name.
     pub author: String,
     /// The signed-in person for whom the author, a shared console, says that it signed.
@@ -101,7 +103,8 @@ impl SiteDirectory {
             digest: record.digest,
             epoch: record.epoch,
             height: record.height,
-            created_at: format_time(signed.decision.created_at),
+            created_at: format_time(entry.get_time()),
+            signed_at: format_time(signed.decision.created_at),
             author: entry.get_author_name().into(),
             approved_by: entry.signer_names.clone(),
             person: person.map(String::from),

@@ -651,14 +651,15 @@ components:
               - { type: object, required: [id], properties: { id: { $ref: "#/components/schemas/RobotId" } } }
     Decision:
       type: object
-      required: [sequence, digest, epoch, height, created_at, author, person, approved_by, reason, result, entries]
+      required: [sequence, digest, epoch, height, created_at, signed_at, author, person, approved_by, reason, result, entries]
       properties:
         result: { enum: [applied, partly_applied, rejected], description: Of all entries }
         sequence: { type: integer }
         digest: { $ref: "#/components/schemas/Digest" }
         epoch: { type: integer }
         height: { type: integer }
-        created_at: { type: string, format: date-time, description: On the author's clock }
+        created_at: { type: string, format: date-time, description: On the replicas' clocks }
+        signed_at: { type: string, format: date-time, description: On the author's clock }
         author: { type: string }
         person: { type: [string, "null"], description: The signed-in person whom the author names }
         approved_by: { $ref: "#/components/schemas/Names" }

@@ -26,8 +26,8 @@ pub trait Application {
     /// This is also called without pending work, to finish a height that other replicas started.
     fn build_payload(&mut self) -> Vec<u8>;
 
-    /// Judges the payload of an authenticated proposal.
-    fn check_payload(&mut self, payload: &[u8]) -> PayloadVerdict;
+    /// Judges the payload of an authenticated proposal for `round`.
+    fn check_payload(&mut self, payload: &[u8], round: u32) -> PayloadVerdict;
 }
 
 /// The application's verdict on a proposed payload.
@@ -40,6 +40,9 @@ pub enum PayloadVerdict {
     /// The payload is valid, but leaves out old pending work for which it has room. The replica
     /// votes against it in the first f rounds, which replaces a censoring proposer.
     OmitsOverdueWork,
+    /// The payload is valid, but its time is too far from this replica's. The replica votes against it
+    /// in every round, unless it has a polka. So later rounds must tolerate more.
+    Untimely,
 }
 
 /// The result of one [`Consensus::advance`](crate::Consensus::advance) call.

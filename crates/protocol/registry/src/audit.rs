@@ -5,7 +5,7 @@
 //! chain covers only a hash of each decision's signatures, so that a backup can omit them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Digest, Epoch};
+use qlease_core::{Digest, Epoch, WallTime};
 
 use crate::{
     BlockExecutor, Command, DecisionRecord, EntryError, Genesis, GenesisError, LogHead, Outcome,
@@ -50,6 +50,14 @@ impl LogEntry {
         author.map_or("", |(_, name)| name)
     }
 
+    /// Returns the log's time at this entry (R13). An entry from before rules version 5 has only its
+    /// author's clock reading, which need not be in order.
+    pub fn get_time(&self) -> WallTime {
+        self.record
+            .time
+            .map_or(self.signed.decision.created_at, |time| time.log_time)
+    }
+
     /// Checks that `record.log_hash` covers every other field. An entry that passes is authentic if
     /// that hash is, and then so is its `previous_log_hash`.
     pub fn verify_hashes(&self) -> Result<(), AuditError> {
@@ -87,12 +95,19 @@ impl LogEntry {
         let DecisionRecord {
             digest,
             epoch,
-            height,
+            height: _,
+            time: _,
             sequence,
             log_hash: _,
             outcomes,
         } = &self.record;
-        let result = (digest, epoch, height, sequence, outcomes);
+        let result = (
+            digest,
+            epoch,
+            self.record.get_block_stamp(),
+            sequence,
+            outcomes,
+        );
         if let Some(signature_hash) = signature_hash {
             let signers =
                 Vec::from_iter(self.signed.approvals.iter().map(|approval| approval.signer));
@@ -200,6 +215,7 @@ impl LogVerifier {
             .find_role(&entry.signed, record.epoch, has_signatures)
             .cloned();
         let mut block = BlockExecutor::new(&mut self.registry, record.height, is_growth_limited);
+        block.set_time(record.time.map(|time| time.clock_reading));
         let replayed = role.map(|role| block.execute_decision(&entry.signed, record.digest, &role));
         block.finish();
         let replayed =
@@ -216,7 +232,7 @@ impl LogVerifier {
         } else if replayed.record.outcomes != record.outcomes {
             return Err(AuditError::ResultMismatch(record.sequence));
         }
-        if replayed.signer_names != entry.signer_names {
+        if replayed.signer_names != entry.signer_names || replayed.record.time != record.time {
             return Err(AuditError::ResultMismatch(record.sequence));
         }
         self.registry.log_head = LogHead::from(record);

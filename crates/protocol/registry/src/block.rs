@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qlease_core::feed::SiteUpdate;
-use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId, TrustBundle, codec};
+use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId, TrustBundle, WallTime, codec};
 
 use crate::records::StateRecord;
 use crate::robot_change::EntryContext;
 use crate::rules::format_replica_name;
 use crate::{
-    Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError, GatewayKeyChange,
-    JoinTokenKey, KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead, Outcome,
-    RecordChange, RecordSource, Registry, Revocations, RobotChange, RobotRecord, Role,
+    BlockTime, Command, ConfigurationChange, DecisionDigest, DecisionRecord, EntryError,
+    GatewayKeyChange, JoinTokenKey, KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead,
+    Outcome, RecordChange, RecordSource, Registry, Revocations, RobotChange, RobotRecord, Role,
     RulesVersion, SignedDecision, Site, SiteDefinition, StorageError, Table, VerifiedDecision,
     encode_log_key, find_decision_record,
 };
@@ -45,6 +45,7 @@ pub struct BlockExecutor<'a> {
     applied_digests: BTreeSet<DecisionDigest>,
     /// Whether the cluster-wide limits of rules version 1 apply.
     is_growth_limited: bool,
+    time: Option<BlockTime>,
 }
 
 /// The parts of the state that a block has changed so far.
@@ -57,6 +58,7 @@ pub(crate) struct PendingChanges {
     definition_site_ids: BTreeSet<SiteId>,
     is_configuration_changed: bool,
     is_rules_version_changed: bool,
+    log_time: Option<WallTime>,
     pub(crate) revocations: BTreeMap<RobotId, Revocations>,
     pub(crate) limit_scopes: BTreeSet<LimitScope>,
 }
@@ -77,7 +79,16 @@ impl<'a> BlockExecutor<'a> {
             effects: BlockEffects::default(),
             applied_digests: BTreeSet::new(),
             is_growth_limited,
+            time: None,
         }
+    }
+
+    /// Sets the `clock_reading` of the block's payload. Call it before applying a decision.
+    pub fn set_time(&mut self, clock_reading: Option<WallTime>) {
+        self.time = clock_reading.map(|clock_reading| BlockTime {
+            log_time: clock_reading.max(self.registry.log_time.unwrap_or_default()),
+            clock_reading,
+        });
     }
 
     /// Applies `signed`, unless it is unauthorized or was applied before (R5).
@@ -171,7 +182,11 @@ impl<'a> BlockExecutor<'a> {
             );
         }
         let mut add_record = |record: StateRecord| effects.changes.push(record.into());
-        add_record(StateRecord::Head(registry.height, registry.log_head));
+        registry.log_time = registry.log_time.max(pending.log_time);
+        add_record(match registry.log_time {
+            Some(time) => StateRecord::TimedHead(registry.height, registry.log_head, time),
+            None => StateRecord::Head(registry.height, registry.log_head),
+        });
         if pending.is_configuration_changed {
             add_record(StateRecord::Configuration(registry.configuration.clone()));
         }
@@ -230,12 +245,16 @@ impl<'a> BlockExecutor<'a> {
                 .map(|signer| signer.name.clone())
                 .collect()
         };
+        // Only log entries advance the time, so that a replay of the log arrives at the same one.
+        self.pending.log_time = self.time.map(|time| time.log_time);
         let command = &signed.decision.command;
         let context = EntryContext {
             author: signed.decision.author,
             role,
             digest,
-            created_at: signed.decision.created_at,
+            time: self
+                .time
+                .map_or(signed.decision.created_at, |time| time.clock_reading),
             is_bulk_retirement: self
                 .registry
                 .is_bulk_retirement(command.get_robot_changes()),
@@ -250,6 +269,7 @@ impl<'a> BlockExecutor<'a> {
                 digest,
                 epoch: self.registry.get_trust_bundle().epoch,
                 height: self.registry.height,
+                time: self.time,
                 sequence: self.registry.log_head.sequence + 1,
                 log_hash: Digest::ZERO,
                 outcomes,
@@ -313,7 +333,7 @@ impl<'a> BlockExecutor<'a> {
                 return self.approve_robots(*key, changes, context);
             }
             Command::CreateJoinToken(token) => {
-                self.change_record(|registry| registry.create_join_token(token, context.created_at))
+                self.change_record(|registry| registry.create_join_token(token, context.time))
             }
             Command::RevokeJoinToken(key) => self.change_record(|registry| {
                 registry.update_join_token(*key, |record| record.is_revoked = true)
@@ -393,10 +413,7 @@ impl<'a> BlockExecutor<'a> {
         changes: &[RobotChange],
         context: &EntryContext<'_>,
     ) -> Vec<Outcome> {
-        if let Err(error) = self
-            .registry
-            .check_approval(key, changes, context.created_at)
-        {
+        if let Err(error) = self.registry.check_approval(key, changes, context.time) {
             return vec![Outcome::Rejected(error); changes.len()];
         }
         let outcomes = self.change_robots(changes, context);

@@ -129,6 +129,7 @@ impl Registry {
                 log_hash: genesis.compute_hash(),
                 decision_digest: Digest::ZERO,
             },
+            log_time: None,
             configuration: genesis.create_configuration()?,
             sites: BTreeMap::new(),
             robots: BTreeMap::new(),

@@ -72,7 +72,7 @@ pub struct JoinTokenRecord {
 }
 
 impl JoinTokenRecord {
-    /// Checks that an approval signed at `time` can enrol `robot_count` robots.
+    /// Checks that an approval at `time` can enrol `robot_count` robots.
     pub fn check_approval(&self, time: WallTime, robot_count: usize) -> Result<(), EntryError> {
         let remaining_count = self.token.robot_count_max.saturating_sub(self.used_count);
         if self.is_revoked {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use qlease_core::directory::GatewayDirectory;
 use qlease_core::site_map::SiteMap;
-use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
+use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId, WallTime};
 
 use crate::growth::RecordCounts;
 use crate::records::{StateRecord, decode_record};
@@ -19,6 +19,7 @@ use crate::{
 pub struct RegistryLoader {
     genesis: Option<Genesis>,
     head: Option<(Height, LogHead)>,
+    log_time: Option<WallTime>,
     configuration: Option<Configuration>,
     operator_addition_count: u64,
     definitions: Vec<SiteDefinition>,
@@ -68,6 +69,9 @@ impl RegistryLoader {
         match record {
             StateRecord::Genesis(genesis) => self.genesis = Some(genesis),
             StateRecord::Head(height, log_head) => self.head = Some((height, log_head)),
+            StateRecord::TimedHead(height, log_head, time) => {
+                (self.head, self.log_time) = (Some((height, log_head)), Some(time));
+            }
             StateRecord::Configuration(configuration) => self.configuration = Some(configuration),
             StateRecord::SiteDefinition(definition) => self.definitions.push(definition),
             StateRecord::SiteHeader(header) => {
@@ -154,6 +158,7 @@ impl RegistryLoader {
             genesis,
             height,
             log_head,
+            log_time: self.log_time,
             configuration: self
                 .configuration
                 .ok_or_else(|| create_missing_error("configuration"))?,

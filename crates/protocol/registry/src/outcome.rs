@@ -1,21 +1,21 @@
 //! What applying a decision produced.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use qlease_core::directory::DIRECTORY_SIZE_MAX;
 use qlease_core::grant::ZONE_COUNT_MAX;
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::{Digest, Epoch, Height, SiteId, ZoneId};
 use serde::Serialize;
 
-use crate::DecisionDigest;
 use crate::limits::{
     GATEWAY_KEY_COUNT_MAX, OPERATOR_BLOCKED_ID_COUNT_MAX, OPERATOR_COUNT_MAX,
     RETIRED_KEY_COUNT_MAX, SITE_COUNT_MAX, SITE_JOIN_TOKEN_COUNT_MAX, SITE_RETIRED_KEY_COUNT_MAX,
     UNENROLLED_ID_COUNT_MAX,
 };
+use crate::{BlockStamp, BlockTime, DecisionDigest};
 
 /// The permanent result of a decision, equal on all correct replicas. A receipt signs it (R2).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DecisionRecord {
     /// The decision.
     pub digest: DecisionDigest,
@@ -23,12 +23,63 @@ pub struct DecisionRecord {
     pub epoch: Epoch,
     /// The block that contains the decision.
     pub height: Height,
+    /// The time of that block, or `None` before rules version 5.
+    pub time: Option<BlockTime>,
     /// The decision's index in the audit log, from 1.
     pub sequence: u64,
     /// The hash of the audit log up to and including this decision.
     pub log_hash: Digest,
     /// The outcome of each entry, in order.
     pub outcomes: Vec<Outcome>,
+}
+
+impl DecisionRecord {
+    /// Returns the height and time of the decision's block.
+    pub fn get_block_stamp(&self) -> BlockStamp {
+        BlockStamp {
+            height: self.height,
+            time: self.time,
+        }
+    }
+}
+
+impl BorshSerialize for DecisionRecord {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            digest,
+            epoch,
+            height: _,
+            time: _,
+            sequence,
+            log_hash,
+            outcomes,
+        } = self;
+        (
+            digest,
+            epoch,
+            self.get_block_stamp(),
+            sequence,
+            log_hash,
+            outcomes,
+        )
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for DecisionRecord {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (digest, epoch, BlockStamp { height, time }, sequence, log_hash, outcomes) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            digest,
+            epoch,
+            height,
+            time,
+            sequence,
+            log_hash,
+            outcomes,
+        })
+    }
 }
 
 /// The result of one entry.

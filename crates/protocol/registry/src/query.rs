@@ -197,7 +197,7 @@ pub struct RobotEvent {
     pub sequence: u64,
     /// The decision's digest.
     pub digest: DecisionDigest,
-    /// The author's clock reading.
+    /// The decision's [`LogEntry::get_time`].
     pub created_at: WallTime,
     /// The author's name.
     pub author: String,

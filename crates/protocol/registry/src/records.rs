@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::directory::GatewayDirectory;
-use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId};
+use qlease_core::{Digest, Height, RobotId, SiteHeader, SiteId, WallTime};
 
 use crate::site::SiteStatus;
 use crate::{
@@ -150,6 +150,8 @@ pub(crate) enum StateRecord {
     RetiredReplicaKey(Digest),
     /// The map that the site's header names, or an empty one. Needs rules version 5.
     SiteMap(SiteId, qlease_core::site_map::SiteMap),
+    /// Replaces `Head` once the log has a time. Needs rules version 5.
+    TimedHead(Height, LogHead, WallTime),
 }
 
 impl StateRecord {
@@ -157,7 +159,7 @@ impl StateRecord {
         let join = |prefix: &[u8], suffix: &[u8]| [prefix, suffix].concat();
         match self {
             Self::Genesis(_) => b"genesis".to_vec(),
-            Self::Head(..) => b"head".to_vec(),
+            Self::Head(..) | Self::TimedHead(..) => b"head".to_vec(),
             Self::Configuration(_) => b"configuration".to_vec(),
             Self::SiteDefinition(site) => {
                 join(b"s/", &SiteId::from_name(&site.name).0.to_be_bytes())

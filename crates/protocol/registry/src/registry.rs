@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use qlease_core::directory::GatewayDirectory;
-use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle};
+use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle, WallTime};
 
 use crate::growth::RecordCounts;
 use crate::{
@@ -21,6 +21,7 @@ pub struct Registry {
     pub(crate) genesis: Genesis,
     pub(crate) height: Height,
     pub(crate) log_head: LogHead,
+    pub(crate) log_time: Option<WallTime>,
     pub(crate) configuration: Configuration,
     /// How many of the latest configuration changes added an operator under rules version 2.
     pub(crate) operator_addition_count: u64,
@@ -55,6 +56,11 @@ impl Registry {
     /// Returns the end of the audit log.
     pub fn log_head(&self) -> LogHead {
         self.log_head
+    }
+
+    /// Returns the log's time at its last entry (R13), or `None` if no entry has a block time.
+    pub fn get_log_time(&self) -> Option<WallTime> {
+        self.log_time
     }
 
     /// Returns the operators and the replica set.

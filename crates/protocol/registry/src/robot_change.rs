@@ -16,7 +16,8 @@ pub(crate) struct EntryContext<'a> {
     pub(crate) author: Digest,
     pub(crate) role: &'a Role,
     pub(crate) digest: DecisionDigest,
-    pub(crate) created_at: WallTime,
+    /// The time by which an expiry is checked: the block's, or before rules version 5 the author's.
+    pub(crate) time: WallTime,
     pub(crate) is_bulk_retirement: bool,
     pub(crate) is_growth_limited: bool,
 }

@@ -26,9 +26,9 @@ pub struct LogFilter {
     pub operator: Option<String>,
     /// A substring of the reason.
     pub reason: Option<String>,
-    /// The earliest creation time, on the author's clock.
+    /// The earliest [`LogEntry::get_time`].
     pub since: Option<WallTime>,
-    /// The latest creation time, on the author's clock.
+    /// The latest [`LogEntry::get_time`].
     pub until: Option<WallTime>,
 }
 
@@ -57,7 +57,7 @@ pub struct LogMatches {
 /// The searchable fields of a log entry, in lower case. Replicas store this encoding in their index.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SearchRow {
-    created_at: WallTime,
+    time: WallTime,
     robot_ids: String,
     operators: String,
     reason: String,
@@ -71,7 +71,7 @@ impl From<&LogEntry> for SearchRow {
         let signers = entry.signer_names.iter().map(String::as_str);
         let join_items = |items: Vec<&str>| items.join(ITEM_SEPARATOR).to_lowercase();
         Self {
-            created_at: decision.created_at,
+            time: entry.get_time(),
             robot_ids: join_items(changes.map(|change| change.robot_id.as_str()).collect()),
             operators: join_items(signers.chain(person).collect()),
             reason: reason.to_lowercase(),
@@ -113,8 +113,8 @@ impl LogFilter {
             items.contains(expected) && items.split(ITEM_SEPARATOR).any(|item| item == expected)
         };
         move |row| {
-            self.since.is_none_or(|since| row.created_at >= since)
-                && self.until.is_none_or(|until| row.created_at <= until)
+            self.since.is_none_or(|since| row.time >= since)
+                && self.until.is_none_or(|until| row.time <= until)
                 && operator
                     .as_ref()
                     .is_none_or(|name| has_item(&row.operators, name))

@@ -8,6 +8,7 @@
 //! `docs/protocol/replica.md` describes the protocol, and `docs/protocol/rules.md` states R1 to R11.
 
 mod attester;
+mod cluster_clock;
 pub mod compact_block;
 mod datagram_feeds;
 mod error;

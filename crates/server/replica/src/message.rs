@@ -319,6 +319,26 @@ pub struct Payload {
     pub key_registrations: Vec<KeyRegistration>,
     /// Recovery and snapshot nonces (R6), at most one per replica. They change no state.
     pub nonces: Vec<Nonce>,
+    /// The proposer's clock (R13). It is absent before rules version 5, and required from then on.
+    #[borsh(
+        serialize_with = "write_final_time",
+        deserialize_with = "read_final_time"
+    )]
+    pub clock_reading: Option<WallTime>,
+}
+
+/// An absent time takes no byte, so that stored blocks keep their digests.
+#[expect(clippy::ref_option, reason = "Borsh passes a reference to the field")]
+fn write_final_time<W: io::Write>(time: &Option<WallTime>, writer: &mut W) -> io::Result<()> {
+    time.map_or(Ok(()), |time| time.serialize(writer))
+}
+
+fn read_final_time<R: io::Read>(reader: &mut R) -> io::Result<Option<WallTime>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    (!bytes.is_empty())
+        .then(|| borsh::from_slice(&bytes))
+        .transpose()
 }
 
 impl Payload {

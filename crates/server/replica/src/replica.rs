@@ -32,10 +32,15 @@ impl Replica {
         key_store: Box<dyn KeyStore>,
     ) -> Result<Self, ReplicaError> {
         let metrics = Arc::new(Metrics::default());
-        Ok(Self {
-            attester: Attester::new(now, &options, metrics.clone()),
-            ledger: Ledger::open(options, storage, key_store, metrics)?,
-        })
+        let attester = Attester::new(now, &options, metrics.clone());
+        let ledger = Ledger::open(
+            options,
+            storage,
+            key_store,
+            metrics,
+            attester.get_cluster_clock(),
+        )?;
+        Ok(Self { ledger, attester })
     }
 
     /// Handles a frame from `link`. A malformed frame changes no state.

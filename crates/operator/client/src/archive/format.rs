@@ -5,10 +5,10 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_consensus::PAYLOAD_SIZE_MAX;
 use qlease_core::codec::{self, DecodeError};
-use qlease_core::{Digest, Epoch, Height, Signature, TrustBundle};
+use qlease_core::{Digest, Epoch, Signature, TrustBundle};
 use qlease_registry::{
-    Acknowledgement, DecisionRecord, Genesis, LogEntry, LogHead, Outcome, RESPONSE_SIZE_MAX,
-    SignedDecision,
+    Acknowledgement, BlockStamp, DecisionRecord, Genesis, LogEntry, LogHead, Outcome,
+    RESPONSE_SIZE_MAX, SignedDecision,
 };
 
 use super::ArchiveError;
@@ -60,7 +60,7 @@ pub(super) struct CompactEntry {
     pub(super) signatures: Signatures,
     signer_names: Vec<String>,
     epoch: Epoch,
-    height: Height,
+    block: BlockStamp,
     outcomes: Vec<Outcome>,
 }
 
@@ -107,11 +107,11 @@ impl CompactEntry {
             }
         };
         Self {
+            block: entry.record.get_block_stamp(),
             signed: entry.signed,
             signatures,
             signer_names: entry.signer_names,
             epoch: entry.record.epoch,
-            height: entry.record.height,
             outcomes: entry.record.outcomes,
         }
     }
@@ -128,7 +128,8 @@ impl CompactEntry {
             record: DecisionRecord {
                 digest: self.signed.compute_digest(),
                 epoch: self.epoch,
-                height: self.height,
+                height: self.block.height,
+                time: self.block.time,
                 sequence: head.sequence + 1,
                 log_hash: Digest::ZERO,
                 outcomes: self.outcomes,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use qlease_core::{Digest, WallTime};
 use qlease_registry::{
     Decision, DecisionDigest, LogEntry, LogFilter, LogSearch, Query, QueryResult, Revocations,
-    RobotAction,
+    RobotAction, split_reason,
 };
 
 use crate::read::read_result;
@@ -45,7 +45,10 @@ impl Client {
                 continue;
             }
             let identity = get_change_identity(&given.signed.decision);
-            for sequence in self.narrow_by_time(&other_sequences, identity.0).await? {
+            for sequence in self
+                .narrow_by_author_and_reason(&other_sequences, &given)
+                .await?
+            {
                 let other = self.read_log_entry(sequence).await?;
                 if is_revocation(&other) && get_change_identity(&other.signed.decision) == identity
                 {
@@ -56,11 +59,11 @@ impl Client {
         Ok(expanded)
     }
 
-    /// Returns a subset of `sequences` with all the decisions that were created at `created_at`.
-    async fn narrow_by_time(
+    /// Returns a subset of `sequences` with all the decisions that have the author and reason of `given`.
+    async fn narrow_by_author_and_reason(
         &self,
         sequences: &BTreeSet<u64>,
-        created_at: WallTime,
+        given: &LogEntry,
     ) -> Result<BTreeSet<u64>, ClientError> {
         let (mut matches, mut next_sequence) = (BTreeSet::new(), u64::MAX);
         while let Some(&first_sequence) = sequences.first()
@@ -68,8 +71,8 @@ impl Client {
         {
             let query = Query::LogMatches(LogSearch {
                 filter: LogFilter {
-                    since: Some(created_at),
-                    until: Some(created_at),
+                    operator: Some(given.get_author_name().into()),
+                    reason: Some(split_reason(&given.signed.decision.reason).1.into()),
                     ..LogFilter::default()
                 },
                 first_sequence,

@@ -26,7 +26,7 @@ pub struct RevocationSummary {
     pub digest: DecisionDigest,
     /// Its audit log sequence.
     pub sequence: u64,
-    /// The author's clock reading, in RFC 3339 form.
+    /// The log's time at the decision, in RFC 3339 form.
     pub created_at: String,
     /// The author's name.
     pub author: String,
@@ -191,7 +191,7 @@ impl Client {
                 Ok(RevocationSummary {
                     digest,
                     sequence,
-                    created_at: format_time(entry.signed.decision.created_at),
+                    created_at: format_time(entry.get_time()),
                     author: entry.get_author_name().into(),
                     person: person.map(String::from),
                     reason: reason.into(),

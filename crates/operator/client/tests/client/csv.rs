@@ -127,6 +127,7 @@ fn an_exported_reason_is_not_a_formula() {
         epoch: Default::default(),
         height: Default::default(),
         created_at: String::new(),
+        signed_at: String::new(),
         author: "ana".into(),
         person: None,
         approved_by: Vec::new(),

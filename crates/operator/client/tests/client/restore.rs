@@ -52,7 +52,7 @@ struct RestoredState {
 /// The fields of `Registry` that [`RestoredState`] covers.
 const RESTORED_FIELDS: &str = "configuration sites robots used_robot_keys record_counts revocations gateway_keys retired_replica_keys";
 /// The fields that describe one cluster's log or hosts, and those that `docs/backups.md` says start anew.
-const UNRESTORED_FIELDS: &str = "genesis height log_head operator_addition_count rules_version limit_usage join_tokens gateway_directory";
+const UNRESTORED_FIELDS: &str = "genesis height log_head log_time operator_addition_count rules_version limit_usage join_tokens gateway_directory";
 
 async fn start_target(seed: u64) -> MockCluster {
     MockCluster::with_keys(TestCluster::new(seed), RulesVersion::LATEST).await

@@ -41,7 +41,12 @@ impl Instance {
     /// prevoting nil on others could keep the height from ever being decided.
     pub(super) fn can_prevote_nil(&self, proposal: &Statement) -> bool {
         (proposal.round as usize) < self.host.parameters.validators.get_fault_count_max()
-            && matches!(proposal.claim, Claim::Proposal { block_digest, polka_round: None } if !self.has_any_polka(block_digest))
+            && self.is_new_block(proposal)
+    }
+
+    /// Returns whether `proposal` names no polka, and this replica knows none for its block.
+    pub(super) fn is_new_block(&self, proposal: &Statement) -> bool {
+        matches!(proposal.claim, Claim::Proposal { block_digest, polka_round: None } if !self.has_any_polka(block_digest))
     }
 
     fn admit_vote(&mut self, vote: &SignedStatement) -> Result<bool, MessageError> {

@@ -153,15 +153,18 @@ impl Instance {
         }
         let mut is_payload_valid = true;
         if let Message::Proposal { proposal, block } = &message {
-            let verdict = application.check_payload(&block.payload);
+            let verdict = application.check_payload(&block.payload, proposal.statement.round);
             let is_skipped = self
                 .host
                 .parameters
                 .is_round_skipped(proposal.statement.round);
-            if (verdict == PayloadVerdict::OmitsOverdueWork
-                || (verdict == PayloadVerdict::Valid && is_skipped))
-                && self.can_prevote_nil(&proposal.statement)
-            {
+            let is_refused = match verdict {
+                PayloadVerdict::Valid => is_skipped && self.can_prevote_nil(&proposal.statement),
+                PayloadVerdict::OmitsOverdueWork => self.can_prevote_nil(&proposal.statement),
+                PayloadVerdict::Untimely => self.is_new_block(&proposal.statement),
+                PayloadVerdict::Invalid => false,
+            };
+            if is_refused {
                 self.host.signatures.insert(proposal);
                 self.deferred_proposals
                     .insert(proposal.statement.round, message);

@@ -10,8 +10,8 @@ use qlease_consensus::{
 use qlease_core::{Digest, Epoch, Height, ReplicaId, TrustBundle};
 
 use crate::node::{
-    INVALID_REQUEST, KEYS, Node, VALIDATORS, create_block, create_proposal, list_votes, sign_claim,
-    sign_claims, sign_statement,
+    INVALID_REQUEST, KEYS, Node, UNTIMELY_REQUEST, VALIDATORS, create_block, create_proposal,
+    list_votes, sign_claim, sign_claims, sign_statement,
 };
 
 const PREVOTE: Claim = Claim::Prevote(Some(Digest::ZERO));
@@ -290,4 +290,23 @@ fn flood_for_the_next_height_does_not_evict_the_proposal() {
         list_votes(&node.deliver_messages([])),
         BTreeSet::from([(0, Claim::Prevote(Some(block_digest)))])
     );
+}
+
+#[test]
+fn r13_untimely_block_gets_a_nil_prevote_in_every_round_and_a_precommit_after_a_polka() {
+    for round in [0, 4] {
+        let mut node = Node::new(6);
+        let skip_votes = sign_claims(0..3, round, Claim::Precommit(None));
+        let _ = node.deliver_messages([Message::RoundCertificate(skip_votes)]);
+        let block = create_block(round as u8, &[UNTIMELY_REQUEST]);
+        let output = node.deliver_messages([create_proposal(round as u8, round, &block)]);
+        assert_eq!(list_votes(&output), [(round, Claim::Prevote(None))].into());
+        let digest = Some(block.compute_digest());
+        let prevotes = sign_claims(0..5, round, Claim::Prevote(digest));
+        let output = node.deliver_messages(prevotes.into_iter().map(Message::Vote));
+        assert_eq!(
+            list_votes(&output),
+            [(round, Claim::Precommit(digest))].into()
+        );
+    }
 }

@@ -13,6 +13,8 @@ use qlease_fixtures::TestCluster;
 
 /// A payload is a list of one-byte requests, and is invalid if it contains this one.
 pub(crate) const INVALID_REQUEST: u8 = u8::MAX;
+/// A payload with this request has a time that no voter accepts.
+pub(crate) const UNTIMELY_REQUEST: u8 = u8::MAX - 1;
 const OVERDUE_AGE: Duration = Duration::from_millis(400);
 
 pub(crate) static KEYS: LazyLock<TestCluster> = LazyLock::new(|| TestCluster::new(1));
@@ -41,13 +43,15 @@ impl Application for Mempool {
         self.arrival_times.keys().copied().collect()
     }
 
-    fn check_payload(&mut self, payload: &[u8]) -> PayloadVerdict {
+    fn check_payload(&mut self, payload: &[u8], _round: u32) -> PayloadVerdict {
         let mut overdue_requests = self
             .arrival_times
             .iter()
             .filter(|(_, time)| **time + OVERDUE_AGE < self.now);
         if payload.contains(&INVALID_REQUEST) {
             PayloadVerdict::Invalid
+        } else if payload.contains(&UNTIMELY_REQUEST) {
+            PayloadVerdict::Untimely
         } else if overdue_requests.any(|(request, _)| !payload.contains(request)) {
             PayloadVerdict::OmitsOverdueWork
         } else {

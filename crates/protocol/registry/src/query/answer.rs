@@ -220,7 +220,7 @@ impl Registry {
                         action: change.action.clone(),
                         sequence: entry.record.sequence,
                         digest: entry.record.digest,
-                        created_at: decision.created_at,
+                        created_at: entry.get_time(),
                         author: entry.get_author_name().into(),
                         reason: decision.reason.clone(),
                     });

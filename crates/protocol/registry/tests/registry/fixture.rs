@@ -16,6 +16,8 @@ pub(crate) struct Fixture {
     pub(crate) cluster: TestCluster,
     pub(crate) registry: Registry,
     pub(crate) records: MemoryRecords,
+    /// The time of the next block, if the rules version requires one.
+    pub(crate) clock_reading: WallTime,
     request_count: u64,
 }
 
@@ -37,6 +39,7 @@ impl Fixture {
             cluster,
             registry,
             records,
+            clock_reading: WallTime(1),
             request_count: 0,
         }
     }
@@ -81,7 +84,9 @@ impl Fixture {
     }
 
     pub(crate) fn apply_block(&mut self, decisions: &[&SignedDecision]) -> BlockEffects {
+        let has_time = self.registry.get_rules_version() >= RulesVersion::V5;
         let mut block = self.registry.begin_block(self.registry.get_height().next());
+        block.set_time(has_time.then_some(self.clock_reading));
         for signed in decisions {
             block.apply_decision(signed, &self.records).unwrap();
         }

@@ -56,6 +56,20 @@ fn token_enrols_its_count_also_across_a_restart() {
 }
 
 #[test]
+fn r13_token_expires_by_the_replicas_clocks_also_after_their_correction() {
+    let (mut fixture, token) = (Fixture::new(), create_token(0));
+    apply_command(&mut fixture, Command::CreateJoinToken(token.clone())).unwrap();
+    for (clock_reading, expected) in [(9, Err(EntryError::JoinTokenExpired)), (1, Ok(1))] {
+        fixture.clock_reading = WallTime(clock_reading);
+        let approval = create_approval(&token, &["a"]);
+        assert_eq!(apply_command(&mut fixture, approval), expected);
+        fixture.registry = fixture.restore_registry();
+        assert_eq!(fixture.registry.get_log_time(), Some(WallTime(9)));
+    }
+    assert_eq!(fixture.replay_log().get_log_time(), Some(WallTime(9)));
+}
+
+#[test]
 fn approval_needs_a_usable_token_and_its_terms() {
     let (mut fixture, token) = (Fixture::new(), create_token(0));
     let expired = JoinToken {

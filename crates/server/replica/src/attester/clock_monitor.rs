@@ -10,6 +10,8 @@ use std::time::Duration;
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{ClockReading, MonotonicTime, ReplicaId, WallTime};
 
+use crate::cluster_clock::ClusterClock;
+
 /// The largest difference between two correct clocks.
 const AGREEMENT_TOLERANCE: Duration = REPLICA_CLOCK_ERROR.saturating_mul(2);
 
@@ -79,11 +81,15 @@ pub(super) struct ClockMonitor {
     next_probe_at: MonotonicTime,
     /// When the wall clock regains the value from which it stepped back while it was trusted.
     step_recovered_at: Option<MonotonicTime>,
+    cluster_clock: ClusterClock,
 }
 
 impl ClockMonitor {
     pub(super) fn new(now: ClockReading, fault_count: usize) -> Self {
+        let cluster_clock = ClusterClock::default();
+        cluster_clock.set_time(now);
         Self {
+            cluster_clock,
             fault_count,
             reference: now,
             samples: BTreeMap::new(),
@@ -110,11 +116,33 @@ impl ClockMonitor {
                 .then(|| now.monotonic + backward_step.min(AWAITED_STEP_MAX));
             *self = Self {
                 step_recovered_at: self.step_recovered_at.max(recovered_at),
+                cluster_clock: self.get_cluster_clock(),
                 ..Self::new(now, self.fault_count)
             };
         }
         self.samples
             .retain(|_, sample| now.monotonic < sample.received_at + SAMPLE_LIFETIME);
+        let wall = WallTime(
+            now.wall
+                .0
+                .saturating_add_signed(self.estimate_correction_us()),
+        );
+        self.cluster_clock.set_time(ClockReading { wall, ..now });
+    }
+
+    /// Returns the median offset of all clocks while this one is untrusted and 2f peers have replied.
+    fn estimate_correction_us(&self) -> i64 {
+        if self.is_trusted || self.samples.len() < 2 * self.fault_count {
+            return 0;
+        }
+        let peer_offsets = self.samples.values().map(|sample| sample.offset_us);
+        let mut offsets = Vec::from_iter(peer_offsets.chain([0]));
+        offsets.sort_unstable();
+        offsets[offsets.len() / 2]
+    }
+
+    pub(super) fn get_cluster_clock(&self) -> ClusterClock {
+        self.cluster_clock.clone()
     }
 
     pub(super) fn handle_reply(
@@ -232,6 +260,22 @@ mod tests {
         assert!(report_offsets(&mut monitor, &[0, 0, 0, 0]));
         assert!(report_offsets(&mut monitor, &[HOUR_MS, HOUR_MS]));
         assert!(!report_offsets(&mut monitor, &[0, 0, 250, 250, 250, 250]));
+    }
+
+    #[test]
+    fn r13_untrusted_clock_dates_blocks_by_the_median_of_the_peers() {
+        for (offsets_ms, expected_ms) in [
+            (&[HOUR_MS, HOUR_MS, HOUR_MS][..], 0),
+            (&[HOUR_MS, HOUR_MS, 0, 0, HOUR_MS, HOUR_MS], HOUR_MS),
+            (&[-HOUR_MS, -HOUR_MS, 500, 500, 500, 500], 500),
+            (&[HOUR_MS, HOUR_MS, 20, 20, 20, 20], 0),
+        ] {
+            let mut monitor = ClockMonitor::new(START, 2);
+            report_offsets(&mut monitor, offsets_ms);
+            monitor.check_reading(START);
+            let time = monitor.get_cluster_clock().get_time(START.monotonic);
+            assert_eq!(subtract_times(time, START.wall), expected_ms * 1000);
+        }
     }
 
     #[test]

@@ -33,6 +33,7 @@ use self::overlap::{Overlaps, StoredBlock};
 use self::receipts::ReceiptQueue;
 pub use self::site::AttestationSchedule;
 use self::site::SiteAttester;
+use crate::cluster_clock::ClusterClock;
 use crate::event::{CommittedHeader, Deadlines, LedgerEvent};
 use crate::input::AttesterInput;
 use crate::link::{LinkId, Outbox, Transmit, encode_frame};
@@ -112,6 +113,10 @@ impl Attester {
             outbox: Outbox::default(),
             metrics,
         }
+    }
+
+    pub(crate) fn get_cluster_clock(&self) -> ClusterClock {
+        self.clock.get_cluster_clock()
     }
 
     pub(crate) fn push_event(&mut self, event: LedgerEvent) {

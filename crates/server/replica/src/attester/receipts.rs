@@ -172,6 +172,7 @@ mod tests {
             key_hash: operator,
         };
         let record = DecisionRecord {
+            time: None,
             digest: Digest::ZERO,
             epoch: Epoch(0),
             height: Height(height),

@@ -29,6 +29,8 @@ pub(super) struct Agreement {
     advanced_at: MonotonicTime,
     /// The end of the last pause of this process.
     resumed_at: MonotonicTime,
+    /// The length of that pause, or zero if it was the start of the process.
+    pause_duration: Duration,
 }
 
 impl Agreement {
@@ -43,7 +45,11 @@ impl Agreement {
         now: MonotonicTime,
     ) -> Result<Vec<(Vec<ReplicaId>, Message)>, ReplicaError> {
         // The proposer may have been paused too, so a pause does not count against it.
-        if now >= std::mem::replace(&mut self.advanced_at, now) + HEARTBEAT_TIMEOUT {
+        let previous_time = std::mem::replace(&mut self.advanced_at, now);
+        if now >= previous_time + HEARTBEAT_TIMEOUT {
+            if previous_time > MonotonicTime::ZERO {
+                self.pause_duration = now.saturating_duration_since(previous_time);
+            }
             self.resumed_at = now;
             log.voter.consensus.restart_timers();
         }
@@ -53,7 +59,9 @@ impl Agreement {
         }
         let mut source = PayloadSource {
             now,
+            cluster_time: context.cluster_clock.get_time(now),
             resumed_at: self.resumed_at,
+            pause_duration: self.pause_duration,
             height: log.state.tip.next_height(),
             is_paced: now < self.pacer.get_proposal_time(),
             is_delayed: now >= self.pacer.get_proposal_time() + context.options.timeouts.propose,

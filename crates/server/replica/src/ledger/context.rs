@@ -15,6 +15,7 @@ use super::progress_record::ProgressRecord;
 use super::records::{DISK_STATUS, DiskStatus};
 use super::search_index::SearchIndex;
 use super::transfer::{IncomingTransfers, Subject};
+use crate::cluster_clock::ClusterClock;
 use crate::event::{CommittedHeader, LedgerEvent};
 use crate::link::{LinkId, Outbox, encode_frame};
 use crate::message::{PeerMessage, Progress, TransferId};
@@ -36,6 +37,7 @@ pub(super) struct Context {
     pub(super) events: VecDeque<LedgerEvent>,
     pub(super) evidence: EvidenceLog,
     pub(super) metrics: Arc<Metrics>,
+    pub(super) cluster_clock: ClusterClock,
 }
 
 impl Context {
@@ -43,6 +45,7 @@ impl Context {
         options: ReplicaOptions,
         storage: Box<dyn Storage>,
         metrics: Arc<Metrics>,
+        cluster_clock: ClusterClock,
     ) -> Result<Self, ReplicaError> {
         let disk = DISK_STATUS
             .read_value(&*storage.open_view()?)?
@@ -65,6 +68,7 @@ impl Context {
             events: VecDeque::new(),
             evidence: EvidenceLog::new(metrics.clone()),
             metrics,
+            cluster_clock,
         })
     }
 

@@ -88,6 +88,7 @@ pub use self::state::initialize_storage;
 pub(crate) use self::state::is_initialized;
 pub use self::stored_log::StoredLog;
 use self::transfer::OutgoingTransfers;
+use crate::cluster_clock::ClusterClock;
 use crate::event::{Deadlines, LedgerEvent, REVOCATION_DEADLINE, Requester};
 use crate::keys::KeyStore;
 use crate::link::Transmit;
@@ -128,9 +129,10 @@ impl Ledger {
         storage: Box<dyn Storage>,
         key_store: Box<dyn KeyStore>,
         metrics: Arc<Metrics>,
+        cluster_clock: ClusterClock,
     ) -> Result<Self, ReplicaError> {
         options.check_identity()?;
-        let mut context = Context::load(options, storage, metrics)?;
+        let mut context = Context::load(options, storage, metrics, cluster_clock)?;
         let session = Nonce::generate(&mut context.rng);
         let mut ledger = Self {
             recovery: Recovery::new(

@@ -1,10 +1,10 @@
-//! Builds payloads, and detects proposers that censor (R8) or pad their blocks.
+//! Builds payloads, and detects proposers that censor (R8), or pad or misdate (R13) their blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qlease_consensus::{Application, PayloadVerdict};
-use qlease_core::{Height, MonotonicTime, ReplicaId, codec};
+use qlease_core::{Height, MonotonicTime, ReplicaId, WallTime, codec};
 use qlease_registry::{
     DecisionDigest, KeyRegistration, Registry, RulesVersion, SignedDecision, find_decision_record,
 };
@@ -14,6 +14,7 @@ use super::mempool::{Mempool, PendingDecision};
 use super::peers::{Peers, PendingNonce};
 use super::records::RegistryRecords;
 use crate::ReplicaError;
+use crate::cluster_clock::{BLOCK_TIME_TOLERANCE, is_timely};
 use crate::message::{PAYLOAD_CONTENT_SIZE_MAX, Payload, V2_PAYLOAD_DECISION_COUNT_MAX};
 use crate::storage::Storage;
 
@@ -33,8 +34,11 @@ const BULK_EXCLUSION_MAX: Duration = Duration::from_secs(15);
 /// The mempool as consensus sees it during one step.
 pub(super) struct PayloadSource<'a> {
     pub(super) now: MonotonicTime,
+    pub(super) cluster_time: WallTime,
     /// No entry counts as pending from before this time.
     pub(super) resumed_at: MonotonicTime,
+    /// The length of the pause that ended at `resumed_at`.
+    pub(super) pause_duration: Duration,
     /// The height being decided.
     pub(super) height: Height,
     /// Whether the last block is too recent for this replica to start the next.
@@ -84,10 +88,11 @@ impl Application for PayloadSource<'_> {
                 .map(|pending| pending.registration.clone())
                 .collect(),
             nonces: self.nonces.iter().map(|pending| pending.nonce).collect(),
+            clock_reading: self.requires_time().then_some(self.cluster_time),
         })
     }
 
-    fn check_payload(&mut self, payload: &[u8]) -> PayloadVerdict {
+    fn check_payload(&mut self, payload: &[u8], round: u32) -> PayloadVerdict {
         // Applying a block skips invalid decisions, so a payload is safe if all replicas decode it.
         let is_permitted = |signed| self.registry.is_permitted_in_block(signed);
         let payload = Payload::decode(payload).filter(|decoded| {
@@ -97,11 +102,12 @@ impl Application for PayloadSource<'_> {
         });
         let Some(payload) = payload
             .as_ref()
+            .filter(|payload| payload.clock_reading.is_some() == self.requires_time())
             .filter(|payload| payload.decisions.iter().all(is_permitted))
         else {
             return PayloadVerdict::Invalid;
         };
-        self.check_entries(payload).unwrap_or_else(|error| {
+        self.check_entries(payload, round).unwrap_or_else(|error| {
             self.failure = Some(error);
             PayloadVerdict::Invalid
         })
@@ -109,11 +115,33 @@ impl Application for PayloadSource<'_> {
 }
 
 impl PayloadSource<'_> {
-    fn check_entries(&mut self, payload: &Payload) -> Result<PayloadVerdict, ReplicaError> {
+    fn requires_time(&self) -> bool {
+        self.registry.get_rules_version() >= RulesVersion::V5
+    }
+
+    /// R13: a proposal that has waited in a socket during a pause is also judged as of the pause's start.
+    fn is_block_timely(&self, block_time: WallTime, round: u32) -> bool {
+        let fault_count = self.registry.get_trust_bundle().get_fault_count_max();
+        let late_round_count = round.saturating_sub(fault_count as u32);
+        let has_just_resumed = self.now < self.resumed_at + BLOCK_TIME_TOLERANCE;
+        is_timely(block_time, self.cluster_time, late_round_count)
+            || has_just_resumed && is_timely(block_time, self.cluster_time - self.pause_duration, 0)
+    }
+
+    fn check_entries(
+        &mut self,
+        payload: &Payload,
+        round: u32,
+    ) -> Result<PayloadVerdict, ReplicaError> {
         // Before rules version 4, a replica of an earlier release may lock a padded block, which the
         // others must then be able to commit.
         if self.registry.get_rules_version() >= RulesVersion::V4 && self.detect_padding(payload)? {
             Ok(PayloadVerdict::Invalid)
+        } else if payload
+            .clock_reading
+            .is_some_and(|time| !self.is_block_timely(time, round))
+        {
+            Ok(PayloadVerdict::Untimely)
         } else if self.detect_omitted_decision(payload)?
             || self.detect_omitted_replica_entry(payload)
         {

@@ -80,6 +80,7 @@ mod tests {
         };
         let encode_record = |index: u8| {
             codec::encode(&DecisionRecord {
+                time: None,
                 digest: create_digest(index),
                 epoch: Epoch(0),
                 height: Height(1),

@@ -185,6 +185,7 @@ mod tests {
             ),
             signer_names: Vec::new(),
             record: DecisionRecord {
+                time: None,
                 digest: Digest::ZERO,
                 epoch: Epoch(0),
                 height: Height(1),

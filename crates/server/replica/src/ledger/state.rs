@@ -160,6 +160,7 @@ impl State {
         let payload = Payload::decode(&block.payload).unwrap_or_default();
         let rules_version = self.registry.get_rules_version();
         let mut executor = self.registry.begin_block(block.height);
+        executor.set_time(payload.clock_reading);
         payload
             .key_registrations
             .iter()

@@ -113,9 +113,15 @@ pub async fn run_until(
         &options,
         context.metrics.clone(),
     );
-    let metrics = context.metrics.clone();
+    let (metrics, clock) = (context.metrics.clone(), attester.get_cluster_clock());
     let ledger = join_worker(spawn_blocking(|| {
-        Ledger::open(options, Box::new(storage), Box::new(key_store), metrics)
+        Ledger::open(
+            options,
+            Box::new(storage),
+            Box::new(key_store),
+            metrics,
+            clock,
+        )
     }))
     .await?;
     let (bundle_sender, bundle) = watch::channel(ledger.get_certified_bundle().clone());

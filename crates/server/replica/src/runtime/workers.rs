@@ -217,6 +217,7 @@ mod tests {
             Box::new(MemoryStorage::default()),
             Box::new(MemoryKeyStore::new(create_key(2))),
             context.metrics.clone(),
+            Default::default(),
         )
         .unwrap();
         let (sender, peer_inputs) = crossbeam_channel::unbounded();

@@ -3,6 +3,7 @@
 mod activation;
 mod attestation;
 mod audit_log;
+mod block_times;
 mod bursts;
 mod compact_proposals;
 mod damaged_logs;

@@ -67,7 +67,7 @@ fn create_rotation() -> Command {
 }
 
 /// Lets the current proposer, whose index it returns, change each payload that it sends.
-fn rewrite_payloads(
+pub(super) fn rewrite_payloads(
     cluster: &mut ReplicaCluster,
     rewrite: impl Fn(u64, &mut Payload) + 'static,
 ) -> usize {
