@@ -32,7 +32,6 @@ const SLEW_WINDOW: Duration = Duration::from_secs(1);
 const READING_GAP_MAX: Duration = Duration::from_millis(1500);
 /// A sample that exceeds the retained bound by more is from another origin, because key proofs expire.
 const DELAY_MAX_MS: u32 = 3500;
-const BOUND_LIFETIME: Duration = Duration::from_secs(10);
 const SEND_DELAY_UNIT_MS: u32 = 2;
 
 /// A pose with its times on the sender's [`PoseClock`], in 23 bytes.
@@ -180,7 +179,7 @@ impl PairClock {
         let bound = self.bound?;
         let age = now.saturating_duration_since(bound.measured_at);
         let drift_ms = (age.as_micros() as u64).div_ceil(DRIFT_DIVISOR * 1000) as u32;
-        (bound.origin_ms == clock.get_origin_ms() && age <= BOUND_LIFETIME)
+        (bound.origin_ms == clock.get_origin_ms())
             .then_some(ClockEcho(bound.lead_ms.wrapping_add(drift_ms)))
     }
 
