@@ -50,6 +50,8 @@ pub enum VerifyError {
     InvalidNonceProof,
     #[error("lease expired {expired_ms} ms ago, drift allowance included")]
     Expired { expired_ms: u64 },
+    #[error("lease was issued {lead_ms} ms after this machine's time; correct its clock")]
+    IssuedInFuture { lead_ms: u64 },
     #[error("next trust bundle changes the timing parameters")]
     TimingChanged,
     #[error("next trust bundle is invalid: {0}")]

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::{self, DecodeError};
+use crate::timing::REPLICA_CLOCK_ERROR;
 use crate::{
     Certificate, ClockReading, ClusterId, Grant, MerkleProof, MonotonicTime, SiteId, SiteVersion,
     TrustBundle, VerifiedCertificate, VerifyError, WallTime,
@@ -38,7 +39,8 @@ impl Lease {
     }
 
     /// Verifies the signatures, the proof and the expiry at `now` (R4), assuming that `now.wall` is
-    /// within the drift allowance of true time.
+    /// within the drift allowance of true time. A lease from the clock's future is refused, so a clock
+    /// that is too slow refuses every current lease instead of silently accepting old ones.
     ///
     /// The caller checks the site and zone. A lease is public data: it shows that the holder of the
     /// grant's key is admitted, not that its presenter holds that key (R9).
@@ -52,6 +54,12 @@ impl Lease {
         header.verify_grant(&self.grant, &self.proof)?;
         let certificate = self.certificate.verify(bundle)?;
         let latest_now = now.wall + bundle.timing.get_drift_allowance();
+        let issue_time = certificate.get_issue_time();
+        if issue_time > latest_now + REPLICA_CLOCK_ERROR {
+            return Err(VerifyError::IssuedInFuture {
+                lead_ms: (issue_time.0 - now.wall.0) / 1000,
+            });
+        }
         Ok(VerifiedLease {
             grant: self.grant.clone(),
             site: header.site,

@@ -58,6 +58,22 @@ fn deadline_is_the_expiry_minus_the_drift_allowance() {
 }
 
 #[test]
+fn lease_from_the_future_of_a_slow_clock_is_refused() {
+    let cluster = TestCluster::new(1);
+    let lease = cluster.create_lease(EXPIRY);
+    let verify_at = |wall_ms| lease.verify(&cluster.bundle, create_reading(wall_ms)).err();
+    assert_eq!(verify_at(999_700), None);
+    assert_eq!(
+        verify_at(999_699),
+        Some(VerifyError::IssuedInFuture { lead_ms: 301 })
+    );
+    assert_eq!(
+        verify_at(0),
+        Some(VerifyError::IssuedInFuture { lead_ms: 1_000_000 })
+    );
+}
+
+#[test]
 fn two_future_expiries_do_not_extend_a_certificate() {
     let cluster = TestCluster::new(1);
     let mut certificate = cluster.create_lease(EXPIRY).certificate;
