@@ -32,7 +32,7 @@ pub(crate) struct JoinArguments {
     /// UDP address for gateways [default: a free port at each start]
     #[arg(long = "listen", value_name = "IP:PORT")]
     listen_address: Option<SocketAddr>,
-    /// Only report what would have slowed the robot down
+    /// Only report what would have slowed the robot down; an existing configuration keeps its value
     #[arg(long)]
     observe_only: bool,
 }
@@ -214,7 +214,7 @@ fn create_config(
             socket_path: socket_path.into(),
             trust_bundle_file: "trust-bundle.toml".into(),
             state_directory: state_directory.into(),
-            observe_only: false,
+            observe_only: arguments.observe_only,
             robot: Default::default(),
         }
     };
@@ -237,6 +237,12 @@ fn create_config(
         config.listen_address = default_address;
     }
     config.listen_address = arguments.listen_address.unwrap_or(config.listen_address);
-    config.observe_only |= arguments.observe_only;
+    if arguments.observe_only && !config.observe_only {
+        // A start script repeats its options, and must not end the enforcement that a person began.
+        print_note(format_args!(
+            "warning: --observe-only applies only to a new configuration, so the robot still enforces its limits; to change that, set observe_only in {}",
+            config_path.display()
+        ));
+    }
     Ok(config)
 }

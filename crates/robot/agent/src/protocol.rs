@@ -155,9 +155,9 @@ pub struct Greeting {
     pub robot_id: RobotId,
     /// The limit that the client applies by itself once a deadline has passed.
     pub conservative_speed_m_s: f64,
-    /// The agent's `CLOCK_BOOTTIME` after it accepted the connection. Older agents omit it.
+    /// The agent's `CLOCK_BOOTTIME` after it accepted the connection.
     #[serde(rename = "time_us")]
-    pub time: Option<MonotonicTime>,
+    pub time: MonotonicTime,
 }
 
 /// How fast the robot may move.
@@ -225,15 +225,14 @@ pub struct Update {
     pub motion: Motion,
     /// The new state of each changed contact. An ended contact has the reason `no_contact`.
     pub peers: BTreeMap<RobotId, PeerState>,
-    /// The robot's zones and their names, if they changed. Older agents omit it.
+    /// The robot's zones and their names, if they changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zones: Option<ZoneState>,
-    /// Replaces the value in [`Greeting`]. Older agents omit it.
-    pub conservative_speed_m_s: Option<f64>,
+    /// Replaces the value in [`Greeting`].
+    pub conservative_speed_m_s: f64,
     /// `CLOCK_MONOTONIC` minus `CLOCK_MONOTONIC_RAW` when the agent computed the deadlines. A later
-    /// decrease makes each of them that much earlier (R4). Older agents omit it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub slew_offset_us: Option<i64>,
+    /// decrease makes each of them that much earlier (R4).
+    pub slew_offset_us: i64,
 }
 
 /// The verdicts of one contact for all zones.
@@ -297,7 +296,6 @@ pub struct Status {
     /// Why the state directory cannot be written, if it cannot.
     pub storage_error: Option<String>,
     /// The site and gateways in use.
-    #[serde(default)]
     pub setup: Box<SetupStatus>,
     /// All contacts.
     pub peers: BTreeMap<RobotId, PeerState>,

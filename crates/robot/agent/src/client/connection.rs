@@ -155,13 +155,11 @@ fn expect_update(response: Response) -> Result<Update, ClientError> {
 /// pass at the wrong time.
 fn check_shared_clock(greeting: &Greeting, start_time: MonotonicTime) -> Result<(), ClientError> {
     let end_time = read_monotonic_time();
-    match greeting.time {
-        Some(time) if !(start_time..=end_time).contains(&time) => {
-            Err(ClientError::Protocol(format!(
-                "time_us is {}, expected {} to {}; run the client in the agent's time namespace",
-                time.0, start_time.0, end_time.0
-            )))
-        }
-        _ => Ok(()),
+    if (start_time..=end_time).contains(&greeting.time) {
+        return Ok(());
     }
+    Err(ClientError::Protocol(format!(
+        "time_us is {}, expected {} to {}; run the client in the agent's time namespace",
+        greeting.time.0, start_time.0, end_time.0
+    )))
 }

@@ -126,18 +126,7 @@ impl EntryChallenge {
             payload: create_payload(&self.nonce),
             authenticator: response.0,
         });
-        expect_trust(match result {
-            // Agents up to version 0.3.0 lack the method.
-            Err(ClientError::Refused(error)) if error.code == ErrorCode::InvalidRequest => {
-                connection.send_request(&Request::VerifyMessage {
-                    robot_id: self.robot_id.clone(),
-                    zone: self.zone,
-                    payload: create_payload(&self.nonce),
-                    authenticator: response.0,
-                })
-            }
-            result => result,
-        }?)
+        expect_trust(result?)
     }
 }
 

@@ -108,11 +108,9 @@ impl Mirror {
     }
 
     pub(super) fn apply_update(&mut self, update: Update) {
-        self.slew_offset_us = update.slew_offset_us.unwrap_or_else(read_slew_offset_us);
+        self.slew_offset_us = update.slew_offset_us;
         self.motion = update.motion;
-        if let Some(speed_m_s) = update.conservative_speed_m_s {
-            self.greeting.conservative_speed_m_s = speed_m_s;
-        }
+        self.greeting.conservative_speed_m_s = update.conservative_speed_m_s;
         if let Some(zones) = update.zones {
             self.zones = zones;
         }
@@ -136,8 +134,7 @@ mod tests {
     #[test]
     fn r4_slew_after_the_last_update_ends_every_answer_earlier() {
         let deadline = read_monotonic_time() + Duration::from_secs(3000);
-        let greeting =
-            json!({"protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.3});
+        let greeting = json!({"protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.3, "time_us": 0});
         let peer = PeerState {
             zones: vec![ZoneId(0)],
             valid_until_us: deadline,
@@ -151,8 +148,8 @@ mod tests {
                 name_hashes: Some([qlease_core::zone_names::compute_zone_name_hash("dock")].into()),
                 observe_only: false,
             }),
-            conservative_speed_m_s: None,
-            slew_offset_us: None,
+            conservative_speed_m_s: 0.3,
+            slew_offset_us: read_slew_offset_us(),
         };
         let mut mirror = Mirror::new(from_value(greeting).unwrap(), update);
         let robots = SensedRobots {

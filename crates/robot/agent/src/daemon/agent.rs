@@ -44,15 +44,15 @@ impl SharedAgent {
             motion,
             peers: BTreeMap::new(),
             zones: None,
-            conservative_speed_m_s: None,
-            slew_offset_us: None,
+            conservative_speed_m_s: config.robot.conservative_speed_m_s,
+            slew_offset_us: qlease_clock::read_slew_offset_us(),
         }));
         Self {
             greeting: Greeting {
                 protocol_version: PROTOCOL_VERSION,
                 robot_id: config.robot_id.clone(),
                 conservative_speed_m_s: config.robot.conservative_speed_m_s,
-                time: None,
+                time: now,
             },
             contacts_changed: Notify::new(),
             epoch_changed: Notify::new(),
@@ -304,7 +304,7 @@ impl Agent {
         // The offset differs in most readings, which alone is no reason for an update.
         state.slew_offset_us = self.state.borrow().slew_offset_us;
         if **self.state.borrow() != state {
-            state.slew_offset_us = Some(self.slew_offset_us);
+            state.slew_offset_us = self.slew_offset_us;
             self.state.send_replace(Arc::new(state));
         }
         Outputs {
@@ -389,8 +389,8 @@ impl Agent {
             motion: self.get_motion(now),
             peers: self.tracker.build_states(&self.robot, now),
             zones: Some(self.build_zone_state()),
-            conservative_speed_m_s: Some(self.conservative_speed_m_s),
-            slew_offset_us: Some(self.slew_offset_us),
+            conservative_speed_m_s: self.conservative_speed_m_s,
+            slew_offset_us: self.slew_offset_us,
         }
     }
 

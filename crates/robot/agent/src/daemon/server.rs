@@ -148,7 +148,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let mut greeting = agent.greeting.clone();
     greeting.conservative_speed_m_s = agent.lock().conservative_speed_m_s;
-    greeting.time = Some(qlease_clock::read_monotonic_time());
+    greeting.time = read_monotonic_time();
     write_response(&mut stream, &Response::Greeting(greeting)).await?;
     let mut lines = FramedRead::new(stream, LinesCodec::new_with_max_length(REQUEST_SIZE_MAX));
     let mut states = agent.lock().state.subscribe();
