@@ -61,3 +61,17 @@ impl Fixture {
         AgentClient::connect(&self.config.socket_path).unwrap()
     }
 }
+
+/// Acts as an agent that sends its greeting and the fields `state` of its first update.
+pub(crate) fn write_first_update(mut stream: &UnixStream, mut state: serde_json::Value) {
+    use std::io::Write;
+
+    let greeting = serde_json::json!({
+        "type": "greeting", "protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.2,
+        "time_us": qlease_clock::read_monotonic_time(),
+    });
+    state["type"] = "update".into();
+    state["conservative_speed_m_s"] = 0.2.into();
+    state["slew_offset_us"] = qlease_clock::read_slew_offset_us().into();
+    writeln!(stream, "{greeting}\n{state}").unwrap();
+}

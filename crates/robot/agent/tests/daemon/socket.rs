@@ -192,12 +192,13 @@ fn answers_of_a_frozen_agent_end_at_their_deadline() {
     let listener = UnixListener::bind(&fixture.config.socket_path).unwrap();
     let deadline = read_monotonic_time() + Duration::from_secs(2);
     let frozen_agent = thread::spawn(move || {
-        let (mut stream, _) = listener.accept().unwrap();
-        let greeting = json!({"type": "greeting", "protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.2});
+        let (stream, _) = listener.accept().unwrap();
         let motion = json!({"mode": "normal", "valid_until_us": deadline});
         let peer = json!({"zones": [0], "valid_until_us": deadline, "reason": "no_certificate"});
-        let update = json!({"type": "update", "motion": motion, "peers": {"peer": peer}});
-        writeln!(stream, "{greeting}\n{update}").unwrap();
+        crate::fixture::write_first_update(
+            &stream,
+            json!({"motion": motion, "peers": {"peer": peer}}),
+        );
         stream
     });
     let client = fixture.connect_client();
@@ -221,11 +222,9 @@ fn calls_of_several_threads_to_a_frozen_agent_time_out_together() {
     let fixture = Fixture::new();
     let listener = UnixListener::bind(&fixture.config.socket_path).unwrap();
     let frozen_agent = thread::spawn(move || {
-        let (mut stream, _) = listener.accept().unwrap();
-        let greeting = json!({"type": "greeting", "protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.2});
+        let (stream, _) = listener.accept().unwrap();
         let motion = json!({"mode": "normal", "valid_until_us": 0});
-        let update = json!({"type": "update", "motion": motion, "peers": {}});
-        writeln!(stream, "{greeting}\n{update}").unwrap();
+        crate::fixture::write_first_update(&stream, json!({"motion": motion, "peers": {}}));
         (listener, stream)
     });
     let client = fixture.connect_client();

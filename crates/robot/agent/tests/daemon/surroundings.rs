@@ -1,6 +1,5 @@
 //! `check_surroundings` without a lease: its arguments, its contacts, and a dead or frozen agent.
 
-use std::io::Write;
 use std::os::unix::net::UnixListener;
 
 use qlease_agent::protocol::{LimitReason, MotionReason, Request, Response};
@@ -100,14 +99,12 @@ fn frozen_agent_blocks_no_call_and_full_speed_ends_at_its_deadline() {
     let listener = UnixListener::bind(&fixture.config.socket_path).unwrap();
     let deadline = read_monotonic_time() + std::time::Duration::from_secs(2);
     let frozen_agent = std::thread::spawn(move || {
-        let (mut stream, _) = listener.accept().unwrap();
+        let (stream, _) = listener.accept().unwrap();
         let zones = json!({"admitted": [0], "name_hashes": [compute_zone_name_hash("dock")], "observe_only": false});
-        for line in [
-            json!({"type": "greeting", "protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.2}),
-            json!({"type": "update", "motion": {"mode": "normal", "valid_until_us": deadline}, "peers": {}, "zones": zones}),
-        ] {
-            writeln!(stream, "{line}").unwrap();
-        }
+        crate::fixture::write_first_update(
+            &stream,
+            json!({"motion": {"mode": "normal", "valid_until_us": deadline}, "peers": {}, "zones": zones}),
+        );
         stream
     });
     let client = fixture.connect_client();
