@@ -62,7 +62,6 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
     let requests = [
         DiscoveryQuery::LookUp(request.claim.robot.clone()),
         DiscoveryQuery::Join(request.clone()),
-        DiscoveryQuery::GetDirectoryChunk(1),
     ]
     .map(|query| {
         codec::encode(&DiscoveryRequest {
@@ -71,13 +70,10 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
             cookie: Default::default(),
         })
     });
-    let replies = [
-        DiscoveryAnswer::Lookup(LookupResult {
-            key_hash: Some(Digest::ZERO),
-            directory_version: 1,
-        }),
-        DiscoveryAnswer::DirectoryChunk(vec![1, 2]),
-    ]
+    let replies = [DiscoveryAnswer::Lookup(LookupResult {
+        key_hash: Some(Digest::ZERO),
+        directory_version: 1,
+    })]
     .map(|answer| {
         codec::encode(&DiscoveryReply {
             answer,

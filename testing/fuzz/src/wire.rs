@@ -34,7 +34,7 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<RobotMessage>(input)
         | check_round_trip::<GatewayMessage>(input)
         | check_round_trip::<FeedDatagram>(input)
-        | check_round_trip::<qlease_core::zone_names::ZoneDatagram>(input)
+        | check_round_trip::<qlease_core::zone_names::ZoneTable>(input)
         | check_round_trip::<LeaseUpdate>(input)
         | check_round_trip::<TimeCertificate>(input)
         | check_round_trip::<EpochChange>(input)

@@ -1,16 +1,11 @@
-//! The datagrams with which a robot asks to join, finds its site and downloads the gateway
-//! directory, specified in `docs/protocol/join.md`. They need no grant, and no reply is trusted.
-
-use alloc::vec::Vec;
+//! The datagrams with which a robot asks to join and finds its site, specified in
+//! `docs/protocol/join.md`. They need no grant, and no reply is trusted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::join::JoinRequest;
 use crate::radio::Cookie;
 use crate::{Digest, RobotId};
-
-/// The size in bytes of every [`DiscoveryAnswer::DirectoryChunk`] but the last, which is shorter.
-pub const DIRECTORY_CHUNK_SIZE: usize = 1180;
 
 /// Returns whether the type byte of `datagram` is that of a [`DiscoveryRequest`].
 pub fn is_discovery_request(datagram: &[u8]) -> bool {
@@ -38,9 +33,6 @@ pub enum DiscoveryQuery {
     LookUp(RobotId) = 0x10,
     /// Does `LookUp`, and leaves the request for an operator unless the robot has its grant.
     Join(JoinRequest) = 0x11,
-    /// Asks for the chunk of the encoded [`SignedDirectory`](crate::directory::SignedDirectory) with
-    /// this index.
-    GetDirectoryChunk(u16) = 0x12,
 }
 
 /// A datagram from a gateway.
@@ -59,8 +51,6 @@ pub struct DiscoveryReply {
 pub enum DiscoveryAnswer {
     /// Answers `LookUp` and `Join`.
     Lookup(LookupResult) = 0x50,
-    /// Answers `GetDirectoryChunk`.
-    DirectoryChunk(Vec<u8>) = 0x51,
 }
 
 /// What a gateway claims to hold.

@@ -8,6 +8,7 @@
 //!
 //! No reply is authenticated. A robot trusts only the signatures and chain values in them.
 
+mod document;
 mod fragment;
 mod update;
 
@@ -15,6 +16,7 @@ use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::document::{DocumentQuery, Download, DownloadProgress};
 pub use self::fragment::{
     FRAGMENT_COUNT_MAX, FRAGMENT_PAYLOAD_SIZE, Fragment, FragmentMask, OBJECT_SIZE_MAX, ObjectId,
     ObjectSizeError, Selection, encode_fragments,
@@ -79,6 +81,8 @@ pub enum Query {
     },
     /// The [`EpochChange`](crate::EpochChange) that closes [`Request::epoch`] (R11).
     EpochChange,
+    /// A document, for which [`Request::epoch`] is ignored.
+    Document(DocumentQuery),
 }
 
 /// The parts of a lease that a robot already holds.

@@ -8,19 +8,12 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bundle::REPLICA_COUNT_MAX;
-use crate::codec::{self, DecodeError, read_bounded_vec};
+use crate::codec::read_bounded_vec;
 use crate::grant::ZONE_COUNT_MAX;
-use crate::radio::DATAGRAM_SIZE_MAX;
 use crate::{ClusterId, Digest, ReplicaId, Signature, SiteId, Statement, TrustBundle, VerifyError};
 
 /// The largest encoded [`ZoneTable`] in bytes: 1,024 zones and six signatures fit.
 pub const ZONE_TABLE_SIZE_MAX: usize = 48 * 1024;
-
-/// The most bytes of a table in one datagram.
-pub const CHUNK_SIZE_MAX: usize = DATAGRAM_SIZE_MAX - 16;
-
-const REQUEST_TYPE: u8 = 0x18;
-const CHUNK_TYPE: u8 = 0x58;
 
 /// Computes the entry of the zone called `name`. Tables are public, so they hold no names.
 pub fn compute_zone_name_hash(name: &str) -> Digest {
@@ -109,62 +102,5 @@ impl ZoneTable {
                 .verify_signature(bundle, *replica, signature)
                 .is_ok()
         });
-    }
-}
-
-/// A datagram of the download of a [`ZoneTable`]. A chunk is never larger than its request, so a
-/// gateway needs no cookie to avoid amplifying spoofed traffic.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-#[repr(u8)]
-#[allow(missing_docs, reason = "each variant describes its fields")]
-pub enum ZoneDatagram {
-    /// Asks for as many bytes from `offset` as `padding` has, of an encoded table with at least
-    /// `zone_count_min` zones.
-    Request {
-        request_id: u32,
-        zone_count_min: u16,
-        offset: u32,
-        padding: Vec<u8>,
-    } = REQUEST_TYPE,
-    /// The requested `bytes` of a table of `table_size` bytes, which is 0 if there is no such table.
-    Chunk {
-        request_id: u32,
-        table_size: u32,
-        bytes: Vec<u8>,
-    } = CHUNK_TYPE,
-}
-
-impl ZoneDatagram {
-    /// Returns whether the type byte of `datagram` is one of this enum's.
-    #[inline]
-    pub fn matches_type(datagram: &[u8]) -> bool {
-        matches!(datagram.get(1), Some(&(REQUEST_TYPE | CHUNK_TYPE)))
-    }
-
-    /// Decodes a datagram.
-    pub fn decode(datagram: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode(datagram, DATAGRAM_SIZE_MAX)
-    }
-
-    /// Answers a request from `encoded_table`, which has `zone_count` zones. A chunk has no answer.
-    pub fn create_reply(&self, encoded_table: &[u8], zone_count: usize) -> Option<Self> {
-        let Self::Request {
-            request_id,
-            zone_count_min,
-            offset,
-            padding,
-        } = self
-        else {
-            return None;
-        };
-        let is_sufficient = zone_count >= usize::from(*zone_count_min);
-        let table = if is_sufficient { encoded_table } else { &[] };
-        let remainder = table.get(*offset as usize..).unwrap_or_default();
-        Some(Self::Chunk {
-            request_id: *request_id,
-            table_size: table.len() as u32,
-            bytes: remainder[..remainder.len().min(padding.len())].to_vec(),
-        })
     }
 }

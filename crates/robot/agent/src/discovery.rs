@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use qlease_core::directory::{GatewayDirectory, SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory};
 use qlease_core::discovery::{
-    DIRECTORY_CHUNK_SIZE, DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest,
-    LookupResult,
+    DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest, LookupResult,
 };
-use qlease_core::radio::{Cookie, GatewayMessage};
-use qlease_core::{TrustBundle, codec};
+use qlease_core::radio::{
+    Cookie, DocumentQuery, Download, DownloadProgress, GatewayMessage, Query, Request, RobotMessage,
+};
+use qlease_core::{SiteId, TrustBundle, codec};
 use tokio::time::{Instant, timeout_at};
 
 use crate::request_socket::RequestSocket;
@@ -23,13 +24,26 @@ const COOKIE_COUNT_MAX: usize = 256;
 const PARTIAL_DIRECTORY_COUNT_MAX: usize = 16;
 
 pub(crate) struct DiscoveryClient {
+    ports: DiscoveryPorts,
+    /// The unfinished downloads, by gateway. Gateways hold different signatures.
+    partial_directories: HashMap<SocketAddr, Download>,
+}
+
+struct DiscoveryPorts {
     local_address: SocketAddr,
     /// The fixed port of `listen_address`, which is tried first.
     fixed_port: Option<DiscoveryPort>,
     free_port: DiscoveryPort,
-    /// The chunks of unfinished downloads, by gateway and version. Gateways hold different signatures.
-    partial_directories: HashMap<(SocketAddr, u64), Vec<u8>>,
 }
+
+/// Encodes a request with the given ID and cookie.
+trait EncodeRequest: Fn(u32, Cookie) -> Vec<u8> {}
+impl<F: Fn(u32, Cookie) -> Vec<u8>> EncodeRequest for F {}
+
+/// Returns the request ID and the answer, if a datagram completes one. It is also told which request
+/// IDs are pending.
+trait DecodeReply<T>: FnMut(&[u8], &dyn Fn(u32) -> bool) -> Option<(u32, T)> {}
+impl<T, F: FnMut(&[u8], &dyn Fn(u32) -> bool) -> Option<(u32, T)>> DecodeReply<T> for F {}
 
 /// A socket, and the cookies that gateways have issued for its address.
 struct DiscoveryPort {
@@ -44,9 +58,11 @@ impl DiscoveryClient {
         fixed_socket: Option<RequestSocket>,
     ) -> io::Result<Self> {
         Ok(Self {
-            local_address,
-            fixed_port: fixed_socket.map(DiscoveryPort::new),
-            free_port: DiscoveryPort::new(RequestSocket::bind_free_port(local_address).await?),
+            ports: DiscoveryPorts {
+                local_address,
+                fixed_port: fixed_socket.map(DiscoveryPort::new),
+                free_port: DiscoveryPort::new(RequestSocket::bind_free_port(local_address).await?),
+            },
             partial_directories: HashMap::new(),
         })
     }
@@ -57,55 +73,87 @@ impl DiscoveryClient {
         gateways: &[SocketAddr],
         query: &DiscoveryQuery,
     ) -> Vec<(SocketAddr, LookupResult)> {
-        let answers = self.query_gateways(gateways, query).await.into_iter();
-        let results = answers.filter_map(|(gateway, answer)| match answer {
-            DiscoveryAnswer::Lookup(result) => Some((gateway, result)),
-            DiscoveryAnswer::DirectoryChunk(_) => None,
-        });
-        results.collect()
+        let encode_request = |request_id, cookie| {
+            codec::encode(&DiscoveryRequest {
+                query: query.clone(),
+                request_id,
+                cookie,
+            })
+        };
+        let decode_reply = |datagram: &[u8], _: &dyn Fn(u32) -> bool| {
+            let DiscoveryReply {
+                answer: DiscoveryAnswer::Lookup(result),
+                request_id,
+            } = codec::decode(datagram, datagram.len()).ok()?;
+            Some((request_id, result))
+        };
+        self.ports
+            .query_gateways(gateways, encode_request, decode_reply)
+            .await
     }
 
     /// Returns the directory of `gateway` if it arrives and a quorum of `bundle` has signed it.
-    /// A failed or cancelled download resumes in the next call with that `gateway` and claimed `version`.
+    /// A failed or cancelled download resumes in the next call with that `gateway`.
     pub(crate) async fn download_directory(
         &mut self,
         gateway: SocketAddr,
-        version: u64,
         bundle: &TrustBundle,
     ) -> Option<GatewayDirectory> {
         if self.partial_directories.len() > PARTIAL_DIRECTORY_COUNT_MAX {
             self.partial_directories.clear();
         }
-        let key = (gateway, version);
-        let received_size = self.partial_directories.get(&key).map_or(0, Vec::len);
-        for offset in (received_size..=SIGNED_DIRECTORY_SIZE_MAX).step_by(DIRECTORY_CHUNK_SIZE) {
-            let query = DiscoveryQuery::GetDirectoryChunk((offset / DIRECTORY_CHUNK_SIZE) as u16);
-            let (_, DiscoveryAnswer::DirectoryChunk(chunk)) =
-                self.query_gateways(&[gateway], &query).await.pop()?
-            else {
-                return None;
+        let download = self.partial_directories.entry(gateway).or_default();
+        let bytes = loop {
+            let selection = download.select_fragments();
+            let encode_request = |request_id, cookie| {
+                codec::encode(&RobotMessage::Request(Request {
+                    request_id,
+                    cookie,
+                    site: SiteId(0),
+                    epoch: bundle.epoch,
+                    query: Query::Document(DocumentQuery::Directory),
+                    selection,
+                }))
             };
-            self.partial_directories
-                .entry(key)
-                .or_default()
-                .extend(&chunk);
-            if chunk.len() < DIRECTORY_CHUNK_SIZE {
-                break;
+            let decode_reply = |datagram: &[u8], is_pending: &dyn Fn(u32) -> bool| {
+                let message = GatewayMessage::decode(datagram).ok()?;
+                let request_id = Some(message.get_request_id()).filter(|&id| is_pending(id))?;
+                match download.handle_reply(message) {
+                    DownloadProgress::Waiting | DownloadProgress::Interrupted => None,
+                    progress => Some((request_id, progress)),
+                }
+            };
+            match self
+                .ports
+                .query_gateways(&[gateway], encode_request, decode_reply)
+                .await
+                .pop()?
+                .1
+            {
+                DownloadProgress::Complete(bytes) => break bytes,
+                DownloadProgress::Refused => return None,
+                _ => {}
             }
-        }
-        let bytes = self.partial_directories.remove(&key)?;
+        };
+        self.partial_directories.remove(&gateway);
         let signed: SignedDirectory = codec::decode(&bytes, SIGNED_DIRECTORY_SIZE_MAX).ok()?;
         signed.verify(bundle).ok()
     }
+}
 
-    async fn query_gateways(
+impl DiscoveryPorts {
+    async fn query_gateways<T>(
         &mut self,
         gateways: &[SocketAddr],
-        query: &DiscoveryQuery,
-    ) -> Vec<(SocketAddr, DiscoveryAnswer)> {
+        encode_request: impl EncodeRequest,
+        mut decode_reply: impl DecodeReply<T>,
+    ) -> Vec<(SocketAddr, T)> {
         let (mut answers, mut pending) = (Vec::new(), gateways.to_vec());
         for port in self.fixed_port.iter_mut().chain([&mut self.free_port]) {
-            answers.extend(port.query_gateways(&pending, query).await);
+            answers.extend(
+                port.query_gateways(&pending, &encode_request, &mut decode_reply)
+                    .await,
+            );
             pending.retain(|gateway| answers.iter().all(|(other, _)| other != gateway));
         }
         // A router may hold a stale NAT entry for this port, which each retry would prolong.
@@ -126,11 +174,12 @@ impl DiscoveryPort {
         }
     }
 
-    async fn query_gateways(
+    async fn query_gateways<T>(
         &mut self,
         gateways: &[SocketAddr],
-        query: &DiscoveryQuery,
-    ) -> Vec<(SocketAddr, DiscoveryAnswer)> {
+        encode_request: impl EncodeRequest,
+        mut decode_reply: impl DecodeReply<T>,
+    ) -> Vec<(SocketAddr, T)> {
         if self.cookies.len() > COOKIE_COUNT_MAX {
             self.cookies.clear();
         }
@@ -142,15 +191,15 @@ impl DiscoveryPort {
         let mut answers = Vec::new();
         for _ in 0..ATTEMPT_COUNT {
             for (&request_id, &gateway) in &pending {
-                self.send_request(gateway, request_id, query);
+                self.send_request(gateway, request_id, &encode_request);
             }
             let (deadline, mut repeatable) = (Instant::now() + ATTEMPT_TIMEOUT, pending.clone());
             while !pending.is_empty()
                 && Instant::now() < deadline
                 && let Ok(Ok(datagram)) = timeout_at(deadline, self.socket.receive_datagram()).await
             {
-                if let Ok(DiscoveryReply { answer, request_id }) =
-                    codec::decode(&datagram, datagram.len())
+                if let Some((request_id, answer)) =
+                    decode_reply(&datagram, &|id| pending.contains_key(&id))
                 {
                     answers.extend(pending.remove(&request_id).map(|gateway| (gateway, answer)));
                 } else if let Ok(GatewayMessage::Cookie(reply)) = GatewayMessage::decode(&datagram)
@@ -158,7 +207,7 @@ impl DiscoveryPort {
                 {
                     self.cookies.insert(gateway, reply.cookie);
                     if !reply.is_request_served {
-                        self.send_request(gateway, reply.request_id, query);
+                        self.send_request(gateway, reply.request_id, &encode_request);
                     }
                 }
             }
@@ -166,13 +215,15 @@ impl DiscoveryPort {
         answers
     }
 
-    fn send_request(&self, gateway: SocketAddr, request_id: u32, query: &DiscoveryQuery) {
-        let request = DiscoveryRequest {
-            query: query.clone(),
-            request_id,
-            cookie: self.cookies.get(&gateway).copied().unwrap_or_default(),
-        };
-        self.socket.send_datagram(&codec::encode(&request), gateway);
+    fn send_request(
+        &self,
+        gateway: SocketAddr,
+        request_id: u32,
+        encode_request: impl EncodeRequest,
+    ) {
+        let cookie = self.cookies.get(&gateway).copied().unwrap_or_default();
+        self.socket
+            .send_datagram(&encode_request(request_id, cookie), gateway);
     }
 }
 
@@ -180,35 +231,25 @@ impl DiscoveryPort {
 mod tests {
     use qlease_core::directory::DirectoryStatement;
     use qlease_core::radio::DATAGRAM_SIZE_MAX;
-    use qlease_fixtures::TestCluster;
+    use qlease_fixtures::{TestCluster, create_document_reply};
     use tokio::net::UdpSocket;
 
     use super::*;
 
-    const CHUNKS_PER_ATTEMPT: usize = 5;
-
-    /// Answers requests for [`CHUNKS_PER_ATTEMPT`] different chunks, and returns at the next one.
-    async fn serve_chunks(socket: &UdpSocket, bytes: &[u8]) {
-        let (mut buffer, mut indices) = ([0; DATAGRAM_SIZE_MAX], std::collections::HashSet::new());
-        loop {
+    /// Answers `request_count` requests, and returns at the next one.
+    async fn serve_requests(socket: &UdpSocket, bytes: &[u8], request_count: usize) {
+        let mut buffer = [0; DATAGRAM_SIZE_MAX];
+        for _ in 0..request_count {
             let (size, source) = socket.recv_from(&mut buffer).await.unwrap();
-            let DiscoveryRequest {
-                query: DiscoveryQuery::GetDirectoryChunk(index),
-                request_id,
-                ..
-            } = codec::decode(&buffer[..size], size).unwrap()
-            else {
-                panic!("expected a request for a chunk");
-            };
-            indices.insert(index);
-            if indices.len() > CHUNKS_PER_ATTEMPT {
-                return;
+            let RobotMessage::Request(request) = RobotMessage::decode(&buffer[..size]).unwrap();
+            for message in create_document_reply(request.request_id, request.selection, bytes) {
+                socket
+                    .send_to(&codec::encode(&message), source)
+                    .await
+                    .unwrap();
             }
-            let chunk = bytes.chunks(DIRECTORY_CHUNK_SIZE).nth(index.into());
-            let answer = DiscoveryAnswer::DirectoryChunk(chunk.unwrap_or_default().to_vec());
-            let reply = codec::encode(&DiscoveryReply { answer, request_id });
-            socket.send_to(&reply, source).await.unwrap();
         }
+        socket.recv_from(&mut buffer).await.unwrap();
     }
 
     #[tokio::test]
@@ -234,10 +275,10 @@ mod tests {
         let gateway = socket.local_addr().unwrap();
         let mut client = DiscoveryClient::open(local_address, None).await.unwrap();
         let mut results = Vec::new();
-        for _ in 0..3 {
+        for request_count in [2, 1, 1] {
             results.push(tokio::select! {
-                result = client.download_directory(gateway, 1, &cluster.bundle) => result,
-                () = serve_chunks(&socket, &bytes) => None,
+                result = client.download_directory(gateway, &cluster.bundle) => result,
+                () = serve_requests(&socket, &bytes, request_count) => None,
             });
         }
         assert_eq!(results, [None, None, Some(directory)]);

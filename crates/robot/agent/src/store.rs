@@ -1,4 +1,4 @@
-//! The agent's files: its private key, the newest epoch and the pair keys.
+//! The agent's files: its private key, the newest epoch, the pair keys and the site's map.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -10,6 +10,7 @@ use qlease_config::keys::check_private_access;
 use qlease_config::{
     ConfigError, FileAccess, read_file, read_toml, write_file, write_toml, write_trust_bundle,
 };
+use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap};
 use qlease_core::{Digest, RobotId, TrustBundle, codec};
 use qlease_robot::{PairKeyRecord, RobotKey};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,11 @@ use zeroize::Zeroizing;
 
 const KEY_FILE_NAME: &str = "robot.key";
 const EPOCH_FILE_NAME: &str = "newest-epoch.toml";
+const SITE_MAP_FILE_NAME: &str = "site-map.bin";
 const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
+
+/// The largest map with its format version.
+pub(crate) const ENCODED_SITE_MAP_SIZE_MAX: usize = 1 + SITE_MAP_SIZE_MAX;
 
 /// Above the size of the largest cache whose robot IDs all have the maximum length.
 const PAIR_KEY_FILE_SIZE_MAX: usize = 9 << 20;
@@ -110,6 +115,20 @@ impl StateDirectory {
     /// Stores the bundle of a new epoch (R11).
     pub fn write_trust_bundle(&self, bundle: &TrustBundle) -> Result<(), ConfigError> {
         write_trust_bundle(&self.path.join(EPOCH_FILE_NAME), bundle)
+    }
+
+    /// Reads the last map, which a lease must still authenticate.
+    pub(crate) fn read_site_map(&self) -> Result<Option<SiteMap>, ConfigError> {
+        let path = self.path.join(SITE_MAP_FILE_NAME);
+        let bytes = allow_absent(read_file(&path, ENCODED_SITE_MAP_SIZE_MAX as u64))?;
+        let map = bytes.map(|bytes| codec::decode(&bytes, ENCODED_SITE_MAP_SIZE_MAX));
+        map.transpose()
+            .map_err(|error| ConfigError::from_message(&path, error))
+    }
+
+    pub(crate) fn write_site_map(&self, map: &SiteMap) -> Result<(), ConfigError> {
+        let path = self.path.join(SITE_MAP_FILE_NAME);
+        write_file(&path, &codec::encode(map), FileAccess::Private)
     }
 
     /// Reads the pair keys. Those that were made with a previous key of the robot are omitted.

@@ -97,6 +97,10 @@ impl RenewalClient {
         self.verifier.get_bundle()
     }
 
+    pub(crate) fn get_site_policy(&self) -> Option<&qlease_core::SitePolicy> {
+        self.verifier.get_site_policy()
+    }
+
     pub(crate) fn export_lease(&self) -> Option<Lease> {
         self.verifier.export_lease()
     }
@@ -307,6 +311,7 @@ impl RenewalClient {
                 .retain(|other| *other.get_query() != Query::EpochChange);
         }
         match transfer.get_query() {
+            Query::Document(_) => unreachable!("the agent downloads documents"),
             Query::Lease(_) => {
                 let change = self.accept_lease(now, outbox, gateway_index, object)?;
                 self.select_primary(now.monotonic, transfer, gateway_index, change.issue_time);
@@ -465,7 +470,7 @@ impl RenewalClient {
 fn compute_transfer_deadline(transfer: &Transfer) -> MonotonicTime {
     match transfer.get_query() {
         Query::Lease(_) => MonotonicTime::MAX,
-        Query::Time { .. } | Query::EpochChange => {
+        Query::Time { .. } | Query::EpochChange | Query::Document(_) => {
             transfer.get_start_time() + AUXILIARY_TRANSFER_TIMEOUT
         }
     }

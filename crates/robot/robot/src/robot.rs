@@ -1,6 +1,7 @@
 //! The facade that joins lease renewal and peer checks.
 
 mod contact_log;
+mod documents;
 mod gateway_session;
 
 use alloc::sync::Arc;

@@ -9,8 +9,10 @@ use qlease_core::exposure::{AgeRange, WitnessRecord};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::status::ReportedStatus;
 use qlease_core::{MonotonicTime, ReplicaId, RobotId, SiteId, TrustBundle, codec};
+use qlease_registry::{Request, Response};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Publication};
+use crate::fetch::{FetchInputs, QuorumFetch};
 use crate::responder::Responder;
 use crate::status_table::StatusTable;
 use crate::subscriber::{FeedState, Subscriber};
@@ -24,6 +26,7 @@ use crate::{AddressPair, FeedError, NotReady, Outbox, Outcome};
 #[derive(Debug)]
 pub struct Gateway {
     subscriber: Subscriber,
+    fetch: QuorumFetch,
     catalog: Catalog,
     responder: Responder,
 }
@@ -33,6 +36,7 @@ impl Gateway {
     pub fn new(site: SiteId, bundle: TrustBundle, seed: [u8; 32]) -> Self {
         Self {
             catalog: Catalog::new(site, &bundle, seed),
+            fetch: QuorumFetch::new(Arc::new(bundle.clone()), seed),
             subscriber: Subscriber::new(site, bundle, seed),
             responder: Responder::new(
                 seed,
@@ -56,11 +60,13 @@ impl Gateway {
     /// Reports a new connection to `replica`.
     pub fn handle_connected(&mut self, replica: ReplicaId) {
         self.subscriber.handle_connected(replica);
+        self.fetch.set_connected(replica, true);
     }
 
     /// Reports that the connection to `replica` ended.
     pub fn handle_disconnected(&mut self, replica: ReplicaId) {
         self.subscriber.handle_disconnected(replica);
+        self.fetch.set_connected(replica, false);
     }
 
     /// Processes the next message from `replica`. An error is informational.
@@ -112,6 +118,10 @@ impl Gateway {
         while let Some(publication) = self.subscriber.poll_publication() {
             self.catalog.apply_publication(now, publication);
         }
+        for document in self.fetch.drain_documents() {
+            self.catalog
+                .apply_publication(now, Publication::Document(document));
+        }
     }
 
     /// Answers one datagram from `source` into `outbox`.
@@ -141,6 +151,28 @@ impl Gateway {
     /// Returns the next message to send to a replica.
     pub fn poll_feed_request(&mut self) -> Option<(ReplicaId, FeedRequest)> {
         self.subscriber.poll_request()
+    }
+
+    /// Returns the next request for a replica's client protocol, by which the gateway fetches the
+    /// documents that it serves. Poll it after each result, and at least every 100 ms.
+    pub fn poll_client_request(&mut self, now: MonotonicTime) -> Option<(ReplicaId, Request)> {
+        let request = self
+            .fetch
+            .poll_request(now, &FetchInputs::new(&self.catalog));
+        self.apply_publications(now);
+        request
+    }
+
+    /// Processes the response to the last request for `replica`, or `None` if its connection has failed.
+    pub fn handle_client_response(
+        &mut self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+        response: Option<Response>,
+    ) {
+        let inputs = FetchInputs::new(&self.catalog);
+        self.fetch.handle_response(now, &inputs, replica, response);
+        self.apply_publications(now);
     }
 
     /// Returns the next datagram to send to a replica.

@@ -13,6 +13,7 @@
 mod address_pair;
 mod catalog;
 mod contact_history;
+mod fetch;
 mod gateway;
 mod join_table;
 mod outbox;

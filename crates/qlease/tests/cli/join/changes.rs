@@ -2,19 +2,19 @@
 
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use qlease_cluster::{ClusterSpec, Node};
 use qlease_core::directory::SignedDirectory;
-use qlease_core::discovery::{
-    DIRECTORY_CHUNK_SIZE, DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest,
-    LookupResult,
+use qlease_core::discovery::{DiscoveryAnswer, DiscoveryReply, DiscoveryRequest, LookupResult};
+use qlease_core::radio::{
+    Cookie, DATAGRAM_SIZE_MAX, DocumentQuery, Download, DownloadProgress, GatewayMessage, Query,
+    Request, RobotMessage,
 };
-use qlease_core::radio::DATAGRAM_SIZE_MAX;
-use qlease_core::{Digest, ZoneId, codec};
-use qlease_fixtures::{WAIT_TIMEOUT, wait_for_ok, wait_until};
+use qlease_core::{Digest, Epoch, SiteId, ZoneId, codec};
+use qlease_fixtures::{WAIT_TIMEOUT, create_document_reply, wait_for_ok, wait_until};
 
-use super::{TestAgent, query_gateway};
+use super::TestAgent;
 use crate::harness::{PROGRAM, TestCluster};
 
 #[test]
@@ -140,46 +140,62 @@ fn check_faulty_gateway(cluster: &TestCluster, agent: &mut TestAgent) {
     agent.wait_for_lease(|status| status.setup == expected.setup);
 }
 
-fn download_directory(gateway: SocketAddr) -> Result<SignedDirectory, codec::DecodeError> {
-    let chunks = (0..).map_while(|index| {
-        match query_gateway(gateway, DiscoveryQuery::GetDirectoryChunk(index)) {
-            DiscoveryAnswer::DirectoryChunk(chunk) if !chunk.is_empty() => Some(chunk),
-            _ => None,
+fn download_directory(gateway: SocketAddr) -> anyhow::Result<SignedDirectory> {
+    let socket = UdpSocket::bind("127.0.0.1:0")?;
+    socket.set_read_timeout(Some(Duration::from_secs(1)))?;
+    let (mut download, mut buffer) = (Download::default(), [0; DATAGRAM_SIZE_MAX]);
+    let mut cookie = Cookie::default();
+    loop {
+        let request = RobotMessage::Request(Request {
+            request_id: 0,
+            cookie,
+            site: SiteId(0),
+            epoch: Epoch(0),
+            query: Query::Document(DocumentQuery::Directory),
+            selection: download.select_fragments(),
+        });
+        socket.send_to(&codec::encode(&request), gateway)?;
+        let mut has_ended = false;
+        while !has_ended {
+            let size = socket.recv(&mut buffer)?;
+            let message = GatewayMessage::decode(&buffer[..size])?;
+            has_ended = !matches!(message, GatewayMessage::Fragment(_));
+            if let GatewayMessage::Cookie(reply) = message {
+                cookie = reply.cookie;
+            }
+            match download.handle_reply(message) {
+                DownloadProgress::Complete(bytes) => return Ok(codec::decode(&bytes, usize::MAX)?),
+                DownloadProgress::Refused => anyhow::bail!("{gateway} has no directory"),
+                _ => {}
+            }
         }
-    });
-    codec::decode(&Vec::from_iter(chunks.flatten()), usize::MAX)
+    }
 }
 
-/// Claims a grant for `key_hash`, until the last chunk of `directory` is sent.
+/// Claims a grant for `key_hash`, until the last fragment of `directory` is sent.
 fn serve_directory(socket: &UdpSocket, key_hash: Digest, directory: &[u8]) {
     let (mut buffer, mut is_complete) = ([0; DATAGRAM_SIZE_MAX], false);
     while !is_complete {
         let (size, source) = socket.recv_from(&mut buffer).unwrap();
-        let Ok(DiscoveryRequest {
-            query, request_id, ..
-        }) = codec::decode(&buffer[..size], size)
-        else {
-            continue;
-        };
-        let answer = if let DiscoveryQuery::GetDirectoryChunk(index) = query {
-            let chunk = directory
-                .chunks(DIRECTORY_CHUNK_SIZE)
-                .nth(index.into())
-                .unwrap_or_default();
-            is_complete = chunk.len() < DIRECTORY_CHUNK_SIZE;
-            DiscoveryAnswer::DirectoryChunk(chunk.to_vec())
-        } else {
-            DiscoveryAnswer::Lookup(LookupResult {
+        if let Ok(DiscoveryRequest { request_id, .. }) = codec::decode(&buffer[..size], size) {
+            let answer = DiscoveryAnswer::Lookup(LookupResult {
                 key_hash: Some(key_hash),
                 directory_version: u64::MAX,
-            })
-        };
-        socket
-            .send_to(
-                &codec::encode(&DiscoveryReply { answer, request_id }),
-                source,
-            )
-            .unwrap();
+            });
+            socket
+                .send_to(
+                    &codec::encode(&DiscoveryReply { answer, request_id }),
+                    source,
+                )
+                .unwrap();
+        } else if let Ok(RobotMessage::Request(request)) = RobotMessage::decode(&buffer[..size])
+            && request.query == Query::Document(DocumentQuery::Directory)
+        {
+            for message in create_document_reply(request.request_id, request.selection, directory) {
+                is_complete |= matches!(&message, GatewayMessage::Fragment(fragment) if fragment.index + 1 == fragment.count);
+                socket.send_to(&codec::encode(&message), source).unwrap();
+            }
+        }
     }
 }
 

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use qlease_core::radio::DATAGRAM_SIZE_MAX;
-use qlease_core::zone_names::ZoneDatagram;
+use qlease_core::radio::{DATAGRAM_SIZE_MAX, GatewayMessage};
 use qlease_core::{ClockReading, MonotonicTime, RobotId, ZoneId};
 use qlease_robot::peer::{ContactError, MessageAuthenticator, MessageError};
-use qlease_robot::{DatagramError, Event, Robot, TrafficClass, Transmit, Verdict};
+use qlease_robot::{DatagramError, Event, Robot, Transmit, Verdict};
 use tokio::sync::{Notify, watch};
 
 use super::contacts::{ConnectionId, ContactTracker};
 use super::motion::MotionReporter;
+use super::site_map::SiteMapCache;
 use super::zone_names::{RobotState, ZoneNames};
 use crate::AgentConfig;
 use crate::protocol::{
@@ -20,7 +20,7 @@ use crate::protocol::{
     Status, Update, check_payload_size,
 };
 use crate::request_socket::SocketRelay;
-use crate::store::generate_seed;
+use crate::store::generate_integer;
 use crate::surroundings::{CheckContext, Surroundings, ZoneState, validate_arguments};
 
 /// The agent as the UDP task and the connection tasks share it.
@@ -65,7 +65,8 @@ impl SharedAgent {
                 robot,
                 state,
                 tracker: ContactTracker::default(),
-                zone_names: ZoneNames::new(generate_seed()),
+                zone_names: ZoneNames::new(generate_integer()),
+                site_map: SiteMapCache::new(generate_integer()),
                 reporter,
                 slew_offset_us: qlease_clock::read_slew_offset_us(),
             }),
@@ -216,6 +217,7 @@ pub(super) struct Agent {
     pub(super) conservative_speed_m_s: f64,
     pub(super) tracker: ContactTracker,
     zone_names: ZoneNames,
+    pub(super) site_map: SiteMapCache,
     reporter: MotionReporter,
     /// The last offset that the robot core was given.
     slew_offset_us: i64,
@@ -262,12 +264,26 @@ impl Agent {
         source: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DatagramError> {
-        if !ZoneDatagram::matches_type(datagram) {
-            return self.robot.handle_datagram(now, source, datagram);
+        match GatewayMessage::decode(datagram) {
+            Ok(message)
+                if self
+                    .zone_names
+                    .downloader
+                    .has_request(message.get_request_id()) =>
+            {
+                let robot = RobotState::new(&self.robot, now.monotonic);
+                self.zone_names.handle_reply(now.monotonic, &robot, message);
+            }
+            Ok(message)
+                if self
+                    .site_map
+                    .downloader
+                    .has_request(message.get_request_id()) =>
+            {
+                self.site_map.handle_reply(now.monotonic, message)
+            }
+            _ => return self.robot.handle_datagram(now, source, datagram),
         }
-        let robot = RobotState::new(&self.robot, now.monotonic);
-        self.zone_names
-            .handle_datagram(now.monotonic, &robot, datagram);
         Ok(())
     }
 
@@ -284,20 +300,24 @@ impl Agent {
         let zone_request = self
             .zone_names
             .poll_request(now, &RobotState::new(&self.robot, now));
-        let zone_request = zone_request.map(|(destination, payload)| Transmit {
-            destination,
-            payload,
-            class: TrafficClass::Control,
-        });
+        let map_request = self.site_map.poll_request(now, &self.robot);
+        for request in zone_request.into_iter().chain(map_request) {
+            self.robot.request_document(
+                request.gateway,
+                request.request_id,
+                request.query,
+                request.selection,
+            );
+        }
         self.reporter
             .record_mode(now, self.robot.get_motion_mode(now));
         let mut state = self.build_state(now);
         // An expiry is a change too, and has a more precise reason than a client can infer.
-        let deadlines = state
-            .peers
-            .values()
-            .map(|peer| peer.valid_until_us)
-            .chain([state.motion.valid_until_us, self.zone_names.poll_timeout()]);
+        let deadlines = state.peers.values().map(|peer| peer.valid_until_us).chain([
+            state.motion.valid_until_us,
+            self.zone_names.poll_timeout(),
+            self.site_map.downloader.poll_timeout(),
+        ]);
         let timeout = deadlines
             .filter(|&deadline| deadline > now)
             .fold(self.robot.poll_timeout(), Ord::min);
@@ -308,9 +328,7 @@ impl Agent {
             self.state.send_replace(Arc::new(state));
         }
         Outputs {
-            transmits: std::iter::from_fn(|| self.robot.poll_transmit())
-                .chain(zone_request)
-                .collect(),
+            transmits: std::iter::from_fn(|| self.robot.poll_transmit()).collect(),
             has_new_epoch,
             timeout,
         }

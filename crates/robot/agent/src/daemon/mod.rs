@@ -2,10 +2,12 @@
 
 mod agent;
 mod contacts;
+mod download;
 mod limit_causes;
 mod motion;
 mod server;
 mod setup;
+mod site_map;
 mod storage;
 mod zone_names;
 
@@ -98,6 +100,14 @@ async fn run_daemon(
     let (relay, relayed_datagrams) = SocketRelay::new();
     let agent = Arc::new(SharedAgent::new(robot, &config, relay.clone()));
     agent.lock().apply_config(&config);
+    match state.read_site_map() {
+        Ok(map) => map
+            .into_iter()
+            .for_each(|map| agent.lock().site_map.insert_map(map)),
+        Err(error) => {
+            tracing::warn!(%error, "cannot read the site's map, so it will be downloaded")
+        }
+    }
     let (resolvers, resolver_updates) = mpsc::unbounded_channel();
     let setup_relay = (address.port() != 0).then(|| relay.clone());
     let setup = SetupTask {

@@ -1,4 +1,4 @@
-//! Stores the newest epoch and the pair keys. A slow, full or read-only disk never delays a renewal.
+//! Stores the newest epoch, the pair keys and the site's map. A slow, full or read-only disk never delays a renewal.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use qlease_config::ConfigError;
 use qlease_config::file::check_write_access;
-use qlease_core::{Epoch, TrustBundle};
+use qlease_core::site_map::SiteMap;
+use qlease_core::{Digest, Epoch, TrustBundle};
 use qlease_robot::PairKeyRecord;
 
 use super::agent::SharedAgent;
@@ -33,6 +34,7 @@ struct Snapshot {
     trust_bundle: Arc<TrustBundle>,
     has_grant: bool,
     pair_keys: Vec<PairKeyRecord>,
+    site_map: Option<(Digest, Arc<SiteMap>)>,
 }
 
 impl StateWriter {
@@ -102,6 +104,12 @@ impl StateWriter {
             self.directory.write_pair_keys(&current.pair_keys)?;
             self.stored.pair_keys = current.pair_keys;
         }
+        if let Some((hash, map)) = &current.site_map
+            && self.stored.site_map.as_ref().map(|(hash, _)| hash) != Some(hash)
+        {
+            self.directory.write_site_map(map)?;
+            self.stored.site_map = current.site_map;
+        }
         self.directory.reserve_bundle_space()?;
         // Other files are written rarely, and an operator must know beforehand that they cannot be.
         check_write_access(self.directory.get_path())
@@ -109,8 +117,10 @@ impl StateWriter {
 }
 
 fn create_snapshot(agent: &SharedAgent) -> Snapshot {
-    let robot = &agent.lock().robot;
+    let agent = agent.lock();
+    let robot = &agent.robot;
     Snapshot {
+        site_map: agent.site_map.held.clone(),
         trust_bundle: Arc::clone(robot.get_trust_bundle()),
         has_grant: robot.get_grant().is_some(),
         pair_keys: robot.export_pair_keys().collect(),

@@ -1,6 +1,6 @@
 //! Downloads the site's zone table from the gateways, without I/O.
 //!
-//! It keeps one datagram in flight and runs only while the robot holds a lease. So it never competes
+//! It runs only while the robot holds a lease. So it never competes
 //! with a recovering renewal, and the trust bundle that verifies the table is current (R11). The table
 //! is verified again in each epoch, because a replaced replica's key may be stolen. A gateway adds
 //! a spare signature, so that a whole site need not download the table within one lease.
@@ -9,28 +9,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::zone_names::{CHUNK_SIZE_MAX, ZONE_TABLE_SIZE_MAX, ZoneDatagram, ZoneTable};
+use qlease_core::radio::{DocumentQuery, GatewayMessage};
+use qlease_core::zone_names::{ZONE_TABLE_SIZE_MAX, ZoneTable};
 use qlease_core::{ClusterId, Digest, Epoch, MonotonicTime, SiteId, TrustBundle, codec};
 use qlease_robot::{MotionMode, Robot};
 
-/// The first and the longest pause after a gateway had no longer table. Each such attempt costs two
-/// datagrams of 16 bytes.
-const RETRY_DELAY_MIN: Duration = Duration::from_millis(25);
-const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
-
-/// The wait for a chunk before its request is repeated: a full queue of an access point.
-const CHUNK_TIMEOUT: Duration = Duration::from_millis(300);
-
-/// The consecutive unanswered requests after which a started download moves to the next gateway.
-const TRANSMISSION_COUNT_MAX: u32 = 4;
-
-/// The same for the first request. With 1, a single loss would skip the only correct gateway.
-const FIRST_TRANSMISSION_COUNT_MAX: u32 = 2;
-
-/// Bounds an attempt at a gateway that answers each request just in time. It doubles with each of
-/// the first [`TIMEOUT_DOUBLING_COUNT_MAX`] expiries, so that a large table passes a slow radio.
-const ATTEMPT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
-const TIMEOUT_DOUBLING_COUNT_MAX: u32 = 4;
+use super::download::{DocumentRequest, Downloader};
 
 /// How long the agent looks for a longer table after a client named an unknown zone. It covers the
 /// gateway's own request to the replicas.
@@ -69,18 +53,13 @@ impl<'a> RobotState<'a> {
     }
 }
 
-#[derive(Default)]
 pub(super) struct ZoneNames {
     table: Option<VerifiedTable>,
-    download: Option<Download>,
-    /// Starts at a random value, and increases with each new request.
-    request_id: u32,
-    /// Selects the gateway. It starts at a random value, and increases with each failed attempt.
-    attempt_count: usize,
-    timeout_doubling_count: u32,
-    has_sent_probe: bool,
-    due_at: MonotonicTime,
-    retry_delay: Duration,
+    pub(super) downloader: Downloader,
+    /// Whether the current attempt also accepts a table of the held length.
+    is_renewal: bool,
+    /// The robot's delay within [`RENEWAL_INTERVAL`].
+    renewal_delay: Duration,
     refresh_until: MonotonicTime,
 }
 
@@ -97,23 +76,14 @@ struct VerifiedTable {
     renewal_time: Option<MonotonicTime>,
 }
 
-#[derive(Default)]
-struct Download {
-    /// Whether a table of the held length is accepted too.
-    is_renewal: bool,
-    /// Zero until the gateway has answered the first request, which has no padding.
-    table_size: usize,
-    bytes: Vec<u8>,
-    transmission_count: u32,
-    deadline: MonotonicTime,
-}
-
 impl ZoneNames {
-    pub(super) fn new(seed: [u8; 32]) -> Self {
+    pub(super) fn new(random_value: u32) -> Self {
         Self {
-            request_id: u32::from_le_bytes(Digest(seed).get_prefix()),
-            attempt_count: usize::from(seed[4]),
-            ..Self::default()
+            table: None,
+            downloader: Downloader::new(random_value),
+            is_renewal: false,
+            renewal_delay: RENEWAL_INTERVAL.mul_f64(f64::from(random_value) / f64::from(u32::MAX)),
+            refresh_until: MonotonicTime::ZERO,
         }
     }
 
@@ -134,97 +104,48 @@ impl ZoneNames {
 
     /// Returns when [`Self::poll_request`] is next due. A past time means that nothing is pending.
     pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        let due_at = self.downloader.poll_timeout();
         match &self.table {
-            Some(table) if table.signed.is_none() => self.due_at.min(table.lease_deadline),
-            _ => self.due_at,
+            Some(table) if table.signed.is_none() => due_at.min(table.lease_deadline),
+            _ => due_at,
         }
     }
 
-    /// Returns the datagram that is due, with its destination.
+    /// Returns the request that is due.
     pub(super) fn poll_request(
         &mut self,
         now: MonotonicTime,
         robot: &RobotState,
-    ) -> Option<(SocketAddr, Vec<u8>)> {
+    ) -> Option<DocumentRequest> {
         self.follow_epoch(now, robot);
-        let gateway = robot.gateways[self.attempt_count.checked_rem(robot.gateways.len())?];
-        let zone_count = self.get_zone_count(robot);
-        let is_needed = zone_count < Some(robot.granted_zone_count) || now < self.refresh_until;
-        let (mut offset, mut padding_size) = (0, 0);
-        if !is_needed && self.download.is_none() && !self.start_renewal(now, robot) {
-            self.retry_delay = Duration::ZERO;
-            return None;
-        } else if robot.lease_deadline.is_none() {
-            // One request makes the gateway fetch the table while the robot fetches its lease.
-            if std::mem::replace(&mut self.has_sent_probe, true) {
+        robot.lease_deadline?;
+        if !self.downloader.has_attempt() {
+            let is_needed = self.get_zone_count(robot) < Some(robot.granted_zone_count)
+                || now < self.refresh_until;
+            self.is_renewal =
+                !is_needed && now >= self.downloader.poll_timeout() && self.start_renewal(now);
+            if !is_needed && !self.is_renewal {
+                self.downloader.reset();
                 return None;
             }
-        } else if now < self.due_at {
-            return None;
-        } else {
-            let new_download = self.create_download(now);
-            let download = self.download.get_or_insert(new_download);
-            let is_overdue = now >= download.deadline;
-            if is_overdue && self.timeout_doubling_count < TIMEOUT_DOUBLING_COUNT_MAX {
-                self.timeout_doubling_count += 1;
-            }
-            if is_overdue || download.is_gateway_silent() {
-                self.end_attempt(now);
-                return None;
-            }
-            if download.transmission_count == 0 {
-                self.request_id = self.request_id.wrapping_add(1);
-            }
-            download.transmission_count += 1;
-            offset = download.bytes.len();
-            padding_size = download.get_chunk_size();
-            self.due_at = now + CHUNK_TIMEOUT;
         }
-        let request = ZoneDatagram::Request {
-            request_id: self.request_id,
-            zone_count_min: self.compute_zone_count_min(robot, self.download.as_ref()) as u16,
-            offset: offset as u32,
-            padding: vec![0; padding_size],
-        };
-        Some((gateway, codec::encode(&request)))
+        let zone_count_min = self.compute_zone_count_min(robot) as u16;
+        let query = DocumentQuery::ZoneTable { zone_count_min };
+        self.downloader.poll_request(now, &robot.gateways, query)
     }
 
-    pub(super) fn handle_datagram(
+    pub(super) fn handle_reply(
         &mut self,
         now: MonotonicTime,
         robot: &RobotState,
-        datagram: &[u8],
+        message: GatewayMessage,
     ) {
-        let Ok(ZoneDatagram::Chunk {
-            request_id,
-            table_size,
-            bytes,
-        }) = ZoneDatagram::decode(datagram)
-        else {
-            return;
-        };
-        let is_expected = request_id == self.request_id && robot.lease_deadline.is_some();
-        let Some(mut download) = self
-            .download
-            .take_if(|download| is_expected && download.transmission_count > 0)
-        else {
-            return;
-        };
-        let table_size = table_size as usize;
-        if !(1..=ZONE_TABLE_SIZE_MAX).contains(&table_size)
-            || ![0, table_size].contains(&download.table_size)
-            || bytes.len() != download.get_chunk_size()
+        if robot.lease_deadline.is_some()
+            && let Some(bytes) = self.downloader.handle_reply(now, message)
+            && let Err(error) = self.install_table(robot, &bytes)
         {
-            return self.end_attempt(now);
-        }
-        download.bytes.extend(bytes);
-        (download.table_size, download.transmission_count) = (table_size, 0);
-        self.due_at = now;
-        if download.bytes.len() < table_size {
-            self.download = Some(download);
-        } else if let Err(error) = self.install_table(robot, &download) {
             tracing::warn!(%error, "gateway sent an invalid zone table");
-            self.end_attempt(now);
+            self.downloader.end_attempt(now);
         }
     }
 
@@ -241,8 +162,7 @@ impl ZoneNames {
             table
                 .signed
                 .take_if(|(signed, _)| signed.verify(robot.bundle, robot.site).is_err());
-            let fraction = f64::from(self.request_id) / f64::from(u32::MAX);
-            table.renewal_time = Some(now + RENEWAL_INTERVAL.mul_f64(fraction));
+            table.renewal_time = Some(now + self.renewal_delay);
         }
         if table.signed.is_some() {
             table.lease_deadline = robot.lease_deadline.unwrap_or_default();
@@ -251,48 +171,36 @@ impl ZoneNames {
         }
     }
 
-    /// Starts the download of a table with a spare signature if that is due, and returns whether it is.
-    fn start_renewal(&mut self, now: MonotonicTime, robot: &RobotState) -> bool {
-        let is_due = |table: &&mut VerifiedTable| {
-            robot.lease_deadline.is_some() && table.renewal_time.is_some_and(|time| time <= now)
-        };
-        let Some(table) = self.table.as_mut().filter(is_due) else {
-            return false;
-        };
-        table.renewal_time = Some(now + RENEWAL_INTERVAL);
-        self.download = Some(Download {
-            is_renewal: true,
-            ..self.create_download(now)
-        });
-        true
+    /// Returns whether the download of a table with a spare signature is due, and if so schedules the next.
+    fn start_renewal(&mut self, now: MonotonicTime) -> bool {
+        let renewal_time = self
+            .table
+            .as_mut()
+            .and_then(|table| table.renewal_time.as_mut());
+        let due_time = renewal_time.filter(|time| **time <= now);
+        due_time
+            .map(|time| *time = now + RENEWAL_INTERVAL)
+            .is_some()
     }
 
-    fn create_download(&self, now: MonotonicTime) -> Download {
-        Download {
-            deadline: now + ATTEMPT_TIMEOUT_MIN * (1 << self.timeout_doubling_count),
-            ..Download::default()
-        }
-    }
-
-    /// Computes the length of the shortest table that `download` accepts.
-    fn compute_zone_count_min(&self, robot: &RobotState, download: Option<&Download>) -> usize {
-        let is_renewal = download.is_some_and(|download| download.is_renewal);
+    /// Computes the length of the shortest table that the current attempt accepts.
+    fn compute_zone_count_min(&self, robot: &RobotState) -> usize {
         self.get_zone_count(robot)
-            .map_or(0, |count| count + usize::from(!is_renewal))
+            .map_or(0, |count| count + usize::from(!self.is_renewal))
     }
 
     fn install_table(
         &mut self,
         robot: &RobotState,
-        download: &Download,
+        bytes: &[u8],
     ) -> Result<(), Box<dyn std::error::Error>> {
-        let table: ZoneTable = codec::decode(&download.bytes, ZONE_TABLE_SIZE_MAX)?;
+        let table: ZoneTable = codec::decode(bytes, ZONE_TABLE_SIZE_MAX)?;
         let zone_count = table.name_hashes.len();
-        if zone_count < self.compute_zone_count_min(robot, Some(download)) {
+        if zone_count < self.compute_zone_count_min(robot) {
             return Err(format!("table has {zone_count} zones, expected more").into());
         }
         table.verify(robot.bundle, robot.site)?;
-        self.timeout_doubling_count = 0;
+        self.downloader.reset();
         tracing::info!(zone_count, "verified the zone names");
         self.table = Some(VerifiedTable {
             cluster: robot.bundle.cluster,
@@ -310,28 +218,6 @@ impl ZoneNames {
         self.table.as_ref()?.signed.as_ref()?;
         self.get_name_hashes(robot.bundle.cluster, robot.site)
             .map(|name_hashes| name_hashes.len())
-    }
-
-    fn end_attempt(&mut self, now: MonotonicTime) {
-        self.download = None;
-        self.attempt_count += 1;
-        self.retry_delay = (2 * self.retry_delay).clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX);
-        self.due_at = now + self.retry_delay;
-    }
-}
-
-impl Download {
-    fn is_gateway_silent(&self) -> bool {
-        let count_max = if self.table_size == 0 {
-            FIRST_TRANSMISSION_COUNT_MAX
-        } else {
-            TRANSMISSION_COUNT_MAX
-        };
-        self.transmission_count == count_max
-    }
-
-    fn get_chunk_size(&self) -> usize {
-        (self.table_size - self.bytes.len()).min(CHUNK_SIZE_MAX)
     }
 }
 

@@ -86,6 +86,10 @@ impl LeaseVerifier {
     }
 
     /// Assembles the self-contained lease, unless the robot has none in its newest epoch.
+    pub(super) fn get_site_policy(&self) -> Option<&qlease_core::SitePolicy> {
+        Some(&self.lease.as_ref()?.header.policy)
+    }
+
     pub(super) fn export_lease(&self) -> Option<Lease> {
         let lease = self
             .lease

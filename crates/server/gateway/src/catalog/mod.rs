@@ -1,6 +1,7 @@
 //! Everything that the gateway can serve. The subscriber writes it and responders read it.
 
 mod deletions;
+mod documents;
 mod epochs;
 mod offer;
 mod site;
@@ -16,6 +17,8 @@ use qlease_core::{
     TimeCertificate, TimeNonce, Timing, TrustBundle,
 };
 
+pub(crate) use self::documents::Document;
+use self::documents::Documents;
 use self::epochs::EpochHistory;
 pub(crate) use self::offer::{Candidate, Offer, SignerSet};
 pub(crate) use self::site::{GrantChanges, Site, SiteTransition};
@@ -41,6 +44,7 @@ pub(crate) enum Publication {
         candidates: Vec<Candidate>,
         quorum_size: usize,
     },
+    Document(Document),
     /// A batch of nonces that a quorum signed.
     Time(SignedBatch),
     /// The verified change that closes the current epoch.
@@ -73,6 +77,7 @@ pub enum NotReady {
 pub(crate) struct Catalog {
     pub(crate) site: Site,
     pub(crate) epochs: EpochHistory,
+    pub(crate) documents: Documents,
     pub(crate) timing: Timing,
     /// The total number of published time batches.
     pub(crate) time_batch_count: u64,
@@ -93,6 +98,7 @@ impl Catalog {
         Self {
             site: Site::new(site),
             epochs: EpochHistory::new(bundle.clone()),
+            documents: Documents::default(),
             timing: bundle.timing,
             time_batch_count: 0,
             first_certificate_time: None,
@@ -118,6 +124,7 @@ impl Catalog {
                 self.first_certificate_time.get_or_insert(now);
                 self.update_offers(now, candidates, quorum_size);
             }
+            Publication::Document(document) => self.documents.insert_document(document),
             Publication::Time(batch) => {
                 self.time_batches.push_back((now, batch));
                 self.time_batch_count += 1;

@@ -9,7 +9,8 @@ use hashbrown::HashMap;
 use qlease_core::feed::SiteUpdate;
 use qlease_core::radio::HEADER_COUNT_MAX;
 use qlease_core::{
-    Grant, GrantIndex, GrantTree, MonotonicTime, RobotId, SiteHeader, SiteId, SiteVersion,
+    Grant, GrantIndex, GrantTree, MonotonicTime, RobotId, SiteHeader, SiteId, SitePolicy,
+    SiteVersion,
 };
 
 use super::deletions::DeletionLog;
@@ -113,6 +114,10 @@ impl Site {
 
     pub(crate) fn get_version(&self) -> SiteVersion {
         self.headers[self.headers.len() - 1].header.version
+    }
+
+    pub(crate) fn get_policy(&self) -> &SitePolicy {
+        &self.headers[self.headers.len() - 1].header.policy
     }
 
     pub(crate) fn get_oldest_version(&self) -> SiteVersion {

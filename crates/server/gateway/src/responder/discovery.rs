@@ -1,8 +1,7 @@
-//! Answers robots that ask to join, look for their site or download the gateway directory.
+//! Answers robots that ask to join or look for their site.
 
 use qlease_core::discovery::{
-    DIRECTORY_CHUNK_SIZE, DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest,
-    LookupResult,
+    DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest, LookupResult,
 };
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, Selection};
 use qlease_core::{MonotonicTime, RobotId, codec};
@@ -20,10 +19,7 @@ use crate::{AddressPair, Outbox};
 #[derive(Debug, Default)]
 pub(crate) struct DiscoveryState {
     pub(crate) join_table: JoinTable,
-    pub(crate) directory_version: u64,
-    /// The encoded `SignedDirectory`, or nothing.
-    pub(crate) directory: Vec<u8>,
-    budgets: DiscoveryBudgets,
+    pub(super) budgets: DiscoveryBudgets,
 }
 
 impl Responder {
@@ -75,20 +71,18 @@ impl Responder {
         query: &DiscoveryQuery,
     ) -> bool {
         let robot = match query {
-            DiscoveryQuery::LookUp(robot) => Some(robot),
-            DiscoveryQuery::Join(request) => Some(&request.claim.robot),
-            DiscoveryQuery::GetDirectoryChunk(_) => None,
+            DiscoveryQuery::LookUp(robot) => robot,
+            DiscoveryQuery::Join(request) => &request.claim.robot,
         };
-        let robot = robot.filter(|robot| {
-            self.sessions
-                .lock()
-                .has_source_ip(now, robot, source.remote.ip())
-        });
+        let has_session = self
+            .sessions
+            .lock()
+            .has_source_ip(now, robot, source.remote.ip());
         let budgets = &mut self.status_table.discovery.lock().budgets;
-        if let Some(robot) = robot {
+        if has_session {
             budgets.set_address(now, robot, source.remote);
         }
-        budgets.try_charge_reply(now, source.remote)
+        budgets.try_charge_replies(now, source.remote, 1)
     }
 }
 
@@ -102,7 +96,7 @@ impl DiscoveryState {
     ) -> DiscoveryAnswer {
         let look_up_robot = |robot: &RobotId| LookupResult {
             key_hash: catalog.site.get_grant(robot).map(|grant| grant.key_hash),
-            directory_version: self.directory_version,
+            directory_version: catalog.documents.directory.version,
         };
         match query {
             DiscoveryQuery::LookUp(robot) => DiscoveryAnswer::Lookup(look_up_robot(&robot)),
@@ -115,13 +109,6 @@ impl DiscoveryState {
                         .insert_request(now, source.remote.ip(), request);
                 }
                 DiscoveryAnswer::Lookup(result)
-            }
-            DiscoveryQuery::GetDirectoryChunk(index) => {
-                let chunk = self
-                    .directory
-                    .chunks(DIRECTORY_CHUNK_SIZE)
-                    .nth(index.into());
-                DiscoveryAnswer::DirectoryChunk(chunk.unwrap_or_default().to_vec())
             }
         }
     }

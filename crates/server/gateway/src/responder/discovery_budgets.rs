@@ -1,7 +1,7 @@
 //! Gives each robot with a session its own rate limit for discovery requests.
 //!
 //! They come from a second socket and outside the session, so robots behind one NAT address would
-//! otherwise share one limit. A lookup names its robot, and the chunk requests from the same socket
+//! otherwise share one limit. A lookup names its robot, and the requests for the directory from the same socket
 //! count for that robot too.
 
 use std::net::SocketAddr;
@@ -43,12 +43,19 @@ impl DiscoveryBudgets {
         self.robots.insert(address, robot.clone());
     }
 
-    /// Charges one reply to the robot at `address`, and returns whether there is one within its limit.
-    pub(super) fn try_charge_reply(&mut self, now: MonotonicTime, address: SocketAddr) -> bool {
+    /// Charges `count` replies to the robot at `address`, and returns whether there is one within its limit.
+    pub(super) fn try_charge_replies(
+        &mut self,
+        now: MonotonicTime,
+        address: SocketAddr,
+        count: u32,
+    ) -> bool {
         let robot = self.robots.get(&address);
         robot
             .and_then(|robot| self.budgets.get_mut(robot))
-            .is_some_and(|(_, budget)| budget.try_charge_cost(now, REPLY_COST, BURST_CAPACITY))
+            .is_some_and(|(_, budget)| {
+                budget.try_charge_cost(now, REPLY_COST * count, BURST_CAPACITY)
+            })
     }
 
     /// A full budget equals a new one, so its eviction lifts no limit.
@@ -79,7 +86,7 @@ mod tests {
             let mut send_lookup = |index: u16| {
                 let address = SocketAddr::from(([192, 0, 2, 1], index));
                 budgets.set_address(now, &create_robot_id(index.into()), address);
-                budgets.try_charge_reply(now, address)
+                budgets.try_charge_replies(now, address, 1)
             };
             assert!(send_lookup(minute + 1));
             reply_count += (0..200).filter(|_| send_lookup(0)).count();

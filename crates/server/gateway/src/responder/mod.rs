@@ -6,6 +6,7 @@
 mod cookie;
 mod discovery;
 mod discovery_budgets;
+mod documents;
 mod grants;
 mod lease;
 mod reply;
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use qlease_config::UdpConfig;
 use qlease_core::discovery::is_discovery_request;
 use qlease_core::radio::{
-    Cookie, CookieReply, GatewayMessage, Query, RefusalReason, Request, RobotMessage,
+    Cookie, CookieReply, DocumentQuery, GatewayMessage, Query, RefusalReason, Request, RobotMessage,
 };
 use qlease_core::session::{RenewalOptions, is_handshake_datagram, is_session_datagram};
 use qlease_core::{MonotonicTime, TimeNonce};
@@ -41,7 +42,7 @@ use crate::{AddressPair, Outbox};
 pub enum Outcome {
     /// It sent all or part of a lease update.
     Lease,
-    /// It sent all or part of a time certificate or an epoch change.
+    /// It sent all or part of a time certificate, an epoch change or a document.
     Object,
     /// It processed a hello, a keep-alive, a report or a discovery request.
     Status,
@@ -152,6 +153,9 @@ impl Responder {
             request_id: request.request_id,
             selection: request.selection,
         };
+        if request.query == Query::Document(DocumentQuery::Directory) {
+            return self.serve_directory(now, catalog, &request, reply, outbox);
+        }
         self.serve_plain_request(now, reply, request.cookie, outbox, |responder, outbox| {
             let options = RenewalOptions::default();
             responder.serve_object(now, catalog, &request, &options, reply, outbox)
@@ -246,10 +250,17 @@ impl Responder {
             return Err(RefusalReason::UnknownSite);
         }
         let current_epoch = catalog.epochs.get_current_epoch();
-        if request.epoch < current_epoch {
+        if request.epoch < current_epoch && !matches!(request.query, Query::Document(_)) {
             self.sources.record_closed_epoch(now, reply.source);
         }
         match &request.query {
+            Query::Document(_)
+                if matches!(reply.source, SourceKey::Session(..))
+                    && !self.sources.has_spare_budget(now, reply.source) =>
+            {
+                Err(RefusalReason::NotReady)
+            }
+            Query::Document(query) => documents::serve_document(catalog, *query, reply, outbox),
             Query::EpochChange => {
                 let change = catalog.epochs.find_change(
                     request.epoch,

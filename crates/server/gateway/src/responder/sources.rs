@@ -17,6 +17,9 @@ const DATAGRAM_COST: Duration = Duration::from_millis(20);
 /// The burst allowance of 200 datagrams: time, a lease and several epoch changes, with retries.
 const BURST_CAPACITY: Duration = DATAGRAM_COST.saturating_mul(200);
 
+/// The part of a session's burst allowance that documents leave for renewals.
+const RENEWAL_RESERVE: Duration = DATAGRAM_COST.saturating_mul(40);
+
 /// A further allowance for requests in a closed epoch: about 600 epoch changes. It refills at the same rate.
 const CATCH_UP_CAPACITY: Duration = DATAGRAM_COST.saturating_mul(16_000);
 
@@ -80,6 +83,12 @@ impl SourceTable {
     pub(super) fn is_within_limit(&self, now: MonotonicTime, key: SourceKey) -> bool {
         let source = self.sources.get(&self.select_budget(key));
         source.is_none_or(|source| source.budget.get_ready_time(BURST_CAPACITY) <= now)
+    }
+
+    /// Returns whether `key` can get a part of a document, and a renewal after it.
+    pub(super) fn has_spare_budget(&self, now: MonotonicTime, key: SourceKey) -> bool {
+        let (source, capacity) = (self.sources.get(&key), BURST_CAPACITY - RENEWAL_RESERVE);
+        source.is_none_or(|source| source.budget.get_ready_time(capacity) <= now)
     }
 
     pub(super) fn charge_reply(&mut self, now: MonotonicTime, key: SourceKey, byte_count: usize) {

@@ -2,10 +2,10 @@
 
 mod bundle_store;
 mod contact_store;
-mod directory;
 mod epoch_history;
 mod feed_link;
 mod feeds;
+mod fetches;
 mod metrics;
 mod operator_keys;
 mod probe;
@@ -16,7 +16,6 @@ mod site_gateway_keys;
 mod socket;
 mod status_server;
 mod worker;
-mod zone_names;
 
 use std::io;
 use std::net::SocketAddr;
@@ -42,9 +41,9 @@ use self::readiness::SessionRecovery;
 use self::robot_metrics::RobotMetrics;
 pub use self::socket::{BatchSocket, bind_sockets, check_buffer_sizes};
 use self::worker::WorkerHandle;
-use self::zone_names::{ZoneNames, follow_replica};
 use crate::NotReady;
 use crate::catalog::Catalog;
+use crate::fetch::QuorumFetch;
 use crate::responder::Responder;
 use crate::status_table::StatusTable;
 use crate::subscriber::Subscriber;
@@ -140,7 +139,6 @@ struct Shared {
     /// Whether each replica's feed is connected.
     feed_connections: [watch::Sender<bool>; REPLICA_COUNT_MAX],
     status_table: Arc<StatusTable>,
-    zone_names: ZoneNames,
     /// The fingerprints of the keys of this site's gateways, which may read each other's reports.
     site_gateway_keys: Mutex<site_gateway_keys::SiteGatewayKeys>,
     contact_store_phase: watch::Sender<contact_store::StorePhase>,
@@ -204,7 +202,6 @@ impl Server {
             epoch: watch::Sender::new(bundle.epoch),
             feed_connections: Default::default(),
             status_table: Arc::new(status_table),
-            zone_names: ZoneNames::default(),
             site_gateway_keys: Mutex::default(),
             contact_store_phase: watch::Sender::default(),
             storage_failures: Mutex::default(),
@@ -301,12 +298,15 @@ fn spawn_replica_clients(
     listener: Listener,
 ) {
     let connections = Arc::<replica_connection::ConnectionPool>::default();
-    tasks.spawn(directory::follow_directory(
-        shared.clone(),
-        config.replica_addresses.clone(),
-        identity.clone(),
-        connections.clone(),
-    ));
+    let client = fetches::ReplicaClient {
+        shared: shared.clone(),
+        addresses: config.replica_addresses.clone().into(),
+        identity: identity.clone(),
+        connections: connections.clone(),
+    };
+    let fetch = QuorumFetch::new(Arc::new(bundle.clone()), generate_random_bytes());
+    tasks.spawn(client.clone().fetch_documents(fetch));
+    tasks.spawn(client.follow_gateway_keys());
     tasks.spawn(epoch_history::fetch_requested_changes(
         shared.clone(),
         config.replica_addresses.clone(),
@@ -322,16 +322,4 @@ fn spawn_replica_clients(
             connections,
         ),
     ));
-    tasks.spawn(zone_names::follow_epochs(shared.clone()));
-    for (id, address) in bundle
-        .iter_replica_ids()
-        .zip(config.replica_addresses.clone())
-    {
-        tasks.spawn(follow_replica(
-            shared.clone(),
-            id,
-            address,
-            identity.clone(),
-        ));
-    }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qlease_config::HostAddress;
 use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::directory::SIGNED_DIRECTORY_SIZE_MAX;
+use qlease_core::site_map::SITE_MAP_SIZE_MAX;
 use qlease_core::{Digest, PublicKey, ReplicaId, ReplicaKeys, codec};
 use qlease_net::{
     Endpoint, FrameWriter, Identity, MonitoredReader, ProgressMonitor, Protocol, ServerKey, connect,
@@ -26,9 +26,9 @@ pub(super) const TRANSFER_DURATION_MAX: Duration = Duration::from_secs(60);
 /// How often a waiting request samples the progress of its response.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Fits a signed directory, and the fingerprints of all operators.
+/// Fits a map, which is larger than a signed directory or a zone table, and the fingerprints of all operators.
 const POOLED_RESPONSE_SIZE_MAX: usize =
-    SIGNED_DIRECTORY_SIZE_MAX + OPERATOR_COUNT_MAX * size_of::<Digest>();
+    SITE_MAP_SIZE_MAX + OPERATOR_COUNT_MAX * size_of::<Digest>();
 
 /// The most simultaneous handshakes of one protocol. Seven take 0.6 s of a 0.5 Mbit/s uplink, and two
 /// faulty replicas can stall two.

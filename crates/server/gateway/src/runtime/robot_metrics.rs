@@ -12,7 +12,6 @@ use std::{fmt, io};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use qlease_clock::read_monotonic_time;
-use qlease_core::directory::{SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory};
 use qlease_core::status::{
     ConservativeReason, ReportedMode, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX,
     SiteStatusRequest, SiteStatusResponse, SlowdownReason, SurroundingsReason, merge_reports,
@@ -94,10 +93,11 @@ impl RobotMetrics {
         if shared.site_gateway_keys.lock().is_empty() {
             return Vec::new();
         }
-        let bytes = shared.status_table.discovery.lock().directory.clone();
-        codec::decode::<SignedDirectory>(&bytes, SIGNED_DIRECTORY_SIZE_MAX)
-            .ok()
-            .and_then(|mut signed| signed.directory.sites.remove(&self.site_name))
+        let directory = shared.catalog.read().documents.directory.clone();
+        directory
+            .sites
+            .get(&self.site_name)
+            .cloned()
             .unwrap_or_default()
     }
 }

@@ -11,7 +11,6 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use qlease_clock::read_monotonic_time;
 use qlease_config::UdpConfig;
-use qlease_core::zone_names::ZoneDatagram;
 use qlease_core::{MonotonicTime, TimeNonce};
 use tokio::sync::{mpsc, oneshot};
 
@@ -107,13 +106,9 @@ impl Worker {
         self.responder
             .prefetch_sessions(now, datagrams.clone().map(|(_, datagram)| datagram));
         for (source, datagram) in datagrams {
-            let (names, outbox) = (&self.shared.zone_names, &mut self.outbox);
-            let outcome = if ZoneDatagram::matches_type(datagram) {
-                names.handle_datagram(source, datagram, outbox)
-            } else {
+            let outcome =
                 self.responder
-                    .handle_datagram(now, &catalog, source, datagram, outbox)
-            };
+                    .handle_datagram(now, &catalog, source, datagram, &mut self.outbox);
             counts[outcome as usize] += 1;
         }
         self.responder

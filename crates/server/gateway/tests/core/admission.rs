@@ -2,7 +2,7 @@
 
 use qlease_core::codec;
 use qlease_core::discovery::{DiscoveryQuery, DiscoveryRequest};
-use qlease_core::radio::{Cookie, GatewayMessage, RobotMessage, Selection};
+use qlease_core::radio::{Cookie, DocumentQuery, GatewayMessage, Query, RobotMessage, Selection};
 use qlease_core::session::SessionRequest;
 use qlease_fixtures::create_grant;
 use qlease_gateway::Outcome;
@@ -77,13 +77,30 @@ fn send_discovery_request(harness: &mut Harness, query: DiscoveryQuery) -> Outco
     harness.send_datagram(&codec::encode(&request)).0
 }
 
+/// Probes for the directory from the harness's address with a valid cookie.
+fn request_directory(harness: &mut Harness) -> Outcome {
+    let query = Query::Document(DocumentQuery::Directory);
+    let mut request = harness.create_request(query, Selection::Probe);
+    request.cookie = Cookie::default();
+    let (_, outbox) =
+        harness.send_datagram(&codec::encode(&RobotMessage::Request(request.clone())));
+    let (_, datagram) = outbox.iter_datagrams().next().unwrap();
+    let Ok(GatewayMessage::Cookie(reply)) = GatewayMessage::decode(datagram) else {
+        panic!("expected a cookie");
+    };
+    request.cookie = reply.cookie;
+    harness
+        .send_datagram(&codec::encode(&RobotMessage::Request(request)))
+        .0
+}
+
 #[test]
 fn robots_behind_one_address_each_have_a_bounded_budget_for_discovery() {
     const NAT_IP: [u8; 4] = [198, 51, 100, 1];
     let mut fleet = ScriptedFleet::new(40);
     for index in 0..40 {
         fleet.harness.address = (NAT_IP, index as u16).into();
-        send_discovery_request(&mut fleet.harness, DiscoveryQuery::GetDirectoryChunk(0));
+        request_directory(&mut fleet.harness);
         let request = SessionRequest::KeepAlive {
             needs_confirmation: false,
         };
@@ -102,11 +119,11 @@ fn robots_behind_one_address_each_have_a_bounded_budget_for_discovery() {
     let harness = &mut fleet.harness;
     let mut count_replies = |ip, index, request_count| {
         harness.address = (ip, 1000 + index as u16).into();
-        let queries = [DiscoveryQuery::LookUp(create_grant(index).robot)]
-            .into_iter()
-            .chain((1..request_count).map(DiscoveryQuery::GetDirectoryChunk));
-        queries
-            .filter(|query| send_discovery_request(harness, query.clone()) == Outcome::Status)
+        let lookup = DiscoveryQuery::LookUp(create_grant(index).robot);
+        let outcomes = [send_discovery_request(harness, lookup)].into_iter();
+        outcomes
+            .chain((1..request_count).map(|_| request_directory(harness)))
+            .filter(|outcome| matches!(outcome, Outcome::Status | Outcome::Refusal))
             .count()
     };
     // A robot's budget is not available from another address.

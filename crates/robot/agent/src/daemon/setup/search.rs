@@ -194,11 +194,9 @@ impl SiteSearch {
             .iter()
             .filter(|(_, result)| result.directory_version > version)
             .min_by_key(|_| generate_integer());
-        if let Some(&(gateway, claim)) = source {
+        if let Some(&(gateway, _)) = source {
             let bundle = task.get_trust_bundle();
-            let download =
-                task.client
-                    .download_directory(gateway, claim.directory_version, &bundle);
+            let download = task.client.download_directory(gateway, &bundle);
             if let Ok(Some(directory)) = tokio::time::timeout(DOWNLOAD_TIMEOUT, download).await
                 && directory.version > version
             {

@@ -1,6 +1,7 @@
 //! Downloads in virtual time from two gateways, of which the first may be Byzantine.
 
-use qlease_fixtures::TestCluster;
+use qlease_core::radio::{Refusal, RefusalReason};
+use qlease_fixtures::{TestCluster, create_document_reply};
 
 use super::*;
 
@@ -20,7 +21,7 @@ struct Harness<'a> {
 impl<'a> Harness<'a> {
     fn new(cluster: &'a TestCluster) -> Self {
         Self {
-            names: ZoneNames::new([0; 32]),
+            names: ZoneNames::new(0),
             robot: RobotState {
                 bundle: &cluster.bundle,
                 site: SITE,
@@ -45,20 +46,27 @@ impl<'a> Harness<'a> {
             if let Some(deadline) = &mut self.robot.lease_deadline {
                 *deadline = self.now + LEASE_STEP_COUNT * STEP_DURATION;
             }
-            let Some((gateway, request)) = self.names.poll_request(self.now, &self.robot) else {
+            let Some(request) = self.names.poll_request(self.now, &self.robot) else {
                 continue;
             };
             request_count += 1;
-            if let Some(table) = tables[usize::from(gateway.port())]
+            if let Some(table) = tables[usize::from(request.gateway.port())]
                 && request_count % 3 != 0
             {
-                let reply = ZoneDatagram::decode(&request)
-                    .unwrap()
-                    .create_reply(&codec::encode(table), table.name_hashes.len());
-                let reply = codec::encode(&reply.unwrap());
-                assert!(reply.len() <= request.len());
-                self.names.handle_datagram(self.now, &self.robot, &reply);
-                self.names.handle_datagram(self.now, &self.robot, &reply);
+                let zone_count_min = table.name_hashes.len() as u16 + 1;
+                let mut reply = create_document_reply(
+                    request.request_id,
+                    request.selection,
+                    &codec::encode(table),
+                );
+                if request.query == (DocumentQuery::ZoneTable { zone_count_min }) {
+                    let (request_id, reason) = (request.request_id, RefusalReason::NotReady);
+                    reply = vec![GatewayMessage::Refusal(Refusal { request_id, reason })];
+                }
+                for message in reply.iter().chain(&reply) {
+                    self.names
+                        .handle_reply(self.now, &self.robot, message.clone());
+                }
             }
         }
         request_count
@@ -102,16 +110,18 @@ fn gateway_that_answers_slowly_is_left_after_two_seconds() {
         robot,
         mut now,
     } = Harness::new(&cluster);
-    while let Some((gateway, request)) = names.poll_request(now, &robot) {
-        assert_eq!(gateway, robot.gateways[0]);
-        let request = ZoneDatagram::decode(&request).unwrap();
-        let reply = request.create_reply(&[0; ZONE_TABLE_SIZE_MAX], 1).unwrap();
+    while let Some(request) = names.poll_request(now, &robot) {
+        assert_eq!(request.gateway, robot.gateways[0]);
         now += Duration::from_millis(250);
-        names.handle_datagram(now, &robot, &codec::encode(&reply));
+        let document = [0; ZONE_TABLE_SIZE_MAX];
+        for message in create_document_reply(request.request_id, request.selection, &document) {
+            names.handle_reply(now, &robot, message);
+        }
+        now = names.poll_timeout();
     }
     assert_eq!(now, MonotonicTime::from_millis(2000));
-    let (gateway, _) = names.poll_request(names.poll_timeout(), &robot).unwrap();
-    assert_eq!(gateway, robot.gateways[1]);
+    let request = names.poll_request(names.poll_timeout(), &robot).unwrap();
+    assert_eq!(request.gateway, robot.gateways[1]);
 }
 
 #[test]
@@ -147,7 +157,7 @@ fn r11_table_is_not_accepted_while_the_bundle_may_name_replaced_replicas() {
     let table = cluster.sign_zone_table(SITE, &NAMES, [0, 1, 2]);
     let mut harness = Harness::new(&cluster);
     harness.robot.lease_deadline = None;
-    assert_eq!(harness.run_minute([Some(&table); 2]), 1);
+    assert_eq!(harness.run_minute([Some(&table); 2]), 0);
     assert_eq!(harness.get_name_hashes(), None);
 }
 

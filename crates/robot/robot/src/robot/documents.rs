@@ -1,0 +1,46 @@
+//! What the agent needs to download the site's documents.
+
+use core::net::SocketAddr;
+
+use qlease_core::SitePolicy;
+use qlease_core::radio::Query;
+use qlease_core::radio::{DocumentQuery, Request, Selection};
+use qlease_core::session::{RenewalOptions, SessionRequest};
+
+use crate::{Robot, TrafficClass};
+
+impl Robot {
+    /// Returns the site's policy in the newest lease, which may have expired.
+    pub fn get_site_policy(&self) -> Option<&SitePolicy> {
+        self.renewal.get_site_policy()
+    }
+
+    /// Asks `gateway` for fragments of a document, if the robot has a session there. That gives the
+    /// request the robot's own rate limit. The caller handles the replies that have `request_id`.
+    pub fn request_document(
+        &mut self,
+        gateway: SocketAddr,
+        request_id: u32,
+        query: DocumentQuery,
+        selection: Selection,
+    ) {
+        let channel = &mut self.renewal.channel;
+        if let Some(link) = channel
+            .links
+            .iter_mut()
+            .find(|link| link.has_address(gateway))
+        {
+            let request = Request {
+                request_id,
+                cookie: link.cookie,
+                site: channel.site,
+                epoch: channel.epoch,
+                query: Query::Document(query),
+                selection,
+            };
+            let options = RenewalOptions::default();
+            let request = SessionRequest::Object { request, options };
+            link.send_in_session(&mut self.outbox, &request, TrafficClass::Control);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The tasks that ask the replicas for documents, and for the keys of the site's gateways.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use qlease_clock::read_monotonic_time;
+use qlease_config::HostAddress;
+use qlease_core::ReplicaId;
+use qlease_net::Identity;
+use qlease_registry::{Request, Response};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::Shared;
+use super::replica_connection::{ConnectionPool, create_client_endpoint};
+use crate::catalog::Publication;
+use crate::fetch::{FetchInputs, QuorumFetch};
+
+/// How often the catalog is read for new work.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval between requests for the site's gateway keys. A status request by a gateway causes more.
+const KEY_POLL_INTERVAL: Duration = Duration::from_secs(20);
+/// The interval after a request for those keys has failed.
+const KEY_RETRY_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Clone)]
+pub(super) struct ReplicaClient {
+    pub(super) shared: Arc<Shared>,
+    pub(super) addresses: Arc<[HostAddress]>,
+    pub(super) identity: Identity,
+    pub(super) connections: Arc<ConnectionPool>,
+}
+
+impl ReplicaClient {
+    /// Runs `fetch` until the future is dropped.
+    pub(super) async fn fetch_documents(self, mut fetch: QuorumFetch) -> io::Result<()> {
+        let mut requests = JoinSet::new();
+        loop {
+            let result = tokio::select! {
+                Some(result) = requests.join_next() => Some(result?),
+                () = sleep(POLL_INTERVAL) => None,
+            };
+            let read_inputs = || FetchInputs::new(&self.shared.catalog.read());
+            let now = read_monotonic_time();
+            if let Some((replica, response)) = result {
+                fetch.handle_response(now, &read_inputs(), replica, response);
+            }
+            for document in fetch.drain_documents() {
+                let mut catalog = self.shared.catalog.write();
+                catalog.apply_publication(now, Publication::Document(document));
+            }
+            let inputs = read_inputs();
+            for replica in inputs.bundle.iter_replica_ids() {
+                let connection = &self.shared.feed_connections[usize::from(replica.0)];
+                fetch.set_connected(replica, *connection.borrow());
+            }
+            while let Some((replica, request)) = fetch.poll_request(now, &inputs) {
+                let client = self.clone();
+                requests
+                    .spawn(async move { (replica, client.send_request(replica, request).await) });
+            }
+        }
+    }
+
+    /// Polls the keys of the site's gateways until the future is dropped.
+    pub(super) async fn follow_gateway_keys(self) -> io::Result<()> {
+        let catalog = &self.shared.catalog;
+        // Gateways connect to each other only once their addresses are published.
+        while catalog.read().documents.directory.version == 0 {
+            sleep(POLL_INTERVAL).await;
+        }
+        let poll_replica = async |replica| {
+            loop {
+                let response = self
+                    .send_request(replica, Request::GetSiteGatewayKeys)
+                    .await;
+                let Some(Response::SiteGatewayKeys(keys)) = response else {
+                    sleep(KEY_RETRY_INTERVAL).await;
+                    continue;
+                };
+                let bundle = catalog.read().epochs.get_current_bundle();
+                (self.shared.site_gateway_keys.lock()).record_answer(&bundle, replica, keys);
+                sleep(KEY_POLL_INTERVAL).await;
+            }
+        };
+        join_all((0..self.addresses.len() as u8).map(|index| poll_replica(ReplicaId(index)))).await;
+        Ok(())
+    }
+
+    async fn send_request(&self, replica: ReplicaId, request: Request) -> Option<Response> {
+        let bundle = self.shared.catalog.read().epochs.get_current_bundle();
+        let keys = bundle.get_replica_keys(replica).ok()?;
+        let address = &self.addresses[usize::from(replica.0)];
+        let endpoint = create_client_endpoint(address, keys, &self.identity);
+        let result = self.connections.send_request(replica, &endpoint, request);
+        (result.await)
+            .inspect_err(|error| tracing::debug!(%replica, %error, "request to replica failed"))
+            .ok()
+    }
+}
