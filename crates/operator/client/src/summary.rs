@@ -184,6 +184,7 @@ impl SiteDirectory {
                 self.get_site_name(key.site_id),
                 format!("token {:.16}", key.id),
             ),
+            Command::GuardRemoval(guard) => describe_guard(guard),
             Command::RetireSite(site_id) => {
                 ("retire_site", self.get_site_name(*site_id), String::new())
             }
@@ -378,4 +379,17 @@ fn format_zones(names: &[String]) -> String {
     } else {
         format!("zones {}", names.join(", "))
     }
+}
+
+fn describe_guard(guard: &qlease_registry::RemovalGuard) -> (&'static str, String, String) {
+    let details = format!(
+        "checked at log sequence {}; withheld entry count {}",
+        guard.checked_sequence,
+        guard.withheld_indexes.len()
+    );
+    (
+        "guard_removal",
+        format!("decision {:.16}", guard.digest),
+        details,
+    )
 }

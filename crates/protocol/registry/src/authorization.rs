@@ -139,6 +139,7 @@ impl Registry {
             Command::ChangeRobots(changes) => changes
                 .iter()
                 .all(|change| author.role.permits_action(&change.action)),
+            Command::GuardRemoval(_) => author.role.permits_action(&RobotAction::Revoke),
             Command::AddZones { site_id, .. }
             | Command::SetGateways { site_id, .. }
             | Command::ReplaceGateways { site_id, .. }

@@ -60,6 +60,7 @@ pub(crate) struct PendingChanges {
     is_rules_version_changed: bool,
     log_time: Option<WallTime>,
     pub(crate) revocations: BTreeMap<RobotId, Revocations>,
+    pub(crate) fact_robot_ids: BTreeSet<RobotId>,
     pub(crate) limit_scopes: BTreeSet<LimitScope>,
 }
 
@@ -213,6 +214,10 @@ impl<'a> BlockExecutor<'a> {
         for (robot_id, revocations) in pending.revocations {
             add_record(StateRecord::Revocations(robot_id, revocations));
         }
+        for robot_id in pending.fact_robot_ids {
+            let facts = registry.robot_facts[&robot_id].clone();
+            add_record(StateRecord::RobotFacts(robot_id, facts));
+        }
         for (robot_id, record) in pending.robots {
             add_record(StateRecord::Robot(robot_id, record));
         }
@@ -248,8 +253,15 @@ impl<'a> BlockExecutor<'a> {
         // Only log entries advance the time, so that a replay of the log arrives at the same one.
         self.pending.log_time = self.time.map(|time| time.log_time);
         let command = &signed.decision.command;
+        let author = signed.decision.author;
+        let guard = self.registry.removal_guards.set_guard(author, digest, None);
+        if guard.is_some() {
+            let record = StateRecord::RemovalGuard(author, digest, None);
+            self.effects.changes.push(record.into());
+        }
         let context = EntryContext {
-            author: signed.decision.author,
+            author,
+            guard,
             role,
             digest,
             time: self
@@ -348,6 +360,9 @@ impl<'a> BlockExecutor<'a> {
             } => self.change_records(|registry| {
                 registry.set_gateways(*site_id, addresses, Some(*known_version))
             }),
+            Command::GuardRemoval(guard) => self.change_records(|registry| {
+                Ok(registry.removal_guards.add_guard(context.author, guard))
+            }),
             Command::RetireSite(site_id) => {
                 self.change_records(|registry| registry.retire_site(*site_id))
             }
@@ -430,24 +445,33 @@ impl<'a> BlockExecutor<'a> {
 
     /// Consecutive entries for one robot expect consecutive versions. If a concurrent removal makes
     /// the first fail, the second would find its version and undo that removal, so it fails too (R5).
+    /// From rules version 5 on, one that expects the same version as the first does not depend on it.
     fn change_robots(
         &mut self,
         changes: &[RobotChange],
         context: &EntryContext<'_>,
     ) -> Vec<Outcome> {
-        let mut rejected_ids = BTreeSet::new();
+        let mut rejected_versions = BTreeMap::new();
         let mut outcomes = Vec::with_capacity(changes.len());
-        for change in changes {
-            let result = if change.action.get_expected_version().is_some()
-                && rejected_ids.contains(&change.robot_id)
-            {
+        for (index, change) in changes.iter().enumerate() {
+            let expected_version = change.action.get_expected_version();
+            let is_dependent = rejected_versions
+                .get(&change.robot_id)
+                .is_some_and(|rejected| {
+                    *rejected != expected_version || self.registry.rules_version < RulesVersion::V5
+                });
+            let result = if expected_version.is_some() && is_dependent {
                 Err(EntryError::EarlierEntryRejected)
             } else {
                 self.registry
-                    .apply_robot_change(change, context, &mut self.pending)
+                    .apply_robot_change(index, change, context, &mut self.pending)
             };
             if result.is_err() {
-                rejected_ids.insert(&change.robot_id);
+                rejected_versions
+                    .entry(&change.robot_id)
+                    .or_insert(expected_version);
+            } else if expected_version.is_some() {
+                rejected_versions.remove(&change.robot_id);
             }
             outcomes.push(result.unwrap_or_else(Outcome::Rejected));
         }

@@ -83,6 +83,8 @@ pub enum Command {
     /// such as those that a restored backup had retired. A replica that holds one of them keeps it.
     /// Needs an administrator.
     RetireReplicaKeys(Vec<Digest>),
+    /// Makes a removal of the same author conditional, if that is applied later.
+    GuardRemoval(crate::RemovalGuard),
 }
 
 impl Command {
@@ -96,6 +98,7 @@ impl Command {
     /// Returns whether the command removes trust or an operator. Such decisions never queue behind others.
     pub fn is_urgent(&self) -> bool {
         self.removes_trust()
+            || matches!(self, Self::GuardRemoval(_))
             || matches!(
                 self,
                 Self::Configure {
@@ -236,6 +239,11 @@ impl RobotAction {
     /// Returns whether the action only removes trust.
     pub fn only_removes_trust(&self) -> bool {
         self.get_expected_version().is_none() || matches!(self, Self::RetireInactive { .. })
+    }
+
+    /// Returns whether the action adds trust, or brings the robot closer to it.
+    pub fn adds_trust(&self) -> bool {
+        !self.only_removes_trust() && !matches!(self, Self::SetLabels { .. })
     }
 
     /// Returns whether the action can invalidate a grant, which peers then trust for up to the

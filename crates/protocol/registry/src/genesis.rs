@@ -142,6 +142,8 @@ impl Registry {
             join_tokens: BTreeMap::new(),
             gateway_directory: Default::default(),
             retired_replica_keys: Default::default(),
+            robot_facts: Default::default(),
+            removal_guards: Default::default(),
             gateway_keys: Default::default(),
         };
         let mut block = registry.begin_block(Height(0));

@@ -33,9 +33,11 @@ mod query;
 mod receipt;
 mod records;
 mod registry;
+mod removal_guard;
 mod revocations;
 mod robot;
 mod robot_change;
+mod robot_facts;
 mod rules;
 mod search;
 mod site;
@@ -70,7 +72,8 @@ pub use protocol::{
     Response,
 };
 pub use query::{
-    LogHead, Query, QueryAnswer, QueryResult, RobotEvent, RobotFilter, RobotPage, SiteSummary,
+    LogHead, Query, QueryAnswer, QueryResult, RobotEvent, RobotFilter, RobotPage, SiteRobot,
+    SiteRobotQuery, SiteSummary,
 };
 pub use receipt::{
     Acknowledgement, Receipt, ReceiptBatch, ReceiptCollector, ReceiptError, ReceiptSignature,
@@ -80,8 +83,10 @@ pub use records::{
     find_decision_record, find_log_entry,
 };
 pub use registry::Registry;
+pub use removal_guard::RemovalGuard;
 pub use revocations::{Revocation, Revocations};
 pub use robot::{Enrolment, RobotRecord, RobotStatus, UnknownStatusError};
+pub use robot_facts::{FormerSite, RobotDetails, RobotFacts, SiteRelation};
 pub use rules::RulesVersion;
 pub use search::{LogFilter, LogMatches, LogSearch, SearchRow};
 pub use site::Site;

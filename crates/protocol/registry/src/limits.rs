@@ -36,8 +36,13 @@ pub const RETIRED_KEY_COUNT_MAX: usize = 2_000_000;
 pub const SITE_RETIRED_KEY_COUNT_MAX: u64 = 100_000;
 /// Most unenrolled IDs that one site operator can block: the robots of the largest site.
 pub const OPERATOR_BLOCKED_ID_COUNT_MAX: u64 = 10_000;
-/// Most revocations of one robot that can be lifted by digest: 320 bytes for each revoked robot.
-pub const RECORDED_REVOCATION_COUNT_MAX: usize = 8;
+/// Most revocations of one robot that the state records under rules versions 2 to 4.
+pub const EARLIER_REVOCATION_COUNT_MAX: usize = 8;
+/// Most revocations of one robot that the state records: 2.5 kB. Without a limit, any responder
+/// could fill the replicas' memory. Further ones are lifted in the same way, but only the log has them.
+pub const RECORDED_REVOCATION_COUNT_MAX: usize = 64;
+/// Most guards of one operator whose decisions have not been applied: 20 MB at worst.
+pub const OPERATOR_GUARD_COUNT_MAX: usize = 1024;
 
 /// Largest client request, in bytes: one decision and its envelope.
 pub const REQUEST_SIZE_MAX: usize = DECISION_SIZE_MAX + 1024;

@@ -30,6 +30,8 @@ pub struct RegistryLoader {
     used_robot_keys: HashSet<Digest>,
     rules_version: Option<RulesVersion>,
     revocations: BTreeMap<RobotId, Revocations>,
+    robot_facts: Vec<(RobotId, crate::RobotFacts)>,
+    removal_guards: crate::removal_guard::RemovalGuards,
     gateway_keys: GatewayKeys,
     requires_gateway_keys: Option<bool>,
     limit_usage: BTreeMap<LimitScope, u64>,
@@ -94,6 +96,10 @@ impl RegistryLoader {
                 if revocations != Revocations::default() {
                     self.revocations.insert(robot_id, revocations);
                 }
+            }
+            StateRecord::RobotFacts(robot_id, facts) => self.robot_facts.push((robot_id, facts)),
+            StateRecord::RemovalGuard(author, digest, guard) => {
+                self.removal_guards.set_guard(author, digest, guard);
             }
             StateRecord::GatewayKey(fingerprint, record) => {
                 self.gateway_keys.set_record(fingerprint, record)
@@ -167,6 +173,8 @@ impl RegistryLoader {
             used_robot_keys: self.used_robot_keys,
             record_counts,
             revocations: self.revocations,
+            robot_facts: self.robot_facts.into_iter().collect(),
+            removal_guards: self.removal_guards,
             operator_addition_count: self.operator_addition_count,
             limit_usage: self.limit_usage,
             join_tokens: self.join_tokens,

@@ -242,4 +242,6 @@ pub enum EntryError {
     MissingPrecondition,
     #[error("site's robot count is {robot_count}, expected 0; move or retire them first")]
     SiteNotEmpty { robot_count: u32 },
+    #[error("robot has gained trust since the removal was signed")]
+    TrustAdded,
 }

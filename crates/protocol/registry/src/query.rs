@@ -4,6 +4,7 @@
 //! equal bytes and a client can compare them. Every query has bounded work and size.
 
 mod answer;
+mod site_robots;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::codec::read_bounded_vec;
@@ -11,6 +12,7 @@ use qlease_core::directory::GatewayDirectory;
 use qlease_core::{Digest, Epoch, Height, RobotId, SiteId, SiteVersion, WallTime, ZoneId, ZoneSet};
 use serde::Serialize;
 
+pub use self::site_robots::{SiteRobot, SiteRobotQuery};
 use crate::limits::PAGE_ROBOT_COUNT_MAX;
 use crate::{
     Configuration, DecisionDigest, DecisionRecord, GatewayKeyRecord, Genesis, JoinTokenRecord,
@@ -74,6 +76,11 @@ pub enum Query {
     UsedRobotKeys(Option<Digest>),
     /// The policy and the map of a site, which are empty for an unknown site. Needs rules version 5.
     SiteSettings(SiteId),
+    /// The details of at most [`PAGE_ROBOT_COUNT_MAX`] IDs, or of the first ones that fill a page.
+    /// Needs rules version 5.
+    RobotDetails(Vec<RobotId>),
+    /// A page of the robots that are or were in a site. Needs rules version 5.
+    SiteRobots(SiteRobotQuery),
 }
 
 /// A result with the state at which a replica computed it.
@@ -122,6 +129,14 @@ pub enum QueryResult {
     LogMatches(LogMatches),
     UsedRobotKeys(Vec<Digest>),
     SiteSettings(crate::SiteSettings),
+    RobotDetails(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAGE_ROBOT_COUNT_MAX>")]
+        Vec<crate::RobotDetails>,
+    ),
+    SiteRobots {
+        robots: Vec<(RobotId, SiteRobot)>,
+        next_cursor: Option<RobotId>,
+    },
 }
 
 /// The end of the audit log.

@@ -152,6 +152,10 @@ pub(crate) enum StateRecord {
     SiteMap(SiteId, qlease_core::site_map::SiteMap),
     /// Replaces `Head` once the log has a time. Needs rules version 5.
     TimedHead(Height, LogHead, WallTime),
+    /// Absent while the facts are those of [`crate::RobotFacts::from_record`]. Needs rules version 5.
+    RobotFacts(RobotId, crate::RobotFacts),
+    /// A guard by its author and its decision, or `None` once it is deleted. Needs rules version 5.
+    RemovalGuard(Digest, DecisionDigest, Option<crate::RemovalGuard>),
 }
 
 impl StateRecord {
@@ -173,6 +177,8 @@ impl StateRecord {
             Self::OperatorAdditionCount(_) => b"operator-additions".to_vec(),
             Self::RulesVersion(_) => b"rules".to_vec(),
             Self::Revocations(robot_id, _) => join(b"v/", robot_id.as_str().as_bytes()),
+            Self::RobotFacts(robot_id, _) => join(b"f/", robot_id.as_str().as_bytes()),
+            Self::RemovalGuard(author, digest, _) => join(&join(b"c/", &author.0), &digest.0),
             Self::GatewayKey(fingerprint, _) => join(b"g/", &fingerprint.0),
             Self::JoinToken(index, record) => {
                 let site_prefix = join(b"j/", &record.token.site_id.0.to_be_bytes());

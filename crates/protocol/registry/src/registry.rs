@@ -33,6 +33,9 @@ pub struct Registry {
     pub(crate) rules_version: RulesVersion,
     /// Holds only revoked robots, and not those that only rules version 1 revoked.
     pub(crate) revocations: BTreeMap<RobotId, Revocations>,
+    /// Holds only the facts that differ from [`crate::RobotFacts::from_record`].
+    pub(crate) robot_facts: BTreeMap<RobotId, crate::RobotFacts>,
+    pub(crate) removal_guards: crate::removal_guard::RemovalGuards,
     pub(crate) limit_usage: BTreeMap<LimitScope, u64>,
     pub(crate) gateway_keys: Arc<GatewayKeys>,
     /// The indexes of a site are consecutive from 0.

@@ -4,8 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::RobotId;
 use serde::Serialize;
 
-use crate::limits::RECORDED_REVOCATION_COUNT_MAX;
-use crate::{DecisionDigest, EntryError, Registry, RobotAction, RobotStatus};
+use crate::{DecisionDigest, EntryError, Registry, RobotStatus};
 
 /// A decision that revoked a robot.
 #[derive(
@@ -21,32 +20,19 @@ pub struct Revocation {
 /// The revocations that cover one robot. There is one at least if the robot is revoked, else none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Revocations {
-    /// The revocations that can be lifted by digest, oldest first.
+    /// The revocations, oldest first.
     pub recorded: Vec<Revocation>,
-    /// Whether there are others: from rules version 1, or beyond
-    /// [`RECORDED_REVOCATION_COUNT_MAX`]. Only [`RobotAction::Reinstate`] lifts them.
+    /// Whether the audit log may have others: from rules version 1, or beyond
+    /// [`RECORDED_REVOCATION_COUNT_MAX`](crate::limits::RECORDED_REVOCATION_COUNT_MAX).
     pub has_unrecorded: bool,
 }
 
 impl Revocations {
-    /// Returns the action that lifts the revocation with `digest` and no other, or `None` if that
-    /// revocation is not recorded. The robot becomes active only if the action is `Reinstate`.
-    pub fn plan_lift(&self, digest: DecisionDigest, expected_version: u64) -> Option<RobotAction> {
-        match self.clone().lift_revocation(digest) {
-            Ok(()) => Some(RobotAction::LiftRevocation {
-                expected_version,
-                digest,
-            }),
-            Err(EntryError::LastRevocation) => Some(RobotAction::Reinstate { expected_version }),
-            Err(_) => None,
-        }
-    }
-
-    pub(crate) fn add_revocation(&mut self, revocation: Revocation) {
-        if self.recorded.contains(&revocation) {
+    pub(crate) fn add_revocation(&mut self, revocation: Revocation, count_max: usize) {
+        if self.recorded.last() == Some(&revocation) {
             return;
         }
-        if self.recorded.len() < RECORDED_REVOCATION_COUNT_MAX {
+        if self.recorded.len() < count_max {
             self.recorded.reserve_exact(1);
             self.recorded.push(revocation);
         } else {

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{Digest, Grant, GrantIndex, RobotId, SiteId, ZoneSet};
 use serde::{Deserialize, Serialize};
 
-use crate::Labels;
+use crate::{Labels, RobotAction};
 
 /// What the cluster knows about a robot ID. The default value is the state of an unknown ID.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -87,6 +87,74 @@ impl RobotRecord {
             zones: enrolment.zones.clone(),
             version: enrolment.grant_version,
         })
+    }
+
+    /// Applies an `action` that is known to be valid. `grant_index` is the robot's leaf afterwards.
+    pub(crate) fn apply_action(&mut self, action: &RobotAction, grant_index: GrantIndex) {
+        match (action, &mut self.enrolment) {
+            (
+                RobotAction::Enrol {
+                    key_hash,
+                    site_id,
+                    zones,
+                    labels,
+                    ..
+                }
+                | RobotAction::EnrolRevoked {
+                    key_hash,
+                    site_id,
+                    zones,
+                    labels,
+                    ..
+                },
+                _,
+            ) => {
+                if self.status == RobotStatus::Unenrolled {
+                    self.status = RobotStatus::Active;
+                }
+                self.enrolment = Some(Enrolment {
+                    key_hash: *key_hash,
+                    site_id: *site_id,
+                    grant_index,
+                    grant_version: self.version,
+                    zones: zones.clone(),
+                    labels: labels.clone(),
+                });
+            }
+            (RobotAction::Admit { zones, .. }, Some(enrolment)) => {
+                enrolment.zones.extend(zones.iter())
+            }
+            (RobotAction::RemoveZones { site_id, zones }, Some(enrolment))
+                if enrolment.site_id == *site_id =>
+            {
+                zones
+                    .iter()
+                    .for_each(|zone_id| enrolment.zones.remove(zone_id));
+            }
+            (RobotAction::Revoke | RobotAction::Block, _)
+                if self.status != RobotStatus::Retired =>
+            {
+                self.status = RobotStatus::Revoked;
+            }
+            (RobotAction::Release { .. }, _) | (RobotAction::Reinstate { .. }, None) => {
+                self.status = RobotStatus::Unenrolled;
+            }
+            (RobotAction::Reinstate { .. }, Some(_)) => self.status = RobotStatus::Active,
+            (RobotAction::Move { site_id, zones, .. }, Some(enrolment)) => {
+                (enrolment.site_id, enrolment.grant_index) = (*site_id, grant_index);
+                enrolment.zones = zones.clone();
+            }
+            (RobotAction::Retire | RobotAction::RetireInactive { .. }, _) => {
+                (self.status, self.enrolment) = (RobotStatus::Retired, None);
+            }
+            (RobotAction::RotateKey { key_hash, .. }, Some(enrolment)) => {
+                enrolment.key_hash = *key_hash
+            }
+            (RobotAction::SetLabels { labels, .. }, Some(enrolment)) => {
+                enrolment.labels = labels.clone()
+            }
+            _ => {}
+        }
     }
 }
 

@@ -3,12 +3,13 @@
 //! An entry works on a copy of the robot's record, so a rejected entry changes nothing. An action
 //! has at most one side effect that can fail, index allocation or lifting a revocation, and it is last.
 
-use qlease_core::{Digest, RobotId, SiteId, WallTime, ZoneSet};
+use qlease_core::{Digest, GrantIndex, RobotId, SiteId, WallTime, ZoneSet};
 
 use crate::block::PendingChanges;
+use crate::limits::{EARLIER_REVOCATION_COUNT_MAX, RECORDED_REVOCATION_COUNT_MAX};
 use crate::{
-    DecisionDigest, Enrolment, EntryError, Outcome, Registry, Revocation, Revocations, RobotAction,
-    RobotChange, RobotRecord, RobotStatus, Role, RulesVersion, Site,
+    DecisionDigest, Enrolment, EntryError, Outcome, Registry, RemovalGuard, Revocation,
+    Revocations, RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion, Site,
 };
 
 /// What the entries of one decision have in common.
@@ -18,6 +19,7 @@ pub(crate) struct EntryContext<'a> {
     pub(crate) digest: DecisionDigest,
     /// The time by which an expiry is checked: the block's, or before rules version 5 the author's.
     pub(crate) time: WallTime,
+    pub(crate) guard: Option<RemovalGuard>,
     pub(crate) is_bulk_retirement: bool,
     pub(crate) is_growth_limited: bool,
 }
@@ -36,6 +38,7 @@ impl Registry {
 
     pub(crate) fn apply_robot_change(
         &mut self,
+        index: usize,
         change: &RobotChange,
         context: &EntryContext<'_>,
         pending: &mut PendingChanges,
@@ -50,7 +53,15 @@ impl Registry {
         }
         self.check_growth(context, &record, &change.action)?;
         let charged_limit = self.find_charged_limit(context, &record, &change.action);
-        self.apply_action(&mut record, &change.action, context.role)?;
+        let mut facts = self.get_robot_facts(&change.robot_id, &record);
+        if let Some(guard) = &context.guard
+            && guard.rejects_entry(index, facts.trust_added_sequence)
+        {
+            return Err(EntryError::TrustAdded);
+        }
+        let grant_index = self.prepare_action(&record, &change.action, context.role)?;
+        facts.add_change(&record, &change.action, self.log_head.sequence + 1);
+        record.apply_action(&change.action, grant_index);
         if self.rules_version >= RulesVersion::V2 {
             self.update_revocations(change, record.status, context.digest, pending)?;
         }
@@ -67,6 +78,12 @@ impl Registry {
             && !matches!(change.action, RobotAction::SetLabels { .. })
         {
             enrolment.grant_version = version;
+        }
+        if self.rules_version >= RulesVersion::V5
+            && facts != self.get_robot_facts(&change.robot_id, &record)
+        {
+            self.robot_facts.insert(change.robot_id.clone(), facts);
+            pending.fact_robot_ids.insert(change.robot_id.clone());
         }
         self.store_robot(&change.robot_id, record, pending);
         Ok(Outcome::Applied {
@@ -90,10 +107,21 @@ impl Registry {
             let sequence = self.log_head.sequence + 1;
             match change.action {
                 RobotAction::Revoke | RobotAction::Block => {
-                    revocations.add_revocation(Revocation { sequence, digest })
+                    let count_max = if self.rules_version >= RulesVersion::V5 {
+                        RECORDED_REVOCATION_COUNT_MAX
+                    } else {
+                        EARLIER_REVOCATION_COUNT_MAX
+                    };
+                    revocations.add_revocation(Revocation { sequence, digest }, count_max)
                 }
                 RobotAction::LiftRevocation { digest, .. } => {
-                    revocations.lift_revocation(digest)?
+                    match revocations.lift_revocation(digest) {
+                        // The robot stays revoked in any case, and the log records which one is lifted.
+                        Err(EntryError::UnknownRevocation)
+                            if revocations.has_unrecorded
+                                && self.rules_version >= RulesVersion::V5 => {}
+                        result => result?,
+                    }
                 }
                 _ => return Ok(()),
             }
@@ -106,88 +134,55 @@ impl Registry {
         Ok(())
     }
 
-    fn apply_action(
+    /// Checks `action` against the sites and keys, and returns the robot's leaf after it.
+    fn prepare_action(
         &mut self,
-        record: &mut RobotRecord,
+        record: &RobotRecord,
         action: &RobotAction,
         role: &Role,
-    ) -> Result<(), EntryError> {
+    ) -> Result<GrantIndex, EntryError> {
+        let enrolment = record.enrolment.as_ref().ok_or(EntryError::NotEnrolled);
         match action {
             RobotAction::Enrol {
                 key_hash,
                 site_id,
                 zones,
-                labels,
                 ..
             }
             | RobotAction::EnrolRevoked {
                 key_hash,
                 site_id,
                 zones,
-                labels,
                 ..
             } => {
                 self.check_key_unused(key_hash)?;
-                let grant_index = self
+                return self
                     .check_destination(*site_id, zones, role)?
-                    .allocate_index()?;
-                if record.status == RobotStatus::Unenrolled {
-                    record.status = RobotStatus::Active;
-                }
-                record.enrolment = Some(Enrolment {
-                    key_hash: *key_hash,
-                    site_id: *site_id,
-                    grant_index,
-                    grant_version: record.version,
-                    zones: zones.clone(),
-                    labels: labels.clone(),
-                });
+                    .allocate_index();
             }
             RobotAction::Admit { site_id, zones, .. } => {
-                let enrolment = get_enrolment(record)?;
-                if enrolment.site_id != *site_id {
+                if enrolment?.site_id != *site_id {
                     return Err(EntryError::WrongSite);
                 }
                 self.check_destination(*site_id, zones, role)?;
-                enrolment.zones.extend(zones.iter());
             }
-            RobotAction::RemoveZones { site_id, zones } => {
-                if let Some(enrolment) = &mut record.enrolment
-                    && enrolment.site_id == *site_id
-                {
-                    zones
-                        .iter()
-                        .for_each(|zone_id| enrolment.zones.remove(zone_id));
-                }
-            }
-            RobotAction::Revoke | RobotAction::Block if record.status == RobotStatus::Retired => {}
-            RobotAction::Revoke | RobotAction::Block => record.status = RobotStatus::Revoked,
-            RobotAction::LiftRevocation { .. } => {}
-            RobotAction::Release { .. } => record.status = RobotStatus::Unenrolled,
-            RobotAction::Reinstate { .. } if record.enrolment.is_none() => {
-                record.status = RobotStatus::Unenrolled;
-            }
-            RobotAction::Reinstate { .. } => record.status = RobotStatus::Active,
             RobotAction::Move { site_id, zones, .. } => {
-                let enrolment = get_enrolment(record)?;
+                let is_other_site = enrolment?.site_id != *site_id;
                 let site = self.check_destination(*site_id, zones, role)?;
-                if enrolment.site_id != *site_id {
-                    enrolment.grant_index = site.allocate_index()?;
-                    enrolment.site_id = *site_id;
+                if is_other_site {
+                    return site.allocate_index();
                 }
-                enrolment.zones = zones.clone();
-            }
-            RobotAction::Retire | RobotAction::RetireInactive { .. } => {
-                record.status = RobotStatus::Retired;
-                record.enrolment = None;
             }
             RobotAction::RotateKey { key_hash, .. } => {
                 self.check_key_unused(key_hash)?;
-                get_enrolment(record)?.key_hash = *key_hash;
+                enrolment?;
             }
-            RobotAction::SetLabels { labels, .. } => get_enrolment(record)?.labels = labels.clone(),
+            RobotAction::SetLabels { .. } => {
+                enrolment?;
+            }
+            _ => {}
         }
-        Ok(())
+        Ok(enrolment.map_or(GrantIndex(0), |enrolment| enrolment.grant_index))
     }
 
     /// Stores `record`, and brings the sites and the key index in line with it.
@@ -359,8 +354,4 @@ fn check_precondition(record: &RobotRecord, action: &RobotAction) -> Result<(), 
         }),
         _ => Ok(()),
     }
-}
-
-fn get_enrolment(record: &mut RobotRecord) -> Result<&mut Enrolment, EntryError> {
-    record.enrolment.as_mut().ok_or(EntryError::NotEnrolled)
 }

@@ -105,6 +105,7 @@ impl Command {
                 RulesVersion::V3
             }
             Self::RetireReplicaKeys(_) => RulesVersion::V4,
+            Self::GuardRemoval(_) => RulesVersion::V5,
         }
     }
 

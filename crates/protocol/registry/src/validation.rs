@@ -86,6 +86,15 @@ impl SignedDecision {
                 let key_count = operator_keys.len() + gateway_keys.len();
                 check_range("key count", key_count, 1, DECISION_ENTRY_COUNT_MAX)
             }
+            Command::GuardRemoval(guard) => {
+                let index = guard.withheld_indexes.last().copied().unwrap_or(0);
+                check_range(
+                    "withheld index",
+                    index.into(),
+                    0,
+                    DECISION_ENTRY_COUNT_MAX - 1,
+                )
+            }
             Command::CreateSite(definition) => definition.validate(),
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
             Command::Configure { change, .. } => change.validate(),

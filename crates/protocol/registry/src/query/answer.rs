@@ -32,7 +32,9 @@ impl Registry {
             Query::Configuration => Some(QueryResult::Configuration(self.configuration.clone())),
             Query::Sites { after } => Some(self.list_sites(*after, false)),
             Query::RetiredSites(after) => Some(self.list_sites(*after, true)),
-            Query::Robots(robot_ids) | Query::Revocations(robot_ids)
+            Query::Robots(robot_ids)
+            | Query::Revocations(robot_ids)
+            | Query::RobotDetails(robot_ids)
                 if robot_ids.len() > PAGE_ROBOT_COUNT_MAX =>
             {
                 let cause = format!(
@@ -57,13 +59,9 @@ impl Registry {
                 *limit,
             ))),
             Query::RobotHistory(robot_id) => self.read_robot_history(robot_id, source)?,
-            Query::Revocations(robot_ids) => {
-                let revocations = robot_ids.iter().map(|id| {
-                    let version = self.get_robot(id).map_or(0, |record| record.version);
-                    (version, self.get_revocations(id))
-                });
-                Some(QueryResult::Revocations(revocations.collect()))
-            }
+            Query::Revocations(robot_ids) => Some(self.list_revocations(robot_ids)),
+            Query::RobotDetails(robot_ids) => Some(self.list_robot_details(robot_ids)),
+            Query::SiteRobots(query) => Some(self.list_site_robots(query)),
             Query::GatewayKeys => Some(QueryResult::GatewayKeys {
                 is_required: self.gateway_keys.is_required,
                 records: self.gateway_keys.records.values().cloned().collect(),
@@ -119,6 +117,18 @@ impl Registry {
             }),
             None => Response::Unavailable("replica lacks this part of the audit log".into()),
         })
+    }
+
+    fn list_revocations(&self, robot_ids: &[RobotId]) -> QueryResult {
+        QueryResult::Revocations(collect_response(robot_ids.iter().map(|id| {
+            let version = self.get_robot(id).map_or(0, |record| record.version);
+            (version, self.get_revocations(id))
+        })))
+    }
+
+    fn list_robot_details(&self, robot_ids: &[RobotId]) -> QueryResult {
+        let details = robot_ids.iter().map(|id| self.get_robot_details(id));
+        QueryResult::RobotDetails(collect_response(details))
     }
 
     /// The set has no order, so each page scans all of it.
@@ -254,7 +264,16 @@ impl Registry {
     }
 }
 
-fn create_range_after<T>(cursor: Option<&T>) -> (Bound<&T>, Bound<&T>) {
+/// Collects the first `items` that fit one response.
+fn collect_response<T: borsh::BorshSerialize>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut size = 0;
+    Vec::from_iter(items.take_while(|item| {
+        size += compute_encoded_size(item);
+        size <= crate::RESPONSE_SIZE_MAX - PAGE_SIZE_BYTES
+    }))
+}
+
+pub(super) fn create_range_after<T>(cursor: Option<&T>) -> (Bound<&T>, Bound<&T>) {
     (
         cursor.map_or(Bound::Unbounded, Bound::Excluded),
         Bound::Unbounded,

@@ -4,6 +4,7 @@ mod audit;
 mod authorization;
 mod configuration;
 mod decoding;
+mod facts;
 mod fixture;
 mod growth;
 mod join_tokens;

@@ -198,7 +198,6 @@ fn a_second_entry_cannot_adopt_the_version_of_a_concurrent_removal() {
 }
 
 #[test]
-#[should_panic(expected = "known bug rejected-entry-rejects-later-entries")]
 fn a_rejected_entry_does_not_affect_a_later_entry_for_its_robot() {
     let mut fixture = Fixture::new();
     fixture.enrol_robot("a", "north");
@@ -208,11 +207,6 @@ fn a_rejected_entry_does_not_affect_a_later_entry_for_its_robot() {
     ];
     let outcomes = fixture.apply_changes(ADMINISTRATOR, &changes);
     assert_eq!(outcomes[0], Err(UnknownZone { zone_id: ZoneId(9) }));
-    assert_ne!(
-        outcomes[1],
-        Err(EarlierEntryRejected),
-        "known bug rejected-entry-rejects-later-entries"
-    );
     assert_eq!(outcomes[1], Ok(2));
 }
 

@@ -50,7 +50,10 @@ fn create_action(registry: &Registry, (id, kind, site, zone): Choice) -> RobotAc
             let revocations = registry.get_revocations(&parse_id(id));
             let oldest = revocations.recorded.first();
             oldest
-                .and_then(|oldest| revocations.plan_lift(oldest.digest, expected_version))
+                .map(|oldest| RobotAction::LiftRevocation {
+                    expected_version,
+                    digest: oldest.digest,
+                })
                 .unwrap_or(RobotAction::Revoke)
         }
         _ => RobotAction::Revoke,

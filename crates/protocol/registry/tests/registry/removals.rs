@@ -18,12 +18,19 @@ fn revoke_robots(fixture: &mut Fixture, ids: &[&str]) -> DecisionDigest {
 fn lift_revocation(fixture: &mut Fixture, id: &str, digest: DecisionDigest) -> bool {
     fixture.registry = fixture.restore_registry();
     let version = fixture.registry.get_robot(&parse_id(id)).unwrap().version;
-    if let Some(action) = fixture
-        .registry
-        .get_revocations(&parse_id(id))
-        .plan_lift(digest, version)
-    {
-        assert_eq!(fixture.apply_action(id, action), Ok(version + 1));
+    let lift = LiftRevocation {
+        expected_version: version,
+        digest,
+    };
+    match fixture.apply_action(id, lift) {
+        Err(UnknownRevocation | NotRevoked) => {}
+        Err(LastRevocation) => {
+            let reinstatement = Reinstate {
+                expected_version: version,
+            };
+            assert_eq!(fixture.apply_action(id, reinstatement), Ok(version + 1));
+        }
+        result => assert_eq!(result, Ok(version + 1)),
     }
     fixture.get_granted_zones(id, "north").is_some()
 }

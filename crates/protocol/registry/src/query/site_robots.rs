@@ -1,0 +1,94 @@
+//! Lists the changes of the robots that are or were in one site.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qlease_core::{RobotId, SiteId};
+
+use super::answer::create_range_after;
+use crate::limits::SCANNED_ROBOT_COUNT_MAX;
+use crate::{Labels, QueryResult, Registry, RobotDetails, RobotStatus, SiteRelation};
+
+/// A full page from each of seven replicas takes about 2 s at 0.5 Mbit/s, and delays other reads so long.
+const PAGE_ROW_COUNT_MAX: usize = 200;
+
+/// Selects one page of [`SiteRobot`]s in ID order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SiteRobotQuery {
+    /// The site.
+    pub site_id: SiteId,
+    /// Only robots that have changed after this audit log sequence.
+    pub after_sequence: u64,
+    /// Whether to list the site's revoked robots, or all the others.
+    pub is_revoked_member: bool,
+    /// The cursor that the previous page ended with.
+    pub cursor: Option<RobotId>,
+}
+
+/// A robot as one site sees it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SiteRobot {
+    /// The robot's version.
+    pub version: u64,
+    /// Its status.
+    pub status: RobotStatus,
+    /// `None` if that depends on changes which its facts omit. Such a robot is listed unless it is active.
+    pub relation: Option<SiteRelation>,
+    /// Its last labels. Empty unless it has a known relation to the site.
+    pub labels: Labels,
+}
+
+impl SiteRobot {
+    /// Describes the robot with `details` for `site_id`.
+    pub fn from_details(details: &RobotDetails, site_id: SiteId) -> Self {
+        let relation = Some(details.get_site_relation(site_id)).filter(|relation| {
+            *relation != SiteRelation::Unrelated || details.facts.omitted_sequence == 0
+        });
+        // A robot that was retired under earlier rules has no former site, and so no relation.
+        let labels = details
+            .get_last_labels()
+            .filter(|_| relation.is_some_and(|relation| relation != SiteRelation::Unrelated));
+        Self {
+            version: details.record.version,
+            status: details.record.status,
+            relation,
+            labels: labels.cloned().unwrap_or_default(),
+        }
+    }
+}
+
+impl Registry {
+    pub(super) fn list_site_robots(&self, query: &SiteRobotQuery) -> QueryResult {
+        let mut remaining = self
+            .robots
+            .range::<RobotId, _>(create_range_after(query.cursor.as_ref()));
+        let (mut rows, mut last_id) = (Vec::new(), None);
+        for (robot_id, record) in remaining.by_ref().take(SCANNED_ROBOT_COUNT_MAX) {
+            last_id = Some(robot_id);
+            let is_member = record.get_site_id() == Some(query.site_id);
+            let may_be_related = || {
+                let facts = self.get_robot_facts(robot_id, record);
+                facts
+                    .former_sites
+                    .iter()
+                    .any(|site| site.site_id == query.site_id)
+                    || facts.omitted_sequence > 0 && record.status != RobotStatus::Active
+            };
+            if record.last_sequence > query.after_sequence
+                && query.is_revoked_member == (is_member && record.status == RobotStatus::Revoked)
+                && (is_member || record.version > 1 && may_be_related())
+            {
+                let details = self.get_robot_details(robot_id);
+                rows.push((
+                    robot_id.clone(),
+                    SiteRobot::from_details(&details, query.site_id),
+                ));
+            }
+            if rows.len() == PAGE_ROW_COUNT_MAX {
+                break;
+            }
+        }
+        QueryResult::SiteRobots {
+            robots: rows,
+            next_cursor: remaining.next().and(last_id.cloned()),
+        }
+    }
+}
