@@ -1,4 +1,5 @@
 # An example. Each target is the monitoring_address of one server.
+# For certificates of a private authority, add `tls_config: { ca_file: FILE }` to each job.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -8,6 +9,8 @@ rule_files:
 
 scrape_configs:
   - job_name: qlease-replica
+    scheme: https
+    authorization: { credentials_file: qlease.token }
     static_configs:
       - targets:
           - replica-0.example:7401
@@ -18,6 +21,8 @@ scrape_configs:
           - replica-5.example:7401
           - replica-6.example:7401
   - job_name: qlease-gateway
+    scheme: https
+    authorization: { credentials_file: qlease.token }
     static_configs:
       - targets: [north-a.example:7501, north-b.example:7501]
         labels: { site: north }

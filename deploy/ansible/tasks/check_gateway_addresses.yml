@@ -21,10 +21,6 @@
     quiet: true
   vars:
     qlease_published: "{{ (qlease_known_addresses.stdout | from_json).get(qlease_gateway.site, []) }}"
-    qlease_monitoring_list: "{{ ([inventory_hostname] + qlease_gateway.other_hosts) | map('extract', hostvars, ['qlease_gateway', 'monitoring_address']) }}"
-    qlease_hosts: "{{ qlease_monitoring_list | map('regex_replace', ':[0-9]+$', '') | list }}"
-    # The monitoring port follows the gateway's.
-    qlease_address_text: >-
-      {% for address in qlease_monitoring_list %}{{ qlease_hosts[loop.index0] }}:{{ address.split(':')[-1] | int - 1 }} {% endfor %}
-    qlease_addresses: "{{ qlease_address_text.split() }}"
+    qlease_addresses: "{{ ([inventory_hostname] + qlease_gateway.other_hosts) | map('extract', hostvars, ['qlease_gateway', 'address']) | list }}"
+    qlease_hosts: "{{ qlease_addresses | map('regex_replace', ':[0-9]+$', '') | list }}"
   when: not ansible_check_mode

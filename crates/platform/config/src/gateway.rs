@@ -33,6 +33,8 @@ pub struct GatewayConfig {
     pub state_directory: Option<PathBuf>,
     /// The HTTP address of the metrics and health endpoints. Without it, none is served.
     pub monitoring_address: Option<SocketAddr>,
+    /// Without this table, `monitoring_address` answers everybody who reaches it, in plain HTTP.
+    pub monitoring_tls: Option<crate::MonitoringTlsConfig>,
     /// How robots' datagrams are received and sent.
     #[serde(default)]
     pub udp: UdpConfig,
@@ -139,6 +141,11 @@ impl ConfigFile for GatewayConfig {
         let mut paths = vec![&mut self.trust_bundle_file];
         paths.extend(&mut self.key_file);
         paths.extend(&mut self.state_directory);
+        paths.extend(
+            self.monitoring_tls
+                .iter_mut()
+                .flat_map(|tls| tls.get_paths_mut()),
+        );
         paths
     }
 

@@ -10,6 +10,7 @@ pub mod gateway;
 pub mod gateway_key;
 pub mod join_token;
 pub mod keys;
+pub mod monitoring;
 pub mod operator;
 mod operator_files;
 pub mod output;
@@ -21,6 +22,7 @@ pub use file::{ConfigError, ConfigFile, FileAccess, read_file, read_toml, write_
 pub use gateway::{GatewayConfig, UdpConfig};
 pub use join_token::JoinTokenFile;
 pub use keys::{read_public_key, read_replica_keys, read_signing_key, write_signing_key};
+pub use monitoring::MonitoringTlsConfig;
 pub use operator::OperatorConfig;
 pub use operator_files::OperatorFiles;
 pub use output::{OutputFile, OutputKind, resolve_output_file, write_output_file};

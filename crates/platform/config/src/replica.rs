@@ -33,6 +33,8 @@ pub struct ReplicaConfig {
     pub attestation_key_file: PathBuf,
     /// The HTTP address of the metrics and health endpoints. Without it, none is served.
     pub monitoring_address: Option<SocketAddr>,
+    /// Without this table, `monitoring_address` answers everybody who reaches it, in plain HTTP.
+    pub monitoring_tls: Option<crate::MonitoringTlsConfig>,
     /// How the replica attests.
     #[serde(default)]
     pub attestation: AttestationConfig,
@@ -69,12 +71,18 @@ impl ReplicaConfig {
 
 impl ConfigFile for ReplicaConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
-        vec![
+        let mut paths = vec![
             &mut self.data_directory,
             &mut self.trust_bundle_file,
             &mut self.identity_key_file,
             &mut self.attestation_key_file,
-        ]
+        ];
+        paths.extend(
+            self.monitoring_tls
+                .iter_mut()
+                .flat_map(|tls| tls.get_paths_mut()),
+        );
+        paths
     }
 
     fn validate(&self) -> Result<(), String> {

@@ -10,9 +10,12 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
+use qlease_config::MonitoringTlsConfig;
+use qlease_net::accept_sockets;
 use tokio::net::TcpListener;
 
 use crate::serve_http;
+use crate::tls::{Credentials, serve_guarded_connection};
 
 /// Each scraper and health probe needs one connection.
 const CONNECTION_COUNT_MAX: usize = 64;
@@ -23,6 +26,7 @@ const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.
 /// address. `/readyz` answers 503 with the error of `check_readiness`.
 pub async fn spawn_monitoring_server(
     address: SocketAddr,
+    tls: Option<MonitoringTlsConfig>,
     registry: Registry,
     check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
 ) -> io::Result<SocketAddr> {
@@ -48,6 +52,22 @@ pub async fn spawn_monitoring_server(
         )
     })?;
     let bound_address = listener.local_addr()?;
-    tokio::spawn(serve_http(listener, router, CONNECTION_COUNT_MAX));
+    let Some(tls) = tls else {
+        tokio::spawn(serve_http(listener, router, CONNECTION_COUNT_MAX));
+        return Ok(bound_address);
+    };
+    Credentials::load(&tls).map_err(io::Error::other)?;
+    tokio::spawn(accept_sockets(
+        listener,
+        CONNECTION_COUNT_MAX,
+        move |socket, peer_address| {
+            let connection = serve_guarded_connection(socket, router.clone(), tls.clone());
+            async move {
+                if let Err(error) = connection.await {
+                    tracing::debug!(%peer_address, %error, "closed a monitoring connection");
+                }
+            }
+        },
+    ));
     Ok(bound_address)
 }

@@ -7,33 +7,32 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use qlease_net::accept_sockets;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 
 /// The time in which a connection must deliver the header of its request.
-const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Serves `router` until the future is dropped. Beyond `connection_count_max` connections, the host
 /// with the most loses its oldest.
-///
-/// Each response announces that it ends its connection. Closing an idle connection later would race
-/// with the client's next request, and most clients do not repeat a POST request.
 pub async fn serve_http(listener: TcpListener, router: Router, connection_count_max: usize) {
-    accept_sockets(listener, connection_count_max, |socket, peer_address| {
-        let connection = http1::Builder::new()
-            .keep_alive(false)
-            .timer(TokioTimer::new())
-            .header_read_timeout(REQUEST_HEADER_TIMEOUT)
-            .serve_connection(
-                TokioIo::new(socket),
-                TowerToHyperService::new(router.clone()),
-            );
-        async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%peer_address, %error, "closed an HTTP connection");
-            }
-        }
+    accept_sockets(listener, connection_count_max, |socket, _| {
+        serve_connection(socket, router.clone())
     })
     .await
+}
+
+/// Serves one request. Its response announces that it ends the connection. Closing an idle connection
+/// later would race with the client's next request, and most clients do not repeat a POST request.
+pub(crate) async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+    let connection = http1::Builder::new()
+        .keep_alive(false)
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_HEADER_TIMEOUT)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    if let Err(error) = connection.await {
+        tracing::debug!(%error, "closed an HTTP connection");
+    }
 }
 
 #[cfg(test)]

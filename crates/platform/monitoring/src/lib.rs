@@ -4,9 +4,11 @@ mod endpoints;
 mod http;
 mod logging;
 mod shutdown;
+mod tls;
 
 pub use endpoints::spawn_monitoring_server;
 pub use http::serve_http;
 pub use logging::{LogArguments, LogGuard};
 pub use prometheus_client;
 pub use shutdown::listen_for_shutdown;
+pub use tls::has_bearer_token;

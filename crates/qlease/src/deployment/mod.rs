@@ -27,6 +27,8 @@ pub struct Deployment {
     listen_ip: Option<IpAddr>,
     #[serde(default)]
     time_servers: Vec<Host>,
+    /// Its paths are those on each server.
+    monitoring_tls: Option<qlease_config::MonitoringTlsConfig>,
     replicas: Vec<Replica>,
     #[serde(default)]
     pub sites: Vec<Site>,
@@ -115,6 +117,16 @@ impl Host {
 }
 
 impl Deployment {
+    /// Returns where the server at `port` of `host` listens for monitoring. That is loopback, unless
+    /// other hosts need a token.
+    fn get_monitoring_listen_address(&self, host: &Host, port: u16) -> SocketAddr {
+        let mut address = get_local_monitoring_address(port);
+        if self.monitoring_tls.is_some() {
+            address.set_ip(self.get_listen_ip(host));
+        }
+        address
+    }
+
     fn get_listen_ip(&self, host: &Host) -> IpAddr {
         self.listen_ip.unwrap_or(match host.0.parse::<Ipv6Addr>() {
             Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
@@ -142,6 +154,10 @@ impl ConfigFile for Deployment {
     fn validate(&self) -> Result<(), String> {
         self.check_values().map_err(|error| format!("{error:#}"))
     }
+}
+
+fn get_local_monitoring_address(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, get_monitoring_port(port)).into()
 }
 
 fn get_monitoring_port(port: u16) -> u16 {

@@ -10,7 +10,7 @@ use qlease_config::{
 use qlease_core::ReplicaId;
 use serde_json::{Map, Value, json};
 
-use super::{Deployment, Gateway, Host, get_monitoring_port};
+use super::{Deployment, Gateway, Host, get_local_monitoring_address, get_monitoring_port};
 
 const TRUST_BUNDLE_FILE_NAME: &str = "trust-bundle.toml";
 const REPLICA_KEY_DIRECTORY: &str = "/var/lib/qlease/keys";
@@ -50,7 +50,10 @@ impl Deployment {
                 trust_bundle_file: Path::new("/etc/qlease").join(TRUST_BUNDLE_FILE_NAME),
                 identity_key_file: Path::new(REPLICA_KEY_DIRECTORY).join("identity.key"),
                 attestation_key_file: Path::new(REPLICA_KEY_DIRECTORY).join("attestation.key"),
-                monitoring_address: Some(create_address(get_monitoring_port(replica.port))),
+                monitoring_address: Some(
+                    self.get_monitoring_listen_address(&replica.host, replica.port),
+                ),
+                monitoring_tls: self.monitoring_tls.clone(),
                 attestation: AttestationConfig::default(),
             };
             let path = directory.join(&replica.host.0).join("replica.toml");
@@ -67,7 +70,10 @@ impl Deployment {
                     trust_bundle_file: Path::new("/etc/qlease").join(TRUST_BUNDLE_FILE_NAME),
                     key_file: Some(Path::new(&get_key_directory(gateway)).join("gateway.key")),
                     state_directory: None,
-                    monitoring_address: Some(create_address(get_monitoring_port(gateway.port))),
+                    monitoring_address: Some(
+                        self.get_monitoring_listen_address(&gateway.host, gateway.port),
+                    ),
+                    monitoring_tls: self.monitoring_tls.clone(),
                     udp: UdpConfig::default(),
                 };
                 let path = directory.join(&gateway.host.0).join("gateway.toml");
@@ -125,7 +131,7 @@ impl Deployment {
             let variables = json!({ "qlease_replica": {
                 "id": id,
                 "key_directory": REPLICA_KEY_DIRECTORY,
-                "monitoring_address": get_monitoring_address(&replica.host, replica.port),
+                "monitoring_address": get_local_monitoring_address(replica.port),
             }});
             replicas.insert(replica.host.0.clone(), variables);
         }
@@ -134,8 +140,9 @@ impl Deployment {
                 let hosts = site.gateways.iter().map(|other| &other.host);
                 let variables = json!({ "qlease_gateway": {
                     "site": site.name,
+                    "address": gateway.host.get_address(gateway.port),
                     "key_directory": get_key_directory(gateway),
-                    "monitoring_address": get_monitoring_address(&gateway.host, gateway.port),
+                    "monitoring_address": get_local_monitoring_address(gateway.port),
                     "other_hosts": Vec::from_iter(hosts.filter(|host| **host != gateway.host)),
                 }});
                 gateways.insert(gateway.host.0.clone(), variables);

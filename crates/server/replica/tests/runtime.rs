@@ -213,6 +213,7 @@ fn create_cluster(directory: &Path, operator_key: &SigningKey) -> (Genesis, Vec<
             identity_key_file: directory.join(IDENTITY_KEY_FILE_NAME),
             attestation_key_file: directory.join(ATTESTATION_KEY_FILE_NAME),
             monitoring_address: None,
+            monitoring_tls: None,
             attestation: AttestationConfig::default(),
         }
     });

@@ -57,6 +57,7 @@ impl LocalCluster {
                     identity_key_file: key_directory.join(IDENTITY_KEY_FILE_NAME),
                     attestation_key_file: key_directory.join(ATTESTATION_KEY_FILE_NAME),
                     monitoring_address,
+                    monitoring_tls: None,
                     attestation: Default::default(),
                 };
                 self.write_with_overrides(node, &config, &self.spec.replica_overrides)
@@ -69,6 +70,7 @@ impl LocalCluster {
                     replica_addresses,
                     trust_bundle_file,
                     monitoring_address,
+                    monitoring_tls: None,
                     key_file: Some(
                         self.layout
                             .get_node_directory(node)

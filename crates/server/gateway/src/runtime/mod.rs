@@ -214,9 +214,12 @@ impl Server {
             tasks.spawn(robot_metrics.update_counts(shared.clone(), identity.clone()));
             tasks.spawn(metrics::sample_certificate_ages(shared.clone()));
             let (shared, recovery) = (shared.clone(), Mutex::new(SessionRecovery::default()));
-            spawn_monitoring_server(address, registry, move || {
-                recovery.lock().check_readiness(&shared)
-            })
+            spawn_monitoring_server(
+                address,
+                config.monitoring_tls.clone(),
+                registry,
+                move || recovery.lock().check_readiness(&shared),
+            )
             .await?;
         }
 

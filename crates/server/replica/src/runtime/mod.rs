@@ -100,9 +100,12 @@ pub async fn run_until(
     };
     if let Some(address) = config.monitoring_address {
         let metrics = context.metrics.clone();
-        spawn_monitoring_server(address, metrics.create_registry(), move || {
-            metrics.check_readiness()
-        })
+        spawn_monitoring_server(
+            address,
+            config.monitoring_tls.clone(),
+            metrics.create_registry(),
+            move || metrics.check_readiness(),
+        )
         .await?;
     }
     tracing::info!(id = %config.id, address = %local_address, "replica is listening");
