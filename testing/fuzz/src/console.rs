@@ -33,9 +33,12 @@ static SERVER: LazyLock<Server> = LazyLock::new(|| {
         Console::start_with_client(
             client,
             Default::default(),
-            0,
+            qlease_console::LocalAddress::Port(0),
             AccessToken::generate(),
-            Some(origin),
+            Some(qlease_console::ProxyOptions {
+                origin,
+                sign_in_address: qlease_console::LocalAddress::Socket("/dev/null".into()),
+            }),
         )
         .await
         .unwrap()
@@ -109,7 +112,7 @@ fn send_request(input: &[u8], token: &str) -> u16 {
         body,
     ]
     .concat();
-    let mut stream = TcpStream::connect(SERVER.console.get_address()).unwrap();
+    let mut stream = TcpStream::connect(SERVER.console.get_address().to_string()).unwrap();
     stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     stream.write_all(&request).unwrap();
     let mut prefix = *b"HTTP/1.1 000";

@@ -129,11 +129,11 @@ async function sendRequest(path, options) {
     .json()
     .catch(() => ({}));
   if (result.code === "invalid_token") throw new TokenError("This browser lacks the console's token.");
+  if (response.status === 401) throw new Error("Your session has ended. Reload the page to sign in again.");
   if (result.code === "not_found") throw new NotFoundError(result.message);
   if (result.code) throw new Error(result.message);
   // A rejected or timed-out change has an error status, but its body is the result.
   if (result.state) return response;
-  if (response.status === 401) throw new Error("Your session has ended. Reload the page to sign in again.");
   throw new Error(`The proxy answered with status ${response.status}.`);
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::header::{
-    AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, HOST, ORIGIN, X_CONTENT_TYPE_OPTIONS,
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, HOST, ORIGIN, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::uri::Authority;
 use axum::middleware::Next;
@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use qlease_config::keys::check_private_access;
 use qlease_config::{ConfigError, FileAccess, read_file, write_file};
 use qlease_core::signing_key::generate_random_bytes;
-use subtle::ConstantTimeEq;
+use qlease_monitoring::has_bearer_token;
 
 use crate::error::ApiError;
 
@@ -100,12 +100,7 @@ pub(crate) async fn require_token(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let presented = request
-        .headers()
-        .get(AUTHORIZATION)
-        .map(|value| value.as_bytes().to_ascii_lowercase());
-    let expected = format!("bearer {}", token.0);
-    if !presented.is_some_and(|presented| presented.ct_eq(expected.as_bytes()).into()) {
+    if !has_bearer_token(request.headers(), token.0.as_bytes()) {
         return Err(ApiError::InvalidToken);
     }
     Ok(next.run(request).await)

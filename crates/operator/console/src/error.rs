@@ -15,8 +15,11 @@ const QUERY_ERROR_PREFIX: &str = "Failed to deserialize query string: ";
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes its variant and fields")]
 pub enum ConsoleError {
-    #[error("cannot listen on loopback port {port}: {cause}")]
-    Bind { port: u16, cause: std::io::Error },
+    #[error("cannot listen on {address}: {cause}")]
+    Bind {
+        address: crate::LocalAddress,
+        cause: std::io::Error,
+    },
     #[error("public URL is {0:?}, expected https://HOST or https://HOST:PORT without a path")]
     InvalidPublicUrl(String),
     #[error("a shared console needs the key of a responder or viewer, but this key can add trust")]
@@ -36,7 +39,7 @@ pub(crate) enum ApiError {
     #[error("bearer token is missing or wrong; open the URL that `qlease console` printed")]
     InvalidToken,
     #[error(
-        "expected one X-Forwarded-Email header from the proxy, with a name without white space"
+        "expected a current session, or one X-Forwarded-Email header from the proxy with a name without white space"
     )]
     MissingPerson,
     #[error(

@@ -1,19 +1,29 @@
-//! Access to a shared console. The proxy holds the token, and names the person whom it signed in.
+//! Access to a shared console. The proxy holds the token. It names the person whom it signed in, or
+//! leaves that to the session cookie.
 
 use std::str::FromStr;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::header::ORIGIN;
+use axum::http::header::{ORIGIN, SET_COOKIE};
 use axum::http::uri::Authority;
 use axum::middleware::Next;
-use axum::response::Response;
-use qlease_registry::Person;
+use axum::response::{IntoResponse, Redirect, Response};
 
-use crate::ConsoleError;
 use crate::error::ApiError;
+use crate::sessions::{PERSON_HEADER, SessionTable, read_person};
+use crate::{ConsoleError, LocalAddress};
 
-const PERSON_HEADER: &str = "x-forwarded-email";
+const SIGN_IN_PATH: &str = "/oauth2/start";
+
+/// The programs in front of a shared console.
+#[derive(Clone, Debug)]
+pub struct ProxyOptions {
+    /// Where browsers reach the proxy.
+    pub origin: PublicOrigin,
+    /// Where the console reaches oauth2-proxy.
+    pub sign_in_address: LocalAddress,
+}
 
 /// The origin at which browsers reach the proxy, in the form of an `Origin` header.
 #[derive(Clone, Debug)]
@@ -33,12 +43,12 @@ impl FromStr for PublicOrigin {
     }
 }
 
-/// Adds the [`Person`] to a request whose token has been checked.
+/// Adds the [`Person`](qlease_registry::Person) to a request whose token has been checked.
 ///
 /// The proxy adds the token to whatever request has its session cookie, including one that another
 /// site caused. So a write must name the console's origin, and other sites may only link to a page.
 pub(crate) async fn require_person(
-    State(expected_origin): State<PublicOrigin>,
+    State((expected_origin, sessions)): State<(PublicOrigin, Arc<SessionTable>)>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
@@ -54,14 +64,26 @@ pub(crate) async fn require_person(
     if !is_origin_valid || is_cross_origin && request.uri().path() != "/" {
         return Err(ApiError::ForeignOrigin);
     }
-    let [value] = Vec::from_iter(headers.get_all(PERSON_HEADER))[..] else {
-        return Err(ApiError::MissingPerson);
+    let (person, new_cookies) = if headers.contains_key(PERSON_HEADER) {
+        (
+            Some(read_person(headers).ok_or(ApiError::MissingPerson)?),
+            Vec::new(),
+        )
+    } else {
+        sessions.find_person(headers).await
     };
-    let person = str::from_utf8(value.as_bytes())
-        .ok()
-        .and_then(|text| text.parse::<Person>().ok());
-    request
-        .extensions_mut()
-        .insert(person.ok_or(ApiError::MissingPerson)?);
-    Ok(next.run(request).await)
+    let mut response = match person {
+        Some(person) => {
+            request.extensions_mut().insert(person);
+            next.run(request).await
+        }
+        None if request.uri().path() == "/" => {
+            let redirect = Redirect::to(SIGN_IN_PATH);
+            (axum::http::StatusCode::FOUND, redirect).into_response()
+        }
+        None => ApiError::MissingPerson.into_response(),
+    };
+    let cookie_headers = new_cookies.into_iter().map(|value| (SET_COOKIE, value));
+    response.headers_mut().extend(cookie_headers);
+    Ok(response)
 }

@@ -1,7 +1,6 @@
 //! Starts the console's tasks and serves HTTP.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use axum::Router;
@@ -9,8 +8,6 @@ use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::get;
 use qlease_client::{Client, ClientOptions};
 use qlease_config::{HostAddress, OperatorConfig};
-use qlease_monitoring::serve_http;
-use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -21,15 +18,13 @@ use crate::monitor::{Monitor, POLL_INTERVAL, poll_disks, poll_feed_warnings};
 use crate::operation::{OperationTable, resend_kept_changes};
 use crate::proxy::require_person;
 use crate::registry_cache::{RegistryCache, follow_registry};
-use crate::{AccessToken, ConsoleError, PublicOrigin};
-
-/// Allows for a script that sends an incident's revocations at once, each on its own connection.
-const CONNECTION_COUNT_MAX: usize = 2048;
+use crate::sessions::SessionTable;
+use crate::{AccessToken, ConsoleError, LocalAddress, ProxyOptions};
 
 /// A running console. Dropping it stops it.
 #[derive(Debug)]
 pub struct Console {
-    address: SocketAddr,
+    address: LocalAddress,
     token: AccessToken,
     _tasks: JoinSet<()>,
 }
@@ -42,37 +37,43 @@ impl Console {
         token: AccessToken,
     ) -> Result<Self, ConsoleError> {
         let client = Client::connect(ClientOptions::from_config_for_removals(config)?)?;
-        Self::start_with_client(client, config.gateways.clone(), port, token, None).await
+        Self::start_with_client(
+            client,
+            config.gateways.clone(),
+            LocalAddress::Port(port),
+            token,
+            None,
+        )
+        .await
     }
 
-    /// Serves only the proxy at `origin`, which presents `token`. Fails unless a quorum confirms that
+    /// Serves only the proxy, which presents `token`. Fails unless a quorum confirms that
     /// the key cannot add trust.
     pub async fn start_shared(
         config: &OperatorConfig,
-        port: u16,
+        address: LocalAddress,
         token: AccessToken,
-        origin: PublicOrigin,
+        proxy: ProxyOptions,
     ) -> Result<Self, ConsoleError> {
         let client = Client::connect(ClientOptions::from_config_for_removals(config)?)?;
         if client.get_role().await?.can_add_trust() {
             return Err(ConsoleError::PrivilegedKey);
         }
-        Self::start_with_client(client, config.gateways.clone(), port, token, Some(origin)).await
+        Self::start_with_client(client, config.gateways.clone(), address, token, Some(proxy)).await
     }
 
-    /// Serves with `client`, whatever its role, and only the proxy if there is a `public_origin`.
+    /// Serves with `client`, whatever its role, and only the proxy if there is one.
     pub async fn start_with_client(
         client: Client,
         gateways: BTreeMap<String, Vec<HostAddress>>,
-        port: u16,
+        mut address: LocalAddress,
         token: AccessToken,
-        public_origin: Option<PublicOrigin>,
+        proxy: Option<ProxyOptions>,
     ) -> Result<Self, ConsoleError> {
-        let describe_error = |cause| ConsoleError::Bind { port, cause };
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
-            .await
-            .map_err(describe_error)?;
-        let address = listener.local_addr().map_err(describe_error)?;
+        let listener = address.bind().await.map_err(|cause| ConsoleError::Bind {
+            address: address.clone(),
+            cause,
+        })?;
         let mut tasks = JoinSet::new();
         tasks.spawn(prefetch_role(client.clone()));
         let (registry_sender, mut registry) = watch::channel(RegistryCache::default());
@@ -103,9 +104,9 @@ impl Console {
             disks,
             restore_detector: Default::default(),
         });
-        let router = create_router(state, token.clone(), public_origin);
+        let router = create_router(state, token.clone(), proxy);
         tasks.spawn(monitor.poll_cluster(snapshot_sender));
-        tasks.spawn(serve_http(listener, router, CONNECTION_COUNT_MAX));
+        tasks.spawn(listener.serve_http(router));
         Ok(Self {
             address,
             token,
@@ -114,8 +115,8 @@ impl Console {
     }
 
     /// Returns the address on which the console listens.
-    pub fn get_address(&self) -> SocketAddr {
-        self.address
+    pub fn get_address(&self) -> &LocalAddress {
+        &self.address
     }
 
     /// Returns the URL to open. The token is in the fragment, which a browser does not send.
@@ -125,20 +126,19 @@ impl Console {
 }
 
 /// The layer that is added last runs first.
-fn create_router(
-    state: Arc<ApiState>,
-    token: AccessToken,
-    public_origin: Option<PublicOrigin>,
-) -> Router {
+fn create_router(state: Arc<ApiState>, token: AccessToken, proxy: Option<ProxyOptions>) -> Router {
     let (api, token_check) = (
         create_api_router(state),
         from_fn_with_state(token, require_token),
     );
     let pages = Router::new().fallback(get(get_asset));
-    let router = match public_origin {
-        Some(origin) => pages
+    let router = match proxy {
+        Some(proxy) => pages
             .nest("/api/v1", api)
-            .layer(from_fn_with_state(origin, require_person))
+            .layer(from_fn_with_state(
+                (proxy.origin, SessionTable::new(proxy.sign_in_address)),
+                require_person,
+            ))
             .layer(token_check),
         None => pages
             .nest("/api/v1", api.layer(token_check))

@@ -56,7 +56,7 @@ impl TestConsole {
         let request_line = format!("{route} HTTP/1.1");
         let lines = [&[&request_line, "Connection: close"], headers].concat();
         let request = lines.join("\r\n") + "\r\n\r\n";
-        let mut stream = TcpStream::connect(self.console.get_address())
+        let mut stream = TcpStream::connect(self.console.get_address().to_string())
             .await
             .unwrap();
         stream.write_all(request.as_bytes()).await.unwrap();

@@ -19,7 +19,7 @@ async function startProcess(args, lastText, commandPrefix = []) {
     if (line.includes(lastText)) break;
   }
   child.stdout.resume();
-  const [url, origin, token] = output.match(/(http:\/\/[\d.:]+)(?:\/#token=(\w+))?/);
+  const [url, origin, token] = output.match(/(http:\/\/[\d.:]+|unix:\S+)(?:\/#token=(\w+))?/);
   return { child, url, origin, token };
 }
 

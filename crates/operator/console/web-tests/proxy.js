@@ -3,8 +3,10 @@
 import { execFileSync, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join, resolve } from "node:path";
+import { parseEnv } from "node:util";
 
 import { OAuth2Server } from "oauth2-mock-server";
 
@@ -27,6 +29,12 @@ export function adaptCaddyFile() {
   return JSON.parse(execFileSync("caddy", ["adapt", "--config", CADDY_FILE], { encoding: "utf8" }));
 }
 
+/** Returns the variables of sockets.env, with the sockets in `directory`. */
+export function readSocketVariables(directory) {
+  const text = readFileSync(join(CONFIG_DIRECTORY, "sockets.env"), "utf8");
+  return parseEnv(text.replaceAll("/run/qlease-console", directory));
+}
+
 export async function findFreeAddress() {
   const server = createServer().listen(0, "127.0.0.1");
   await once(server, "listening");
@@ -35,8 +43,8 @@ export async function findFreeAddress() {
   return `127.0.0.1:${port}`;
 }
 
-/** The provider signs every browser in as `account.email`, and issues no token if `account.isDisabled`. Returns a function that stops all three. */
-export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, account }) {
+/** The provider signs every browser in as `account.email`, and issues no token if `account.isDisabled`. Returns functions that stop it, or all three. */
+export async function startProxy({ directory, publicUrl, tokenFile, account }) {
   const provider = new OAuth2Server();
   await provider.issuer.keys.generate("RS256");
   provider.service.on("beforeTokenSigning", ({ payload }) =>
@@ -49,9 +57,18 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
     }),
   );
   let isRefreshAllowed = false;
-  const accessTokens = new Set();
+  const [accessTokens, refreshTokens] = [new Set(), new Set()];
   provider.service.on("beforeResponse", (response, request) => {
-    if (request.body.grant_type === "refresh_token") account.refreshCount++;
+    // Like Auth0, the provider rotates refresh tokens, and ends the session if one is used twice.
+    const isRefresh = request.body.grant_type === "refresh_token";
+    if (isRefresh) account.refreshCount++;
+    if (isRefresh && !refreshTokens.delete(request.body.refresh_token)) {
+      account.reuseCount++;
+      accessTokens.clear();
+      return Object.assign(response, { statusCode: 400, body: { error: "invalid_grant" } });
+    }
+    if (!account.isDisabled) refreshTokens.add(response.body.refresh_token);
+    else if (isRefresh) refreshTokens.add(request.body.refresh_token);
     accessTokens.add(`Bearer ${response.body.access_token}`);
     // OpenID Connect Core, section 11, lets a provider withhold the refresh token without this scope.
     if (!isRefreshAllowed) delete response.body.refresh_token;
@@ -60,6 +77,7 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
   // Like Keycloak, the provider refuses the access token of a disabled account.
   provider.service.on("beforeUserinfo", (response, request) => {
     account.userinfoHeaders = request.headers;
+    account.userinfoCount++;
     const isValid = !account.isDisabled && accessTokens.has(request.headers.authorization);
     response.statusCode = account.userinfoStatus ?? (isValid ? 200 : 401);
   });
@@ -71,20 +89,15 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
       url.searchParams.set("error", "invalid_scope");
   });
   await provider.start(0, "127.0.0.1");
-  const proxyAddress = await findFreeAddress();
-  const checkUrl = new URL(`http://${await findFreeAddress()}`);
   const env = {
     PATH: process.env.PATH,
     HOME: directory,
     QLEASE_CADDY_OPTIONS: CADDY_OPTIONS.join("\n"),
     QLEASE_CONSOLE_URL: publicUrl,
     QLEASE_TOKEN_FILE: tokenFile,
-    QLEASE_ACCOUNT_CHECK_PORT: checkUrl.port,
-    QLEASE_CONSOLE_ADDRESS: new URL(consoleUrl).host,
+    ...readSocketVariables(directory),
     QLEASE_USERINFO_ORIGIN: provider.issuer.url,
     QLEASE_USERINFO_TLS_OPTIONS: "",
-    OAUTH2_PROXY_HTTP_ADDRESS: proxyAddress,
-    OAUTH2_PROXY_UPSTREAMS: checkUrl.origin,
     OAUTH2_PROXY_REDIRECT_URL: `${publicUrl}/oauth2/callback`,
     OAUTH2_PROXY_OIDC_ISSUER_URL: provider.issuer.url,
     OAUTH2_PROXY_CLIENT_SECRET: "test",
@@ -94,5 +107,7 @@ export async function startProxy({ directory, publicUrl, consoleUrl, tokenFile, 
     ["oauth2-proxy", "--config", `${CONFIG_DIRECTORY}/oauth2-proxy.cfg`],
     ["caddy", "run", "--config", CADDY_FILE],
   ].map(([program, ...args]) => spawn(program, args, { env, stdio: ["ignore", "ignore", "inherit"] }));
-  return () => Promise.all([...children.map((child) => stopProcess(child)), provider.stop()]);
+  const stopProvider = () => provider.listening && provider.stop();
+  const stopProxy = () => Promise.all([...children.map((child) => stopProcess(child)), stopProvider()]);
+  return { stopProvider, stopProxy };
 }

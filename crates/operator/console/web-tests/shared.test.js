@@ -3,11 +3,13 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { createServer } from "node:http";
+import { createServer, get } from "node:http";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { json } from "node:stream/consumers";
 import { setTimeout } from "node:timers/promises";
 
+import { stopProcess } from "./cluster.js";
 import {
   clickButton,
   clickLink,
@@ -19,15 +21,13 @@ import {
   TIMEOUT_MS,
   waitForText,
 } from "./fixture.js";
-import { adaptCaddyFile, findFreeAddress, startProxy } from "./proxy.js";
+import { adaptCaddyFile, findFreeAddress, readSocketVariables, startProxy } from "./proxy.js";
 
 const EMAIL = "lead@example.com";
-/** How long the Caddyfile waits for the provider. */
-const PROVIDER_TIMEOUT_MS = 1000;
 const FORGED_HEADERS = { "X-Forwarded-Email": "other@example.com", "X-Forwarded-User": "other" };
 
-const account = { email: EMAIL, isDisabled: false, refreshCount: 0 };
-let configFile, consoleUrl, publicUrl, stopProxy, tokenFile;
+const account = { email: EMAIL, isDisabled: false, refreshCount: 0, reuseCount: 0, userinfoCount: 0 };
+let configFile, socketPath, publicUrl, stopProvider, stopProxy, tokenFile;
 
 after(() => stopProxy?.());
 
@@ -37,7 +37,17 @@ const callProxy = (path, data, headers = { Origin: publicUrl }) =>
 const previewChange = async (id, action) =>
   (await callProxy("/operations", { selector: { ids: [id] }, change: { action } })).json();
 const resetAccount = () => Object.assign(account, { isDisabled: false, userinfoStatus: undefined });
+const getStatus = async (path) => (await page.request.get(publicUrl + path, { maxRedirects: 0 })).status();
 const getLastDecision = (id) => cluster.runCommand("audit", "list", "--robot", id).at(-1);
+
+/** Repeats a request until one reaches the provider. */
+async function waitForProviderCheck() {
+  const [deadlineMs, count] = [Date.now() + TIMEOUT_MS, account.userinfoCount];
+  for (await getStatus("/"); account.userinfoCount === count; await getStatus("/")) {
+    assert.ok(Date.now() < deadlineMs, "the console does not ask the provider");
+    await setTimeout(100);
+  }
+}
 
 test(
   "a shared console starts only with a key that cannot add trust",
@@ -47,15 +57,15 @@ test(
     const options = ["--public-url", publicUrl, "--token-file", tokenFile];
     assert.throws(() => cluster.runProgram("console", "--port", "0", ...options), /this key can add trust/);
     configFile = cluster.addOperator("floor-console", "responder", "north");
-    consoleUrl = (await cluster.startConsole(configFile, ...options)).origin;
-    stopProxy = await startProxy({
-      directory: cluster.directory,
-      publicUrl,
-      consoleUrl,
-      tokenFile,
-      account,
-    });
-    while (!(await page.request.get(`${publicUrl}/ping`).catch(() => null))?.ok())
+    const variables = readSocketVariables(cluster.directory);
+    socketPath = variables.QLEASE_CONSOLE_SOCKET;
+    options.push("--socket", socketPath, "--sign-in-socket", variables.QLEASE_SIGN_IN_SOCKET);
+    // The second start finds the socket file that a crash leaves.
+    await stopProcess((await cluster.startConsole(configFile, ...options)).child);
+    await cluster.startConsole(configFile, ...options);
+    const { directory } = cluster;
+    ({ stopProvider, stopProxy } = await startProxy({ directory, publicUrl, tokenFile, account }));
+    while (!((await getStatus("/oauth2/start").catch(() => null)) === 302))
       await setTimeout(100, null, { signal });
   },
 );
@@ -66,15 +76,18 @@ test("Caddy has no admin API, through which a local user could read the token", 
 
 test("a forged identity is refused without a session, and on direct access", async () => {
   assert.equal((await callProxy("/overview", undefined, FORGED_HEADERS)).status(), 401);
-  for (const [headers, expectedCode] of [
-    [FORGED_HEADERS, "invalid_token"],
-    [{ Authorization: `Bearer ${readFileSync(tokenFile)}` }, "missing_person"],
+  const token = { Authorization: `Bearer ${readFileSync(tokenFile)}` };
+  for (const [path, headers, expectedCode] of [
+    ["/", FORGED_HEADERS, "invalid_token"],
+    ["/api/v1/overview", FORGED_HEADERS, "invalid_token"],
+    ["/app.js", token, "missing_person"],
+    ["/api/v1/overview", token, "missing_person"],
+    ["/api/v1/overview", { ...token, Cookie: "__Host-qlease=forged" }, "missing_person"],
   ]) {
-    for (const path of ["/", "/api/v1/overview"]) {
-      const response = await fetch(`${consoleUrl}${path}`, { headers });
-      assert.deepEqual([response.status, (await response.json()).code], [401, expectedCode]);
-    }
+    const [response] = await once(get({ socketPath, path, headers }), "response");
+    assert.deepEqual([response.statusCode, (await json(response)).code], [401, expectedCode]);
   }
+  assert.equal(await getStatus("/"), 302);
 });
 
 test("a person signs in and revokes, and the decision names the person", async () => {
@@ -120,7 +133,8 @@ test("another site cannot use the session", async (context) => {
   await once(server, "listening");
   await page.goto(`http://127.0.0.1:${server.address().port}`);
   const [response] = await Promise.all([page.waitForResponse(/submit$/), clickButton("Send")]);
-  assert.equal(response.status(), 401);
+  assert.equal(response.status(), 403);
+  assert.equal((await response.request().allHeaders()).cookie, undefined);
   assert.equal(
     (await callProxy("/decisions.csv", undefined, { "Sec-Fetch-Site": "same-site" })).status(),
     403,
@@ -172,13 +186,18 @@ test("an open tab signs only as the person whom it shows", async () => {
   assert.equal(getLastDecision("north-0004").person, account.email);
 });
 
-test("an open page renews its identity token", async () => {
+test("an open page and parallel requests renew the tokens without using one twice", async () => {
   await page.goto(`${publicUrl}/oauth2/start`);
-  const deadlineMs = Date.now() + TIMEOUT_MS;
-  while (account.refreshCount === 0) {
+  const [deadlineMs, expectedCount] = [Date.now() + TIMEOUT_MS, account.refreshCount + 1];
+  const cookies = await page.context().cookies();
+  const staleHeaders = { Cookie: cookies.map(({ name, value }) => `${name}=${value}`).join("; ") };
+  while (account.refreshCount < expectedCount) {
     assert.ok(Date.now() < deadlineMs, "the proxy used no refresh token");
-    await page.waitForResponse(/overview$/);
+    await Promise.all(Array.from({ length: 8 }, () => getStatus("/api/v1/overview")));
   }
+  assert.equal((await callProxy("/overview", undefined, staleHeaders)).status(), 200);
+  assert.notDeepEqual(await page.context().cookies(), cookies);
+  assert.equal(account.reuseCount, 0);
 });
 
 test("a disabled account loses its pages and event streams with its identity token", async (context) => {
@@ -208,23 +227,33 @@ test("a disabled account cannot read before its identity token expires", async (
   await page.goto(`${publicUrl}/oauth2/start`);
   await waitForText("Recent changes");
   await page.goto("about:blank");
-  await setTimeout(PROVIDER_TIMEOUT_MS);
-  const getStatus = async (path) => (await page.request.get(publicUrl + path, { maxRedirects: 0 })).status();
-  // Caddy suspends its check if a stall has delayed the provider. The first attempt without either counts.
-  const deadlineMs = Date.now() + TIMEOUT_MS;
-  for (let isAttemptValid = false; !isAttemptValid; await setTimeout(100)) {
-    assert.ok(Date.now() < deadlineMs, "Caddy does not ask the provider");
-    Object.assign(account, { isDisabled: false, userinfoHeaders: undefined });
-    const startTimeMs = performance.now();
+  for (const userinfoStatus of [401, 403, 400]) {
+    account.userinfoStatus = undefined;
+    // The console suspends its check if a stall has delayed the provider.
+    await waitForProviderCheck();
     assert.equal(await getStatus("/"), 200);
-    const isCheckActive = account.userinfoHeaders !== undefined;
-    account.isDisabled = true;
-    const statuses = [await getStatus("/api/v1/decisions"), await getStatus("/")];
-    isAttemptValid = isCheckActive && performance.now() - startTimeMs < PROVIDER_TIMEOUT_MS;
-    if (isAttemptValid) assert.deepEqual(statuses, [401, 302]);
+    account.userinfoStatus = userinfoStatus;
+    assert.deepEqual([await getStatus("/api/v1/decisions"), await getStatus("/")], [401, 302]);
   }
   assert.equal(account.userinfoHeaders.cookie, undefined);
   assert.ok(!JSON.stringify(account.userinfoHeaders).includes(readFileSync(tokenFile, "utf8")));
+});
+
+test("a provider that limits its rate is spared, and readmits no disabled account", async (context) => {
+  context.after(resetAccount);
+  await page.goto(`${publicUrl}/oauth2/start`);
+  await waitForText("Recent changes");
+  await page.goto("about:blank");
+  account.userinfoStatus = 429;
+  await waitForProviderCheck();
+  const count = account.userinfoCount;
+  for (let index = 0; index < 20; index++) assert.equal(await getStatus("/"), 200);
+  assert.ok(account.userinfoCount <= count + 1);
+  for (const userinfoStatus of [401, 429]) {
+    account.userinfoStatus = userinfoStatus;
+    await waitForProviderCheck();
+    assert.equal(await getStatus("/api/v1/decisions"), 401);
+  }
 });
 
 test("a failing provider blocks no revocation", async (context) => {
@@ -236,6 +265,16 @@ test("a failing provider blocks no revocation", async (context) => {
   const { id } = await previewChange("north-0005", "revoke");
   await callProxy(`/operations/${id}/submit`, { reason: "spill" });
   assert.equal(getLastDecision("north-0005").person, account.email);
+});
+
+test("an unreachable provider blocks no revocation", async () => {
+  await page.goto(`${publicUrl}/oauth2/start`);
+  await waitForText("Recent changes");
+  await page.goto("about:blank");
+  await stopProvider();
+  const { id } = await previewChange("north-0006", "revoke");
+  await callProxy(`/operations/${id}/submit`, { reason: "spill" });
+  assert.equal(getLastDecision("north-0006").person, account.email);
 });
 
 test("no page raised an exception", () => assert.deepEqual(pageErrors, []));

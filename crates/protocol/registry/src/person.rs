@@ -16,7 +16,7 @@ const SEPARATOR: &str = "] ";
 const PERSON_SIZE_MAX: usize = 254;
 
 /// An email address or user name. It has no white space, so it cannot contain the separator.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, Serialize)]
 pub struct Person(String);
 
 /// The text is not a [`Person`].

@@ -3,10 +3,13 @@
 use std::path::PathBuf;
 
 use qlease_config::{ConfigFile, OperatorConfig};
-use qlease_console::{AccessToken, Console, PublicOrigin};
+use qlease_console::{AccessToken, Console, LocalAddress, ProxyOptions, PublicOrigin};
 use qlease_monitoring::listen_for_shutdown;
 
 use crate::terminal::print_message;
+
+/// The port of `deploy/console/oauth2-proxy.cfg`.
+const SIGN_IN_PORT: u16 = 4180;
 
 #[derive(clap::Args)]
 pub struct ConsoleArguments {
@@ -19,10 +22,26 @@ pub struct ConsoleArguments {
     /// Keep the access token in this file, which is created if absent, instead of printing a new one
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Serve as a shared console behind an authenticating proxy at this address. The proxy sends the
-    /// token, and the signed-in person in X-Forwarded-Email. Needs the key of a responder or viewer
+    /// Serve as a shared console behind a proxy at this address, which sends the token. Needs the key
+    /// of a responder or viewer
     #[arg(long, value_name = "https://HOST", requires = "token_file")]
     public_url: Option<PublicOrigin>,
+    /// As a shared console, listen on this Unix socket instead of the port
+    #[arg(
+        long,
+        env = "QLEASE_CONSOLE_SOCKET",
+        value_name = "FILE",
+        requires = "public_url"
+    )]
+    socket: Option<PathBuf>,
+    /// The Unix socket of oauth2-proxy, which checks sessions [default: loopback port 4180]
+    #[arg(
+        long,
+        env = "QLEASE_SIGN_IN_SOCKET",
+        value_name = "FILE",
+        requires = "public_url"
+    )]
+    sign_in_socket: Option<PathBuf>,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -34,10 +53,25 @@ pub async fn run_command(arguments: &ConsoleArguments) -> anyhow::Result<()> {
         None => AccessToken::generate(),
     };
     let console = match arguments.public_url.clone() {
-        Some(origin) => Console::start_shared(&config, arguments.port, token, origin).await?,
+        Some(origin) => {
+            let select_address = |socket: &Option<PathBuf>, port| {
+                socket
+                    .clone()
+                    .map_or(LocalAddress::Port(port), LocalAddress::Socket)
+            };
+            let address = select_address(&arguments.socket, arguments.port);
+            let proxy = ProxyOptions {
+                origin,
+                sign_in_address: select_address(&arguments.sign_in_socket, SIGN_IN_PORT),
+            };
+            Console::start_shared(&config, address, token, proxy).await?
+        }
         None => Console::start(&config, arguments.port, token).await?,
     };
     match &arguments.token_file {
+        Some(_) if arguments.socket.is_some() => {
+            print_message(format_args!("Console: unix:{}", console.get_address()));
+        }
         Some(_) if arguments.public_url.is_some() => print_message(format_args!(
             "Console: http://{}, only for the proxy",
             console.get_address()
