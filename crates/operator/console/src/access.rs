@@ -100,7 +100,12 @@ pub(crate) async fn require_token(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if !has_bearer_token(request.headers(), token.0.as_bytes()) {
+    // A token file may hold its hexadecimal digits in either case.
+    let spellings = [token.0.to_string(), token.0.to_uppercase()];
+    if !spellings
+        .iter()
+        .any(|text| has_bearer_token(request.headers(), text.as_bytes()))
+    {
         return Err(ApiError::InvalidToken);
     }
     Ok(next.run(request).await)
