@@ -9,4 +9,4 @@
   their being unknown. `read_id_records` in `selection/ids.rs` counts a blocked ID as enrolled, so the word starts no note any more.
 - **Fix:** The list reader records the words that occur only in titles and notes. Those are named, and not blocked.
 - **Cost:** To be blocked, an ID without a digit needs its own row or argument. A word that is already blocked still counts as an ID.
-- **Test:** `testing/regressions/submission/block-unknown-blocks-note-words.py`.
+- **Test:** `testing/system/test_id_lists.py`.

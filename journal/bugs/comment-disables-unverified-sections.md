@@ -10,4 +10,4 @@
 - **Runs:** 4 of 4, and 0 of 1 with `--control` (no number).
 - **Fix:** Comments, headings and item numbers do not count as IDs with a digit.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/comment-disables-unverified-sections.py`.
+- **Test:** `testing/system/test_id_lists.py`.

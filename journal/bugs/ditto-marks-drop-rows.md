@@ -11,5 +11,5 @@
   read as text.
 - **Cost:** A plan looks up every distinct word of pasted text, not only the IDs: about twice as many lookups for an export.
   The API's operation has the new field `ignored_ids`.
-- **Test:** `testing/regressions/selection/ditto-marks-drop-rows.py`; the property test with 1,500 generated texts in
-  `crates/operator/client/tests/client/pasted_text.rs`; `web-tests/paste.test.js` for the console.
+- **Test:** `crates/operator/client/tests/client/id_lists.rs`; the property test with 1,500 generated texts in
+  `crates/operator/client/tests/client/id_lists.rs`; `web-tests/paste.test.js` for the console.

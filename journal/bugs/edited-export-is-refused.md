@@ -12,4 +12,4 @@
 - **Runs:** 3 of 3 with the trigger, 0 of 1 with `--control` (no retired key), and 0 of 1 with release 0.3.0.
 - **Fix:** Both readers recognize such a row by its empty ID and its status, whatever the other columns hold.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/edited-export-is-refused.py`.
+- **Test:** `testing/system/test_id_lists.py`.

@@ -9,5 +9,5 @@
   heading even with a number. A single unknown word is not, because it may be a mistyped ID, which must not hold back a
   revocation.
 - **Cost:** Such a list changes nothing until its prose is deleted or made a comment.
-- **Test:** `testing/regressions/selection/further-section-reinstated.py`;
-  `crates/operator/client/tests/client/pasted_text.rs`.
+- **Test:** `crates/operator/client/tests/client/id_lists.rs`;
+  `crates/operator/client/tests/client/id_lists.rs`.

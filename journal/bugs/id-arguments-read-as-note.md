@@ -10,4 +10,4 @@
   comma, so `find_note_index` takes it for prose, and starts the note at the last cell boundary, before `atlas`.
 - **Fix:** The last argument keeps its comma.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/id-arguments-read-as-note.py`.
+- **Test:** `testing/system/test_id_lists.py`.

@@ -10,4 +10,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (`--search amr-1`).
 - **Fix:** Every change but `revoke` and `remove-zones` refuses the combination. Those two keep applying to every named robot.
 - **Cost:** A script that relied on the union needs two commands.
-- **Test:** `testing/regressions/submission/id-file-widens-id-arguments.py`.
+- **Test:** `testing/system/test_id_lists.py`.

@@ -6,5 +6,5 @@
 - **Fix:** Its enrolment is compared as an active robot's is. `--update` applies site, zones and labels, and rejects another
   key. Without it, the row is reported and skipped, as is a row with a key for a blocked ID.
 - **Cost:** With `--update`, another key for a revoked robot now fails the import.
-- **Test:** `testing/regressions/selection/import-calls-differing-revoked-row-unchanged.py`;
+- **Test:** `testing/system/test_selection.py`;
   `crates/operator/client/tests/client/import.rs`.

@@ -6,5 +6,5 @@
 - **Fix:** A row without a status is invalid if an ignored column holds `revoked` or `retired`. Accepting more column names
   was rejected: such a column may hold `charging`, and no list of names is complete.
 - **Cost:** Such a file is refused until the column is renamed.
-- **Test:** `testing/regressions/selection/import-retired-rows-become-active.py`;
+- **Test:** `testing/system/test_selection.py`;
   `crates/operator/client/tests/client/import.rs`.

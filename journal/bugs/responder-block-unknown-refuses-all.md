@@ -6,4 +6,4 @@
   responder's whole decision.
 - **Fix:** The plan reads the role if it would block an ID, and reports the IDs that the role cannot block.
 - **Cost:** One more read, only when an ID is to be blocked.
-- **Test:** `testing/regressions/selection/responder-block-unknown-refuses-all.py`.
+- **Test:** `testing/system/test_selection.py`.

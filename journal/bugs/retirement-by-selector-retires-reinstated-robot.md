@@ -11,5 +11,5 @@
 - **Cost:** A new rules version: once it is active, replicas cannot be downgraded, and earlier clients cannot read the rules
   version or the audit log. `testing/upgrade/run` passed from 2bd63fb with both ways to activate it. A retirement reads the
   rules version, and is rejected for a robot that changed in any way since the preview.
-- **Test:** `testing/regressions/selection/retirement-by-selector-retires-reinstated-robot.py`;
+- **Test:** `testing/system/test_selection.py`;
   `crates/operator/client/tests/client/plan.rs` and `import.rs`.

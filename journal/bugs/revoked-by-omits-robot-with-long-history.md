@@ -12,4 +12,4 @@
   revocation as absent. `get_revocations` also discards `LogUnavailable`, which should have the same effect; that was not run.
 - **Fix:** `--revoked-by` reads those robots' histories back to their last reinstatement, and fails without the log.
 - **Cost:** One read for each revocation of a selectable robot with over eight. `--site` or IDs narrow that.
-- **Test:** `testing/regressions/selection/revoked-by-omits-robot-with-long-history.py`.
+- **Test:** `testing/system/test_selection.py`.

@@ -10,4 +10,4 @@
 - **Runs:** 4 of 4, 0 of 1 with `--control` (a quorum), and 0 of 2 before that fix.
 - **Fix:** Each row's first word counts as an ID, and so does a word after `and`.
 - **Cost:** A heading without a colon [is not recognized](unverified-list-revokes-excluded-robot.md).
-- **Test:** `testing/regressions/submission/unverified-list-drops-annotated-ids.py`.
+- **Test:** `testing/system/test_id_lists.py`.

@@ -1,6 +1,6 @@
 # Without a quorum, a list of IDs without digits also revokes the robots of its notes
 
-- **Status:** partly fixed
+- **Status:** fixed, by [a reader that interprets no language](../id-lists.md). The rest of this file describes the former reader.
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A note or a further section [selects nothing](../../docs/cli.md#ids).
 - **Symptom:** A file had the lines `atlas hit juno`, `Do not revoke:` and `vesta`. `robot revoke --ids-from --yes` saved all three robots during an outage,
@@ -12,4 +12,4 @@
 - **What remains:** Without the enrolled IDs, `Keep these` and `juno stolen` look alike. Taking both for headings [left listed robots active](unverified-list-drops-annotated-ids.md).
   `heading_without_a_colon_ends_the_list` in `input/words.rs` is expected to fail.
 - **Cost:** Without a quorum, three such IDs with only spaces between them select the first and name the others. Arguments are not affected.
-- **Test:** `testing/regressions/submission/unverified-list-revokes-excluded-robot.py`.
+- **Test:** `testing/system/test_id_lists.py`.

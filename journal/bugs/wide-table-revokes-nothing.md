@@ -10,5 +10,5 @@
   time.
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (256 columns).
-- **Script:** `testing/regressions/selection/wide-table-revokes-nothing.py`.
+- **Script:** `crates/operator/client/tests/client/id_lists.rs`.
 - Status: fixed

@@ -48,7 +48,9 @@ pub fn get_exit_code(error: &anyhow::Error) -> u8 {
         (
             _,
             Some(ClientError::Input(
-                InputError::MixedRevocations(_) | InputError::BulkRetirement { .. },
+                InputError::AmbiguousList(_)
+                | InputError::MixedRevocations(_)
+                | InputError::BulkRetirement { .. },
             )),
         ) => REJECTED,
         (Some(CommandError::Rejected(_)), _) | (_, Some(ClientError::Rejected(_))) => REJECTED,

@@ -61,7 +61,7 @@ class Batches:
     def _revoke_robots(self, robots: list[str], timeout_s: float, has_typos: bool) -> Json:
         ids = robots
         if has_typos:
-            ids = [robots[0].upper(), *robots[1:], f"{robots[0]}x", "invalid@id"]
+            ids = [robots[0].upper(), *robots[1:], f"{robots[0]}x", "unknown-0"]
         targets = [*robots, *ids]
         request = {"action": "revoke", "ids": ids, "targets": targets, "shares_console_key": True}
         return self._repeat_until_decided(timeout_s, request, "revoke", *ids)

@@ -5,7 +5,7 @@ use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
 use qlease_client::inventory::parse_inventory;
-use qlease_client::{parse_labels, split_robot_ids};
+use qlease_client::{ChangePlan, Selector, parse_labels};
 use qlease_config::{GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig};
 use qlease_core::{Digest, PublicKey, RobotId, SignatureSuite, Timing, TrustBundle};
 use qlease_dst::Setup;
@@ -33,7 +33,8 @@ pub(crate) fn check_text(input: &[u8]) -> bool {
         return is_csv;
     };
     is_csv
-        | !split_robot_ids(text).is_empty()
+        | read_id_list(text, None)
+        | read_id_list(text, Some("id"))
         | parse_labels(text).is_ok()
         | check_round_trip::<RobotId>(text)
         | check_round_trip::<Digest>(text)
@@ -68,6 +69,15 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
         &toml::to_string(&genesis).expect("a genesis has a TOML form"),
     ];
     samples.map(|sample| sample.as_bytes().to_vec()).into()
+}
+
+fn read_id_list(text: &str, column: Option<&str>) -> bool {
+    let selector = Selector {
+        ids: vec![text.into()],
+        column: column.map(String::from),
+        ..Selector::default()
+    };
+    (selector.list_unverified_ids(&mut ChangePlan::default())).is_ok()
 }
 
 fn parse_toml<T: DeserializeOwned>(text: &str) -> Option<T> {

@@ -6,7 +6,8 @@ use jiff::{Span, Timestamp};
 use qlease_core::{RobotId, WallTime};
 use qlease_registry::LogFilter;
 
-use crate::{InputError, split_robot_ids};
+use crate::InputError;
+use crate::input::clean_word;
 
 const MILLISECOND_US: u64 = 1000;
 const DAY_US: u64 = 86_400_000_000;
@@ -58,10 +59,11 @@ impl AuditFilter {
 }
 
 fn parse_robot_id(text: &str) -> Result<RobotId, InputError> {
-    match &split_robot_ids(text)[..] {
-        [word] => RobotId::new(word).map_err(|error| InputError::InvalidId(error.to_string())),
-        _ => Err(InputError::NotOneId(text.into())),
+    let word = clean_word(text.trim_end_matches([',', ';']));
+    if word.contains([' ', ',', ';']) {
+        return Err(InputError::NotOneId(text.into()));
     }
+    RobotId::new(&word).map_err(|error| InputError::InvalidId(error.to_string()))
 }
 
 /// Returns the first and last microsecond of the day or millisecond that `text` names. Output has

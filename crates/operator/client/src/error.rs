@@ -9,7 +9,7 @@ use qlease_core::{ReplicaId, RobotId};
 use qlease_net::NetError;
 use qlease_registry::{DecisionDigest, LabelError, Rejection, RulesVersion, ValidationError};
 
-use crate::RevocationSummary;
+use crate::{AmbiguousList, RevocationSummary};
 
 /// Why a client operation did not succeed.
 #[derive(Debug, thiserror::Error)]
@@ -89,6 +89,8 @@ pub enum InputError {
     EmptyChange,
     #[error("the list of IDs has no robot ID")]
     NoIds,
+    #[error("{0}")]
+    AmbiguousList(Box<AmbiguousList>),
     #[error("{0}")]
     InvalidId(String),
     #[error("robot is {0:?}, expected one robot ID")]

@@ -1,23 +1,17 @@
 //! Parses robot IDs and labels as operators type and paste them.
 
-mod accounting;
-mod comments;
+mod id_json;
+mod id_list;
 mod id_table;
 mod labels;
-mod robot_ids;
-mod syntax_variants;
 mod words;
 
 use qlease_registry::is_invisible_character;
 
-pub(crate) use self::comments::{is_comment, is_numbered_reference};
+pub(crate) use self::id_list::{IdList, Row, RowContent, read_id_list};
 pub use self::labels::parse_labels;
 pub(crate) use self::labels::{deserialize_labels, format_labels};
-pub(crate) use self::robot_ids::{AnnotatedIds, read_id_list};
-pub use self::robot_ids::{join_id_arguments, split_robot_ids};
-pub(crate) use self::words::{
-    EnrolledWords, IdSource, find_mentioned_ids, has_digit, list_spellings,
-};
+pub(crate) use self::words::{clean_word, has_digit, is_mistyped_id, resembles_id, scan_words};
 
 /// The quotation marks of keyboards, word processors and Markdown.
 const QUOTES: [char; 12] = ['"', '\'', '`', '‘', '’', '‚', '“', '”', '„', '«', '»', '´'];

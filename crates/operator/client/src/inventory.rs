@@ -16,8 +16,9 @@ use unicode_normalization::UnicodeNormalization;
 
 pub use self::csv_reader::{CSV_SIZE_MAX, CsvError, decode_text, parse_inventory};
 pub(crate) use self::csv_reader::{
-    DELIMITERS, PREAMBLE_ROW_COUNT_MAX, is_inventory_column, normalize_column_name, read_records,
+    DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name, read_records,
 };
+pub(crate) use self::csv_writer::{AUDIT_HEADER, INVENTORY_HEADER};
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
 pub(crate) use self::restore::UNCONFIRMED_REASON_SUFFIX;

@@ -57,7 +57,7 @@ pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
 pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
-pub use input::{join_id_arguments, parse_labels, split_robot_ids};
+pub use input::parse_labels;
 pub use log::{DecisionState, DecisionStatus};
 pub use pending::{DecisionFailure, read_decision_file};
 pub use plan::{
@@ -66,7 +66,9 @@ pub use plan::{
 };
 pub use qlease_core::status::ReportedMode;
 pub use report::{ChangeReport, ChangeState, DecisionReport, EntryReport, EntryResult};
-pub use selection::{RobotOperation, RobotViewPage, Selection, Selector};
+pub use selection::{
+    AmbiguousList, ListRow, RobotOperation, RobotViewPage, Selection, Selector, TableColumn,
+};
 pub use site_status::{GatewayStatus, ModeCounts, SiteStatus};
 pub use submission::{Progress, Submission, SubmissionEvent, SubmissionResult};
 pub use summary::{DecisionResult, DecisionSummary, EntrySummary, format_time};

@@ -1,11 +1,8 @@
 //! Plans a change of selected robots, for the command line, the console and the API.
 //!
 //! Every ID that the operator gives ends in [`ChangePlan::robots`], [`ChangePlan::still_revoked`] or
-//! [`ChangePlan::not_applied`], or in [`ChangePlan::ignored_ids`] if only a comment or another column
-//! has it. An ID that cannot be applied never holds back the others. Text that is no ID holds back
-//! every change except a revocation and a zone removal.
+//! [`ChangePlan::not_applied`]. An ambiguous list of IDs is an error, and gives no plan.
 
-mod identification;
 mod reinstatement;
 
 use std::collections::BTreeSet;
@@ -18,9 +15,8 @@ use qlease_registry::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::identification::Lookup;
 pub use self::reinstatement::{RevocationSummary, StillRevokedRobot};
-use crate::input::{AnnotatedIds, EnrolledWords};
+use crate::selection::Lookup;
 use crate::{
     Client, ClientError, InputError, RobotOperation, RobotView, Selection, Selector, SiteDirectory,
 };
@@ -48,8 +44,8 @@ pub struct ChangePlan {
     pub robots: Vec<RobotView>,
     /// The IDs that do not.
     pub not_applied: Vec<UnappliedId>,
-    /// The enrolled IDs that occur only in comments or in other columns of a table.
-    pub ignored_ids: Vec<RobotId>,
+    /// The titles above the table whose column the selector names.
+    pub skipped_titles: Vec<String>,
     /// The `robots` that already have the requested zones, site or labels. Their entries are still signed.
     pub unchanged_ids: Vec<RobotId>,
     /// The IDs that select a robot with another spelling.
@@ -80,8 +76,7 @@ pub struct UnappliedId {
     pub cause: UnappliedCause,
     /// The cause in words.
     pub message: String,
-    /// The enrolled IDs that are closest to an unknown or invalid one, closest first, or those
-    /// that the text mentions.
+    /// The enrolled IDs that are closest to an unknown or invalid one, closest first.
     pub suggestions: Vec<RobotId>,
 }
 
@@ -93,7 +88,7 @@ pub enum UnappliedCause {
     Invalid,
     /// No robot is enrolled with the ID.
     Unknown,
-    /// Another condition of the selector excludes the robot, or text in the list of IDs may.
+    /// Another condition of the selector excludes the robot.
     Excluded,
     /// Another revocation keeps the robot revoked.
     OtherRevocation,
@@ -103,7 +98,7 @@ pub enum UnappliedCause {
     Undone,
 }
 
-/// An ID that matches exactly one robot except for letter case and surrounding punctuation.
+/// An ID that matches exactly one robot except for letter case or a final full stop.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct CorrectedId {
     /// The operator's spelling.
@@ -155,20 +150,15 @@ impl Client {
             .await
         {
             Err(ClientError::NoQuorum(_)) => {
-                let parsed = selector.parse_ids(
-                    &EnrolledWords::infer_from_layout(&selector.ids),
-                    AnnotatedIds::Select,
-                )?;
-                let changes = parsed.robot_ids.into_iter().map(|robot_id| RobotChange {
-                    robot_id,
-                    action: RobotAction::Revoke,
-                });
-                Ok(ChangePlan {
-                    changes: changes.collect(),
-                    not_applied: parsed.invalid_ids,
+                let mut plan = ChangePlan {
                     options,
                     ..ChangePlan::default()
-                })
+                };
+                for robot_id in selector.list_unverified_ids(&mut plan)? {
+                    let action = RobotAction::Revoke;
+                    plan.changes.push(RobotChange { robot_id, action });
+                }
+                Ok(plan)
             }
             result => result,
         }
@@ -236,18 +226,7 @@ impl Client {
         if selector.ids.is_empty() {
             return self.select_robots(selector).await;
         }
-        let lookup = Lookup {
-            annotated_ids: match operation {
-                RobotOperation::Revoke | RobotOperation::RemoveZones { .. } => AnnotatedIds::Select,
-                _ => AnnotatedIds::Report,
-            },
-            accepts_unknown_ids: plan.options.block_unknown_ids
-                && *operation == RobotOperation::Revoke,
-            accepts_blocked_ids: matches!(
-                operation,
-                RobotOperation::Reinstate | RobotOperation::Retire | RobotOperation::Release
-            ),
-        };
+        let lookup = Lookup::new(operation, plan.options);
         let (sites, mut robots) = tokio::try_join!(
             self.get_site_directory(),
             self.identify_robots(selector, lookup, plan)

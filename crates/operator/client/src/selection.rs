@@ -1,15 +1,18 @@
 //! Selects robots by ID, site, zone, label and revocation, and defines the operations on them.
 
+mod ambiguity;
 mod ids;
+mod spelling;
 
 use qlease_core::{Digest, RobotId, ZoneSet};
 use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-pub(crate) use self::ids::{IdRecords, is_row};
-use crate::input::{AnnotatedIds, deserialize_labels};
-use crate::{Client, ClientError, InputError, RobotView, SiteDirectory};
+pub use self::ambiguity::{AmbiguousList, ListRow, TableColumn};
+pub(crate) use self::ids::Lookup;
+use crate::input::deserialize_labels;
+use crate::{ChangePlan, Client, ClientError, InputError, RobotView, SiteDirectory};
 
 /// Conditions that a robot must meet, all of them. The default value selects every robot.
 ///
@@ -18,9 +21,18 @@ use crate::{Client, ClientError, InputError, RobotView, SiteDirectory};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Selector {
-    /// IDs, of which the robot has one. Each element is text that [`crate::split_robot_ids`] splits.
+    /// IDs, of which the robot has one. Each element is one ID, or the text of a list or a table.
     #[serde(deserialize_with = "deserialize_condition")]
     pub ids: Vec<String>,
+    /// The header of the column that holds the IDs, if the text is a table.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub column: Option<String>,
+    /// Whether each element of `ids` is meant as one ID, and is reported if it is invalid.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_literal_ids: bool,
+    /// Whether the first element of `ids` joins the arguments of a command.
+    #[serde(skip)]
+    pub has_arguments: bool,
     /// The name of the robot's site.
     pub site: Option<String>,
     /// Zones of `site`, of which the robot has at least one.
@@ -147,12 +159,11 @@ impl Client {
             let page = self.get_robot_page(&filter, cursor, limit).await?;
             (page.robots, page.next_cursor)
         } else {
-            let IdRecords {
-                mut robots,
-                invalid_ids,
-                ..
-            } = self.read_id_records(selector, AnnotatedIds::Select).await?;
-            if let Some(invalid) = invalid_ids.first() {
+            let mut plan = ChangePlan::default();
+            let mut robots = self
+                .identify_robots(selector, Lookup::READ, &mut plan)
+                .await?;
+            if let Some(invalid) = plan.not_applied.first() {
                 return Err(InputError::InvalidId(invalid.to_string()).into());
             }
             robots.retain(|(id, _)| Some(id) > cursor.as_ref());
@@ -208,15 +219,28 @@ impl Client {
 impl Selector {
     /// Returns whether there is no condition, so that every robot matches.
     pub fn is_unconditional(&self) -> bool {
-        *self == Self::default()
+        self.ids.is_empty() && self.has_only_ids()
     }
 
     pub(crate) fn has_only_ids(&self) -> bool {
-        Self {
-            ids: Vec::new(),
-            ..self.clone()
-        }
-        .is_unconditional()
+        let Self {
+            ids: _,
+            column: _,
+            has_literal_ids: _,
+            has_arguments: _,
+            site,
+            zones,
+            labels,
+            status,
+            search,
+            revoked_by,
+        } = self;
+        site.is_none()
+            && zones.is_empty()
+            && labels.is_empty()
+            && status.is_none()
+            && search.is_empty()
+            && revoked_by.is_empty()
     }
 
     /// Resolves the names. The filter omits `ids` and `revoked_by`.

@@ -58,6 +58,15 @@ class ConnectionError extends Error {}
 /** The requested object does not exist. */
 export class NotFoundError extends Error {}
 
+/** The pasted text is not only a list of IDs. */
+export class AmbiguousListError extends Error {
+  /** @param {Schemas["AmbiguousList"]} list */
+  constructor(list) {
+    super("The list of IDs is ambiguous.");
+    this.list = list;
+  }
+}
+
 /**
  * Sends a GET request, or a POST request if `body` is given.
  * @template T
@@ -131,6 +140,7 @@ async function sendRequest(path, options) {
   if (result.code === "invalid_token") throw new TokenError("This browser lacks the console's token.");
   if (response.status === 401) throw new Error("Your session has ended. Reload the page to sign in again.");
   if (result.code === "not_found") throw new NotFoundError(result.message);
+  if (result.code === "ambiguous_ids") throw new AmbiguousListError(result.list);
   if (result.code) throw new Error(result.message);
   // A rejected or timed-out change has an error status, but its body is the result.
   if (result.state) return response;

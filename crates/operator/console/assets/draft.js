@@ -39,7 +39,9 @@ export async function previewDraft(draft, replacedId) {
   const operation = await callApi("/operations", {
     // The API rejects an empty condition.
     selector: {
-      ids: draft.ids ? [draft.ids] : undefined,
+      ids: draft.ids ? (draft.has_literal_ids ? draft.ids.split("\n") : [draft.ids]) : undefined,
+      has_literal_ids: Boolean(draft.has_literal_ids),
+      column: draft.column || undefined,
       site: draft.site || undefined,
       zones: draft.zone ? [draft.zone] : undefined,
       labels: draft.labels?.trim() || undefined,
@@ -70,15 +72,13 @@ export async function loadNewestOperation(id) {
 }
 
 /**
- * Formats the IDs of a preview as text that selects the same robots.
+ * Returns the fields of a draft that selects exactly `ids`.
  * @param {string[]} ids
  */
-export function formatIds(ids) {
+export function formatLiteralIds(ids) {
   // Without IDs, the other conditions would select every robot that they match.
-  if (!ids.some((id) => /^[\w.:-]+$/.test(id)))
-    throw new Error("The last ID cannot be removed. Edit the selection instead.");
-  // The items of a JSON array stay whole, so none is read as a heading, a header, a comment or a note.
-  return ids.every((id) => /^\w[\w.-]*\d$/.test(id)) ? ids.join("\n") : JSON.stringify(ids, null, 1);
+  if (ids.length === 0) throw new Error("The last ID cannot be removed. Edit the selection instead.");
+  return { ids: ids.join("\n"), has_literal_ids: "true", column: "" };
 }
 
 /** @type {(text: string, separator: RegExp) => string[]} */

@@ -301,8 +301,31 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: { enum: [invalid_request, invalid_token, missing_person, signer_changed, outdated_preview, forbidden_origin, rejected, not_found, too_many_operations, unknown_event, unavailable] }
+        code: { enum: [invalid_request, invalid_token, missing_person, signer_changed, ambiguous_ids, outdated_preview, forbidden_origin, rejected, not_found, too_many_operations, unknown_event, unavailable] }
         message: { type: string }
+        list: { $ref: "#/components/schemas/AmbiguousList" }
+    AmbiguousList:
+      type: object
+      description: "Comes with the code ambiguous_ids. Repeat the request with selector.column, or with the chosen IDs."
+      required: [rows, columns, missing_column, unknown_ids, is_verified]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            required: [number, text, is_text, ids]
+            properties:
+              number: { type: integer }
+              text: { type: string }
+              is_text: { type: boolean, description: Whether the row holds more than IDs }
+              ids: { $ref: "#/components/schemas/Names" }
+        columns:
+          type: array
+          description: Empty unless the text resembles a table
+          items: { type: object, required: [name, robot_count], properties: { name: { type: string }, robot_count: { type: integer } } }
+        missing_column: { type: [string, "null"] }
+        unknown_ids: { $ref: "#/components/schemas/UnappliedIds", description: The words that are probably mistyped IDs }
+        is_verified: { type: boolean, description: Without a quorum every word that can be an ID is listed }
     ModeCounts:
       type: object
       required: [normal, conservative, not_enforcing, silent, unknown]
@@ -543,6 +566,8 @@ components:
       description: A robot must meet all given conditions. At least one is required. A request must omit a condition that would be empty.
       properties:
         ids: { $ref: "#/components/schemas/Names", description: Each item is one ID or a pasted list of IDs }
+        column: { type: string, description: The header of the column of IDs in a pasted table }
+        has_literal_ids: { type: boolean, description: "Each item of ids is meant as one ID, and is reported if it is invalid" }
         site: { type: [string, "null"] }
         zones: { $ref: "#/components/schemas/Names" }
         labels: { oneOf: [{ $ref: "#/components/schemas/Labels" }, { type: string }] }
@@ -595,7 +620,7 @@ components:
     Operation:
       type: object
       required:
-        [id, state, is_resending, is_effective, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, ignored_ids, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
+        [id, state, is_resending, is_effective, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, skipped_titles, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
       properties:
         id: { type: string }
         state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation, discarded, other_cluster, unverifiable] }
@@ -609,7 +634,7 @@ components:
         unenrolled_count: { type: integer, description: Given IDs that were never enrolled and may be mistyped }
         is_verified: { type: boolean, description: Whether a quorum confirmed the selection }
         unchanged_ids: { $ref: "#/components/schemas/Names", description: "The robots that already have the requested zones, site or labels" }
-        ignored_ids: { $ref: "#/components/schemas/Names", description: The enrolled IDs that occur only in comments or other columns of the pasted text }
+        skipped_titles: { $ref: "#/components/schemas/Names", description: The rows above the header of a pasted table }
         unverified_ids: { $ref: "#/components/schemas/Names", description: The IDs unless is_verified }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
         still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }

@@ -17,42 +17,11 @@ import { createStillRevokedTable, describeCorrections, UNAPPLIED_COLUMNS } from 
 
 /** @typedef {(id: string, replacements: string[]) => void} ReplaceId */
 
-const LISTED_ID_COUNT_MAX = 20;
-
-/** @param {string[]} ids */
-const formatIdList = (ids) =>
-  ids.slice(0, LISTED_ID_COUNT_MAX).join(", ") +
-  (ids.length > LISTED_ID_COUNT_MAX ? ` and ${ids.length - LISTED_ID_COUNT_MAX} more` : "");
-
-/** @type {(word: string) => string} Removes letter case and surrounding punctuation, as the server does. */
-const normalizeId = (word) => word.replace(/^[.:_-]+|[.:_-]+$/g, "").toLowerCase();
-
-/**
- * Lists the alternative replacements of an unapplied item. A row that mentions robots has one: all of those
- * robots, and as `remainingItems` its other words that may be mistyped IDs.
- * @param {Schemas["UnappliedIds"][number]} unapplied
- * @returns {{ ids: string[], remainingItems: string[] }[]}
- */
-function listCorrections({ id: text, cause, suggestions }) {
-  const words = text.split(/[^\w.:-]+/);
-  const [wordKeys, suggestionKeys] = [words, suggestions].map((ids) => new Set(ids.map(normalizeId)));
-  // Robots whose IDs differ only in letter case are alternatives, unless the text has each of them.
-  const isUnambiguous =
-    suggestionKeys.size === suggestions.length || suggestions.every((id) => text.includes(id));
-  const isMentioned = suggestions.length > 0 && [...suggestionKeys].every((key) => wordKeys.has(key));
-  if (cause !== "invalid" || !isMentioned || !isUnambiguous)
-    return suggestions.map((id) => ({ ids: [id], remainingItems: [] }));
-  // The prefix makes the item invalid, so that the next preview reports it and neither selects nor blocks it.
-  const remainingItems = words
-    .filter((word) => /\d/.test(word) && /[a-z]/i.test(word) && !suggestionKeys.has(normalizeId(word)))
-    .map((word) => `... ${word}`);
-  return [{ ids: suggestions, remainingItems }];
-}
-
 /** @param {Schemas["Operation"]} operation */
 export function describeSelector({ selector }) {
   if (!selector) return createElement("p", {}, "This change was signed earlier and kept on disk.");
   const conditions = Object.entries({
+    column: selector.column,
     site: selector.site,
     zone: selector.zones?.join(" or "),
     labels: typeof selector.labels === "object" ? formatLabels(selector.labels) : selector.labels,
@@ -72,16 +41,14 @@ export function describeSelector({ selector }) {
  * @param {ReplaceId | null} replaceId Null if the preview was made elsewhere and cannot be edited.
  */
 export function createFindings(operation, replaceId) {
-  const { corrected_ids: correctedIds, not_applied: notApplied, ignored_ids: ignoredIds } = operation;
+  const { corrected_ids: correctedIds, not_applied: notApplied, skipped_titles: titles } = operation;
   const table = createPagedTable(notApplied, {
     ...UNAPPLIED_COLUMNS,
     ...(replaceId && {
       "Closest matches": (unapplied) =>
         createRow(
-          ...listCorrections(unapplied).map(({ ids, remainingItems }) =>
-            createButton(`Use ${formatIdList(ids)}`, () =>
-              replaceId(unapplied.id, [...ids, ...remainingItems]),
-            ),
+          ...unapplied.suggestions.map((id) =>
+            createButton(`Use ${id}`, () => replaceId(unapplied.id, [id])),
           ),
           createRemoveButton(unapplied.id, replaceId),
         ),
@@ -96,12 +63,7 @@ export function createFindings(operation, replaceId) {
         ),
     describeUnchangedRobots(operation),
     describeCorrections(correctedIds),
-    ignoredIds.length > 0
-      ? createAlert(
-          "neutral",
-          `Not selected, only in a comment or another column: ${formatIdList(ignoredIds)}.`,
-        )
-      : "",
+    ...titles.map((title) => createAlert("warning", `Title above the table: ${title}`)),
     ...describeRevocations("Lifts the revocation of", operation.revocations),
     createStillRevokedTable(operation.still_revoked),
     ...(notApplied.length > 0

@@ -78,6 +78,14 @@ pub(crate) enum ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
+        if let Self::Client(ClientError::Input(InputError::AmbiguousList(list))) = &self {
+            let message = list
+                .to_string()
+                .replace("as --column:", "as selector.column:");
+            let body =
+                serde_json::json!({ "code": "ambiguous_ids", "message": message, "list": list });
+            return (StatusCode::BAD_REQUEST, Json(body)).into_response();
+        }
         let (status, code) = match &self {
             Self::ForeignHost | Self::ForeignOrigin => (StatusCode::FORBIDDEN, "forbidden_origin"),
             Self::InvalidToken => (StatusCode::UNAUTHORIZED, "invalid_token"),

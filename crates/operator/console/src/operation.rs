@@ -111,7 +111,7 @@ pub(crate) struct Preview {
     #[serde(serialize_with = "serialize_first_robots")]
     pub(crate) robots: Vec<RobotView>,
     unchanged_ids: Vec<RobotId>,
-    ignored_ids: Vec<RobotId>,
+    skipped_titles: Vec<String>,
     not_applied: Vec<UnappliedId>,
     still_revoked: Vec<StillRevokedRobot>,
     corrected_ids: Vec<CorrectedId>,
@@ -149,7 +149,7 @@ impl Operation {
             is_verified: plan.is_verified,
             robots: plan.robots.clone(),
             unchanged_ids: plan.unchanged_ids.clone(),
-            ignored_ids: plan.ignored_ids.clone(),
+            skipped_titles: plan.skipped_titles.clone(),
             not_applied: plan.not_applied.clone(),
             still_revoked: plan.still_revoked.clone(),
             corrected_ids: plan.corrected_ids.clone(),

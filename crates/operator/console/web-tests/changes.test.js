@@ -51,7 +51,7 @@ test("choosing a site chooses no zone, and the preview shows its filter", async 
 
 test("mistyped and excluded IDs are named every time, and the others are revoked", async () => {
   for (let attempt = 0; attempt < 2; attempt++) {
-    await previewRevocation('• "NORTH-0001", north-O112 and south-0050', "north");
+    await previewRevocation('• "NORTH-0001", north-O112 & south-0050', "north");
     await waitForText("NORTH-0001 selects north-0001");
     await waitForText("2 IDs will not be applied");
     await saveScreenshot("mistyped");
@@ -69,33 +69,6 @@ test("mistyped and excluded IDs are named every time, and the others are revoked
   const request = { selector: { ids: ["spare-1"] }, change: REVOKE, block_unknown_ids: true };
   const { id } = (await callApi("/operations", request)).result;
   assert.equal((await callApi(`/operations/${id}/submit`, { reason: "block" })).status, 200);
-});
-
-test("pasted comments, notes and other columns select nothing, and doubtful IDs are named", async () => {
-  const selectedIds = page.locator("section", { hasText: "Robots at the time" }).getByRole("link");
-  for (const [text, isNamed] of [
-    ["north-0030\n# north-0031", false],
-    ["Name\tNotes\nnorth-0030\tcollided with north-0031", false],
-    ["Robot, north-0031, north-0032\nnorth-0030, north-0033, north-0034", true],
-    ["Robots\t\t\nnorth-0030\tnorth-0031\tnorth-0032", true],
-    ["north-0030 (north-0031 is fine)", true],
-  ]) {
-    await previewRevocation(text);
-    await waitForText("Revoke 1 robot");
-    assert.deepEqual(await selectedIds.allInnerTexts(), ["north-0030"], text);
-    assert.equal(
-      await page.getByRole("row", { name: /north-0031.*selects no robot/ }).count(),
-      +isNamed,
-      text,
-    );
-  }
-  // A correction pastes the preview again, which must not split the note into IDs.
-  await previewRevocation("north-0030 (north-0031 is fine)\nnorth-0032");
-  await clickButton("Remove north-0032");
-  await waitForText("Removed north-0032.");
-  await confirmChange("Revoke 1 robot");
-  await waitForText("1 not applied, 1 applied");
-  assert.deepEqual(await listStatuses("north-0030", "north-0031"), ["revoked", "active"]);
 });
 
 test("a label with a no-break space is selected, and one in another letter case is named", async () => {

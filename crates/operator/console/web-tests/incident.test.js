@@ -60,6 +60,9 @@ test("pasted cells are corrected in the preview and revoked", async () => {
   assert.equal(await page.locator("main :is(input, textarea):not([autocapitalize=none])").count(), 0);
   await assertPageFits("change");
   await clickButton("Preview");
+  await waitForText("Which robots do you mean?");
+  await assertPageFits("choice");
+  await clickButton("Column “Robot ID”");
   await waitForText(/Already revoked: 1 robot.*stolen key/);
   await assertPageFits("preview");
   await page.getByLabel("Reason").fill("x".repeat(1025));

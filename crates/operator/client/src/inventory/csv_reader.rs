@@ -7,7 +7,7 @@ use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotStatus};
 
 use super::{Inventory, InventoryRow, NamedEnrolment, RowError, compose_text, iter_composed_pairs};
-use crate::input::{is_comment, is_numbered_reference, parse_labels, remove_invisible_characters};
+use crate::input::{parse_labels, remove_invisible_characters};
 
 /// Largest file in bytes: 1,000,000 rows of about 250 bytes.
 pub const CSV_SIZE_MAX: u64 = 256 << 20;
@@ -145,8 +145,15 @@ pub(crate) fn normalize_column_name(name: &str) -> String {
         .to_lowercase()
 }
 
-pub(crate) fn is_inventory_column(name: &str) -> bool {
-    Column::from_name(name).is_some()
+/// Returns whether `cell` starts a comment, and is not a spreadsheet's error value.
+fn is_comment(cell: &str) -> bool {
+    const FORMULA_ERRORS: [&str; 6] = ["#N/A", "#REF!", "#NAME?", "#VALUE!", "#SPILL!", "#ERROR!"];
+    (cell.starts_with('#') || cell.starts_with("//")) && !FORMULA_ERRORS.contains(&cell)
+}
+
+/// Returns whether `cell` has the form of a ticket number, such as `#123`.
+fn is_numbered_reference(cell: &str) -> bool {
+    (cell.strip_prefix('#')).is_some_and(|number| number.parse::<u64>().is_ok())
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -8,13 +8,28 @@ use qlease_registry::RobotStatus;
 use crate::input::format_labels;
 use crate::{DecisionSummary, RobotView};
 
+pub(crate) const INVENTORY_HEADER: [&str; 6] =
+    ["id", "site", "zones", "key_hash", "labels", "status"];
+pub(crate) const AUDIT_HEADER: [&str; 11] = [
+    "sequence",
+    "created_at",
+    "author",
+    "approved_by",
+    "action",
+    "target",
+    "details",
+    "result",
+    "reason",
+    "digest",
+    "person",
+];
+
 /// Writes `robots` and `retired_keys` in the form that [`parse_inventory`](super::parse_inventory) reads.
 pub fn write_inventory_csv(
     output: impl Write,
     robots: &[RobotView],
     retired_keys: &[Digest],
 ) -> io::Result<()> {
-    let header = ["id", "site", "zones", "key_hash", "labels", "status"];
     let rows = robots.iter().map(|robot| {
         [
             robot.id.to_string(),
@@ -32,24 +47,11 @@ pub fn write_inventory_csv(
     let key_rows = retired_keys
         .iter()
         .map(|key_hash| ["", "", "", &key_hash.to_string(), "", &status].map(String::from));
-    write_rows(output, header, rows.chain(key_rows))
+    write_rows(output, INVENTORY_HEADER, rows.chain(key_rows))
 }
 
 /// Writes one row for each entry of `decisions`.
 pub fn write_audit_csv(output: impl Write, decisions: &[DecisionSummary]) -> io::Result<()> {
-    let header = [
-        "sequence",
-        "created_at",
-        "author",
-        "approved_by",
-        "action",
-        "target",
-        "details",
-        "result",
-        "reason",
-        "digest",
-        "person",
-    ];
     let rows = decisions.iter().flat_map(|decision| {
         decision.entries.iter().map(|entry| {
             [
@@ -67,7 +69,7 @@ pub fn write_audit_csv(output: impl Write, decisions: &[DecisionSummary]) -> io:
             ]
         })
     });
-    write_rows(output, header, rows)
+    write_rows(output, AUDIT_HEADER, rows)
 }
 
 /// Every cell is quoted, so a spreadsheet that splits at semicolons cannot start a formula there.

@@ -1,149 +1,302 @@
-//! Reads the IDs of a selector, and explains the text that is not one.
+//! Decides which robots the IDs of a selector name.
+//!
+//! A text selects robots only if all of it is understood: every word is the ID of a robot, or has a
+//! digit and is reported as unknown. Any other word may be "not" in some language, so it selects no
+//! robot at all, and the operator chooses from an [`AmbiguousList`]. The only text that is skipped is
+//! the title and the other columns of a table whose column the operator has named.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::RobotId;
-use qlease_registry::{RobotRecord, RobotStatus};
+use qlease_registry::{EntryError, RobotRecord, RobotStatus};
 
-use crate::input::{
-    AnnotatedIds, EnrolledWords, IdSource, find_mentioned_ids, list_spellings, read_id_list,
+use super::spelling::{Matches, Search};
+use crate::input::{IdList, Row, RowContent, is_mistyped_id, read_id_list, resembles_id};
+use crate::{
+    AmbiguousList, ChangePlan, Client, ClientError, CorrectedId, InputError, PlanOptions,
+    RobotOperation, Selector, UnappliedCause, UnappliedId,
 };
-use crate::{Client, ClientError, InputError, Selector, UnappliedCause, UnappliedId};
 
-const AMBIGUOUS_ROW_MESSAGE: &str = "this row may be a title, a note, another column or another \
-    section, so it selects no robot; put each ID in a row of its own, or in a column named \"id\"";
-
-/// The records that the IDs of a selector refer to.
-pub(crate) struct IdRecords {
-    /// The valid IDs in order. An unknown ID has the default record.
-    pub(crate) robots: Vec<(RobotId, RobotRecord)>,
-    /// The text that is not a valid ID.
-    pub(crate) invalid_ids: Vec<UnappliedId>,
-    /// Every enrolled ID that occurs in pasted text, whatever the list reader took it for.
-    pub(crate) mentioned_ids: BTreeSet<RobotId>,
-    /// See [`ParsedIds::prose_ids`].
-    pub(crate) prose_ids: BTreeSet<RobotId>,
+/// What an operation does with an ID that no robot has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum UnknownIds {
+    /// It makes a text ambiguous.
+    Refuse,
+    /// It is reported, and the operation applies to the rest.
+    Report,
+    /// It is blocked.
+    Block,
+    /// It is listed with the default record.
+    List,
 }
 
-/// The result of [`Selector::parse_ids`].
-pub(crate) struct ParsedIds {
-    pub(crate) robot_ids: Vec<RobotId>,
-    pub(crate) invalid_ids: Vec<UnappliedId>,
-    /// The `robot_ids` that occur only as words of a title or a note, and must not be blocked.
-    pub(crate) prose_ids: BTreeSet<RobotId>,
+/// Which IDs an operation applies to.
+#[derive(Clone, Copy)]
+pub(crate) struct Lookup {
+    pub(crate) unknown_ids: UnknownIds,
+    pub(crate) accepts_blocked_ids: bool,
+}
+
+/// The syntax of all IDs of a selector.
+pub(super) struct SelectorLists<'a> {
+    pub(super) selector: &'a Selector,
+    /// The list of each element of `selector.ids`.
+    pub(super) lists: Vec<IdList>,
+    /// The literal elements that are not valid IDs.
+    invalid_ids: Vec<UnappliedId>,
+}
+
+impl Lookup {
+    pub(crate) const READ: Self = Self {
+        unknown_ids: UnknownIds::List,
+        accepts_blocked_ids: true,
+    };
+
+    pub(crate) fn new(operation: &RobotOperation, options: PlanOptions) -> Self {
+        use RobotOperation::{Reinstate, Release, RemoveZones, Retire, Revoke};
+        Self {
+            unknown_ids: match operation {
+                Revoke if options.block_unknown_ids => UnknownIds::Block,
+                Revoke | RemoveZones { .. } => UnknownIds::Report,
+                _ => UnknownIds::Refuse,
+            },
+            accepts_blocked_ids: matches!(operation, Reinstate | Retire | Release),
+        }
+    }
+
+    pub(super) fn is_known(self, record: &RobotRecord) -> bool {
+        match record.status {
+            RobotStatus::Active | RobotStatus::Retired => true,
+            RobotStatus::Revoked => record.enrolment.is_some() || self.accepts_blocked_ids,
+            RobotStatus::Unenrolled => false,
+        }
+    }
+
+    pub(super) fn accepts_unknown_ids(self) -> bool {
+        matches!(self.unknown_ids, UnknownIds::Block | UnknownIds::List)
+    }
 }
 
 impl Client {
-    /// Does [`Selector::parse_ids`], after reading which of the words are IDs of robots.
-    pub(crate) async fn read_id_records(
+    /// Returns the robots that the IDs of `selector` name, in ID order. Adds all other IDs to `plan`.
+    pub(crate) async fn identify_robots(
         &self,
         selector: &Selector,
-        annotated_ids: AnnotatedIds,
-    ) -> Result<IdRecords, ClientError> {
-        let texts = selector.ids.iter();
-        let texts = texts.filter(|text| RobotId::new(text).is_err());
-        let mut mentioned_ids =
-            BTreeSet::from_iter(texts.flat_map(|text| find_mentioned_ids(text)));
-        let spellings = mentioned_ids
-            .iter()
-            .flat_map(|id| list_spellings(id.as_str()));
-        let words = Vec::from_iter(BTreeSet::from_iter(spellings));
-        let mut records = BTreeMap::from_iter(self.get_robots_with_ids(words).await?);
-        let enrolled_ids = records
-            .iter()
-            .filter(|(_, record)| record.status != RobotStatus::Unenrolled);
-        let enrolled = EnrolledWords(
-            enrolled_ids.map(|(id, _)| id.clone()).collect(),
-            IdSource::Registry,
-        );
-        mentioned_ids.retain(|id| enrolled.0.contains(id));
+        lookup: Lookup,
+        plan: &mut ChangePlan,
+    ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
+        let lists = SelectorLists::read(selector)?;
+        let mut matches = self.match_lists(&lists, lookup).await?;
+        let has_better_column = self.has_better_column(&lists, &matches).await?;
+        if has_better_column || lists.is_ambiguous(&matches) {
+            // This search has no timeout, so it can find a spelling that the first one missed.
+            self.match_mentions(&lists, &mut matches).await?;
+            if has_better_column || lists.is_ambiguous(&matches) {
+                return Err(AmbiguousList::new(&lists, &matches).into());
+            }
+        }
+        let mut robots = BTreeMap::new();
+        plan.not_applied.clone_from(&lists.invalid_ids);
+        for word in lists.collect_words() {
+            match matches.find_robot(&word) {
+                Some((id, record)) => {
+                    robots.insert(id.clone(), record.clone());
+                    if *id != word {
+                        let (given, id) = (word.to_string(), id.clone());
+                        plan.corrected_ids.push(CorrectedId { given, id });
+                    }
+                }
+                None if lookup.accepts_unknown_ids() => {
+                    robots.insert(word.clone(), matches.get_record(&word));
+                }
+                None => {
+                    let message = describe_unknown_id(&word, &matches);
+                    plan.add_unapplied_id(&word, UnappliedCause::Unknown, message);
+                }
+            }
+        }
+        matches.add_suggestions(&mut plan.not_applied);
+        plan.skipped_titles = lists.list_titles();
+        Ok(Vec::from_iter(robots))
+    }
 
-        let ParsedIds {
-            robot_ids,
-            invalid_ids,
-            prose_ids,
-        } = selector.parse_ids(&enrolled, annotated_ids)?;
-        let unread_ids = robot_ids.iter().filter(|id| !records.contains_key(*id));
-        records.extend(
-            self.get_robots_with_ids(unread_ids.cloned().collect())
-                .await?,
-        );
-        let robots = robot_ids.iter().filter_map(|id| records.remove_entry(id));
-        Ok(IdRecords {
-            robots: robots.collect(),
-            invalid_ids,
-            mentioned_ids,
-            prose_ids,
-        })
+    async fn match_lists(
+        &self,
+        lists: &SelectorLists<'_>,
+        lookup: Lookup,
+    ) -> Result<Matches, ClientError> {
+        let mut matches = Matches::new(lookup);
+        let dropped_words = lists.iter_rows().flat_map(|(_, row)| &row.dropped_words);
+        self.read_exact_ids(dropped_words.cloned(), &mut matches)
+            .await?;
+        let words = lists.collect_words();
+        // Programs read robots by their exact IDs, and must not wait for a search.
+        if lookup.unknown_ids == UnknownIds::List && lists.has_only_arguments() {
+            self.read_exact_ids(words, &mut matches).await?;
+        } else {
+            let search = match lists.invalid_ids.is_empty() {
+                true => Search::UnknownWords,
+                false => Search::Always,
+            };
+            self.match_spellings(words, search, &mut matches).await?;
+        }
+        Ok(matches)
+    }
+
+    /// Returns whether the named column has no robot and another has one, as when it holds database keys.
+    async fn has_better_column(
+        &self,
+        lists: &SelectorLists<'_>,
+        matches: &Matches,
+    ) -> Result<bool, ClientError> {
+        if lists.selector.column.is_none() || lists.has_robot(matches, |_| true) {
+            return Ok(false);
+        }
+        let mut matches = Matches::new(matches.lookup);
+        let words = BTreeSet::from_iter(lists.list_columns().into_iter().flat_map(|(_, ids)| ids));
+        self.read_exact_ids(words.clone(), &mut matches).await?;
+        Ok(words.iter().any(|word| matches.find_robot(word).is_some()))
     }
 }
 
 impl Selector {
-    /// Returns the valid IDs in order and without duplicates, and the invalid ones. Text without any
-    /// ID is an error, because ignoring it would widen the selection.
-    pub(crate) fn parse_ids(
-        &self,
-        enrolled: &EnrolledWords,
-        annotated_ids: AnnotatedIds,
-    ) -> Result<ParsedIds, InputError> {
-        // How often each item occurs outside titles and notes.
-        let mut words = BTreeMap::<String, usize>::new();
-        let mut annotated_ids_by_note = BTreeMap::<_, Vec<_>>::new();
-        for text in &self.ids {
-            let list = read_id_list(text, enrolled, annotated_ids);
-            for item in list.items {
-                *words.entry(item).or_default() += 1;
-            }
-            for item in list.prose_items {
-                words
-                    .entry(item)
-                    .and_modify(|count| *count = count.saturating_sub(1));
-            }
-            for (note, ids) in list.notes {
-                annotated_ids_by_note.entry(note).or_default().extend(ids);
-            }
+    /// Returns the IDs to revoke without a quorum, for which only arguments and qlease's own output
+    /// show that a word without a digit is an ID. Adds the invalid ones to `plan`.
+    pub fn list_unverified_ids(&self, plan: &mut ChangePlan) -> Result<Vec<RobotId>, InputError> {
+        let lookup = Lookup::new(&RobotOperation::Revoke, plan.options);
+        let lists = SelectorLists::read(self)?;
+        let matches = Matches::without_quorum(lookup);
+        if lists.is_ambiguous(&matches) {
+            return Err(AmbiguousList::new(&lists, &matches).into());
         }
-        if words.is_empty() {
-            return Err(InputError::NoIds);
-        }
-        let (mut robot_ids, mut invalid_ids) = (Vec::new(), Vec::new());
-        let mut prose_ids = BTreeSet::new();
-        for (word, count) in words {
-            match RobotId::new(&word) {
-                Ok(robot_id) => {
-                    if count == 0 {
-                        prose_ids.insert(robot_id.clone());
-                    }
-                    robot_ids.push(robot_id);
-                }
-                Err(error) => invalid_ids.push(UnappliedId {
-                    message: match annotated_ids_by_note.get(&word) {
-                        Some(ids) => describe_note(ids),
-                        None if is_row(&word) => AMBIGUOUS_ROW_MESSAGE.into(),
-                        None => error.to_string(),
-                    },
-                    id: word,
-                    cause: UnappliedCause::Invalid,
-                    suggestions: Vec::new(),
-                }),
-            }
-        }
-        Ok(ParsedIds {
-            robot_ids,
-            invalid_ids,
-            prose_ids,
-        })
+        plan.not_applied.clone_from(&lists.invalid_ids);
+        plan.skipped_titles = lists.list_titles();
+        Ok(Vec::from_iter(lists.collect_words()))
+    }
+
+    /// Returns whether the element of `ids` at `index` is one ID or the arguments, and so no table.
+    pub(super) fn is_argument(&self, index: usize) -> bool {
+        self.has_literal_ids
+            || self.has_arguments && index == 0
+            || RobotId::new(&self.ids[index]).is_ok()
     }
 }
 
-/// Returns whether `item` has several words or cells.
-pub(crate) fn is_row(item: &str) -> bool {
-    item.contains([' ', '\t', ',', ';', '|'])
+impl<'a> SelectorLists<'a> {
+    /// Text without any row is an error, because ignoring it would widen the selection.
+    fn read(selector: &'a Selector) -> Result<Self, InputError> {
+        let (mut lists, mut invalid_ids) = (Vec::new(), Vec::new());
+        for (index, text) in selector.ids.iter().enumerate() {
+            lists.push(match RobotId::new(text) {
+                Ok(id) => IdList::from_id(id),
+                Err(error) if selector.has_literal_ids => {
+                    invalid_ids.push(UnappliedId {
+                        id: text.clone(),
+                        cause: UnappliedCause::Invalid,
+                        message: error.to_string(),
+                        suggestions: Vec::new(),
+                    });
+                    IdList::default()
+                }
+                Err(_) => {
+                    let column = selector.column.as_deref();
+                    let list = read_id_list(text, column.filter(|_| !selector.is_argument(index)));
+                    if list.rows.iter().all(is_title) {
+                        return Err(InputError::NoIds);
+                    }
+                    list
+                }
+            });
+        }
+        Ok(Self {
+            selector,
+            lists,
+            invalid_ids,
+        })
+    }
+
+    /// Iterates over the rows, each with the index of its list.
+    pub(super) fn iter_rows(&self) -> impl Iterator<Item = (usize, &Row)> {
+        let lists = self.lists.iter().enumerate();
+        lists.flat_map(|(index, list)| list.rows.iter().map(move |row| (index, row)))
+    }
+
+    /// Returns the requested column if a text does not have it.
+    pub(super) fn find_missing_column(&self) -> Option<&str> {
+        let lacks_column =
+            |index| !self.selector.is_argument(index) && !self.lists[index].has_column;
+        (self.selector.column.as_deref()).filter(|_| (0..self.lists.len()).any(lacks_column))
+    }
+
+    /// Returns for each row whether it is not understood.
+    pub(super) fn classify_rows<'b>(
+        &'b self,
+        matches: &'b Matches,
+    ) -> impl Iterator<Item = (&'b Row, bool)> {
+        let lookup = matches.lookup;
+        // `a-1 not a-2` must not block "not", and revoke both robots.
+        let accepts_any_argument = !matches.is_verified
+            || lookup.unknown_ids == UnknownIds::List
+            || lookup.unknown_ids == UnknownIds::Block
+                && !self.has_robot(matches, |index| self.selector.is_argument(index));
+        self.iter_rows().map(move |(index, row)| {
+            let is_id = |word: &RobotId| {
+                matches.find_robot(word).is_some()
+                    || is_mistyped_id(word) && lookup.unknown_ids != UnknownIds::Refuse
+                    || accepts_any_argument && self.selector.is_argument(index)
+            };
+            let may_be_robot = |word: &RobotId| match matches.is_verified {
+                true => matches.find_robot(word).is_some(),
+                false => resembles_id(word),
+            };
+            let is_understood = match &row.content {
+                RowContent::Words(words) => words.iter().all(is_id),
+                RowContent::Robot(_) => true,
+                RowContent::Text => false,
+            };
+            (
+                row,
+                !is_understood || row.dropped_words.iter().any(may_be_robot),
+            )
+        })
+    }
+
+    fn is_ambiguous(&self, matches: &Matches) -> bool {
+        self.find_missing_column().is_some()
+            || self.classify_rows(matches).any(|(_, is_text)| is_text)
+    }
+
+    fn has_robot(&self, matches: &Matches, is_included: impl Fn(usize) -> bool) -> bool {
+        let rows = self.iter_rows().filter(|(index, _)| is_included(*index));
+        rows.flat_map(|(_, row)| row.get_words())
+            .any(|word| matches.find_robot(word).is_some())
+    }
+
+    fn has_only_arguments(&self) -> bool {
+        (0..self.lists.len()).all(|index| self.selector.is_argument(index))
+    }
+
+    fn collect_words(&self) -> BTreeSet<RobotId> {
+        let words = self.iter_rows().flat_map(|(_, row)| row.get_words());
+        words.cloned().collect()
+    }
+
+    fn list_titles(&self) -> Vec<String> {
+        Vec::from_iter(self.lists.iter().flat_map(|list| list.titles.clone()))
+    }
 }
 
-fn describe_note(annotated_ids: &[String]) -> String {
-    format!(
-        "the selection includes {} in spite of this note, which itself selects no robot",
-        annotated_ids.join(", ")
-    )
+fn is_title(row: &Row) -> bool {
+    matches!(&row.content, RowContent::Words(words) if words.is_empty())
+}
+
+pub(super) fn describe_unknown_id(word: &RobotId, matches: &Matches) -> String {
+    let mut message = EntryError::NotEnrolled.to_string();
+    if matches.get_record(word).status == RobotStatus::Revoked {
+        message += ", and a revocation blocks this ID";
+    }
+    if !matches.is_search_complete {
+        message += "; the search for other spellings timed out";
+    }
+    message
 }

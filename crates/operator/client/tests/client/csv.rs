@@ -1,12 +1,11 @@
 //! CSV as spreadsheets save it, and exports that spreadsheets open.
 
 use qlease_client::inventory::*;
-use qlease_client::{
-    DecisionResult, DecisionSummary, EntryResult, EntrySummary, RobotView, split_robot_ids,
-};
+use qlease_client::{DecisionResult, DecisionSummary, EntryResult, EntrySummary, RobotView};
 use qlease_registry::{Labels, RobotStatus, is_invisible_character};
 use unicode_normalization::UnicodeNormalization;
 
+use crate::id_lists::{list_unverified_ids, select_text};
 use crate::mock_cluster::hash_key;
 
 /// Replaces `KEY_A` and `KEY_B` with key hashes.
@@ -198,18 +197,8 @@ fn an_export_with_any_label_imports_and_selects_its_own_robots() {
             decode_text(&bytes).unwrap(),
             serde_json::to_string(&robots).unwrap(),
         ] {
-            assert_eq!(split_robot_ids(&text), ["amr-1", "amr-2"], "{text}");
+            let ids = list_unverified_ids(&select_text(&text));
+            assert_eq!(ids.as_deref(), Some("amr-1 amr-2"), "{text}");
         }
-    }
-}
-
-#[test]
-fn a_fullwidth_comma_separates_cells_only_if_the_table_needs_it() {
-    for text in [
-        "note,id,key_hash\nnear，amr-9,amr-1,KEY_A\n",
-        "note，id，key_hash\nnear，amr-1，KEY_A\n",
-        "note,id,key_hash\nnear，amr-1,KEY_A\n",
-    ] {
-        assert_eq!(split_robot_ids(&expand_keys(text)), ["amr-1"], "{text}");
     }
 }

@@ -2,11 +2,11 @@
 
 mod archive;
 mod csv;
+mod id_lists;
 mod import;
 mod input;
 mod mock_cluster;
 mod offline_backup;
-mod pasted_text;
 mod plan;
 mod processes;
 mod quorum;

@@ -26,9 +26,12 @@ pub(crate) fn connect_with_pending_directory(cluster: &MockCluster, directory: &
     .unwrap()
 }
 
+/// Selects each word of `text` as one ID.
 pub(crate) fn select_ids(text: &str) -> Selector {
+    let words = text.split([' ', ',']).filter(|word| !word.is_empty());
     Selector {
-        ids: vec![text.into()],
+        ids: words.map(String::from).collect(),
+        has_literal_ids: true,
         ..Selector::default()
     }
 }
@@ -63,7 +66,7 @@ async fn a_revocation_names_the_same_ids_every_time_with_or_without_a_quorum_for
         .flat_map(|version| [(version, true), (version, false)])
     {
         let cluster = start_fleet(rules_version).await;
-        let selector = select_ids("NORTH-01, north-O2, TWIN, n#4 and north-03.");
+        let selector = select_ids("NORTH-01, north-O2, TWIN, n#4, north-03.");
         for _ in 0..2 {
             let mut planner = cluster.client.clone();
             if !has_quorum {

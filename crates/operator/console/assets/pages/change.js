@@ -1,7 +1,9 @@
 // The form that selects robots and an action, and creates a preview.
 
 /** @import { PageFactory } from "../app.js" */
-import { getOverview, NotFoundError } from "../api.js";
+/** @import { Draft } from "../draft.js" */
+import { AmbiguousListError, getOverview, NotFoundError } from "../api.js";
+import { createListChoice } from "../choice.js";
 import { createElement, createNote } from "../dom.js";
 import {
   getDraft,
@@ -105,20 +107,31 @@ export const createChangePage = (route) => ({
       ),
       ...createSelectorFields(sites, parameters),
     ];
-    const form = createForm(fields, createElement("button", {}, "Preview"), async (values) => {
-      const draft = { ...parameters, ...values };
-      saveDraft(draft);
-      draft.preview_id = await previewDraft(draft, await findUnsignedPreview(draft.preview_id));
-      saveDraft(draft);
+    const choice = createElement("div", {});
+    /** @param {Draft} draft */
+    const previewOrAsk = async (draft) => {
+      try {
+        draft.preview_id = await previewDraft(draft, await findUnsignedPreview(draft.preview_id));
+      } catch (error) {
+        if (!(error instanceof AmbiguousListError)) throw error;
+        const section = createListChoice(error.list, (fields) => previewOrAsk({ ...draft, ...fields }));
+        choice.replaceChildren(section);
+        return section.focus();
+      }
+      // Back returns to the pasted text, and not to the choice from it.
+      saveDraft({ ...getDraft(), preview_id: draft.preview_id });
       openWithDraft(draft, `change/${draft.preview_id}`);
+    };
+    const form = createForm(fields, createElement("button", {}, "Preview"), (values) => {
+      // A choice belongs to the text from which it was made.
+      const isEdited = values.ids !== parameters.ids;
+      const draft = { ...parameters, ...values, ...(isEdited && { column: "", has_literal_ids: "" }) };
+      saveDraft(draft);
+      return previewOrAsk(draft);
     });
-    return createElement(
-      "section",
-      {},
-      form,
-      createNote("A robot must match every field that is filled in. The preview changes nothing."),
-      permissionNote,
-    );
+    form.addEventListener("input", () => choice.replaceChildren());
+    const note = createNote("A robot must match every field that is filled in. The preview changes nothing.");
+    return createElement("div", {}, createElement("section", {}, form, note, permissionNote), choice);
   },
 });
 

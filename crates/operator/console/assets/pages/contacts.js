@@ -15,7 +15,7 @@ import {
   formatCount,
   localizeTimes,
 } from "../dom.js";
-import { formatIds, getDraft, openPreview, saveDraft } from "../draft.js";
+import { formatLiteralIds, getDraft, openPreview, saveDraft } from "../draft.js";
 import { createField, createForm } from "../form.js";
 import { createPagedTable } from "../paging.js";
 import { createPeriodFields, parsePeriod } from "../period.js";
@@ -66,7 +66,7 @@ function createResultSection(id, exposure, overview) {
         formatLabel: (robotCount) => `Revoke ${robotCount}…`,
         isPreselected: (contact) => statuses[contact.id] === "active",
         submitSelection: (robots) =>
-          openPreview({ action: "revoke", ids: formatIds(robots.map((robot) => robot.id)) }),
+          openPreview({ action: "revoke", ...formatLiteralIds(robots.map((robot) => robot.id)) }),
       })
     : createPagedTable(contacts, columns);
   for (const type of ["change", "click"]) table.addEventListener(type, () => saveSelection(selection));

@@ -17,7 +17,7 @@ import {
   formatCount,
 } from "../dom.js";
 import {
-  formatIds,
+  formatLiteralIds,
   getDraft,
   loadNewestOperation,
   openWithDraft,
@@ -214,7 +214,7 @@ class OperationPage {
 
   /** @param {string[]} ids */
   async replacePreview(ids) {
-    const [oldId, draft] = [this.id, { ...this.draft, ids: formatIds(ids) }];
+    const [oldId, draft] = [this.id, { ...this.draft, ...formatLiteralIds(ids) }];
     [this.id, this.draft] = [await previewDraft(draft, oldId), draft];
     if (location.hash.endsWith(oldId)) saveDraft(draft, `change/${this.id}`);
   }

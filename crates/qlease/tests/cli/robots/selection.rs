@@ -35,11 +35,11 @@ fn assert_not_applied(cluster: &TestCluster, arguments: &str, expected_text: &st
 }
 
 fn check_mistyped_and_excluded_ids(cluster: &TestCluster) {
-    for arguments in ["rO --dry-run", "rO", "rO, “R1” and r\u{200b}2"] {
+    for arguments in ["r0x --dry-run", "r0x", "r0x, “R1” & r\u{200b}2"] {
         assert_not_applied(
             cluster,
             &format!("revoke {arguments}"),
-            "rO: robot is not enrolled; closest matches: r0",
+            "r0x: robot is not enrolled; closest matches: r0",
         );
     }
     assert_not_applied(
@@ -124,8 +124,8 @@ fn check_label_spellings(cluster: &TestCluster) {
     );
     assert_eq!(cluster.list_ids("--status revoked"), "r0 r1");
     cluster.write_file("ids", "r1 stolen\n");
-    assert_not_applied(cluster, "reinstate --ids-from ids", "r1 stolen: this row");
-    cluster.write_file("ids", "r0\n# r1\n");
+    assert_not_applied(cluster, "reinstate --ids-from ids", "line 1: \"r1 stolen\"");
+    cluster.write_file("ids", "r0\n");
     apply_change(cluster, "reinstate --ids-from ids");
     assert_eq!(cluster.list_ids("--status revoked"), "r1");
     apply_change(cluster, "reinstate r1");
@@ -141,11 +141,8 @@ fn check_ids_without_digits(cluster: &TestCluster) {
     cluster.write_file("ids", "r2 ada r3\n");
     assert_eq!(cluster.list_ids("--ids-from ids"), "ada r2 r3");
     cluster.write_file("ids", "ada hit bo\n");
-    assert_not_applied(
-        cluster,
-        "revoke --ids-from ids",
-        "hit bo: the selection includes ada",
-    );
+    assert_not_applied(cluster, "revoke --ids-from ids", "you mean: ada bo");
+    apply_change(cluster, "revoke ada");
     assert_eq!(cluster.list_ids("--status revoked"), "ada");
 }
 
@@ -154,8 +151,8 @@ fn check_exports_as_id_files(cluster: &TestCluster) {
         cluster.write_file("ids", text);
         assert_not_applied(
             cluster,
-            "revoke --ids-from ids --dry-run",
-            "Seen by r1: this row may be a title",
+            "revoke --ids-from ids --column id --dry-run",
+            "line 1: \"Seen by r1\"",
         );
     }
     for command in ["export", "list", "list --output json"] {

@@ -4,6 +4,7 @@ use qlease_client::{ChangePlan, PlanOptions, RobotOperation};
 use qlease_core::{Digest, RobotId};
 use qlease_registry::Labels;
 
+use super::choice::plan_with_choice;
 use super::inspect::{ROBOT_HEADER, format_robot};
 use super::selector::{SelectorArguments, merge_labels, parse_label};
 use crate::commands::client::report::{
@@ -144,12 +145,18 @@ pub async fn change_robots(
     }
     let (decision, selector) = (targets.decision, targets.selector.into_selector()?);
     let client = &session.client;
+    let can_ask = !decision.confirmation.is_confirmed;
     if targets.dry_run {
-        let plan = client.plan_verified_change(&selector, &operation, options);
-        return print_plan(&plan.await?, session);
+        let plan = plan_with_choice(&selector, can_ask, async |selector| {
+            (client.plan_verified_change(selector, &operation, options)).await
+        });
+        return print_plan(&plan.await??, session);
     }
     let request = serde_json::to_string(&(&operation, &selector))?;
-    let plan = match client.plan_change(&selector, &operation, options).await {
+    let plan = plan_with_choice(&selector, can_ask, async |selector| {
+        client.plan_change(selector, &operation, options).await
+    });
+    let plan = match plan.await? {
         Err(error) if is_revocation || operation == RobotOperation::Retire => {
             return Err(record_unsaved_removal(error.into(), &request, session));
         }
@@ -200,10 +207,7 @@ fn print_plan(plan: &ChangePlan, session: &OperatorSession) -> anyhow::Result<()
 }
 
 fn print_plan_notes(plan: &ChangePlan) {
-    print_notes(
-        "not selected, only in a comment or another column",
-        &plan.ignored_ids,
-    );
+    print_notes("title above the table", &plan.skipped_titles);
     print_notes("revocation to lift", &plan.revocations);
 }
 

@@ -1,6 +1,7 @@
 //! `qlease robot`.
 
 mod change;
+mod choice;
 mod enrol;
 mod former_sites;
 mod import;

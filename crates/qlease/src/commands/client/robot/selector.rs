@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use qlease_client::inventory::{CSV_SIZE_MAX, decode_text};
-use qlease_client::{InputError, Selector, join_id_arguments, parse_labels, split_robot_ids};
+use qlease_client::{InputError, Selector, parse_labels};
 use qlease_config::read_file;
 use qlease_registry::{DecisionDigest, LabelError, Labels, RobotStatus};
 
@@ -16,9 +16,12 @@ pub struct SelectorArguments {
     /// Only these robots
     #[arg(value_name = "ID")]
     pub ids: Vec<String>,
-    /// Only the robots in FILE: a list of IDs, or the output of `robot list` or `robot export`
+    /// Only the robots in FILE: a list of IDs, a table with --column, or the output of `robot list` or `robot export`
     #[arg(long = "ids-from", value_name = "FILE")]
     pub id_file: Option<PathBuf>,
+    /// The header of the column, or the JSON field, that holds the IDs in FILE
+    #[arg(long, value_name = "NAME", requires = "id_file")]
+    pub column: Option<String>,
     /// Only robots of this site
     #[arg(long, value_name = "NAME")]
     pub site: Option<String>,
@@ -46,20 +49,26 @@ pub struct SelectorArguments {
 
 impl SelectorArguments {
     pub fn into_selector(self) -> anyhow::Result<Selector> {
-        // The shell has split a pasted list such as `a, b and c` into arguments.
-        let mut ids = Vec::from_iter((!self.ids.is_empty()).then(|| join_id_arguments(&self.ids)));
+        // The shell has split a pasted list into arguments. A quoted one is text, like a file.
+        let mut ids = Vec::from_iter((!self.ids.is_empty()).then(|| self.ids.join(" ")));
+        let is_word = |argument: &String| !argument.contains(char::is_whitespace);
+        let has_arguments = !ids.is_empty() && self.ids.iter().all(is_word);
         if let Some(path) = &self.id_file {
             let text = decode_text(&read_file(path, CSV_SIZE_MAX)?)
                 .with_context(|| path.display().to_string())?;
             anyhow::ensure!(
-                !split_robot_ids(&text).is_empty(),
+                text.contains(char::is_alphanumeric),
                 "{}: file has no robot ID",
                 path.display()
             );
-            ids.push(text);
+            // Without a line break, one word would count as an argument.
+            ids.push(text + "\n");
         }
         Ok(Selector {
             ids,
+            column: self.column,
+            has_literal_ids: false,
+            has_arguments,
             site: self.site,
             zones: self.zones,
             labels: merge_labels(&self.labels)?,

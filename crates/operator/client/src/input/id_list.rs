@@ -1,0 +1,199 @@
+//! Splits a list of robot IDs into rows, by its syntax alone.
+//!
+//! No word of any language has a meaning here. Every row that is not blank becomes a [`Row`], and only
+//! list markers, a header and the other columns of a table with a known ID column are dropped.
+
+use std::collections::BTreeSet;
+
+use qlease_core::RobotId;
+use qlease_registry::RobotStatus;
+
+use super::id_json::read_json;
+use super::id_table::{list_columns, read_table};
+use super::words::{clean_word, fold_text, is_blank};
+
+const SEPARATORS: [char; 5] = [',', ';', '|', '&', '、'];
+const BULLETS: [char; 10] = ['•', '◦', '‣', '⁃', '▪', '■', '●', '○', '·', '\u{f0b7}'];
+/// These can distinguish some rows from others, so they are list syntax only if every row has the same.
+const SIGNIFICANT_MARKERS: [&str; 6] = ["[ ]", "[x]", "[X]", "+ ", "> ", ";"];
+const ROBOT_LIST_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
+
+/// The syntax of one text.
+#[derive(Default)]
+pub(crate) struct IdList {
+    pub(crate) rows: Vec<Row>,
+    /// The rows above the header of a table.
+    pub(crate) titles: Vec<String>,
+    /// Whether the rows are those of the requested column.
+    pub(crate) has_column: bool,
+}
+
+/// One line of a list, or one record of a table.
+pub(crate) struct Row {
+    /// The line on which it starts, or its position in a JSON array, from 1.
+    pub(crate) number: u64,
+    pub(crate) text: String,
+    pub(crate) content: RowContent,
+    /// The dropped words that select a robot under another reading: those of a title, an item number,
+    /// and the rows that a stray quotation mark has joined into one cell.
+    pub(crate) dropped_words: Vec<RobotId>,
+}
+
+pub(crate) enum RowContent {
+    /// Valid IDs, each of which may also be an ordinary word.
+    Words(Vec<RobotId>),
+    /// The ID of a robot in qlease's own output.
+    Robot(RobotId),
+    /// Anything else.
+    Text,
+}
+
+/// The name and the cells of a column.
+pub(crate) type Column = (String, Vec<String>);
+
+/// Reads `text` as a list, as qlease's own output, or as a table that has `column`.
+pub(crate) fn read_id_list(text: &str, column: Option<&str>) -> IdList {
+    let text = normalize_document(text);
+    if let Some(json) = read_json(&text) {
+        return json.read_rows(column).unwrap_or_else(|| read_lines(&text));
+    }
+    read_table(&text, column).unwrap_or_else(|| read_lines(&text))
+}
+
+impl IdList {
+    /// Lists the columns of `text` if it resembles a table. This only offers a choice, and selects nothing.
+    pub(crate) fn list_columns(text: &str) -> Vec<Column> {
+        let text = normalize_document(text);
+        read_json(&text).map_or_else(|| list_columns(&text), |json| json.list_columns())
+    }
+
+    /// Returns a list of one `id`.
+    pub(crate) fn from_id(id: RobotId) -> Self {
+        Self {
+            rows: vec![Row::new(1, id.to_string(), RowContent::Robot(id))],
+            ..Self::default()
+        }
+    }
+}
+
+impl Row {
+    pub(super) fn new(number: u64, text: String, content: RowContent) -> Self {
+        Self {
+            number,
+            text,
+            content,
+            dropped_words: Vec::new(),
+        }
+    }
+
+    /// Returns the words that must be IDs.
+    pub(crate) fn get_words(&self) -> &[RobotId] {
+        match &self.content {
+            RowContent::Words(words) => words,
+            RowContent::Robot(id) => std::slice::from_ref(id),
+            RowContent::Text => &[],
+        }
+    }
+}
+
+impl RowContent {
+    /// Reads a cell that must hold one ID.
+    pub(super) fn from_cell(cell: &str, is_own_output: bool) -> Self {
+        match RobotId::new(&clean_word(cell)) {
+            Ok(id) if is_own_output => Self::Robot(id),
+            Ok(id) => Self::Words(vec![id]),
+            Err(_) => Self::Text,
+        }
+    }
+}
+
+/// Unifies line endings, and empties the lines of a Markdown code fence around the whole text.
+fn normalize_document(text: &str) -> String {
+    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
+    let text = text.replace('\r', "\n");
+    let fence = text.trim().strip_prefix("```");
+    match fence.and_then(|rest| rest.strip_suffix("```")?.split_once('\n')) {
+        Some(("" | "csv" | "json" | "text", content)) => format!("\n{content}"),
+        _ => text,
+    }
+}
+
+fn read_lines(text: &str) -> IdList {
+    let mut markers = BTreeSet::new();
+    let mut rows = Vec::new();
+    for (number, line) in (1..).zip(text.lines()) {
+        let folded_line = fold_text(line);
+        if is_blank(line) || folded_line.split_whitespace().eq(ROBOT_LIST_HEADER) {
+            continue;
+        }
+        let (item_number, marker, content) = split_markers(folded_line.trim());
+        let content = read_robot_list_row(content).unwrap_or_else(|| read_words(content));
+        markers.insert(marker.to_lowercase());
+        rows.push(Row {
+            dropped_words: Vec::from_iter(item_number),
+            ..Row::new(number, line.trim().into(), content)
+        });
+    }
+    if markers.len() > 1 {
+        for row in &mut rows {
+            row.content = RowContent::Text;
+        }
+    }
+    IdList {
+        rows,
+        ..IdList::default()
+    }
+}
+
+/// Returns the item number of `line`, its member of [`SIGNIFICANT_MARKERS`], and the rest.
+fn split_markers(line: &str) -> (Option<RobotId>, &str, &str) {
+    let (item_number, rest) = match split_item_number(line) {
+        // `101. 102. 103` has no item number.
+        Some((number, rest)) if split_item_number(rest).is_none() => {
+            (RobotId::new(number).ok(), rest)
+        }
+        _ => match line.split_once(char::is_whitespace) {
+            Some(("-" | "*", rest)) => (None, rest),
+            _ => (None, line.trim_start_matches(BULLETS)),
+        },
+    };
+    let rest = rest.trim_start();
+    let marker = SIGNIFICANT_MARKERS
+        .into_iter()
+        .find(|marker| rest.starts_with(marker))
+        .unwrap_or_default();
+    (item_number, marker, rest[marker.len()..].trim_start())
+}
+
+fn split_item_number(line: &str) -> Option<(&str, &str)> {
+    let (marker, rest) = line.split_once(char::is_whitespace)?;
+    let number = marker.trim_start_matches('(').strip_suffix(['.', ')'])?;
+    number.parse::<u32>().is_ok().then_some((number, rest))
+}
+
+/// Reads a row of `robot list`, whose first cells are an ID, a status and a version.
+fn read_robot_list_row(line: &str) -> Option<RowContent> {
+    let mut cells = line
+        .split("  ")
+        .map(str::trim)
+        .filter(|cell| !cell.is_empty());
+    let (id, status, version) = (cells.next()?, cells.next()?, cells.next()?);
+    (status.parse::<RobotStatus>().is_ok()
+        && version.parse::<u64>().is_ok()
+        && cells.count() <= ROBOT_LIST_HEADER.len() - 3)
+        .then(|| RowContent::from_cell(id, true))
+}
+
+fn read_words(line: &str) -> RowContent {
+    let array = line
+        .strip_prefix('[')
+        .and_then(|rest| rest.strip_suffix(']'));
+    // Brackets around one word may make it the name of a section.
+    (array.filter(|items| items.contains([',', '\''])))
+        .unwrap_or(line)
+        .split(|character: char| character.is_whitespace() || SEPARATORS.contains(&character))
+        .filter(|word| !matches!(*word, "" | "\"\""))
+        .map(|word| RobotId::new(&clean_word(word)))
+        .collect::<Result<_, _>>()
+        .map_or(RowContent::Text, RowContent::Words)
+}
