@@ -6,7 +6,7 @@
 use std::sync::{LazyLock, OnceLock};
 
 use qlease_core::WallTime;
-use qlease_core::exposure::{ContactReport, RobotIdHash};
+use qlease_core::exposure::{Completeness, ContactAcknowledgement, ContactReport, RobotIdHash};
 use qlease_core::radio::Membership;
 use qlease_core::session::{
     Delivery, DeliveryItem, SessionKey, SessionReply, SessionRequest, decode_unverified_reply,
@@ -88,12 +88,18 @@ fn create_contact_sample(node: Node, index: usize) -> Option<Vec<u8>> {
             report_id: 1,
             age_ms: u32::MAX,
             duration_ms: u32::MAX,
-            is_truncated: false,
+            completeness: Completeness::Complete,
             contacts: [2, 1].map(RobotIdHash).into(),
         });
         datagram = key.encode_request(header, &body);
     } else {
-        key.encode_reply(&SessionReply::ContactsStored(1), &mut datagram);
+        key.encode_reply(
+            &SessionReply::ContactsStored(ContactAcknowledgement {
+                report_id: 1,
+                synced_bits: u16::MAX,
+            }),
+            &mut datagram,
+        );
     }
     Some(datagram)
 }

@@ -6,7 +6,8 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::exposure::{
-    AgeRange, ExposureQuery, ExposureResponse, WitnessRecord, merge_ranges,
+    AgeRange, ContactList, ExposureQuery, ExposureResponse, RobotIdHash, WitnessRecord,
+    merge_ranges,
 };
 use qlease_core::feed::datagram::FeedDatagram;
 use qlease_core::feed::{FeedMessage, FeedRequest};
@@ -81,8 +82,11 @@ pub(crate) fn create_frame_samples() -> Vec<Vec<u8>> {
     };
     let robot_id = &LEASE.grant.robot;
     let exposure_frames = [
-        codec::encode(&ExposureQuery::ListWitnesses(robot_id.clone(), range)),
-        codec::encode(&Some(vec![(robot_id, record)])),
+        codec::encode(&ExposureQuery::ListContacts(robot_id.clone(), range)),
+        codec::encode(&Some(ContactList {
+            witnesses: vec![(robot_id.clone(), record)],
+            subject_reports: vec![(RobotIdHash(1), vec![range])],
+        })),
     ];
     list_recorded_messages()
         .filter(|message| check_frame(message))
@@ -121,8 +125,8 @@ fn check_client_response(input: &[u8]) -> bool {
 }
 
 fn check_exposure_response(input: &[u8]) -> bool {
-    if let Ok(Some(witnesses)) = codec::decode::<ExposureResponse>(input, input.len()) {
-        for (_, record) in witnesses {
+    if let Ok(Some(list)) = codec::decode::<ExposureResponse>(input, input.len()) {
+        for (_, record) in list.witnesses {
             let mut merged = record.coverage.clone();
             merge_ranges(&mut merged);
             for range in record.coverage {

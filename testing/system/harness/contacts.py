@@ -8,7 +8,7 @@ from .operator import Operator
 
 def format_time(offset_s: float = 0) -> str:
     """Returns the time `offset_s` from now, in RFC 3339 form."""
-    now = datetime.datetime.now(datetime.timezone.utc)
+    now = datetime.datetime.now(datetime.UTC)
     return (now + datetime.timedelta(seconds=offset_s)).isoformat()
 
 

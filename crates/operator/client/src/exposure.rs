@@ -2,7 +2,7 @@
 //!
 //! The result is advisory: a Byzantine gateway can omit or invent contacts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::iter::repeat;
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use std::time::Duration;
 use jiff::Timestamp;
 use qlease_clock::read_wall_time;
 use qlease_core::exposure::{
-    AgeRange, CONTACT_REPORT_INTERVAL, ContactHashResponse, ExposureQuery, ExposureResponse,
-    RobotIdHash, WitnessRecord, merge_ranges,
+    AgeRange, CONTACT_REPORT_INTERVAL, ExposureQuery, ExposureResponse, RobotIdHash, WitnessRecord,
+    merge_ranges,
 };
 use qlease_core::{RobotId, SiteId, WallTime};
 use qlease_registry::{RobotAction, RobotFilter, RobotStatus};
@@ -26,6 +26,9 @@ const REPORT_DELAY_MAX_S: u32 = CONTACT_REPORT_INTERVAL.as_secs() as u32 + 10;
 
 /// The intervals in which the subject reported each hash.
 type ContactRanges = BTreeMap<RobotIdHash, Vec<AgeRange>>;
+
+/// The intervals in which the subject reported each robot.
+type SensedRobots = BTreeMap<RobotId, Vec<AgeRange>>;
 
 /// The robots that had a contact with one robot, the subject. Times are in RFC 3339 form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -110,62 +113,43 @@ impl Client {
             .flat_map(|site| repeat(site).zip(self.list_site_gateways(site, &directory)))
             .unzip();
         let (id, ages) = (&subject.robot.id, period.to_ages(now));
-        let query = ExposureQuery::ListWitnesses(id.clone(), ages);
-        let hash_query = ExposureQuery::ListContactHashes(id.clone(), ages);
+        let query = ExposureQuery::ListContacts(id.clone(), ages);
         let revoked_filter = RobotFilter {
             site_id: sole_site.map(|site| SiteId::from_name(site)),
             status: Some(RobotStatus::Revoked),
             ..RobotFilter::default()
         };
-        let (results, hash_results, revoked_robots, retired_robots, mut warnings) = tokio::join!(
+        let (results, revoked_robots, retired_robots, mut warnings) = tokio::join!(
             self.call_gateways::<ExposureResponse>(&gateways, &query, self.timeout),
-            self.call_gateways::<ContactHashResponse>(&gateways, &hash_query, self.timeout),
             self.list_robots(&revoked_filter),
             self.list_robots_retired_since(period.since, revoked_filter.site_id),
             self.describe_unconfigured_sites()
         );
-        let mut unmatched = ContactRanges::new();
-        for ((address, results), hash_results) in gateways.iter().zip(&results).zip(hash_results) {
-            let lists = Vec::from_iter(hash_results.into_iter().flatten().flatten());
-            if lists.len() < results.iter().flatten().flatten().count() {
-                warnings.push(format!(
-                    "The list may lack revoked or moved robots that only {id} sensed: gateway {address} did not answer that query."
-                ));
-            }
-            for (hash, ranges) in lists.into_iter().flatten() {
-                unmatched.entry(hash).or_default().extend(ranges);
-            }
-        }
-        let witness_lists = results.iter().flatten().flatten().flatten();
-        // A gateway's own match takes precedence over a robot of another site with the same hash.
-        let matched_ids = witness_lists
-            .clone()
-            .flatten()
-            .filter(|(_, record)| !record.subject_reports.is_empty())
-            .map(|(id, _)| id);
-        let mut sensed_robots = match_contacts(&mut unmatched, matched_ids);
-        let witness_ids = witness_lists.flatten().map(|(id, _)| id);
-        sensed_robots.extend(match_contacts(&mut unmatched, witness_ids));
-        let sensed_ids = BTreeSet::from_iter(sensed_robots.iter().map(|(id, _)| id.clone()));
-        let mut records = Vec::new();
+        let (mut unmatched, mut witnesses) = (ContactRanges::new(), Vec::new());
         let results = sites.into_iter().zip(&gateways).zip(results);
         for ((site, address), result) in
             results.flat_map(|(gateway, results)| repeat(gateway).zip(results))
         {
             match result.and_then(|response| response.ok_or(UNCONFIRMED_KEY_MESSAGE.into())) {
-                Ok(mut witnesses) => {
-                    if sole_site.is_some_and(|sole_site| sole_site != site) {
-                        witnesses.retain(|(id, record)| {
-                            sensed_ids.contains(id) || describe_contact(now, id, record).is_some()
-                        });
+                Ok(list) => {
+                    for (hash, ranges) in list.subject_reports {
+                        unmatched.entry(hash).or_default().extend(ranges);
                     }
-                    records.extend(witnesses);
+                    witnesses.extend(repeat(site).zip(list.witnesses));
                 }
                 Err(error) => warnings.push(format!(
                     "The contacts that gateway {address} holds are missing: {error}."
                 )),
             }
         }
+        let mut sensed_robots =
+            match_contacts(&mut unmatched, witnesses.iter().map(|(_, (id, _))| id));
+        witnesses.retain(|(site, (id, record))| {
+            sole_site.is_none_or(|sole_site| sole_site == *site)
+                || sensed_robots.contains_key(id)
+                || !record.own_reports.is_empty()
+        });
+        let mut records = Vec::from_iter(witnesses.into_iter().map(|(_, witness)| witness));
         let lookup = self
             .look_up_contacts(&mut unmatched, &mut sensed_robots)
             .await;
@@ -179,7 +163,12 @@ impl Client {
                 unmatched.len()
             ));
         }
-        records.extend(sensed_robots);
+        records.extend(
+            sensed_robots
+                .keys()
+                .cloned()
+                .zip(repeat(WitnessRecord::default())),
+        );
         // These robots can open no session, and no gateway lists one that has not reported.
         let revoked_robots =
             revoked_robots.map(|list| list.into_iter().map(|(id, _)| id).collect());
@@ -191,7 +180,7 @@ impl Client {
                 )),
             }
         }
-        create_exposure(now, period, id, records, warnings)
+        create_exposure(now, period, id, records, &sensed_robots, warnings)
     }
 
     /// Returns the robots whose retirement committed at or after `since`, also if their IDs were
@@ -237,11 +226,11 @@ impl Client {
         Ok(sequences.into_keys().collect())
     }
 
-    /// Moves each hash in `unmatched` that is of a robot in the registry to `records`.
+    /// Moves each hash in `unmatched` that is of a robot in the registry to `sensed_robots`.
     async fn look_up_contacts(
         &self,
         unmatched: &mut ContactRanges,
-        records: &mut Vec<(RobotId, WitnessRecord)>,
+        sensed_robots: &mut SensedRobots,
     ) -> Result<(), ClientError> {
         // The revoked robots are few and the most likely, so they often save a read of all.
         for status in [Some(RobotStatus::Revoked), None] {
@@ -251,7 +240,7 @@ impl Client {
                     ..RobotFilter::default()
                 };
                 let robots = self.list_robots(&filter).await?;
-                records.extend(match_contacts(unmatched, robots.iter().map(|(id, _)| id)));
+                sensed_robots.extend(match_contacts(unmatched, robots.iter().map(|(id, _)| id)));
             }
         }
         Ok(())
@@ -276,22 +265,23 @@ impl Client {
     }
 }
 
-/// Returns a record for each of `robot_ids` whose hash is in `unmatched`, and removes those hashes.
+/// Returns each of `robot_ids` whose hash is in `unmatched`, and removes those hashes.
 fn match_contacts<'a>(
     unmatched: &mut ContactRanges,
     robot_ids: impl Iterator<Item = &'a RobotId>,
-) -> Vec<(RobotId, WitnessRecord)> {
-    let records = Vec::from_iter(BTreeSet::from_iter(robot_ids).into_iter().filter_map(|id| {
-        let record = WitnessRecord {
-            subject_reports: unmatched.get(&RobotIdHash::new(id))?.clone(),
-            ..WitnessRecord::default()
-        };
-        Some((id.clone(), record))
+) -> SensedRobots {
+    let list_hashes = |id: &RobotId| RobotIdHash::new(id).list_stored_forms();
+    let sensed_robots = SensedRobots::from_iter(robot_ids.filter_map(|id| {
+        let ranges = list_hashes(id)
+            .into_iter()
+            .filter_map(|hash| unmatched.get(&hash));
+        let ranges = Vec::from_iter(ranges.flatten().copied());
+        (!ranges.is_empty()).then(|| (id.clone(), ranges))
     }));
-    for (id, _) in &records {
-        unmatched.remove(&RobotIdHash::new(id));
+    for hash in sensed_robots.keys().flat_map(list_hashes) {
+        unmatched.remove(&hash);
     }
-    records
+    sensed_robots
 }
 
 fn create_exposure(
@@ -299,6 +289,7 @@ fn create_exposure(
     period: ExposurePeriod,
     subject: &RobotId,
     records: Vec<(RobotId, WitnessRecord)>,
+    sensed_robots: &SensedRobots,
     mut warnings: Vec<String>,
 ) -> Exposure {
     let mut witnesses = BTreeMap::<_, WitnessRecord>::new();
@@ -306,13 +297,12 @@ fn create_exposure(
         let merged = witnesses.entry(id).or_default();
         merged.coverage.extend(record.coverage);
         merged.own_reports.extend(record.own_reports);
-        merged.subject_reports.extend(record.subject_reports);
     }
     let mut subject_record = witnesses.remove(subject).unwrap_or_default();
     let mut contacts = Vec::from_iter(
         witnesses
             .iter()
-            .filter_map(|(id, record)| describe_contact(now, id, record)),
+            .filter_map(|(id, record)| describe_contact(now, id, record, sensed_robots)),
     );
     contacts.sort_by(|left, right| right.last_at.cmp(&left.last_at));
 
@@ -353,8 +343,16 @@ fn create_exposure(
     }
 }
 
-fn describe_contact(now: WallTime, id: &RobotId, record: &WitnessRecord) -> Option<ExposedRobot> {
-    let ranges = record.own_reports.iter().chain(&record.subject_reports);
+fn describe_contact(
+    now: WallTime,
+    id: &RobotId,
+    record: &WitnessRecord,
+    sensed_robots: &SensedRobots,
+) -> Option<ExposedRobot> {
+    let ranges = record
+        .own_reports
+        .iter()
+        .chain(sensed_robots.get(id).into_iter().flatten());
     let format_age = |age_s: u32| format_time(now - Duration::from_secs(age_s.into()));
     Some(ExposedRobot {
         id: id.clone(),
@@ -395,12 +393,22 @@ mod tests {
             (id.parse().unwrap(), record)
         });
         let subject = "subject".parse().unwrap();
-        let complete = create_exposure(now, period, &subject, records[..3].into(), Vec::new());
+        let describe_records = |records: &[_]| {
+            create_exposure(
+                now,
+                period,
+                &subject,
+                records.into(),
+                &SensedRobots::new(),
+                Vec::new(),
+            )
+        };
+        let complete = describe_records(&records[..3]);
         assert!(complete.warnings.is_empty());
-        let silent = create_exposure(now, period, &subject, records[1..3].into(), Vec::new());
+        let silent = describe_records(&records[1..3]);
         assert_eq!(silent.uncovered_robots, std::slice::from_ref(&subject));
         assert!(silent.warnings[0].contains("subject itself"));
-        let exposure = create_exposure(now, period, &subject, records.into(), Vec::new());
+        let exposure = describe_records(&records);
         let ids = Vec::from_iter(exposure.uncovered_robots.iter().map(RobotId::as_str));
         assert_eq!(ids, ["gap", "started", "stopped"]);
         assert!(exposure.warnings[0].contains("3 of 4 robots"));

@@ -55,40 +55,20 @@ pub enum Protocol {
     ReverseReplica,
     /// Gateway to replica.
     Feed,
-    /// The previous version of [`Self::Feed`], which a client of that protocol also accepts.
-    FeedV1,
     /// Operator client to replica.
     Client,
     /// Operator client to gateway.
     Status,
-    /// The previous version of [`Self::Status`], which a client of that protocol also accepts.
-    StatusV3,
 }
 
 impl Protocol {
-    pub(crate) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 5] = [
         Self::ReverseReplica,
         Self::Replica,
         Self::Feed,
-        Self::FeedV1,
         Self::Client,
         Self::Status,
-        Self::StatusV3,
     ];
-
-    /// Returns the ALPN identifiers that a client offers, newest first.
-    pub(crate) fn list_offered_alpns(self) -> Vec<Vec<u8>> {
-        let previous_version = match self {
-            Self::Feed => Some(Self::FeedV1),
-            Self::Status => Some(Self::StatusV3),
-            _ => None,
-        };
-        [Some(self), previous_version]
-            .into_iter()
-            .flatten()
-            .map(|version| version.as_alpn().to_vec())
-            .collect()
-    }
 
     /// The ALPN identifier. Its suffix is the version of the framing.
     pub(crate) fn as_alpn(self) -> &'static [u8] {
@@ -96,10 +76,8 @@ impl Protocol {
             Self::Replica => b"qlease-replica/1",
             Self::ReverseReplica => b"qlease-reverse-replica/1",
             Self::Feed => b"qlease-feed/2",
-            Self::FeedV1 => b"qlease-feed/1",
             Self::Client => b"qlease-client/1",
             Self::Status => b"qlease-status/4",
-            Self::StatusV3 => b"qlease-status/3",
         }
     }
 }
@@ -225,7 +203,7 @@ impl Connection {
             peer_key,
             peer_address,
         };
-        if let (Protocol::Feed | Protocol::FeedV1, _) | (Protocol::Client, TlsStream::Server(_)) =
+        if let (Protocol::Feed, _) | (Protocol::Client, TlsStream::Server(_)) =
             (protocol, &connection.stream)
         {
             connection.delay_keepalive()?;
@@ -268,7 +246,7 @@ impl Connection {
             Protocol::Replica => usize::MAX,
             // A burst of small decisions or receipts is bulk data too.
             Protocol::Client => 0,
-            Protocol::Feed | Protocol::FeedV1 => PACED_FEED_FRAME_SIZE_MIN,
+            Protocol::Feed => PACED_FEED_FRAME_SIZE_MIN,
             _ => frame::BULK_FRAME_SIZE_MIN,
         };
         if let Err(error) =

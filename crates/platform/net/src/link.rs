@@ -14,9 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{
-    Connection, Endpoint, FrameSender, NetError, ProgressMonitor, Protocol, SendError, connect,
-};
+use crate::{Connection, Endpoint, FrameSender, NetError, ProgressMonitor, SendError, connect};
 
 /// Delay before the first reconnection attempt. It doubles after each failure.
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(25);
@@ -44,8 +42,6 @@ pub enum LinkEvent {
         peer_key: PublicKey,
         /// The address that the endpoint resolved to.
         peer_address: SocketAddr,
-        /// The negotiated version of the endpoint's protocol.
-        protocol: Protocol,
         /// The send queue of this connection alone.
         sender: FrameSender,
     },
@@ -151,7 +147,6 @@ impl<T: Clone> LinkTask<T> {
             return NetError::InvalidKey;
         };
         let peer_address = connection.get_peer_address();
-        let protocol = connection.get_protocol();
         let (mut reader, writer) = connection.split(self.config.max_frame_bytes);
         reader.max_frame_bytes = self.max_frame_bytes.clone();
         let mut reader = self.progress.attach_reader(reader);
@@ -161,7 +156,6 @@ impl<T: Clone> LinkTask<T> {
         let mut event = LinkEvent::Connected {
             peer_key,
             peer_address,
-            protocol,
             sender,
         };
         while self.emit_event(event).await {

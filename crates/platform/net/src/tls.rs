@@ -5,7 +5,7 @@
 use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::signature::{ML_DSA_44_SIGNING, PqdsaKeyPair};
-use qlease_core::{PublicKey, SignatureSuite, SigningKey};
+use qlease_core::{Digest, PublicKey, SignatureSuite, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
@@ -29,7 +29,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 
 /// An ML-DSA-44 identity key, prepared for TLS. Clones share the key.
 #[derive(Clone, Debug)]
-pub struct Identity(Arc<CertifiedKey>);
+pub struct Identity(Arc<CertifiedKey>, Digest);
 
 impl Identity {
     /// Prepares `signing_key`, which must belong to the ML-DSA-44 suite.
@@ -44,7 +44,16 @@ impl Identity {
         if key.public_key().as_deref() != Some(&spki[..]) {
             return Err(NetError::InvalidKey);
         }
-        Ok(Self(Arc::new(CertifiedKey::new(vec![spki.into()], key))))
+        let fingerprint = signing_key.get_public_key().compute_fingerprint();
+        Ok(Self(
+            Arc::new(CertifiedKey::new(vec![spki.into()], key)),
+            fingerprint,
+        ))
+    }
+
+    /// Returns the fingerprint of the public key.
+    pub fn get_fingerprint(&self) -> Digest {
+        self.1
     }
 }
 
@@ -66,7 +75,7 @@ pub(crate) fn create_client_config(endpoint: &Endpoint) -> Result<ClientConfig, 
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(ServerKeyVerifier(endpoint.server_key.clone())))
         .with_client_cert_resolver(Arc::new(ClientKeyResolver(endpoint.identity.clone())));
-    config.alpn_protocols = endpoint.protocol.list_offered_alpns();
+    config.alpn_protocols = vec![endpoint.protocol.as_alpn().to_vec()];
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     Ok(config)
@@ -203,7 +212,7 @@ mod tests {
     fn create_mismatched_identity() -> Identity {
         let spki = create_identity(1).0.cert.clone();
         let key = create_identity(2).0.key.clone();
-        Identity(Arc::new(CertifiedKey::new(spki, key)))
+        Identity(Arc::new(CertifiedKey::new(spki, key)), Digest::ZERO)
     }
 
     async fn start_listener(server: Identity, client: Identity) -> (Listener, Endpoint) {

@@ -13,31 +13,69 @@ use crate::{Digest, RobotId};
 /// The usual duration that one [`ContactReport`] covers.
 pub const CONTACT_REPORT_INTERVAL: Duration = Duration::from_secs(30);
 
+/// The most contacts in a [`ContactReport`], with which it fits a datagram.
+pub const REPORT_CONTACT_COUNT_MAX: usize = 128;
+
 /// A hash of a robot ID. Unlike a grant index, it also identifies a robot without a grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct RobotIdHash(pub u32);
+pub struct RobotIdHash(pub u64);
 
 impl RobotIdHash {
     /// Hashes `robot_id`.
     pub fn new(robot_id: &RobotId) -> Self {
         let digest = Digest::compute("qlease/robot-id", robot_id);
-        Self(u32::from_le_bytes(digest.get_prefix()))
+        Self(u64::from_le_bytes(digest.get_prefix()))
+    }
+
+    /// Returns the forms in which a gateway can hold this hash. Reports that release 0.4.0 stored have
+    /// only its low 4 bytes.
+    pub fn list_stored_forms(self) -> [Self; 2] {
+        [self, Self(self.0 & u64::from(u32::MAX))]
     }
 }
 
 /// The robots that were near the sender during one interval.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ContactReport {
-    /// Repeated in the acknowledgement, and in each retransmission.
+    /// One more than that of the previous report, modulo 2^32. It starts at a random value.
     pub report_id: u32,
     /// The time from the end of the interval to this transmission.
     pub age_ms: u32,
     /// The length of the interval.
     pub duration_ms: u32,
-    /// Whether some contacts of the interval did not fit `contacts`.
-    pub is_truncated: bool,
+    /// Whether `contacts` has all contacts of the interval.
+    pub completeness: Completeness,
     /// In ascending order.
     pub contacts: Box<[RobotIdHash]>,
+}
+
+/// How much of its interval's contacts a [`ContactReport`] has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Completeness {
+    /// All of them.
+    Complete,
+    /// Some of them, so the report covers no period.
+    Partial,
+    /// All that the previous report, which is of the same interval, lacks.
+    Remainder,
+}
+
+/// A gateway's answer to a [`ContactReport`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ContactAcknowledgement {
+    /// The report, which the gateway now has at least in memory.
+    pub report_id: u32,
+    /// Bit `i` is set if the report with the ID `report_id - i` is synced to the gateway's disk. So a
+    /// robot learns of a sync from its next report, without another datagram.
+    pub synced_bits: u16,
+}
+
+impl ContactAcknowledgement {
+    /// Returns the bit of `synced_bits` that stands for `report_id`, or 0 if there is none.
+    pub fn get_report_bit(self, report_id: u32) -> u16 {
+        let distance = self.report_id.wrapping_sub(report_id);
+        1u16.checked_shl(distance).unwrap_or(0)
+    }
 }
 
 /// An interval as ages at the time of a query, so that no two clocks need to agree.
@@ -80,27 +118,26 @@ pub fn merge_ranges(ranges: &mut Vec<AgeRange>) {
 #[repr(u8)]
 pub enum ExposureQuery {
     /// Asks for an [`ExposureResponse`] about this robot, the subject, in this period.
-    ListWitnesses(RobotId, AgeRange) = 0x1c,
-    /// Asks for a [`ContactHashResponse`] about this robot in this period. A gateway of 0.3.0 closes
-    /// the connection.
-    ListContactHashes(RobotId, AgeRange) = 0x2c,
+    ListContacts(RobotId, AgeRange) = 0x3c,
 }
 
-/// Each hash that the subject reported, with its intervals, or `None` as in [`ExposureResponse`]. It
-/// includes the robots whose IDs the gateway does not know.
-pub type ContactHashResponse = Option<Vec<(RobotIdHash, Vec<AgeRange>)>>;
+/// `None` unless the replicas have confirmed that the client's key is an operator's.
+pub type ExposureResponse = Option<ContactList>;
 
-/// Each robot that has a grant or has reported, the subject included, or `None` unless the replicas
-/// have confirmed that the client's key is an operator's.
-pub type ExposureResponse = Option<Vec<(RobotId, WitnessRecord)>>;
+/// What one gateway knows about the subject's contacts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ContactList {
+    /// Each robot that has a grant or has reported, the subject included.
+    pub witnesses: Vec<(RobotId, WitnessRecord)>,
+    /// Each hash that the subject reported, with its intervals.
+    pub subject_reports: Vec<(RobotIdHash, Vec<AgeRange>)>,
+}
 
-/// What a gateway knows about one robot's contacts with the subject.
+/// What a gateway has of one robot's reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WitnessRecord {
     /// The intervals for which the gateway has all of this robot's contacts.
     pub coverage: Vec<AgeRange>,
     /// The intervals in which this robot reported the subject.
     pub own_reports: Vec<AgeRange>,
-    /// The intervals in which the subject reported this robot.
-    pub subject_reports: Vec<AgeRange>,
 }

@@ -69,10 +69,9 @@ pub enum FeedRequest {
     },
     /// Requests some messages as datagrams, or none. Only for a replica that has issued a ticket.
     SetDatagramRoute(Option<DatagramRoute>),
-    /// Replaces the connection's filter, and may precede the subscription. Not in `qlease-feed/1`.
+    /// Replaces the connection's filter, and may precede the subscription.
     SetFilter(FeedFilter),
-    /// Requests one [`FeedMessage::Updates`], or a snapshot if the replica no longer has them. Not in
-    /// `qlease-feed/1`.
+    /// Requests one [`FeedMessage::Updates`], or a snapshot if the replica no longer has them.
     GetUpdates {
         /// The gateway's version.
         after_version: SiteVersion,

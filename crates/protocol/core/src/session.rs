@@ -71,8 +71,8 @@ pub enum SessionReply {
     Confirmation = 0x46,
     /// The content of the robot's mailbox.
     Delivery(Delivery) = DELIVERY_TYPE,
-    /// The gateway has the [`ContactReport`] with this ID.
-    ContactsStored(u32) = 0x5c,
+    /// The gateway has a [`ContactReport`].
+    ContactsStored(crate::exposure::ContactAcknowledgement) = 0x5c,
 }
 
 /// What a renewal in a session asks for besides the lease.

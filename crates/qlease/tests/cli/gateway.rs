@@ -136,7 +136,7 @@ async fn check_reports_during_outage(
     // A status request would itself make the gateway fetch the keys, so the test reads the log.
     let check_log = |expected_count| {
         let log = std::fs::read_to_string(&log_file).unwrap();
-        (log.matches("fetched the operator keys").count() == expected_count)
+        (log.matches("keys changed request=GetOperatorKeys").count() == expected_count)
             .then_some(())
             .ok_or(log)
     };

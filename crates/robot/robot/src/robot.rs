@@ -85,7 +85,7 @@ impl Robot {
         Ok(Self {
             view: SiteView::new(&config.trust_bundle.timing),
             outbox: Outbox::default(),
-            contact_log: ContactLog::new(now.monotonic, &config.robot_id),
+            contact_log: ContactLog::new(now.monotonic, &config.robot_id, &seed),
             reporter: StatusReporter::new(now.monotonic, &mut renewal.channel),
             sessions: SessionClient::new(now.monotonic, config.robot_id.clone(), key.clone()),
             renewal,

@@ -1,26 +1,24 @@
 //! The contacts that robots have reported (`docs/exposure.md`).
 //!
-//! Each robot with a session has its own ring buffer, so none can evict the reports of another.
+//! Each robot with a session has its own quota, so none can evict the reports of another.
 
-use std::collections::{BTreeMap, VecDeque, vec_deque};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
-use qlease_core::exposure::{AgeRange, ContactReport, RobotIdHash, WitnessRecord, merge_ranges};
-use qlease_core::{MonotonicTime, RobotId, WallTime};
+use qlease_core::exposure::{
+    AgeRange, Completeness, ContactAcknowledgement, ContactList, ContactReport, RobotIdHash,
+    WitnessRecord, merge_ranges,
+};
+use qlease_core::{MonotonicTime, RobotId};
 
-/// 52 KiB for one robot: 73 minutes at 2.5 new contacts a second and ten neighbours.
-const HISTORY_WORD_COUNT: usize = 13 << 10;
-/// The contact count, the two halves of the arrival time, the age and the duration.
-const HEADER_WORD_COUNT: usize = 5;
-/// Marks the contact count of a truncated report.
-const TRUNCATION_BIT: u32 = 1 << 31;
-const RETENTION_DURATION: Duration = Duration::from_hours(8);
+/// The bytes of one robot's reports: 73 minutes at 2.5 new contacts a second and ten neighbours.
+pub(crate) const HISTORY_SIZE_MAX: usize = 104 << 10;
+pub(crate) const RETENTION_DURATION: Duration = Duration::from_hours(8);
 const SWEEP_INTERVAL: Duration = Duration::from_mins(10);
-/// Exceeds the difference between the errors of two processes' estimates of their boot times.
-const BOOT_TIME_ERROR_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct ContactHistory(Mutex<Table>);
@@ -28,60 +26,78 @@ pub(crate) struct ContactHistory(Mutex<Table>);
 #[derive(Debug, Default)]
 struct Table {
     robots: HashMap<RobotId, RobotHistory>,
+    /// The number of reports that were ever added.
+    last_serial: u64,
+    /// The reports up to this serial are durable.
+    synced_serial: u64,
     next_sweep_time: MonotonicTime,
     is_closed: bool,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 struct RobotHistory {
-    /// The header and the contacts of each report, newest first. The oldest may be incomplete.
-    words: VecDeque<u32>,
-    last_report_id: Option<u32>,
-    expiry_time: MonotonicTime,
-    /// The number of leading `words` that [`ContactHistory::take_unwritten_chunks`] has yet to return.
-    unwritten_word_count: usize,
+    /// Each report with its serial, in the order of `end_us`.
+    reports: VecDeque<(u64, StoredReport)>,
+    size: usize,
+    last_serial: u64,
 }
 
-/// Consecutive reports of one robot, as the state directory holds them.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct HistoryChunk {
-    robot: RobotId,
-    /// The origin of the arrival times in `words`.
-    boot_time: WallTime,
-    /// As in [`RobotHistory`].
-    words: Vec<u32>,
-}
-
-struct StoredReport<'a> {
-    range: AgeRange,
-    is_truncated: bool,
-    contacts: vec_deque::Iter<'a, u32>,
+/// A [`ContactReport`] with a time in place of its age. The state directory holds this encoding.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredReport {
+    pub(crate) report_id: u32,
+    /// The end of the interval on the monotonic clock. It is negative if that was before the boot.
+    pub(crate) end_us: i64,
+    pub(crate) duration_ms: u32,
+    pub(crate) completeness: Completeness,
+    pub(crate) contacts: Box<[RobotIdHash]>,
 }
 
 impl ContactHistory {
-    /// Returns false after [`Self::close`].
+    /// Adds `report` unless it is a repetition. Returns `None` after [`Self::close`].
     pub(crate) fn store_report(
         &self,
         now: MonotonicTime,
         robot: &RobotId,
         report: ContactReport,
-    ) -> bool {
+    ) -> Option<ContactAcknowledgement> {
         let mut table = self.0.lock();
         if table.is_closed {
-            return false;
+            return None;
         }
         if now >= table.next_sweep_time {
             table.next_sweep_time = now + SWEEP_INTERVAL;
-            table.robots.retain(|_, history| now < history.expiry_time);
+            table.robots.retain(|_, history| !history.is_expired(now));
         }
-        let history = table.robots.entry(robot.clone()).or_default();
-        if history.last_report_id.replace(report.report_id) != Some(report.report_id) {
-            history.add_report(now, &report);
+        let mut acknowledgement = ContactAcknowledgement {
+            report_id: report.report_id,
+            synced_bits: 0,
+        };
+        let stored = StoredReport {
+            report_id: report.report_id,
+            end_us: now.as_micros() as i64 - i64::from(report.age_ms) * 1000,
+            duration_ms: report.duration_ms,
+            completeness: report.completeness,
+            contacts: report.contacts,
+        };
+        table.add_report(robot, stored);
+        for (serial, report) in &table.robots[robot].reports {
+            if *serial <= table.synced_serial {
+                acknowledgement.synced_bits |= acknowledgement.get_report_bit(report.report_id);
+            }
         }
-        true
+        Some(acknowledgement)
     }
 
-    /// Refuses further reports, which robots then send to another gateway or to the next process.
+    /// Adds those of `reports`, which an earlier process received, that are no repetitions.
+    pub(crate) fn restore_reports(&self, robot: &RobotId, reports: Vec<StoredReport>) {
+        let mut table = self.0.lock();
+        for report in reports {
+            table.add_report(robot, report);
+        }
+    }
+
+    /// Refuses further reports, which robots then send to the next process.
     pub(crate) fn close(&self) {
         self.0.lock().is_closed = true;
     }
@@ -90,239 +106,204 @@ impl ContactHistory {
         self.0.lock().is_closed
     }
 
-    /// Returns an upper bound of the bytes of one stored chunk for each robot.
+    pub(crate) fn get_last_serial(&self) -> u64 {
+        self.0.lock().last_serial
+    }
+
+    /// Records that the reports up to `serial` are durable.
+    pub(crate) fn set_synced_serial(&self, serial: u64) {
+        self.0.lock().synced_serial = serial;
+    }
+
+    /// Returns an upper bound of the bytes of one stored record for each robot.
     pub(crate) fn compute_size(&self) -> u64 {
-        const CHUNK_OVERHEAD_SIZE: usize = 128;
+        const RECORD_OVERHEAD_SIZE: usize = 160;
         let table = self.0.lock();
-        let word_count: usize = table
+        let sizes = table
             .robots
             .values()
-            .map(|history| history.words.len())
-            .sum();
-        (word_count * size_of::<u32>() + table.robots.len() * CHUNK_OVERHEAD_SIZE) as u64
+            .map(|history| history.size + RECORD_OVERHEAD_SIZE);
+        sizes.sum::<usize>() as u64
     }
 
-    /// Yields the reports that it has not yielded before. It locks the table for one robot at a time.
-    pub(crate) fn take_unwritten_chunks(
+    /// Yields each robot's reports with `serials`. It locks the table for one robot at a time.
+    pub(crate) fn iter_reports(
         &self,
-        boot_time: WallTime,
-    ) -> impl Iterator<Item = HistoryChunk> {
-        let robots = self.list_robots(|history| history.unwritten_word_count > 0);
-        robots.into_iter().filter_map(move |robot| {
-            let mut table = self.0.lock();
-            let history = table.robots.get_mut(&robot)?;
-            let word_count = std::mem::take(&mut history.unwritten_word_count);
-            let words = history.words.range(..word_count).copied().collect();
-            Some(HistoryChunk {
-                robot,
-                boot_time,
-                words,
-            })
-        })
-    }
-
-    /// Yields the restored reports, and those that [`Self::take_unwritten_chunks`] has yielded.
-    pub(crate) fn iter_written_chunks(
-        &self,
-        boot_time: WallTime,
-    ) -> impl Iterator<Item = HistoryChunk> {
-        let robots = self.list_robots(|history| history.unwritten_word_count < history.words.len());
+        serials: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = (RobotId, Vec<StoredReport>)> {
+        let table = self.0.lock();
+        let robots = table
+            .robots
+            .iter()
+            .filter(|(_, history)| history.last_serial >= *serials.start());
+        let robots = Vec::from_iter(robots.map(|(robot, _)| robot.clone()));
         robots.into_iter().filter_map(move |robot| {
             let table = self.0.lock();
-            let history = table.robots.get(&robot)?;
-            let words =
-                Vec::from_iter(history.words.range(history.unwritten_word_count..).copied());
-            Some(HistoryChunk {
-                robot,
-                boot_time,
-                words,
-            })
+            let reports = table.robots.get(&robot)?.reports.iter();
+            let reports = reports.filter(|(serial, _)| serials.contains(serial));
+            Some((robot, reports.map(|(_, report)| report.clone()).collect()))
         })
     }
 
-    fn list_robots(&self, is_match: impl Fn(&RobotHistory) -> bool) -> Vec<RobotId> {
-        let table = self.0.lock();
-        let matches = table.robots.iter().filter(|(_, history)| is_match(history));
-        matches.map(|(robot, _)| robot.clone()).collect()
-    }
-
-    /// Adds `chunk` as its robot's newest reports. `boot_time` is the origin of `now`. Returns false,
-    /// and adds nothing, if an arrival time is in the future.
-    pub(crate) fn restore_chunk(
-        &self,
-        now: MonotonicTime,
-        boot_time: WallTime,
-        mut chunk: HistoryChunk,
-    ) -> bool {
-        let offset_us = chunk
-            .boot_time
-            .as_micros()
-            .wrapping_sub(boot_time.as_micros()) as i64;
-        chunk.words.truncate(HISTORY_WORD_COUNT);
-        let (mut end, mut last_arrival_us) = (0, i64::MIN);
-        while let Some(([count, high, low, _, _], contacts)) =
-            chunk.words[end..].split_first_chunk_mut::<HEADER_WORD_COUNT>()
-        {
-            let contact_count = (*count & !TRUNCATION_BIT) as usize;
-            if contact_count > contacts.len() {
-                break;
-            }
-            let stored_us = (i64::from(*high) << u32::BITS) | i64::from(*low);
-            let arrival_us = stored_us.saturating_add(offset_us);
-            (*high, *low) = ((arrival_us >> u32::BITS) as u32, arrival_us as u32);
-            last_arrival_us = last_arrival_us.max(arrival_us);
-            end += HEADER_WORD_COUNT + contact_count;
-        }
-        if compute_age(now + BOOT_TIME_ERROR_MAX, last_arrival_us).is_zero() {
-            return false;
-        }
-        let mut table = self.0.lock();
-        let history = table.robots.entry(chunk.robot).or_default();
-        history.prepend_words(end, chunk.words[..end].iter().copied());
-        let lifetime = RETENTION_DURATION.saturating_sub(compute_age(now, last_arrival_us));
-        history.expiry_time = history.expiry_time.max(now + lifetime);
-        true
-    }
-
-    /// Adds the unexpired reports of `older`, which an earlier process received.
-    pub(crate) fn add_older_history(&self, now: MonotonicTime, older: Self) {
-        let robots = older.0.into_inner().robots.into_iter();
-        for (robot, mut older) in robots.filter(|(_, older)| now < older.expiry_time) {
-            let mut table = self.0.lock();
-            let history = table.robots.entry(robot).or_default();
-            older.prepend_words(history.words.len(), history.words.iter().copied());
-            history.words = older.words;
-            history.expiry_time = history.expiry_time.max(older.expiry_time);
-        }
+    /// Yields each robot's reports, oldest first.
+    pub(crate) fn into_reports(self) -> impl Iterator<Item = (RobotId, Vec<StoredReport>)> {
+        self.0
+            .into_inner()
+            .robots
+            .into_iter()
+            .map(|(robot, history)| {
+                (
+                    robot,
+                    history
+                        .reports
+                        .into_iter()
+                        .map(|(_, report)| report)
+                        .collect(),
+                )
+            })
     }
 
     /// Describes each of `members` and each robot that has reported. It locks the table for one robot
     /// at a time, so that it delays no responder.
-    pub(crate) fn list_witnesses(
+    pub(crate) fn list_contacts(
         &self,
         now: MonotonicTime,
         mut members: Vec<RobotId>,
         subject: &RobotId,
         period: AgeRange,
-    ) -> Vec<(RobotId, WitnessRecord)> {
+    ) -> ContactList {
         members.extend(self.0.lock().robots.keys().cloned());
         members.sort_unstable();
         members.dedup();
-        let mut subject_reports = self.index_reports(now, subject, period);
-        let subject_hash = RobotIdHash::new(subject);
-        let describe_witness = |robot| {
-            let mut record = WitnessRecord {
-                subject_reports: subject_reports
-                    .remove(&RobotIdHash::new(&robot))
-                    .unwrap_or_default(),
-                ..WitnessRecord::default()
-            };
-            if let Some(history) = self.0.lock().robots.get(&robot) {
-                for mut report in history.iter_reports(now, period) {
-                    if !report.is_truncated {
-                        record.coverage.push(report.range);
-                    }
-                    if report.contacts.any(|hash| *hash == subject_hash.0) {
-                        record.own_reports.push(report.range);
-                    }
-                }
-            }
-            for ranges in [
-                &mut record.coverage,
-                &mut record.own_reports,
-                &mut record.subject_reports,
-            ] {
-                merge_ranges(ranges);
-                ranges.shrink_to_fit();
-            }
-            (robot, record)
-        };
-        members.into_iter().map(describe_witness).collect()
-    }
-
-    /// Returns the intervals in which `robot` reported each of its contacts.
-    pub(crate) fn index_reports(
-        &self,
-        now: MonotonicTime,
-        robot: &RobotId,
-        period: AgeRange,
-    ) -> BTreeMap<RobotIdHash, Vec<AgeRange>> {
-        let history = self.0.lock().robots.get(robot).cloned().unwrap_or_default();
-        let mut ranges = BTreeMap::<_, Vec<_>>::new();
-        for report in history.iter_reports(now, period) {
-            for &hash in report.contacts {
-                ranges
-                    .entry(RobotIdHash(hash))
-                    .or_default()
-                    .push(report.range);
+        let subject_hashes = RobotIdHash::new(subject).list_stored_forms();
+        let witnesses = members.into_iter().map(|robot| {
+            let table = self.0.lock();
+            let history = table.robots.get(&robot);
+            let record =
+                history.map(|history| history.describe_witness(now, subject_hashes, period));
+            (robot, record.unwrap_or_default())
+        });
+        let witnesses = witnesses.collect();
+        let mut subject_reports = BTreeMap::<_, Vec<_>>::new();
+        let reports = self
+            .0
+            .lock()
+            .robots
+            .get(subject)
+            .map(|history| history.reports.clone());
+        for (_, report) in reports.iter().flatten() {
+            let range = report.compute_range(now);
+            for hash in report
+                .contacts
+                .iter()
+                .filter(|_| range.overlaps_range(period))
+            {
+                subject_reports.entry(*hash).or_default().push(range);
             }
         }
-        ranges.values_mut().for_each(merge_ranges);
-        ranges
+        subject_reports.values_mut().for_each(merge_ranges);
+        ContactList {
+            witnesses,
+            subject_reports: subject_reports.into_iter().collect(),
+        }
+    }
+}
+
+impl Table {
+    fn add_report(&mut self, robot: &RobotId, report: StoredReport) {
+        let history = self.robots.entry(robot.clone()).or_default();
+        if history.contains_report(report.report_id) {
+            return;
+        }
+        self.last_serial += 1;
+        history.last_serial = self.last_serial;
+        history.size += report.compute_size();
+        let reports = &mut history.reports;
+        let index = reports.partition_point(|(_, other)| other.end_us <= report.end_us);
+        reports.insert(index, (self.last_serial, report));
+        while history.size > HISTORY_SIZE_MAX
+            && let Some((_, oldest)) = reports.pop_front()
+        {
+            history.size -= oldest.compute_size();
+        }
     }
 }
 
 impl RobotHistory {
-    fn add_report(&mut self, now: MonotonicTime, report: &ContactReport) {
-        self.expiry_time = now + RETENTION_DURATION;
-        let header: [u32; HEADER_WORD_COUNT] = [
-            report.contacts.len() as u32 | (u32::from(report.is_truncated) * TRUNCATION_BIT),
-            (now.as_micros() >> u32::BITS) as u32,
-            now.as_micros() as u32,
-            report.age_ms,
-            report.duration_ms,
-        ];
-        let word_count = header.len() + report.contacts.len();
-        let words = header
-            .into_iter()
-            .chain(report.contacts.iter().map(|hash| hash.0));
-        self.prepend_words(word_count, words);
-        self.unwritten_word_count = (self.unwritten_word_count + word_count).min(self.words.len());
+    fn contains_report(&self, report_id: u32) -> bool {
+        self.reports
+            .iter()
+            .rev()
+            .any(|(_, report)| report.report_id == report_id)
     }
 
-    fn prepend_words(&mut self, word_count: usize, words: impl DoubleEndedIterator<Item = u32>) {
-        self.words
-            .truncate(HISTORY_WORD_COUNT.saturating_sub(word_count));
-        let capacity = (self.words.len() + word_count).next_power_of_two();
-        self.words
-            .reserve_exact(capacity.min(HISTORY_WORD_COUNT) - self.words.len());
-        words.rev().for_each(|word| self.words.push_front(word));
+    fn is_expired(&self, now: MonotonicTime) -> bool {
+        self.reports
+            .back()
+            .is_none_or(|(_, newest)| newest.is_expired(now))
     }
 
-    fn iter_reports(
+    fn describe_witness(
         &self,
         now: MonotonicTime,
+        subject_hashes: [RobotIdHash; 2],
         period: AgeRange,
-    ) -> impl Iterator<Item = StoredReport<'_>> {
-        let mut end = 0;
-        let reports = std::iter::from_fn(move || {
-            let mut header = self.words.range(end..).copied();
-            let (count, start) = (header.next()?, end + HEADER_WORD_COUNT);
-            let mut read_word = || header.next().map(u64::from);
-            // Times are ages at the arrival, because they may precede the origin of the gateway's clock.
-            let arrival_us = ((read_word()? << u32::BITS) | read_word()?) as i64;
-            let end_age = compute_age(now, arrival_us) + Duration::from_millis(read_word()?);
-            let start_age = end_age + Duration::from_millis(read_word()?);
-            end = start + (count & !TRUNCATION_BIT) as usize;
-            (end <= self.words.len()).then(|| StoredReport {
-                range: AgeRange {
-                    end_age_s: end_age.as_secs() as u32,
-                    start_age_s: start_age.as_secs() as u32,
-                },
-                is_truncated: count & TRUNCATION_BIT != 0,
-                contacts: self.words.range(start..end),
-            })
-        });
-        reports.filter(move |report| report.range.overlaps_range(period))
+    ) -> WitnessRecord {
+        let mut record = WitnessRecord::default();
+        for (_, report) in &self.reports {
+            let range = report.compute_range(now);
+            if !range.overlaps_range(period) {
+                continue;
+            }
+            let is_complete = match report.completeness {
+                Completeness::Complete => true,
+                Completeness::Partial => false,
+                Completeness::Remainder => self.contains_report(report.report_id.wrapping_sub(1)),
+            };
+            if is_complete {
+                record.coverage.push(range);
+            }
+            if report
+                .contacts
+                .iter()
+                .any(|hash| subject_hashes.contains(hash))
+            {
+                record.own_reports.push(range);
+            }
+        }
+        for ranges in [&mut record.coverage, &mut record.own_reports] {
+            merge_ranges(ranges);
+            ranges.shrink_to_fit();
+        }
+        record
     }
 }
 
-/// `arrival_us` is on the monotonic clock, and negative for a report from before the boot.
-fn compute_age(now: MonotonicTime, arrival_us: i64) -> Duration {
-    Duration::from_micros(
-        now.as_micros()
-            .saturating_add_signed(arrival_us.saturating_neg()),
-    )
+impl StoredReport {
+    pub(crate) fn is_expired(&self, now: MonotonicTime) -> bool {
+        self.compute_age(now) >= RETENTION_DURATION
+    }
+
+    fn compute_age(&self, now: MonotonicTime) -> Duration {
+        Duration::from_micros(
+            now.as_micros()
+                .saturating_add_signed(self.end_us.saturating_neg()),
+        )
+    }
+
+    fn compute_range(&self, now: MonotonicTime) -> AgeRange {
+        let end_age = self.compute_age(now);
+        let start_age = end_age + Duration::from_millis(self.duration_ms.into());
+        AgeRange {
+            end_age_s: end_age.as_secs() as u32,
+            start_age_s: start_age.as_secs() as u32,
+        }
+    }
+
+    /// Returns the bytes in memory, which exceed those of the encoding.
+    fn compute_size(&self) -> usize {
+        size_of::<(u64, Self)>() + size_of_val(&*self.contacts)
+    }
 }
 
 #[cfg(test)]
@@ -336,32 +317,84 @@ mod tests {
     const REPORT_COUNT: u32 = 240;
     const NOW: MonotonicTime = MonotonicTime::from_millis(REPORT_COUNT as u64 * 30_000);
 
+    fn create_report(
+        report_id: u32,
+        completeness: Completeness,
+        contact_count: u64,
+    ) -> ContactReport {
+        ContactReport {
+            report_id,
+            age_ms: 0,
+            duration_ms: 30_000,
+            completeness,
+            contacts: (0..contact_count).map(RobotIdHash).collect(),
+        }
+    }
+
     /// Stores two hours of reports with `contact_count` contacts, each of which arrives twice.
-    fn fill_history(history: &ContactHistory, robot: &str, contact_count: u32) {
+    fn fill_history(history: &ContactHistory, robot: &str, contact_count: u64) {
         for report_id in (1..=REPORT_COUNT).flat_map(|id| [id; 2]) {
-            let report = ContactReport {
-                report_id,
-                age_ms: 0,
-                duration_ms: 30_000,
-                is_truncated: false,
-                contacts: (0..contact_count).map(RobotIdHash).collect(),
-            };
+            let report = create_report(report_id, Completeness::Complete, contact_count);
             let now = MonotonicTime::from_millis(u64::from(report_id) * 30_000);
             history.store_report(now, &robot.parse().unwrap(), report);
         }
+    }
+
+    fn list_witnesses(history: &ContactHistory, subject: &str) -> Vec<(RobotId, WitnessRecord)> {
+        history
+            .list_contacts(NOW, Vec::new(), &subject.parse().unwrap(), HOUR)
+            .witnesses
     }
 
     #[test]
     fn quota_holds_an_hour_and_a_flood_evicts_only_its_own_reports() {
         let history = ContactHistory::default();
         fill_history(&history, "busy", 85);
-        fill_history(&history, "flooding", 280);
-        let witnesses = history.list_witnesses(NOW, Vec::new(), &"x".parse().unwrap(), HOUR);
+        fill_history(&history, "flooding", 140);
+        let witnesses = list_witnesses(&history, "x");
         let is_covered = |index: usize| witnesses[index].1.coverage[0].contains_range(HOUR);
         assert!(is_covered(0) && !is_covered(1));
         for history in history.0.lock().robots.values() {
-            assert_eq!(history.words.capacity(), HISTORY_WORD_COUNT);
+            let sizes = history
+                .reports
+                .iter()
+                .map(|(_, report)| report.compute_size());
+            assert!(sizes.sum::<usize>() <= HISTORY_SIZE_MAX);
         }
+    }
+
+    #[test]
+    fn interval_of_two_reports_is_covered_only_by_both() {
+        for (report_ids, expected_count) in [(&[7][..], 0), (&[8], 0), (&[8, 7], 1)] {
+            let history = ContactHistory::default();
+            for &id in report_ids {
+                let completeness =
+                    [Completeness::Partial, Completeness::Remainder][id as usize - 7];
+                history.store_report(
+                    NOW,
+                    &"a".parse().unwrap(),
+                    create_report(id, completeness, 1),
+                );
+            }
+            assert_eq!(
+                list_witnesses(&history, "x")[0].1.coverage.len(),
+                expected_count
+            );
+        }
+    }
+
+    #[test]
+    fn robots_whose_hashes_share_4_bytes_are_told_apart() {
+        let (history, hash) = (
+            ContactHistory::default(),
+            RobotIdHash::new(&"x".parse().unwrap()),
+        );
+        let report = ContactReport {
+            contacts: [RobotIdHash(hash.0 ^ 1 << 40)].into(),
+            ..create_report(0, Completeness::Complete, 0)
+        };
+        history.store_report(NOW, &"a".parse().unwrap(), report);
+        assert!(list_witnesses(&history, "x")[0].1.own_reports.is_empty());
     }
 
     #[test]
@@ -373,8 +406,7 @@ mod tests {
         println!("store: {:?}", start.elapsed() / (10_000 * REPORT_COUNT));
         for _ in 0..3 {
             let start = std::time::Instant::now();
-            let witnesses = history.list_witnesses(NOW, Vec::new(), &"r0".parse().unwrap(), HOUR);
-            assert_eq!(witnesses.len(), 10_000);
+            assert_eq!(list_witnesses(&history, "r0").len(), 10_000);
             println!("query: {:?}", start.elapsed());
         }
     }

@@ -34,15 +34,14 @@ pub struct Gateway {
 impl Gateway {
     /// Creates the gateway of `site`. `seed` must be secret, and fresh at each start.
     pub fn new(site: SiteId, bundle: TrustBundle, seed: [u8; 32]) -> Self {
+        let status_table = Arc::new(StatusTable::new(seed));
+        // There is no disk to wait for.
+        status_table.contact_history.set_synced_serial(u64::MAX);
         Self {
             catalog: Catalog::new(site, &bundle, seed),
             fetch: QuorumFetch::new(Arc::new(bundle.clone()), seed),
             subscriber: Subscriber::new(site, bundle, seed),
-            responder: Responder::new(
-                seed,
-                &UdpConfig::default(),
-                Arc::new(StatusTable::new(seed)),
-            ),
+            responder: Responder::new(seed, &UdpConfig::default(), status_table),
         }
     }
 
@@ -54,7 +53,9 @@ impl Gateway {
         period: AgeRange,
     ) -> Vec<(RobotId, WitnessRecord)> {
         let history = self.responder.get_contact_history();
-        history.list_witnesses(now, self.catalog.site.list_robots(), subject, period)
+        history
+            .list_contacts(now, self.catalog.site.list_robots(), subject, period)
+            .witnesses
     }
 
     /// Reports a new connection to `replica`.

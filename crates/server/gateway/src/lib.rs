@@ -18,6 +18,7 @@ mod gateway;
 mod join_table;
 mod outbox;
 mod pause_detector;
+mod reader_keys;
 mod responder;
 pub mod runtime;
 mod sessions;

@@ -93,7 +93,11 @@ impl Robot {
         self.update_open_gateways();
         match decode_unverified_reply(datagram)? {
             SessionReply::Confirmation => {}
-            SessionReply::ContactsStored(id) => self.contact_log.handle_acknowledgement(id),
+            SessionReply::ContactsStored(acknowledgement) => {
+                let address = self.renewal.channel.links[gateway].address;
+                self.contact_log
+                    .handle_acknowledgement(address, acknowledgement);
+            }
             SessionReply::Delivery(delivery) => self.handle_delivery(now, gateway, delivery),
         }
         Ok(())

@@ -144,5 +144,3 @@ pub(crate) const SESSION_SILENCE_COUNT: u32 = 3;
 /// A change of motion mode is reported after one to two of these delays, so that a fleet that recovers
 /// from an outage renews first.
 pub(crate) const MODE_REPORT_DELAY: Duration = Duration::from_millis(500);
-/// The first timeout of a contact report. It doubles up to the report interval.
-pub(crate) const CONTACT_REPORT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -119,3 +119,31 @@ fn truncated_report_is_not_coverage() {
     fleet.run_for(70_000);
     assert_eq!(list_coverage(&fleet, 0).len(), 2);
 }
+
+#[test]
+fn every_gateway_gets_all_256_contacts_of_an_interval() {
+    let mut fleet = Fleet::boot(1);
+    fleet.run_for(35_000);
+    let robot_ids = Vec::from_iter((0..256).map(|index| format!("peer-{index}").parse().unwrap()));
+    for robot_id in &robot_ids {
+        fleet.robots[0].record_unlocated_contact(robot_id);
+    }
+    fleet.run_for(40_000);
+    let period = AgeRange {
+        end_age_s: 0,
+        start_age_s: 3600,
+    };
+    assert_eq!(fleet.site.gateways.len(), 2);
+    for gateway in &fleet.site.gateways {
+        for subject in &robot_ids {
+            let witnesses = gateway.list_witnesses(fleet.now, subject, period);
+            let has_contact = |record: &WitnessRecord| {
+                record.own_reports.len() == 1 && record.coverage.len() == 1
+            };
+            assert!(
+                witnesses.iter().any(|(_, record)| has_contact(record)),
+                "{subject}"
+            );
+        }
+    }
+}

@@ -144,11 +144,12 @@ impl Responder {
             // `age_ms` omits the time in the socket. The robot repeats the report with its present age.
             SessionRequest::Contacts(_) if self.pause_detector.has_backlog(now) => {}
             SessionRequest::Contacts(report) => {
-                let reply = SessionReply::ContactsStored(report.report_id);
                 let history = self.status_table.contact_history.clone();
                 let robot = self.sessions.lock().find_robot(sender);
-                if robot.is_none_or(|robot| history.store_report(now, &robot, report)) {
-                    send_reply(reply);
+                let acknowledgement =
+                    robot.and_then(|robot| history.store_report(now, &robot, report));
+                if let Some(acknowledgement) = acknowledgement {
+                    send_reply(SessionReply::ContactsStored(acknowledgement));
                 }
             }
             SessionRequest::Batch(_) => unreachable!("the caller forwards batches"),

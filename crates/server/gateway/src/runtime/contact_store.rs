@@ -1,25 +1,23 @@
 //! Keeps the contact reports in the state directory across restarts (`docs/exposure.md`).
 //!
-//! One thread does all disk work, and holds no lock during it. The file is a sequence of records: a
-//! little-endian `u32` length, a checksum and a [`HistoryChunk`]. Each report covers only its own
-//! interval, so a lost record leaves a gap in the coverage.
+//! One thread does all disk work, and holds no lock during it. A gateway writes one file, which is named
+//! after its key, and loads all files of its site in the directory. So it finds its reports after a
+//! change of its key or address, and those of a removed gateway that shared the directory.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_config::GatewayConfig;
-use qlease_config::file::create_directory;
-use qlease_core::{ClusterId, Digest, MonotonicTime, SiteId, WallTime, codec};
+use qlease_core::{ClusterId, Digest, MonotonicTime, SiteId, WallTime};
 
 use super::Shared;
-use crate::contact_history::{ContactHistory, HistoryChunk};
+use super::contact_file::{Boot, ContactFile, FILE_EXTENSION, load_files};
+use crate::contact_history::ContactHistory;
 
-/// The interval between writes. A killed process loses the reports since the last one.
+/// The interval between writes.
 const WRITE_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval between calls of `fdatasync`, and the shortest one between attempts after a failure.
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
@@ -29,9 +27,6 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// The file is compacted when it exceeds twice the size of the retained reports by this much.
 const COMPACTION_MARGIN_SIZE: u64 = 1 << 20;
-/// Exceeds the encoding of one robot's full history.
-const CHUNK_SIZE_MAX: usize = 64 << 10;
-const CHECKSUM_SIZE: usize = 8;
 /// The wall clock is used if it is this close to the issue time of a new certificate.
 const CLOCK_ERROR_MAX: Duration = Duration::from_millis(500);
 /// Otherwise the least delayed of at least this many certificates gives the time.
@@ -52,10 +47,17 @@ pub(super) fn spawn_store(
     shared: Arc<Shared>,
     config: &GatewayConfig,
     cluster: ClusterId,
+    key_fingerprint: Digest,
 ) -> io::Result<()> {
-    let name = format!("gateway.{cluster}.{}", SiteId::from_name(&config.site));
+    let prefix = format!("gateway.{cluster}.{}.", SiteId::from_name(&config.site));
+    // Gateways without a key file, or with copies of one, differ in their addresses.
+    let key_fingerprint = config.key_file.is_some().then_some(key_fingerprint);
+    let owner = Digest::compute(
+        "qlease/contact-file",
+        &(key_fingerprint, config.listen_address.to_string()),
+    );
     let history = shared.status_table.contact_history.clone();
-    let store = ContactStore::new(config.get_state_directory(), name, history);
+    let store = ContactStore::new(config.get_state_directory(), prefix, owner, history);
     std::thread::Builder::new()
         .name("contact-store".into())
         .spawn(move || run_store(&shared, store))
@@ -101,7 +103,7 @@ async fn wait_for_phase(shared: &Shared, expected: StorePhase, timeout: Duration
 
 fn run_store(shared: &Shared, mut store: ContactStore) {
     let mut estimator = BootTimeEstimator::default();
-    let mut is_closed = false;
+    let (boot_id, mut is_closed) = (Boot::read_id(), false);
     while !is_closed {
         std::thread::sleep(WRITE_INTERVAL);
         is_closed = store.history.is_closed();
@@ -111,10 +113,14 @@ fn run_store(shared: &Shared, mut store: ContactStore) {
             continue;
         };
         let had_failed = store.has_failed;
-        match store.persist_reports(boot_time, is_closed) {
+        let boot = Boot {
+            id: boot_id,
+            time: boot_time,
+        };
+        match store.persist_reports(boot, is_closed) {
             Err(error) if !had_failed => tracing::warn!(
                 %error,
-                state_directory = %store.directory.display(),
+                state_directory = %store.file.get_directory().display(),
                 "cannot store contact reports, so a restart can lose them"
             ),
             Ok(()) if had_failed && !store.has_failed => {
@@ -166,11 +172,12 @@ impl BootTimeEstimator {
 }
 
 struct ContactStore {
-    directory: PathBuf,
-    name: String,
+    /// Starts the name of each file of the site.
+    prefix: String,
     history: Arc<ContactHistory>,
-    /// `None` until the stored reports are in `history`.
-    file: Option<ContactFile>,
+    file: ContactFile,
+    /// Whether the stored reports are in `history`.
+    is_loaded: bool,
     /// Whether a load, an append or a rewrite has failed since the last complete rewrite.
     has_failed: bool,
     next_sync_time: Instant,
@@ -178,26 +185,27 @@ struct ContactStore {
 }
 
 impl ContactStore {
-    fn new(directory: &Path, name: String, history: Arc<ContactHistory>) -> Self {
+    fn new(directory: &Path, prefix: String, owner: Digest, history: Arc<ContactHistory>) -> Self {
+        let owner = u64::from_be_bytes(owner.get_prefix());
         Self {
-            directory: directory.into(),
-            name,
+            file: ContactFile::new(directory.join(format!("{prefix}{owner:016x}{FILE_EXTENSION}"))),
+            prefix,
             history,
-            file: None,
+            is_loaded: false,
             has_failed: false,
             next_sync_time: Instant::now(),
             next_retry_time: Instant::now(),
         }
     }
 
-    fn persist_reports(&mut self, boot_time: WallTime, is_last_call: bool) -> io::Result<()> {
+    fn persist_reports(&mut self, boot: Boot, is_last_call: bool) -> io::Result<()> {
         let now = Instant::now();
         let can_retry = is_last_call || now >= self.next_retry_time;
         let should_sync = is_last_call || now >= self.next_sync_time;
         if should_sync {
             self.next_sync_time = now + SYNC_INTERVAL;
         }
-        let result = self.update_file(boot_time, can_retry, should_sync);
+        let result = self.update_file(boot, can_retry, should_sync);
         self.has_failed |= result.is_err();
         if result.is_err() && can_retry {
             // Long rewrites that fail must not occupy the disk.
@@ -207,268 +215,172 @@ impl ContactStore {
         result
     }
 
-    fn update_file(
-        &mut self,
-        boot_time: WallTime,
-        can_retry: bool,
-        should_sync: bool,
-    ) -> io::Result<()> {
-        let (directory, history) = (&self.directory, &*self.history);
-        if self.file.is_none() && can_retry {
-            let file = ContactFile::load(directory, &self.name, history, boot_time)?;
-            self.file = Some(file);
+    fn update_file(&mut self, boot: Boot, can_retry: bool, should_sync: bool) -> io::Result<()> {
+        let history = &*self.history;
+        if !self.is_loaded && can_retry {
+            load_files(&self.file, &self.prefix, history, boot)?;
+            self.is_loaded = true;
         }
-        let Some(file) = &mut self.file else {
-            return Ok(());
-        };
         let size_max = 2 * history.compute_size() + COMPACTION_MARGIN_SIZE;
+        let is_too_large = self.file.get_size() > size_max;
+        if can_retry && (self.has_failed || is_too_large || !self.file.is_open()) {
+            let result = self.file.rewrite_reports(history, boot);
+            self.has_failed = result.is_err();
+            return result;
+        }
         // While rewrites fail, appends continue up to `size_max`.
-        let result = if file.size <= size_max {
-            file.append_reports(history, boot_time, should_sync)
-        } else {
-            Ok(())
-        };
-        if can_retry && (self.has_failed || file.size > size_max || !file.path.exists()) {
-            file.rewrite_reports(directory, history, boot_time)?;
-            self.has_failed = false;
-            return file.append_reports(history, boot_time, should_sync);
+        if is_too_large {
+            return Ok(());
         }
-        result
+        self.file.append_reports(history, boot, should_sync)
     }
-}
-
-struct ContactFile {
-    path: PathBuf,
-    _lock: File,
-    /// `None` if bytes may follow `size`.
-    writer: Option<File>,
-    /// The end of the last valid record.
-    size: u64,
-    synced_size: u64,
-}
-
-impl ContactFile {
-    /// Adds the stored reports to `history`, which an error leaves unchanged.
-    fn load(
-        directory: &Path,
-        name: &str,
-        history: &ContactHistory,
-        boot_time: WallTime,
-    ) -> io::Result<Self> {
-        let (path, lock) = lock_unused_file(directory, name)?;
-        let stored = ContactHistory::default();
-        let size = match read_records(&path, &stored, boot_time) {
-            Err(error) if error.kind() == ErrorKind::NotFound => 0,
-            result => result?,
-        };
-        history.add_older_history(read_monotonic_time(), stored);
-        Ok(Self {
-            path,
-            _lock: lock,
-            writer: None,
-            size,
-            synced_size: 0,
-        })
-    }
-
-    fn append_reports(
-        &mut self,
-        history: &ContactHistory,
-        boot_time: WallTime,
-        should_sync: bool,
-    ) -> io::Result<()> {
-        let mut writer = match self.writer.take() {
-            Some(writer) => writer,
-            None => {
-                let writer = File::options().append(true).open(&self.path)?;
-                writer.set_len(self.size)?;
-                writer
-            }
-        };
-        for chunk in history.take_unwritten_chunks(boot_time) {
-            self.size += write_record(&mut writer, &chunk)?;
-        }
-        if should_sync && self.synced_size != self.size {
-            writer.sync_data()?;
-            self.synced_size = self.size;
-        }
-        self.writer = Some(writer);
-        Ok(())
-    }
-
-    /// Replaces the file. A crash or an error leaves the old content or the new.
-    fn rewrite_reports(
-        &mut self,
-        directory: &Path,
-        history: &ContactHistory,
-        boot_time: WallTime,
-    ) -> io::Result<()> {
-        let temporary_path = self.path.with_added_extension("tmp");
-        let replace_file = || -> io::Result<u64> {
-            create_directory(directory, 0o755)?;
-            let (mut writer, mut size) = (create_private_file(&temporary_path)?, 0);
-            for chunk in history.iter_written_chunks(boot_time) {
-                size += write_record(&mut writer, &chunk)?;
-            }
-            writer.sync_all()?;
-            fs::rename(&temporary_path, &self.path).map(|()| size)
-        };
-        let size = replace_file().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-        (self.writer, self.size, self.synced_size) = (None, size, size);
-        File::open(directory)?.sync_all()
-    }
-}
-
-/// Several gateways of a site can share `directory`. A query asks them all, so any can use any file.
-fn lock_unused_file(directory: &Path, name: &str) -> io::Result<(PathBuf, File)> {
-    create_directory(directory, 0o755)?;
-    let mut index = 0;
-    loop {
-        let path = directory.join(format!("{name}.{index}.contacts"));
-        let lock_path = path.with_added_extension("lock");
-        // The reports in a read-only directory are still loaded.
-        let lock = create_private_file(&lock_path)
-            .or_else(|error| File::open(&lock_path).or(Err(error)))?;
-        match lock.try_lock() {
-            Ok(()) => return Ok((path, lock)),
-            Err(TryLockError::WouldBlock) => index += 1,
-            Err(TryLockError::Error(error)) => return Err(error),
-        }
-    }
-}
-
-fn create_private_file(path: &Path) -> io::Result<File> {
-    let mut options = File::options();
-    options.create(true).write(true).truncate(true).mode(0o600);
-    options.open(path)
-}
-
-/// The domain includes the version of the format.
-fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_SIZE] {
-    Digest::compute("qlease/contact-history/1", bytes).get_prefix()
-}
-
-/// Returns the size of the record.
-fn write_record(writer: &mut File, chunk: &HistoryChunk) -> io::Result<u64> {
-    let bytes = codec::encode(chunk);
-    let length = (bytes.len() as u32).to_le_bytes();
-    let record = [&length[..], &compute_checksum(&bytes), &bytes].concat();
-    writer.write_all(&record).map(|()| record.len() as u64)
-}
-
-/// Adds the valid records to `history`, and returns the end of the last one.
-fn read_records(path: &Path, history: &ContactHistory, boot_time: WallTime) -> io::Result<u64> {
-    let mut reader = BufReader::new(File::open(path)?);
-    let (mut offset, mut valid_end, mut is_damaged) = (0, 0, false);
-    while !reader.fill_buf()?.is_empty() {
-        match read_record(&mut reader) {
-            Ok((size, chunk)) => {
-                offset += size;
-                let now = read_monotonic_time();
-                if chunk.is_some_and(|chunk| history.restore_chunk(now, boot_time, chunk)) {
-                    valid_end = offset;
-                } else {
-                    is_damaged = true;
-                }
-            }
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                is_damaged = true;
-                break;
-            }
-            Err(error) => return Err(error),
-        }
-    }
-    if is_damaged {
-        tracing::warn!(path = %path.display(), "discarded damaged contact reports");
-    }
-    Ok(valid_end)
-}
-
-/// Returns the size of the record, and its chunk if that is intact. An invalid length ends the file.
-fn read_record(reader: &mut impl Read) -> io::Result<(u64, Option<HistoryChunk>)> {
-    let (mut length, mut checksum) = ([0; size_of::<u32>()], [0; CHECKSUM_SIZE]);
-    reader.read_exact(&mut length)?;
-    reader.read_exact(&mut checksum)?;
-    let chunk_size = u32::from_le_bytes(length) as usize;
-    if !(1..=CHUNK_SIZE_MAX).contains(&chunk_size) {
-        return Err(ErrorKind::UnexpectedEof.into());
-    }
-    let mut bytes = vec![0; chunk_size];
-    reader.read_exact(&mut bytes)?;
-    let chunk = (compute_checksum(&bytes) == checksum)
-        .then(|| codec::decode(&bytes, CHUNK_SIZE_MAX).ok())
-        .flatten();
-    Ok(((length.len() + CHECKSUM_SIZE + chunk_size) as u64, chunk))
 }
 
 #[cfg(test)]
 mod tests {
-    use qlease_core::exposure::{AgeRange, ContactReport, RobotIdHash};
+    use std::fs;
+    use std::path::PathBuf;
+
+    use qlease_core::exposure::{AgeRange, Completeness, ContactList, ContactReport, RobotIdHash};
 
     use super::*;
 
     const BOOT_TIME: WallTime = WallTime::from_millis(1_800_000_000_000);
+    const BOOT: Boot = Boot {
+        id: Some(Digest([1; 32])),
+        time: BOOT_TIME,
+    };
+    const HOUR: Duration = Duration::from_hours(1);
 
-    fn open_store(directory: &Path, boot_time: WallTime) -> ContactStore {
-        let mut store = ContactStore::new(directory, "test".into(), Arc::default());
-        store.persist_reports(boot_time, false).unwrap();
+    fn create_store(directory: &Path, owner: u8) -> ContactStore {
+        ContactStore::new(
+            directory,
+            "test.".into(),
+            Digest([owner; 32]),
+            Arc::default(),
+        )
+    }
+
+    fn open_store(directory: &Path, owner: u8, boot: Boot) -> ContactStore {
+        let mut store = create_store(directory, owner);
+        store.persist_reports(boot, false).unwrap();
         store
     }
 
-    /// Adds a report with `report_id` as each of its 200 contacts.
-    fn add_report(store: &ContactStore, report_id: u32) {
+    fn create_reboot(time: WallTime) -> Boot {
+        Boot {
+            id: Some(Digest([2; 32])),
+            time,
+        }
+    }
+
+    /// Adds a report with `report_id` as each of its 100 contacts, and returns whether it is synced.
+    fn add_report(store: &ContactStore, report_id: u32) -> bool {
         let report = ContactReport {
             report_id,
             age_ms: 0,
             duration_ms: 30_000,
-            is_truncated: false,
-            contacts: [RobotIdHash(report_id); 200].into(),
+            completeness: Completeness::Complete,
+            contacts: [RobotIdHash(report_id.into()); 100].into(),
         };
         let (now, robot) = (read_monotonic_time(), "robot".parse().unwrap());
-        assert!(store.history.store_report(now, &robot, report));
+        store
+            .history
+            .store_report(now, &robot, report)
+            .unwrap()
+            .synced_bits
+            & 1
+            == 1
     }
 
-    fn write_reports(store: &mut ContactStore, report_ids: std::ops::Range<u32>) -> PathBuf {
+    fn write_reports(store: &mut ContactStore, report_ids: std::ops::Range<u32>) {
         for report_id in report_ids {
             add_report(store, report_id);
-            store.persist_reports(BOOT_TIME, false).unwrap();
+            store.persist_reports(BOOT, false).unwrap();
         }
-        store.file.as_ref().unwrap().path.clone()
     }
 
-    fn list_report_ids(store: &ContactStore, age_s_min: u32) -> Vec<u32> {
+    fn list_paths(directory: &Path) -> Vec<PathBuf> {
+        Vec::from_iter(
+            fs::read_dir(directory)
+                .unwrap()
+                .map(|entry| entry.unwrap().path()),
+        )
+    }
+
+    fn list_contacts(store: &ContactStore, subject: &str, age_s_min: u32) -> ContactList {
         let period = AgeRange {
             end_age_s: age_s_min,
             start_age_s: age_s_min + 1000,
         };
-        let (now, robot) = (read_monotonic_time(), "robot".parse().unwrap());
-        let reports = store.history.index_reports(now, &robot, period);
-        reports.into_keys().map(|hash| hash.0).collect()
+        store.history.list_contacts(
+            read_monotonic_time(),
+            Vec::new(),
+            &subject.parse().unwrap(),
+            period,
+        )
+    }
+
+    fn list_report_ids(store: &ContactStore, age_s_min: u32) -> Vec<u64> {
+        let reports = list_contacts(store, "robot", age_s_min).subject_reports;
+        reports.into_iter().map(|(hash, _)| hash.0).collect()
+    }
+
+    fn list_report_ids_after_start(boot: Boot, age_s_min: u32) -> Vec<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        write_reports(&mut open_store(directory.path(), 0, BOOT), 0..2);
+        list_report_ids(&open_store(directory.path(), 0, boot), age_s_min)
     }
 
     #[test]
-    fn reboot_keeps_true_ages_and_drops_expired_and_future_reports() {
-        let directory = tempfile::tempdir().unwrap();
-        write_reports(&mut open_store(directory.path(), BOOT_TIME), 0..2);
-        let list_after_reboot = |boot_time, age_s_min| {
-            list_report_ids(&open_store(directory.path(), boot_time), age_s_min)
+    fn reboot_keeps_true_ages_and_drops_expired_reports() {
+        let list_ids = |hour_count, age_s_min| {
+            list_report_ids_after_start(create_reboot(BOOT_TIME + HOUR * hour_count), age_s_min)
         };
-        let hour = Duration::from_hours(1);
-        assert_eq!(list_after_reboot(BOOT_TIME + hour * 7, 7 * 3600), [0, 1]);
-        assert!(list_after_reboot(BOOT_TIME + hour * 7, 0).is_empty());
-        assert!(list_after_reboot(BOOT_TIME + hour * 9, 9 * 3600).is_empty());
-        assert!(list_after_reboot(BOOT_TIME - hour, 0).is_empty());
+        assert_eq!(list_ids(7, 7 * 3600), [0, 1]);
+        assert!(list_ids(7, 0).is_empty());
+        assert!(list_ids(9, 9 * 3600).is_empty());
+    }
+
+    #[test]
+    fn restart_after_a_clock_step_keeps_true_ages() {
+        for time in [BOOT_TIME - HOUR, BOOT_TIME + HOUR * 9] {
+            assert_eq!(
+                list_report_ids_after_start(Boot { time, ..BOOT }, 0),
+                [0, 1]
+            );
+            assert!(list_report_ids_after_start(Boot { time, ..BOOT }, 60).is_empty());
+        }
+    }
+
+    #[test]
+    fn reboot_after_a_backward_step_keeps_the_contacts_for_every_period_without_coverage() {
+        let directory = tempfile::tempdir().unwrap();
+        write_reports(&mut open_store(directory.path(), 0, BOOT), 0..2);
+        for _ in 0..2 {
+            let store = open_store(directory.path(), 0, create_reboot(BOOT_TIME - HOUR));
+            for age_s_min in [0, 7 * 3600] {
+                assert_eq!(list_report_ids(&store, age_s_min), [0, 1]);
+                assert!(
+                    list_contacts(&store, "robot", age_s_min).witnesses[0]
+                        .1
+                        .coverage
+                        .is_empty()
+                );
+            }
+        }
     }
 
     #[test]
     fn damage_loses_only_its_records() {
         let directory = tempfile::tempdir().unwrap();
-        let open = || open_store(directory.path(), BOOT_TIME);
-        let path = write_reports(&mut open(), 0..5);
-        let mut bytes = fs::read(&path).unwrap();
+        let open = || open_store(directory.path(), 0, BOOT);
+        write_reports(&mut open(), 0..5);
+        let path = &list_paths(directory.path())[0];
+        let mut bytes = fs::read(path).unwrap();
         let size = bytes.len();
         bytes[size / 2] ^= 1;
-        fs::write(&path, &bytes[..size - 1]).unwrap();
+        fs::write(path, &bytes[..size - 1]).unwrap();
         write_reports(&mut open(), 5..6);
         assert_eq!(list_report_ids(&open(), 0), [0, 1, 3, 5]);
     }
@@ -476,40 +388,89 @@ mod tests {
     #[test]
     fn compaction_bounds_the_file_and_keeps_the_retained_reports() {
         let directory = tempfile::tempdir().unwrap();
-        let mut store = open_store(directory.path(), BOOT_TIME);
-        let path = write_reports(&mut store, 0..1380);
-        assert!(path.metadata().unwrap().len() < 104 << 10);
+        let mut store = open_store(directory.path(), 0, BOOT);
+        write_reports(&mut store, 0..1450);
+        assert!(list_paths(directory.path())[0].metadata().unwrap().len() < 208 << 10);
         let expected = list_report_ids(&store, 0);
-        drop(store);
-        let store = open_store(directory.path(), BOOT_TIME);
-        assert_eq!(list_report_ids(&store, 0), expected);
+        assert_eq!(
+            list_report_ids(&open_store(directory.path(), 0, BOOT), 0),
+            expected
+        );
     }
 
     #[test]
-    fn reports_of_a_failed_append_and_before_the_load_are_stored() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut store = open_store(directory.path(), BOOT_TIME);
-        let path = write_reports(&mut store, 0..1);
-        store.file.as_mut().unwrap().writer = Some(File::open(path).unwrap());
+    fn report_counts_as_synced_only_after_a_successful_sync() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("state");
+        let mut store = open_store(&directory, 0, BOOT);
+        write_reports(&mut store, 0..1);
+        assert!(!add_report(&store, 0));
+        store.persist_reports(BOOT, true).unwrap();
+        assert!(add_report(&store, 0));
+
+        fs::remove_dir_all(&directory).unwrap();
+        fs::write(&directory, "").unwrap();
         add_report(&store, 1);
-        assert!(store.persist_reports(BOOT_TIME, false).is_err() && store.has_failed);
-        assert!(store.persist_reports(BOOT_TIME, true).is_ok() && !store.has_failed);
-        store = ContactStore::new(directory.path(), "test".into(), Arc::default());
+        for _ in 0..2 {
+            assert!(store.persist_reports(BOOT, true).is_err() && store.has_failed);
+            assert!(!add_report(&store, 1));
+        }
+        fs::remove_file(&directory).unwrap();
+        assert!(store.persist_reports(BOOT, true).is_ok() && !store.has_failed);
+        assert!(add_report(&store, 1));
+
+        // A report can precede the load.
+        let mut store = create_store(&directory, 0);
         write_reports(&mut store, 2..3);
-        assert_eq!(list_report_ids(&store, 0), [0, 1, 2]);
-        drop(store);
-        let store = open_store(directory.path(), BOOT_TIME);
-        assert_eq!(list_report_ids(&store, 0), [0, 1, 2]);
+        assert_eq!(
+            list_report_ids(&open_store(&directory, 0, BOOT), 0),
+            [0, 1, 2]
+        );
     }
 
     #[test]
-    fn gateways_that_share_a_directory_use_different_files() {
+    fn gateways_that_share_a_directory_write_their_own_files_and_load_all_until_they_expire() {
         let directory = tempfile::tempdir().unwrap();
-        let open = || open_store(directory.path(), BOOT_TIME);
-        let mut first = open();
-        write_reports(&mut first, 0..1);
-        write_reports(&mut open(), 1..2);
-        assert_eq!(list_report_ids(&open(), 0), [1]);
+        let [mut first, mut second] = [0, 1].map(|owner| open_store(directory.path(), owner, BOOT));
+        write_reports(&mut first, 0..2);
+        write_reports(&mut second, 1..3);
+        for owner in [1, 2] {
+            let store = open_store(directory.path(), owner, BOOT);
+            assert_eq!(list_report_ids(&store, 0), [0, 1, 2]);
+            assert!(store.history.compute_size() < 3000);
+        }
+        open_store(directory.path(), 2, create_reboot(BOOT_TIME + HOUR * 9));
+        assert_eq!(list_paths(directory.path()).len(), 1);
+    }
+
+    #[test]
+    fn file_of_release_0_4_0_is_loaded_with_its_short_hashes() {
+        // "robot" reported "robot-1" for 30 s, which arrived 100 s before the monotonic clock's present.
+        let arrival_us = read_monotonic_time().as_micros() as i64 - 100_000_000;
+        let words = vec![
+            1,
+            (arrival_us >> 32) as u32,
+            arrival_us as u32,
+            0,
+            30_000,
+            0xfd51_dc56,
+        ];
+        let robot: qlease_core::RobotId = "robot".parse().unwrap();
+        let bytes = qlease_core::codec::encode(&(robot, BOOT_TIME, words));
+        let checksum = Digest::compute("qlease/contact-history/1", &bytes[..]).get_prefix::<8>();
+        let record = [&(bytes.len() as u32).to_le_bytes()[..], &checksum, &bytes].concat();
+        let directory = tempfile::tempdir().unwrap();
+        let old_path = directory.path().join("test.0.contacts");
+        fs::write(&old_path, record).unwrap();
+        for _ in 0..2 {
+            let store = open_store(directory.path(), 0, BOOT);
+            let [(_, record)] = &list_contacts(&store, "robot-1", 0).witnesses[..] else {
+                panic!("expected one witness");
+            };
+            assert_eq!(record.own_reports, record.coverage);
+            assert!((100..120).contains(&record.own_reports[0].end_age_s));
+            fs::remove_file(&old_path).ok();
+        }
     }
 
     #[test]

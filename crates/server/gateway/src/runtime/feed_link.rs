@@ -11,7 +11,7 @@ use qlease_core::feed::datagram::FEED_DATAGRAM_SIZE_MAX;
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, PublicKey, ReplicaId};
-use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError, Protocol};
+use qlease_net::{Endpoint, Link, LinkConfig, LinkEvent, NetError};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -59,8 +59,8 @@ const UNLISTED_KEY_TIMEOUT: Duration = Duration::from_secs(10);
 const HANDSHAKE_DELAY_MAX: Duration = Duration::from_secs(1);
 
 pub(super) enum FeedInput {
-    /// With a socket that is connected to the replica's UDP port, the server's key and its protocol.
-    Connected(Option<Arc<UdpSocket>>, PublicKey, Protocol),
+    /// With a socket that is connected to the replica's UDP port, and the server's key.
+    Connected(Option<Arc<UdpSocket>>, PublicKey),
     /// The socket that replaces a silent one.
     Rebound(Option<Arc<UdpSocket>>),
     /// With the frame's size.
@@ -75,8 +75,6 @@ pub(super) struct FeedLink {
     socket: Option<Arc<UdpSocket>>,
     /// The server's key and the start of the open connection.
     peer: Option<(PublicKey, MonotonicTime)>,
-    /// Whether the open connection accepts [`FeedRequest::SetFilter`] and [`FeedRequest::GetUpdates`].
-    supports_filters: bool,
     unanswered_probe_count: u32,
     /// Until then the first handshake counts as running, unless an event ends it.
     handshake_deadline: Option<MonotonicTime>,
@@ -109,7 +107,6 @@ impl FeedLink {
             link: Link::spawn(config, (), link_sender),
             socket: None,
             peer: None,
-            supports_filters: false,
             unanswered_probe_count: 0,
             handshake_deadline: Some(read_monotonic_time() + HANDSHAKE_DELAY_MAX),
             last_request_time: MonotonicTime::ZERO,
@@ -120,11 +117,6 @@ impl FeedLink {
     }
 
     pub(super) fn send_request(&mut self, now: MonotonicTime, request: &FeedRequest) {
-        let request = match request {
-            FeedRequest::SetFilter(_) if !self.supports_filters => return,
-            FeedRequest::GetUpdates { .. } if !self.supports_filters => &FeedRequest::GetSnapshot,
-            _ => request,
-        };
         self.last_request_time = now;
         // A failure closes the connection, and the next one starts with a subscription.
         let _ = self.link.try_send(codec::encode(request).into());
@@ -157,14 +149,13 @@ impl FeedLink {
     pub(super) fn record_event(&mut self, now: MonotonicTime, event: &FeedInput) {
         (self.last_event_time, self.handshake_deadline) = (now, None);
         match event {
-            FeedInput::Connected(socket, peer_key, protocol) => {
-                self.supports_filters = *protocol == Protocol::Feed;
+            FeedInput::Connected(socket, peer_key) => {
                 self.peer = Some((peer_key.clone(), now));
                 (self.socket, self.unanswered_probe_count) = (socket.clone(), 0)
             }
             FeedInput::Rebound(socket) => self.socket.clone_from(socket),
             FeedInput::Datagram(_) => self.unanswered_probe_count = 0,
-            FeedInput::Disconnected(_) => (self.peer, self.supports_filters) = (None, false),
+            FeedInput::Disconnected(_) => self.peer = None,
             FeedInput::Frame(..) => {}
         }
     }
@@ -248,13 +239,12 @@ async fn convert_event(event: LinkEvent) -> Option<FeedInput> {
         LinkEvent::Connected {
             peer_address,
             peer_key,
-            protocol,
             ..
         } => {
             let socket = connect_socket(peer_address).await.inspect_err(|error| {
 tracing::warn!(%peer_address, %error, "cannot open a UDP socket; the feed uses only TCP");
 });
-            FeedInput::Connected(socket.ok().map(Arc::new), peer_key, protocol)
+            FeedInput::Connected(socket.ok().map(Arc::new), peer_key)
         }
         LinkEvent::Disconnected(error) => FeedInput::Disconnected(error),
         LinkEvent::Frame(frame) => {
@@ -302,7 +292,7 @@ mod tests {
         let listener = Listener::bind(address, &identity).await.unwrap();
         let endpoint = Endpoint {
             address: listener.get_local_address().to_string(),
-            protocol: Protocol::Feed,
+            protocol: qlease_net::Protocol::Feed,
             server_key: ServerKey::Unverified,
             identity: None,
         };

@@ -1,10 +1,9 @@
-//! The tasks that ask the replicas for documents, and for the keys of the site's gateways.
+//! The task that asks the replicas for documents.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
 use qlease_core::ReplicaId;
@@ -20,10 +19,6 @@ use crate::fetch::{FetchInputs, QuorumFetch};
 
 /// How often the catalog is read for new work.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The interval between requests for the site's gateway keys. A status request by a gateway causes more.
-const KEY_POLL_INTERVAL: Duration = Duration::from_secs(20);
-/// The interval after a request for those keys has failed.
-const KEY_RETRY_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub(super) struct ReplicaClient {
@@ -64,32 +59,11 @@ impl ReplicaClient {
         }
     }
 
-    /// Polls the keys of the site's gateways until the future is dropped.
-    pub(super) async fn follow_gateway_keys(self) -> io::Result<()> {
-        let catalog = &self.shared.catalog;
-        // Gateways connect to each other only once their addresses are published.
-        while catalog.read().documents.directory.version == 0 {
-            sleep(POLL_INTERVAL).await;
-        }
-        let poll_replica = async |replica| {
-            loop {
-                let response = self
-                    .send_request(replica, Request::GetSiteGatewayKeys)
-                    .await;
-                let Some(Response::SiteGatewayKeys(keys)) = response else {
-                    sleep(KEY_RETRY_INTERVAL).await;
-                    continue;
-                };
-                let bundle = catalog.read().epochs.get_current_bundle();
-                (self.shared.site_gateway_keys.lock()).record_answer(&bundle, replica, keys);
-                sleep(KEY_POLL_INTERVAL).await;
-            }
-        };
-        join_all((0..self.addresses.len() as u8).map(|index| poll_replica(ReplicaId(index)))).await;
-        Ok(())
-    }
-
-    async fn send_request(&self, replica: ReplicaId, request: Request) -> Option<Response> {
+    pub(super) async fn send_request(
+        &self,
+        replica: ReplicaId,
+        request: Request,
+    ) -> Option<Response> {
         let bundle = self.shared.catalog.read().epochs.get_current_bundle();
         let keys = bundle.get_replica_keys(replica).ok()?;
         let address = &self.addresses[usize::from(replica.0)];

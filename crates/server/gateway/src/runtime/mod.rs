@@ -1,18 +1,18 @@
 //! The gateway process: UDP threads for robots, and Tokio tasks for replicas and operators.
 
 mod bundle_store;
+mod contact_file;
 mod contact_store;
 mod epoch_history;
 mod feed_link;
 mod feeds;
 mod fetches;
+mod key_polls;
 mod metrics;
-mod operator_keys;
 mod probe;
 mod readiness;
 mod replica_connection;
 mod robot_metrics;
-mod site_gateway_keys;
 mod socket;
 mod status_server;
 mod worker;
@@ -31,11 +31,12 @@ use qlease_core::{Epoch, SignatureSuite, SigningKey, SiteId, TrustBundle};
 use qlease_monitoring::prometheus_client::registry::Registry;
 use qlease_monitoring::{listen_for_shutdown, spawn_monitoring_server};
 use qlease_net::{Identity, Listener, NetError};
+use qlease_registry::Request;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+use self::key_polls::KeyPoll;
 use self::metrics::Metrics;
-use self::operator_keys::OperatorKeys;
 pub use self::probe::{ProbeError, probe_feed};
 use self::readiness::SessionRecovery;
 use self::robot_metrics::RobotMetrics;
@@ -139,8 +140,6 @@ struct Shared {
     /// Whether each replica's feed is connected.
     feed_connections: [watch::Sender<bool>; REPLICA_COUNT_MAX],
     status_table: Arc<StatusTable>,
-    /// The fingerprints of the keys of this site's gateways, which may read each other's reports.
-    site_gateway_keys: Mutex<site_gateway_keys::SiteGatewayKeys>,
     contact_store_phase: watch::Sender<contact_store::StorePhase>,
     storage_failures: Mutex<StorageFailures>,
     metrics: Metrics,
@@ -202,16 +201,26 @@ impl Server {
             epoch: watch::Sender::new(bundle.epoch),
             feed_connections: Default::default(),
             status_table: Arc::new(status_table),
-            site_gateway_keys: Mutex::default(),
             contact_store_phase: watch::Sender::default(),
             storage_failures: Mutex::default(),
             metrics: Metrics::new(&mut registry),
         });
+        let client = fetches::ReplicaClient {
+            shared: shared.clone(),
+            addresses: config.replica_addresses.clone().into(),
+            identity: identity.clone(),
+            connections: Arc::default(),
+        };
+        let gateway_keys = KeyPoll::new(client.clone(), Request::GetSiteGatewayKeys);
         let mut tasks = JoinSet::new();
         if let Some(address) = config.monitoring_address {
             let robot_metrics = RobotMetrics::new(&config.site);
             registry.register_collector(Box::new(robot_metrics.clone()));
-            tasks.spawn(robot_metrics.update_counts(shared.clone(), identity.clone()));
+            tasks.spawn(robot_metrics.update_counts(
+                shared.clone(),
+                identity.clone(),
+                gateway_keys.clone(),
+            ));
             tasks.spawn(metrics::sample_certificate_ages(shared.clone()));
             let (shared, recovery) = (shared.clone(), Mutex::new(SessionRecovery::default()));
             spawn_monitoring_server(
@@ -246,9 +255,14 @@ impl Server {
             Arc::new(config.clone()),
             epoch_sender,
         ));
-        contact_store::spawn_store(shared.clone(), config, bundle.cluster)?;
+        contact_store::spawn_store(
+            shared.clone(),
+            config,
+            bundle.cluster,
+            identity.get_fingerprint(),
+        )?;
         tasks.spawn(contact_store::report_stalls(shared.clone()));
-        spawn_replica_clients(&mut tasks, &shared, config, &bundle, &identity, listener);
+        spawn_replica_clients(&mut tasks, client, &bundle, listener, gateway_keys);
         let endpoints = config
             .replica_addresses
             .iter()
@@ -294,35 +308,24 @@ impl Server {
 /// Spawns the tasks that use the replicas' client protocol.
 fn spawn_replica_clients(
     tasks: &mut JoinSet<io::Result<()>>,
-    shared: &Arc<Shared>,
-    config: &GatewayConfig,
+    client: fetches::ReplicaClient,
     bundle: &TrustBundle,
-    identity: &Identity,
     listener: Listener,
+    gateway_keys: Arc<KeyPoll>,
 ) {
-    let connections = Arc::<replica_connection::ConnectionPool>::default();
-    let client = fetches::ReplicaClient {
-        shared: shared.clone(),
-        addresses: config.replica_addresses.clone().into(),
-        identity: identity.clone(),
-        connections: connections.clone(),
-    };
-    let fetch = QuorumFetch::new(Arc::new(bundle.clone()), generate_random_bytes());
-    tasks.spawn(client.clone().fetch_documents(fetch));
-    tasks.spawn(client.follow_gateway_keys());
-    tasks.spawn(epoch_history::fetch_requested_changes(
-        shared.clone(),
-        config.replica_addresses.clone(),
-        identity.clone(),
-        bundle.epoch,
-    ));
+    let operator_keys = KeyPoll::new(client.clone(), Request::GetOperatorKeys);
     tasks.spawn(status_server::serve_status(
         listener,
-        shared.clone(),
-        OperatorKeys::new(
-            config.replica_addresses.clone(),
-            identity.clone(),
-            connections,
-        ),
+        client.shared.clone(),
+        operator_keys,
+        gateway_keys,
     ));
+    tasks.spawn(epoch_history::fetch_requested_changes(
+        client.shared.clone(),
+        client.addresses.to_vec(),
+        client.identity.clone(),
+        bundle.epoch,
+    ));
+    let fetch = QuorumFetch::new(Arc::new(bundle.clone()), generate_random_bytes());
+    tasks.spawn(client.fetch_documents(fetch));
 }

@@ -24,6 +24,7 @@ use qlease_net::{Endpoint, Identity, Protocol, ServerKey, call_all_addresses};
 use tokio::time::{Instant, sleep};
 
 use super::Shared;
+use super::key_polls::KeyPoll;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -60,6 +61,7 @@ impl RobotMetrics {
         self: Arc<Self>,
         shared: Arc<Shared>,
         identity: Identity,
+        gateway_keys: Arc<KeyPoll>,
     ) -> io::Result<()> {
         while shared.check_readiness().is_err() {
             sleep(POLL_TIMEOUT).await;
@@ -67,7 +69,11 @@ impl RobotMetrics {
         let mut expiries = BTreeMap::new();
         loop {
             let expiry = Instant::now() + FORMER_GATEWAY_LIFETIME;
-            expiries.extend(self.list_addresses(&shared).into_iter().zip(repeat(expiry)));
+            expiries.extend(
+                self.list_addresses(&shared, &gateway_keys)
+                    .into_iter()
+                    .zip(repeat(expiry)),
+            );
             expiries.retain(|_, expiry| Instant::now() < *expiry);
             let polls = expiries
                 .keys()
@@ -88,9 +94,9 @@ impl RobotMetrics {
     }
 
     /// Returns the site's published addresses. A gateway cannot tell which of them is its own.
-    fn list_addresses(&self, shared: &Shared) -> Vec<String> {
+    fn list_addresses(&self, shared: &Shared, gateway_keys: &KeyPoll) -> Vec<String> {
         // The other gateways would refuse a key that is not registered.
-        if shared.site_gateway_keys.lock().is_empty() {
+        if !gateway_keys.has_known_keys() {
             return Vec::new();
         }
         let directory = shared.catalog.read().documents.directory.clone();

@@ -6,20 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
-use qlease_core::exposure::{ContactHashResponse, ExposureQuery, ExposureResponse};
+use qlease_core::exposure::{ExposureQuery, ExposureResponse};
 use qlease_core::join::{JoinQuery, JoinRequestList};
 use qlease_core::status::{
     REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
 };
-use qlease_core::{Digest, MonotonicTime, TrustBundle, codec};
+use qlease_core::{Digest, MonotonicTime, codec};
 use qlease_net::{Connection, ConnectionTasks, FrameReader, Listener, NetError, Protocol};
-use qlease_registry::Request;
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use tokio::sync::{AcquireError, Mutex, Semaphore, SemaphorePermit};
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
 use tokio::time::{Instant, timeout_at};
 
 use super::Shared;
-use super::operator_keys::{CACHE_LIFETIME, OperatorKeys};
+use super::key_polls::KeyPoll;
+use crate::reader_keys::Access;
 
 /// The most open connections. Beyond it, the host with the most loses its oldest.
 const CONNECTION_COUNT_MAX: usize = 1024;
@@ -33,22 +33,18 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The further time for each byte of a response. It allows for an eighth of 0.5 Mbit/s.
 const TIMEOUT_PER_RESPONSE_BYTE: Duration = Duration::from_micros(128);
 
-/// The first and the longest delay before an attempt to prefetch the operators' keys.
-const PREFETCH_DELAY_MIN: Duration = Duration::from_secs(1);
-const PREFETCH_DELAY_MAX: Duration = Duration::from_secs(60);
+/// How long a request for modes waits for the replicas to confirm its key. It is below the clients' timeouts.
+const MODE_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The interval between later fetches without a status request. A gateway that loses its uplink knows
-/// of every removal that is older.
-const KEY_REFRESH_INTERVAL: Duration = Duration::from_secs(20);
+/// The same for a request that fails without the confirmation.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 const CLONE_COUNT_INTERVAL: Duration = Duration::from_secs(2);
 
 struct StatusServer {
     shared: Arc<Shared>,
-    operator_keys: OperatorKeys,
-    /// When the last fetch of the site's gateway keys expires. Locked during a fetch, so that
-    /// concurrent requests share its result.
-    gateway_key_expiry: Mutex<MonotonicTime>,
+    operator_keys: Arc<KeyPoll>,
+    gateway_keys: Arc<KeyPoll>,
     start_time: MonotonicTime,
     /// Limits exposure queries to one thread.
     exposure_lock: Arc<Mutex<()>>,
@@ -60,25 +56,27 @@ struct StatusServer {
 pub(super) async fn serve_status(
     mut listener: Listener,
     shared: Arc<Shared>,
-    operator_keys: OperatorKeys,
+    operator_keys: Arc<KeyPoll>,
+    gateway_keys: Arc<KeyPoll>,
 ) -> io::Result<()> {
     let server = Arc::new(StatusServer {
         shared,
         operator_keys,
-        gateway_key_expiry: Mutex::new(MonotonicTime::ZERO),
+        gateway_keys,
         start_time: read_monotonic_time(),
         exposure_lock: Arc::default(),
         operator_responses: Semaphore::new(RESPONSE_COUNT_MAX),
         gateway_responses: Semaphore::new(RESPONSE_COUNT_MAX),
     });
     let mut tasks = JoinSet::new();
-    tasks.spawn(server.clone().prefetch_operator_keys());
+    tasks.spawn(server.operator_keys.clone().poll_periodically());
+    tasks.spawn(server.gateway_keys.clone().poll_periodically());
     tasks.spawn(server.clone().count_cloned_keys());
     let mut connections = ConnectionTasks::default();
     loop {
         let connection = tokio::select! {
             connection = listener.accept() => connection,
-            Some(result) = tasks.join_next() => return Ok(result?),
+            Some(result) = tasks.join_next() => return result?,
         };
         let host = connection.get_peer_address().ip();
         let response = server.clone().answer_request(connection);
@@ -94,30 +92,7 @@ pub(super) async fn serve_status(
 }
 
 impl StatusServer {
-    /// Learns the keys as soon as the replicas certify the site, and keeps them current. A status request
-    /// may arrive only after an outage has begun, when the replicas cannot confirm its key.
-    async fn prefetch_operator_keys(self: Arc<Self>) {
-        let (mut delay, mut logged_count) = (PREFETCH_DELAY_MIN, 0);
-        loop {
-            tokio::time::sleep(delay).await;
-            let now = read_monotonic_time();
-            if self.shared.catalog.read().get_current_offer(now).is_err() {
-                continue;
-            }
-            let bundle = self.get_newest_bundle();
-            let key_count = self.operator_keys.refresh_cache(&bundle).await;
-            if std::mem::replace(&mut logged_count, key_count) != key_count {
-                tracing::info!(key_count, "fetched the operator keys");
-            }
-            if key_count > 0 {
-                delay = KEY_REFRESH_INTERVAL;
-            } else {
-                delay = (delay * 2).min(PREFETCH_DELAY_MAX);
-            }
-        }
-    }
-
-    async fn count_cloned_keys(self: Arc<Self>) {
+    async fn count_cloned_keys(self: Arc<Self>) -> io::Result<()> {
         loop {
             let robots = self
                 .shared
@@ -132,8 +107,7 @@ impl StatusServer {
         self: Arc<Self>,
         connection: Connection,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
-        let protocol = connection.get_protocol();
-        if !matches!(protocol, Protocol::Status | Protocol::StatusV3) {
+        if connection.get_protocol() != Protocol::Status {
             return Err(NetError::UnknownProtocol.into());
         }
         let fingerprint = connection
@@ -141,7 +115,7 @@ impl StatusServer {
             .map(|key| key.compute_fingerprint());
         let deadline = Instant::now() + CONNECTION_TIMEOUT;
         let (mut reader, mut writer) = connection.split(SITE_STATUS_REQUEST_SIZE_MAX);
-        let preparation = self.prepare_response(protocol, fingerprint, &mut reader);
+        let preparation = self.prepare_response(fingerprint, &mut reader);
         let (response, _permit) = timeout_at(deadline, preparation).await??;
         let deadline = deadline + TIMEOUT_PER_RESPONSE_BYTE * u32::try_from(response.len())?;
         Ok(timeout_at(deadline, writer.write_frame(&response)).await??)
@@ -151,63 +125,75 @@ impl StatusServer {
     /// the permit to hold it in memory.
     async fn prepare_response(
         &self,
-        protocol: Protocol,
         fingerprint: Option<Digest>,
         reader: &mut FrameReader,
     ) -> Result<(Vec<u8>, Option<SemaphorePermit<'_>>), Box<dyn Error + Send + Sync>> {
-        let is_gateway = match fingerprint {
-            Some(key) => self.is_gateway_key(&key).await,
-            None => false,
-        };
-        let is_operator = match fingerprint {
-            Some(key) if !is_gateway => {
-                let bundle = self.get_newest_bundle();
-                self.operator_keys.contains_key(&bundle, &key).await
-            }
-            _ => false,
-        };
         let frame = reader.read_frame().await?;
-        let permit = match (is_operator, is_gateway) {
-            (true, _) => Some(self.operator_responses.acquire().await?),
-            (false, true) => Some(self.gateway_responses.acquire().await?),
-            (false, false) => None,
-        };
+        // Nobody has the key with this fingerprint.
+        let key = fingerprint.unwrap_or_default();
         if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
-            let list = codec::encode(&self.list_join_requests(&query, is_operator));
-            return Ok((list, permit));
+            let permit = self.admit_operator(&key, Access::Confirmed).await?;
+            return Ok((
+                codec::encode(&self.list_join_requests(&query, permit.is_some())),
+                permit,
+            ));
         }
         if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
-            let list = self.answer_exposure_query(query, is_operator).await?;
-            return Ok((list, permit));
+            super::contact_store::wait_for_load(&self.shared).await;
+            let permit = self.admit_operator(&key, Access::Confirmed).await?;
+            return Ok((
+                self.answer_exposure_query(query, permit.is_some()).await?,
+                permit,
+            ));
         }
         let request: SiteStatusRequest = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)?;
-        // Until then, a robot whose report was lost in a restart would be counted as silent.
-        let has_all_reports = read_monotonic_time() >= self.start_time + REPORT_AGE_MAX;
-        let mut response =
-            self.create_response(&request, is_operator || is_gateway && has_all_reports);
-        if protocol == Protocol::StatusV3 {
-            response.remove_surroundings_reasons();
-        }
-        Ok((codec::encode(&response), permit))
+        let permit = if self.gateway_keys.get_access(&key) == Access::Refused {
+            self.admit_operator(&key, Access::Known).await?
+        } else {
+            self.admit_gateway(&key).await?
+        };
+        Ok((
+            codec::encode(&self.create_response(&request, permit.is_some())),
+            permit,
+        ))
     }
 
-    /// Returns whether `fingerprint` is of one of the site's gateways. A known key is confirmed first
-    /// if the last fetch is older than [`CACHE_LIFETIME`].
-    async fn is_gateway_key(&self, fingerprint: &Digest) -> bool {
-        let site_keys = &self.shared.site_gateway_keys;
-        if !site_keys.lock().contains(fingerprint) {
-            return false;
-        }
-        let mut expiry = self.gateway_key_expiry.lock().await;
-        let now = read_monotonic_time();
-        if *expiry <= now {
-            let (bundle, request) = (self.get_newest_bundle(), Request::GetSiteGatewayKeys);
-            for (replica, keys) in self.operator_keys.fetch_answers(&bundle, request).await {
-                site_keys.lock().record_answer(&bundle, replica, keys);
+    /// Returns the permit for a response if `key` is an operator's with the `required` access.
+    async fn admit_operator(
+        &self,
+        key: &Digest,
+        required: Access,
+    ) -> Result<Option<SemaphorePermit<'_>>, AcquireError> {
+        let timeout = match required {
+            Access::Confirmed => CONFIRMATION_TIMEOUT,
+            _ => MODE_CONFIRMATION_TIMEOUT,
+        };
+        while self.operator_keys.fetch_access(key, timeout).await >= required {
+            if let Ok(permit) = self.operator_responses.try_acquire() {
+                return Ok(Some(permit));
             }
-            *expiry = now + CACHE_LIFETIME;
+            // The key's confirmation can expire during this wait.
+            drop(self.operator_responses.acquire().await?);
         }
-        site_keys.lock().contains(fingerprint)
+        Ok(None)
+    }
+
+    async fn admit_gateway(
+        &self,
+        key: &Digest,
+    ) -> Result<Option<SemaphorePermit<'_>>, AcquireError> {
+        // Until then, a robot whose report was lost in a restart would be counted as silent.
+        let has_all_reports = read_monotonic_time() >= self.start_time + REPORT_AGE_MAX;
+        if !has_all_reports
+            || self
+                .gateway_keys
+                .fetch_access(key, MODE_CONFIRMATION_TIMEOUT)
+                .await
+                == Access::Refused
+        {
+            return Ok(None);
+        }
+        self.gateway_responses.acquire().await.map(Some)
     }
 
     fn create_response(
@@ -250,32 +236,19 @@ impl StatusServer {
         is_operator: bool,
     ) -> Result<Vec<u8>, JoinError> {
         if !is_operator {
-            // `None` has the same encoding in both responses.
             return Ok(codec::encode(&ExposureResponse::None));
         }
-        super::contact_store::wait_for_load(&self.shared).await;
         let now = read_monotonic_time();
         let guard = self.exposure_lock.clone().lock_owned().await;
         let shared = self.shared.clone();
         let history = shared.status_table.contact_history.clone();
         spawn_blocking(move || {
             let _guard = guard;
-            match query {
-                ExposureQuery::ListWitnesses(subject, period) => {
-                    let members = shared.catalog.read().site.list_robots();
-                    let witnesses = history.list_witnesses(now, members, &subject, period);
-                    codec::encode(&ExposureResponse::Some(witnesses))
-                }
-                ExposureQuery::ListContactHashes(subject, period) => {
-                    let hashes = Vec::from_iter(history.index_reports(now, &subject, period));
-                    codec::encode(&ContactHashResponse::Some(hashes))
-                }
-            }
+            let ExposureQuery::ListContacts(subject, period) = query;
+            let members = shared.catalog.read().site.list_robots();
+            let contacts = history.list_contacts(now, members, &subject, period);
+            codec::encode(&ExposureResponse::Some(contacts))
         })
         .await
-    }
-
-    fn get_newest_bundle(&self) -> Arc<TrustBundle> {
-        self.shared.catalog.read().epochs.get_current_bundle()
     }
 }

@@ -243,7 +243,7 @@ impl Network {
             Protocol::Replica | Protocol::ReverseReplica => {
                 return self.accept_peer(connection, &mut connections.peers);
             }
-            Protocol::Feed | Protocol::FeedV1 => (
+            Protocol::Feed => (
                 LinkId::Gateway(client_id),
                 if is_gateway {
                     &mut connections.gateways

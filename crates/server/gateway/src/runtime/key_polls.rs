@@ -1,0 +1,160 @@
+//! Asks the replicas for the lists from which [`ReaderKeys`] decides who may read reports.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qlease_clock::read_monotonic_time;
+use qlease_core::bundle::REPLICA_COUNT_MAX;
+use qlease_core::{Backoff, Digest, ReplicaId, TrustBundle};
+use qlease_registry::{Request, Response};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::fetches::ReplicaClient;
+use crate::reader_keys::{Access, KeyList, ReaderKeys};
+
+/// The shortest interval between two requests to a replica, which any client can cause.
+const REQUEST_INTERVAL_MIN: Duration = Duration::from_secs(1);
+
+/// The interval between requests without a reader. A reader may first come during an outage.
+const POLL_INTERVAL: Duration = Duration::from_secs(20);
+
+/// The poll of one kind of reader's keys.
+pub(super) struct KeyPoll {
+    client: ReplicaClient,
+    request: Request,
+    /// Changes whenever a request ends.
+    keys: watch::Sender<ReaderKeys>,
+    last_requests: Mutex<[Option<LastRequest>; REPLICA_COUNT_MAX]>,
+}
+
+#[derive(Clone, Copy)]
+struct LastRequest {
+    started_at: Instant,
+    is_pending: bool,
+}
+
+impl KeyPoll {
+    /// `request` is `GetOperatorKeys` or `GetSiteGatewayKeys`.
+    pub(super) fn new(client: ReplicaClient, request: Request) -> Arc<Self> {
+        Arc::new(Self {
+            client,
+            request,
+            keys: watch::Sender::default(),
+            last_requests: Mutex::default(),
+        })
+    }
+
+    /// Polls from the site's first certificate on, until the future is dropped.
+    pub(super) async fn poll_periodically(self: Arc<Self>) -> io::Result<()> {
+        while self.client.shared.check_readiness().is_err() {
+            sleep(REQUEST_INTERVAL_MIN).await;
+        }
+        let mut backoff = Backoff::new(REQUEST_INTERVAL_MIN, POLL_INTERVAL);
+        loop {
+            self.start_due_requests();
+            sleep(REQUEST_INTERVAL_MIN).await;
+            let delay = if self.has_known_keys() {
+                POLL_INTERVAL
+            } else {
+                backoff.record_failure()
+            };
+            sleep(delay.saturating_sub(REQUEST_INTERVAL_MIN)).await;
+        }
+    }
+
+    /// Returns the access of `key`. Unless it is confirmed, this asks the replicas, and waits for the
+    /// requests that are less than `timeout` old.
+    pub(super) async fn fetch_access(self: &Arc<Self>, key: &Digest, timeout: Duration) -> Access {
+        let (called_at, mut changes) = (Instant::now(), self.keys.subscribe());
+        loop {
+            let access = self.get_access(key);
+            if access == Access::Confirmed {
+                return access;
+            }
+            let Some(started_at) = self.start_due_requests() else {
+                return self.get_access(key);
+            };
+            let deadline = started_at.min(called_at) + timeout;
+            if timeout_at(deadline, changes.changed()).await.is_err() {
+                return self.get_access(key);
+            }
+        }
+    }
+
+    /// Returns the access of `key` by the answers so far.
+    pub(super) fn get_access(&self, key: &Digest) -> Access {
+        let bundle = self.get_bundle();
+        self.keys
+            .borrow()
+            .get_access(read_monotonic_time(), &bundle, key)
+    }
+
+    pub(super) fn has_known_keys(&self) -> bool {
+        !self.keys.borrow().get_known_keys().is_empty()
+    }
+
+    /// Returns the start of the newest pending request.
+    fn start_due_requests(self: &Arc<Self>) -> Option<Instant> {
+        let (now, bundle) = (Instant::now(), self.get_bundle());
+        let mut last_requests = self.last_requests.lock();
+        for (replica, last) in bundle.iter_replica_ids().zip(last_requests.iter_mut()) {
+            if last.is_none_or(|last| {
+                !last.is_pending && now >= last.started_at + REQUEST_INTERVAL_MIN
+            }) {
+                *last = Some(LastRequest {
+                    started_at: now,
+                    is_pending: true,
+                });
+                // A cancelled request would close its connection, so it outlasts its caller.
+                tokio::spawn(self.clone().request_list(replica));
+            }
+        }
+        let pending = last_requests
+            .iter()
+            .flatten()
+            .filter(|last| last.is_pending);
+        pending.map(|last| last.started_at).max()
+    }
+
+    async fn request_list(self: Arc<Self>, replica: ReplicaId) {
+        let (requested_at, epoch) = (read_monotonic_time(), self.get_bundle().epoch);
+        let response = self
+            .client
+            .send_request(replica, self.request.clone())
+            .await;
+        let bundle = self.get_bundle();
+        self.keys.send_modify(|keys| {
+            if let Some(
+                Response::OperatorKeys(fingerprints) | Response::SiteGatewayKeys(fingerprints),
+            ) = response
+            {
+                let previous_count = keys.get_known_keys().len();
+                let list = KeyList {
+                    epoch,
+                    requested_at,
+                    fingerprints,
+                };
+                keys.record_list(read_monotonic_time(), &bundle, replica, list);
+                let key_count = keys.get_known_keys().len();
+                if key_count != previous_count {
+                    tracing::info!(request = ?self.request, key_count, "the readers' keys changed");
+                }
+            }
+            if let Some(last) = &mut self.last_requests.lock()[usize::from(replica.0)] {
+                last.is_pending = false;
+            }
+        });
+    }
+
+    fn get_bundle(&self) -> Arc<TrustBundle> {
+        self.client
+            .shared
+            .catalog
+            .read()
+            .epochs
+            .get_current_bundle()
+    }
+}
