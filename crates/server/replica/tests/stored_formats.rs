@@ -15,8 +15,13 @@ use qlease_replica::message::Payload;
 use qlease_replica::storage::{DiskStorage, MemoryStorage, Storage, Table, Write};
 use qlease_replica::{StoredLog, read_blocks};
 
-/// Releases 0.1 to 0.3.
-const VERSIONS: [RulesVersion; 3] = [RulesVersion::V1, RulesVersion::V2, RulesVersion::V3];
+/// Releases 0.1 to 0.4.
+const VERSIONS: [RulesVersion; 4] = [
+    RulesVersion::V1,
+    RulesVersion::V2,
+    RulesVersion::V3,
+    RulesVersion::V4,
+];
 
 fn get_fixture_path(version: RulesVersion, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/rules-v{version}/{name}"))
